@@ -1,0 +1,21 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.spillway</groupId>
+    <artifactId>spillway</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>spillway-simulator</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.spillway</groupId>
+      <artifactId>spillway-dataflow</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.spillway</groupId>
+      <artifactId>spillway-sql</artifactId>
+    </dependency>
+  </dependencies>
+</project>

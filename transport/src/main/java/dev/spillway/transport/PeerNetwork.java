@@ -1,0 +1,23 @@
+package dev.spillway.transport;
+
+import java.nio.ByteBuffer;
+
+/**
+ * Best-effort messages between nodes: any message may be lost, duplicated or reordered, but none is
+ * altered. Every method may be called from any thread.
+ */
+public interface PeerNetwork {
+  /** The largest message that {@link #send} accepts. */
+  int MAX_MESSAGE_BYTES = 128 << 20;
+
+  void setAddress(int nodeId, Address address);
+
+  /** Delivers the messages of {@code channel} to {@code listener} on {@code scheduler}. */
+  void listen(PeerChannel channel, Scheduler scheduler, PeerListener listener);
+
+  /**
+   * Sends the concatenation of {@code parts} as one message. {@code nodeId} may be this node. The
+   * buffers' positions do not change, and their content must not change afterwards.
+   */
+  void send(int nodeId, PeerChannel channel, ByteBuffer... parts);
+}
