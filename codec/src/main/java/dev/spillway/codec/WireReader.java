@@ -132,8 +132,13 @@ public final class WireReader {
   private ByteBuffer require(int byteCount) {
     if (byteCount < 0 || byteCount > buffer.remaining()) {
       throw new FormatException(
-          "expected " + byteCount + " bytes at position " + buffer.position() + ", but "
-              + buffer.remaining() + " remain");
+          "expected "
+              + byteCount
+              + " bytes at position "
+              + buffer.position()
+              + ", but "
+              + buffer.remaining()
+              + " remain");
     }
     return buffer;
   }

@@ -1,6 +1,5 @@
 package dev.spillway.transport;
 
-
 /** The time source of one process. */
 public interface Clock {
   Clock SYSTEM =

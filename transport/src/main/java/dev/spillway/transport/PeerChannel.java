@@ -1,6 +1,5 @@
 package dev.spillway.transport;
 
-
 /** A class of traffic between nodes. Channels do not queue behind each other. */
 public enum PeerChannel {
   /** Everything that the consensus thread receives: Raft, proposals and heartbeats. */
