@@ -1,0 +1,89 @@
+package dev.spillway.engine.plan;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A typed scalar expression. The planner has inserted every cast, so operands have exactly the
+ * types that {@link ScalarFunction} states.
+ *
+ * <p>A <em>record expression</em> is evaluated before aggregation. Its leaves are literals, columns
+ * and the arrival time, and a failure makes the record a dead letter of the view. A <em>group
+ * expression</em> is evaluated after aggregation. Its leaves are literals, group keys, aggregate
+ * results, window bounds and the row number. It has no record to reject, so a failure makes the
+ * whole expression NULL.
+ */
+public sealed interface Expression {
+  Expression TRUE = new Literal(DataType.BOOLEAN, true);
+
+  DataType type();
+
+  /** Returns the operands; empty for a leaf. */
+  default List<Expression> arguments() {
+    return List.of();
+  }
+
+  default void writeTo(WireWriter writer) {
+    ExpressionEncoding.write(writer, this);
+  }
+
+  static Expression readFrom(WireReader reader) {
+    return ExpressionEncoding.read(reader);
+  }
+
+  /**
+   * A constant.
+   *
+   * @param value null, Boolean, Long (INT, BIGINT and TIMESTAMP), Double, String, or BigDecimal
+   *     with the scale of {@code type}
+   */
+  record Literal(DataType type, @Nullable Object value) implements Expression {}
+
+  /** The value of {@code TableDefinition.columns().get(index)}. */
+  record ColumnReference(DataType type, int index) implements Expression {}
+
+  /** The value of {@code ViewDefinition.groupKeys().get(index)}. */
+  record GroupKeyReference(DataType type, int index) implements Expression {}
+
+  /** The result of {@code ViewDefinition.aggregates().get(index)}. */
+  record AggregateReference(DataType type, int index) implements Expression {}
+
+  /** A value that the runtime supplies. The ordinals are part of the plan encoding. */
+  enum Variable implements Expression {
+    /** PROCTIME(): the commit time of the record's batch. */
+    ARRIVAL_TIME,
+    /** Inclusive. */
+    WINDOW_START,
+    /** Exclusive. */
+    WINDOW_END,
+    /** The rank within the top-k partition, from 1. */
+    ROW_NUMBER;
+
+    @Override
+    public DataType type() {
+      return this == ROW_NUMBER ? DataType.BIGINT : DataType.TIMESTAMP;
+    }
+  }
+
+  /** A call of a built-in function. */
+  record Call(DataType type, ScalarFunction function, List<Expression> arguments)
+      implements Expression {
+    public Call {
+      arguments = List.copyOf(arguments);
+    }
+  }
+
+  /**
+   * A call of a user-defined function. A NULL argument for a primitive parameter yields NULL
+   * without a call; a reference parameter receives null. A BigDecimal result is rounded half up to
+   * the scale of {@code type}.
+   */
+  record UdfCall(DataType type, FunctionDefinition function, List<Expression> arguments)
+      implements Expression {
+    public UdfCall {
+      arguments = List.copyOf(arguments);
+    }
+  }
+}

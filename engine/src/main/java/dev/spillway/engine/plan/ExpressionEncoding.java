@@ -1,0 +1,93 @@
+package dev.spillway.engine.plan;
+
+import dev.spillway.codec.FormatException;
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import java.math.BigDecimal;
+
+/** The binary format of expressions: the type, a tag, then the node's components. */
+final class ExpressionEncoding {
+  private enum Tag {
+    LITERAL,
+    COLUMN,
+    GROUP_KEY,
+    AGGREGATE,
+    VARIABLE,
+    CALL,
+    UDF_CALL
+  }
+
+  private ExpressionEncoding() {}
+
+  static void write(WireWriter writer, Expression expression) {
+    expression.type().writeTo(writer);
+    switch (expression) {
+      case Expression.Literal literal -> {
+        writer.writeEnum(Tag.LITERAL);
+        writeValue(writer, literal);
+      }
+      case Expression.ColumnReference column ->
+          writer.writeEnum(Tag.COLUMN).writeVarInt(column.index());
+      case Expression.GroupKeyReference key ->
+          writer.writeEnum(Tag.GROUP_KEY).writeVarInt(key.index());
+      case Expression.AggregateReference aggregate ->
+          writer.writeEnum(Tag.AGGREGATE).writeVarInt(aggregate.index());
+      case Expression.Variable variable -> writer.writeEnum(Tag.VARIABLE).writeEnum(variable);
+      case Expression.Call call -> {
+        writer.writeEnum(Tag.CALL).writeEnum(call.function());
+        writer.writeList(call.arguments(), Expression::writeTo);
+      }
+      case Expression.UdfCall call -> {
+        writer.writeEnum(Tag.UDF_CALL);
+        call.function().writeTo(writer);
+        writer.writeList(call.arguments(), Expression::writeTo);
+      }
+    }
+  }
+
+  static Expression read(WireReader reader) {
+    DataType type = DataType.readFrom(reader);
+    return switch (reader.readEnum(Tag.values())) {
+      case LITERAL ->
+          new Expression.Literal(type, reader.readBoolean() ? readValue(reader, type) : null);
+      case COLUMN -> new Expression.ColumnReference(type, reader.readVarInt());
+      case GROUP_KEY -> new Expression.GroupKeyReference(type, reader.readVarInt());
+      case AGGREGATE -> new Expression.AggregateReference(type, reader.readVarInt());
+      case VARIABLE -> reader.readEnum(Expression.Variable.values());
+      case CALL ->
+          new Expression.Call(
+              type,
+              reader.readEnum(ScalarFunction.values()),
+              reader.readList(Expression::readFrom));
+      case UDF_CALL ->
+          new Expression.UdfCall(
+              type, FunctionDefinition.readFrom(reader), reader.readList(Expression::readFrom));
+    };
+  }
+
+  private static void writeValue(WireWriter writer, Expression.Literal literal) {
+    Object value = literal.value();
+    writer.writeBoolean(value != null);
+    if (value == null) {
+      return;
+    }
+    switch (literal.type().kind()) {
+      case BOOLEAN -> writer.writeBoolean((Boolean) value);
+      case INT, BIGINT, TIMESTAMP -> writer.writeSignedVarLong((Long) value);
+      case DOUBLE -> writer.writeDouble((Double) value);
+      case DECIMAL, STRING -> writer.writeString(value.toString());
+      case ROW -> throw new IllegalArgumentException("a ROW literal must be NULL");
+    }
+  }
+
+  private static Object readValue(WireReader reader, DataType type) {
+    return switch (type.kind()) {
+      case BOOLEAN -> reader.readBoolean();
+      case INT, BIGINT, TIMESTAMP -> reader.readSignedVarLong();
+      case DOUBLE -> reader.readDouble();
+      case DECIMAL -> new BigDecimal(reader.readString());
+      case STRING -> reader.readString();
+      case ROW -> throw new FormatException("a ROW literal must be NULL");
+    };
+  }
+}

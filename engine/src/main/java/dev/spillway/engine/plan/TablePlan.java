@@ -1,0 +1,24 @@
+package dev.spillway.engine.plan;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import java.util.List;
+
+/** A table with the views that share its scan: everything that a worker needs. */
+public record TablePlan(TableDefinition table, List<ViewDefinition> views) {
+  public TablePlan {
+    views = List.copyOf(views);
+  }
+
+  public void writeTo(WireWriter writer) {
+    writer.writeByte(PlanEncoding.VERSION);
+    table.writeTo(writer);
+    writer.writeList(views, ViewDefinition::writeTo);
+  }
+
+  public static TablePlan readFrom(WireReader reader) {
+    reader.readVersion("plan", PlanEncoding.VERSION);
+    return new TablePlan(
+        TableDefinition.readFrom(reader), reader.readList(ViewDefinition::readFrom));
+  }
+}

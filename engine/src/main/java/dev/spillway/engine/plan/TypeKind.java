@@ -1,0 +1,20 @@
+package dev.spillway.engine.plan;
+
+/** The SQL types. The ordinals are part of the plan encoding: append only. */
+public enum TypeKind {
+  BOOLEAN,
+  /** 32-bit signed integer. */
+  INT,
+  /** 64-bit signed integer. */
+  BIGINT,
+  /** IEEE 754 binary64. In comparisons and group keys, -0.0 equals 0.0. */
+  DOUBLE,
+  /** Exact number with a precision and a scale. */
+  DECIMAL,
+  /** Unicode text, ordered by code point. */
+  STRING,
+  /** Milliseconds since the epoch, in UTC. */
+  TIMESTAMP,
+  /** A nested JSON object. In expressions it occurs only as the column operand of IS_NULL. */
+  ROW
+}

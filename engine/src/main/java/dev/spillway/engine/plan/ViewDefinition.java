@@ -1,0 +1,86 @@
+package dev.spillway.engine.plan;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * A result stream: filter, group and aggregate per tumbling window, then HAVING, top-k and output.
+ *
+ * <p>A group exists only if a record passed {@code filter}, also in a view without group keys.
+ *
+ * @param sql the CREATE VIEW statement
+ * @param filter BOOLEAN record expression; {@link Expression#TRUE} without a WHERE clause
+ * @param groupKeys record expressions, without the window bounds; NULL is a group
+ * @param aggregates distinct aggregates; may be empty
+ * @param having BOOLEAN group expression; {@link Expression#TRUE} without a HAVING clause
+ * @param outputs group expressions: the members of each result row, in order
+ */
+public record ViewDefinition(
+    int id,
+    String name,
+    String sql,
+    int tableId,
+    long windowMillis,
+    Expression filter,
+    List<Expression> groupKeys,
+    List<Aggregate> aggregates,
+    Expression having,
+    Optional<TopK> topK,
+    List<NamedExpression> outputs) {
+  public ViewDefinition {
+    groupKeys = List.copyOf(groupKeys);
+    aggregates = List.copyOf(aggregates);
+    outputs = List.copyOf(outputs);
+  }
+
+  public Distribution getDistribution() {
+    if (groupKeys.isEmpty()) {
+      return Distribution.SINGLE;
+    }
+    boolean isOverallTopK = topK.isPresent() && topK.get().partitionKeys().isEmpty();
+    return isOverallTopK ? Distribution.TOP_K : Distribution.KEYED;
+  }
+
+  /** Returns the indexes of the group keys whose hash selects a group's key group. */
+  public List<Integer> getDistributionKeys() {
+    if (topK.isPresent() && !topK.get().partitionKeys().isEmpty()) {
+      return topK.get().partitionKeys();
+    }
+    return IntStream.range(0, groupKeys.size()).boxed().toList();
+  }
+
+  public void writeTo(WireWriter writer) {
+    writer.writeVarInt(id);
+    writer.writeString(name);
+    writer.writeString(sql);
+    writer.writeVarInt(tableId);
+    writer.writeVarLong(windowMillis);
+    filter.writeTo(writer);
+    writer.writeList(groupKeys, Expression::writeTo);
+    writer.writeList(aggregates, Aggregate::writeTo);
+    having.writeTo(writer);
+    writer.writeBoolean(topK.isPresent());
+    if (topK.isPresent()) {
+      topK.get().writeTo(writer);
+    }
+    writer.writeList(outputs, NamedExpression::writeTo);
+  }
+
+  public static ViewDefinition readFrom(WireReader reader) {
+    return new ViewDefinition(
+        reader.readVarInt(),
+        reader.readString(),
+        reader.readString(),
+        reader.readVarInt(),
+        reader.readVarLong(),
+        Expression.readFrom(reader),
+        reader.readList(Expression::readFrom),
+        reader.readList(Aggregate::readFrom),
+        Expression.readFrom(reader),
+        reader.readBoolean() ? Optional.of(TopK.readFrom(reader)) : Optional.empty(),
+        reader.readList(NamedExpression::readFrom));
+  }
+}
