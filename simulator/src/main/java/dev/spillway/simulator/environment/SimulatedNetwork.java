@@ -1,0 +1,178 @@
+package dev.spillway.simulator.environment;
+
+import dev.spillway.transport.Address;
+import dev.spillway.transport.PeerChannel;
+import dev.spillway.transport.PeerListener;
+import dev.spillway.transport.PeerNetwork;
+import dev.spillway.transport.Scheduler;
+import java.nio.ByteBuffer;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/** The links between nodes: delay, loss, duplication, reordering and one-way partitions. */
+public final class SimulatedNetwork {
+  private final VirtualTime time;
+  private final RandomGenerator random;
+  private final Map<Integer, Endpoint> endpoints = new TreeMap<>();
+  private final Map<Integer, TrafficCounter> sentTraffic = new HashMap<>();
+  private final Set<Link> blockedLinks = new HashSet<>();
+  private NetworkConditions conditions = NetworkConditions.RELIABLE;
+
+  private record Link(int senderId, int receiverId) {}
+
+  private record Subscription(Scheduler scheduler, PeerListener listener) {}
+
+  public SimulatedNetwork(VirtualTime time, RandomGenerator random) {
+    this.time = time;
+    this.random = random;
+  }
+
+  /** Gives {@code process} the identity {@code nodeId} until it exits. */
+  public PeerNetwork attachNode(int nodeId, SimulatedProcess process) {
+    Endpoint endpoint = new Endpoint(nodeId, process);
+    endpoints.put(nodeId, endpoint);
+    process.addExitListener(
+        isPowerLoss -> {
+          endpoints.remove(nodeId, endpoint);
+          if (!isPowerLoss) {
+            endpoints.keySet().forEach(peerId -> sendDisconnectHint(nodeId, peerId));
+          }
+        });
+    return endpoint;
+  }
+
+  public void setConditions(NetworkConditions conditions) {
+    this.conditions = conditions;
+  }
+
+  /** Drops everything that {@code senderId} sends to {@code receiverId}, but not the reverse. */
+  public void blockLink(int senderId, int receiverId) {
+    blockedLinks.add(new Link(senderId, receiverId));
+  }
+
+  public void healPartitions() {
+    blockedLinks.clear();
+  }
+
+  /** Tells {@code observerId} that its connection from {@code nodeId} closed, true or not. */
+  public void sendDisconnectHint(int nodeId, int observerId) {
+    time.schedule(
+        sampleDelayNanos(),
+        () -> {
+          Endpoint observer = endpoints.get(observerId);
+          if (observer != null && !isBlocked(nodeId, observerId)) {
+            for (Subscription subscription : observer.subscriptions.values()) {
+              subscription.scheduler.execute(() -> subscription.listener.onDisconnect(nodeId));
+            }
+          }
+        });
+  }
+
+  /** Returns what {@code nodeId} has sent to other nodes, over all its restarts. */
+  public TrafficCounter getSentTraffic(int nodeId) {
+    return sentTraffic.computeIfAbsent(nodeId, _ -> new TrafficCounter());
+  }
+
+  long sampleDelayNanos() {
+    return conditions.delay().sampleNanos(random);
+  }
+
+  /** Copies {@code parts} into one frame, as a socket does. */
+  static byte[] concatenate(ByteBuffer... parts) {
+    int length = 0;
+    for (ByteBuffer part : parts) {
+      length += part.remaining();
+    }
+    byte[] frame = new byte[length];
+    int offset = 0;
+    for (ByteBuffer part : parts) {
+      part.get(part.position(), frame, offset, part.remaining());
+      offset += part.remaining();
+    }
+    return frame;
+  }
+
+  private boolean isBlocked(int senderId, int receiverId) {
+    return !blockedLinks.isEmpty() && blockedLinks.contains(new Link(senderId, receiverId));
+  }
+
+  private boolean sampleEvent(double probability) {
+    return probability > 0 && random.nextDouble() < probability;
+  }
+
+  private final class Endpoint implements PeerNetwork {
+    private final int nodeId;
+    private final SimulatedProcess process;
+    private final TrafficCounter traffic;
+    private final Map<PeerChannel, Subscription> subscriptions = new EnumMap<>(PeerChannel.class);
+
+    /** Per known peer and channel, the time of the last delivery that keeps its order. */
+    private final Map<Integer, long[]> lastDeliveryNanos = new HashMap<>();
+
+    Endpoint(int nodeId, SimulatedProcess process) {
+      this.nodeId = nodeId;
+      this.process = process;
+      this.traffic = getSentTraffic(nodeId);
+    }
+
+    @Override
+    public void setAddress(int peerId, Address address) {
+      lastDeliveryNanos.computeIfAbsent(peerId, _ -> new long[PeerChannel.values().length]);
+    }
+
+    @Override
+    public void listen(PeerChannel channel, Scheduler scheduler, PeerListener listener) {
+      subscriptions.put(channel, new Subscription(scheduler, listener));
+    }
+
+    @Override
+    public void send(int receiverId, PeerChannel channel, ByteBuffer... parts) {
+      if (!process.isAlive()) {
+        return;
+      }
+      byte[] frame = concatenate(parts);
+      time.addToFingerprint(frame.length * 1024L + receiverId);
+      if (receiverId == nodeId) {
+        deliver(nodeId, channel, frame);
+        return;
+      }
+      traffic.addMessage(channel, frame.length);
+      long[] lastDeliveries = lastDeliveryNanos.get(receiverId);
+      if (lastDeliveries == null || sampleEvent(conditions.lossProbability())) {
+        return;
+      }
+      long nowNanos = time.getNowNanos();
+      long deliveryNanos =
+          Math.max(nowNanos + sampleDelayNanos(), lastDeliveries[indexOf(channel)]);
+      if (sampleEvent(conditions.reorderProbability())) {
+        deliveryNanos += random.nextLong(conditions.maxReorderNanos() + 1);
+      } else {
+        lastDeliveries[indexOf(channel)] = deliveryNanos;
+      }
+      time.schedule(deliveryNanos - nowNanos, () -> deliver(receiverId, channel, frame));
+      if (sampleEvent(conditions.duplicationProbability())) {
+        long delayNanos = sampleDelayNanos() + random.nextLong(conditions.maxReorderNanos() + 1);
+        time.schedule(delayNanos, () -> deliver(receiverId, channel, frame));
+      }
+    }
+
+    private void deliver(int receiverId, PeerChannel channel, byte[] frame) {
+      Endpoint receiver = endpoints.get(receiverId);
+      Subscription subscription = receiver == null ? null : receiver.subscriptions.get(channel);
+      if (subscription != null && !isBlocked(nodeId, receiverId)) {
+        subscription.scheduler.execute(
+            () -> subscription.listener.onMessage(nodeId, ByteBuffer.wrap(frame)));
+      }
+    }
+
+    @SuppressWarnings("EnumOrdinal") // Indexes an array in memory only.
+    private static int indexOf(PeerChannel channel) {
+      return channel.ordinal();
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package dev.spillway.simulator.environment;
+
+import dev.spillway.transport.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * One run of an operating-system process: a set of threads that pause and end together. A restart
+ * is a new instance.
+ */
+public final class SimulatedProcess {
+  private final String name;
+  private final VirtualTime time;
+  private final RandomGenerator random;
+  private final List<SimulatedScheduler> schedulers = new ArrayList<>();
+  private final List<ExitListener> exitListeners = new ArrayList<>();
+  private boolean isAlive = true;
+  private boolean isPaused;
+
+  /** Observes the end of a process. */
+  @FunctionalInterface
+  public interface ExitListener {
+    /** {@code isPowerLoss}: sockets were not closed and unsynced writes are at risk. */
+    void onExit(boolean isPowerLoss);
+  }
+
+  public SimulatedProcess(String name, VirtualTime time, RandomGenerator random) {
+    this.name = name;
+    this.time = time;
+    this.random = random;
+  }
+
+  /** Creates a thread on which each task waits for a sample of {@code taskDelay}. */
+  public Scheduler createScheduler(DelayDistribution taskDelay) {
+    SimulatedScheduler scheduler = new SimulatedScheduler(this, time, random, taskDelay);
+    schedulers.add(scheduler);
+    return scheduler;
+  }
+
+  public void addExitListener(ExitListener listener) {
+    exitListeners.add(listener);
+  }
+
+  public boolean isAlive() {
+    return isAlive;
+  }
+
+  public boolean isPaused() {
+    return isPaused;
+  }
+
+  /** SIGSTOP: tasks, timers and messages queue up until {@link #resume}. */
+  public void pause() {
+    isPaused = true;
+  }
+
+  public void resume() {
+    isPaused = false;
+    schedulers.forEach(SimulatedScheduler::scheduleNextTask);
+  }
+
+  /** SIGKILL: peers see closed sockets, and unsynced writes stay in the page cache. */
+  public void kill() {
+    exit(false);
+  }
+
+  /** Ends the process without closing its sockets, and loses or tears its unsynced writes. */
+  public void cutPower() {
+    exit(true);
+  }
+
+  private void exit(boolean isPowerLoss) {
+    if (isAlive) {
+      isAlive = false;
+      List.copyOf(exitListeners).forEach(listener -> listener.onExit(isPowerLoss));
+      exitListeners.clear();
+    }
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}
