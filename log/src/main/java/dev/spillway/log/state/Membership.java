@@ -1,0 +1,111 @@
+package dev.spillway.log.state;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** An immutable view of the cluster's nodes, safe to share between threads. */
+public final class Membership {
+  public static final Membership EMPTY = new Membership(0, List.of());
+
+  private final int epoch;
+  private final List<Member> members;
+  private final List<Member> liveMembers;
+  private final List<Member> activeMembers;
+  private final List<Member> permanentMembers;
+
+  public Membership(int epoch, List<Member> members) {
+    this.epoch = epoch;
+    this.members = members.stream().sorted(Comparator.comparingInt(Member::nodeId)).toList();
+    liveMembers = this.members.stream().filter(Member::isLive).toList();
+    activeMembers = this.members.stream().filter(Member::isActive).toList();
+    permanentMembers = this.members.stream().filter(member -> !member.isDraining()).toList();
+  }
+
+  /** Returns a number that rises with every change. It serves as the Kafka leader epoch. */
+  public int getEpoch() {
+    return epoch;
+  }
+
+  /** Returns every member, live or not, by ascending node id. */
+  public List<Member> getMembers() {
+    return members;
+  }
+
+  public List<Member> getLiveMembers() {
+    return liveMembers;
+  }
+
+  /** Returns the live members that are not draining. */
+  public List<Member> getActiveMembers() {
+    return activeMembers;
+  }
+
+  /** Returns the number of members that are not draining, live or not. */
+  public int getPermanentCount() {
+    return permanentMembers.size();
+  }
+
+  public Optional<Member> findByNodeId(int nodeId) {
+    for (Member member : members) {
+      if (member.nodeId() == nodeId) {
+        return Optional.of(member);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns the member that runs {@code incarnation}, unless the incarnation is fenced. */
+  public Optional<Member> findByIncarnation(int incarnation) {
+    for (Member member : liveMembers) {
+      if (member.incarnation() == incarnation) {
+        return Optional.of(member);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Returns the live owner of a key group, partition or lane. Indexes are dealt round-robin, and
+   * those of a failed node are spread over the survivors while all others stay where they are.
+   *
+   * @throws IllegalStateException if no member is live, which a registered node never sees
+   */
+  public Member getOwner(int index) {
+    List<Member> candidates = activeMembers.isEmpty() ? liveMembers : activeMembers;
+    if (candidates.isEmpty()) {
+      throw new IllegalStateException("no live node can own index " + index);
+    }
+    int homeCount = Math.max(1, permanentMembers.size());
+    if (!permanentMembers.isEmpty()) {
+      Member home = permanentMembers.get(Math.floorMod(index, homeCount));
+      if (home.isLive()) {
+        return home;
+      }
+    }
+    int spread = Math.floorMod(index, homeCount) + Math.floorDiv(index, homeCount);
+    return candidates.get(Math.floorMod(spread, candidates.size()));
+  }
+
+  Membership withMember(Member member) {
+    List<Member> updated = new ArrayList<>(withoutNode(member.nodeId()).members);
+    updated.add(member);
+    return new Membership(epoch + 1, updated);
+  }
+
+  Membership withoutNode(int nodeId) {
+    return new Membership(
+        epoch + 1, members.stream().filter(member -> member.nodeId() != nodeId).toList());
+  }
+
+  static Membership readFrom(WireReader reader) {
+    return new Membership(reader.readVarInt(), reader.readList(Member::readFrom));
+  }
+
+  void writeTo(WireWriter writer) {
+    writer.writeVarInt(epoch).writeList(members, Member::writeTo);
+  }
+}

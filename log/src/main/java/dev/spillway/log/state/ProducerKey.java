@@ -1,0 +1,54 @@
+package dev.spillway.log.state;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import java.nio.charset.StandardCharsets;
+
+/**
+ * Identifies one batch of one producer, so that a retry commits once.
+ *
+ * @param sequence for {@link Kind#KAFKA} the first record's sequence, otherwise the request's
+ */
+public record ProducerKey(Kind kind, long producerId, int epoch, int sequence) {
+  /** A batch of an at-least-once producer. Every attempt counts. */
+  public static final ProducerKey ANONYMOUS = new ProducerKey(Kind.ANONYMOUS, 0, 0, 0);
+
+  /** How a producer numbers its batches. */
+  public enum Kind {
+    ANONYMOUS,
+    /** Per partition, from 0, by record, wrapping at 2^31. */
+    KAFKA,
+    /** Per table, from 0, by request, wrapping at 2^31. */
+    SEQUENCED,
+    /** One request under an idempotency key. */
+    KEYED
+  }
+
+  private static final Kind[] KINDS = Kind.values();
+
+  public static ProducerKey forKafka(long producerId, int epoch, int baseSequence) {
+    return new ProducerKey(Kind.KAFKA, producerId, epoch, baseSequence);
+  }
+
+  public static ProducerKey forSequence(String producerName, int sequence) {
+    return new ProducerKey(Kind.SEQUENCED, hashName(producerName), 0, sequence);
+  }
+
+  public static ProducerKey forIdempotencyKey(String key) {
+    return new ProducerKey(Kind.KEYED, hashName(key), 0, 0);
+  }
+
+  private static long hashName(String name) {
+    java.util.UUID hash = java.util.UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8));
+    return hash.getMostSignificantBits() ^ hash.getLeastSignificantBits();
+  }
+
+  static ProducerKey readFrom(WireReader reader) {
+    return new ProducerKey(
+        reader.readEnum(KINDS), reader.readVarLong(), reader.readVarInt(), reader.readVarInt());
+  }
+
+  void writeTo(WireWriter writer) {
+    writer.writeEnum(kind).writeVarLong(producerId).writeVarInt(epoch).writeVarInt(sequence);
+  }
+}

@@ -1,0 +1,36 @@
+package dev.spillway.server.api;
+
+import dev.spillway.log.state.Member;
+import dev.spillway.log.state.NodeReport;
+import java.util.List;
+
+/**
+ * Cluster-wide state for operators.
+ *
+ * @param sequencerLeader the leader's node id, or -1 when this node knows none
+ * @param timeMillis the sequencer's time
+ * @param isReshaped whether any node runs the burst plan
+ * @param eventCount the events acknowledged in the cluster's life
+ * @param delayMillis the longest time from a window's end to its publication, over the latest
+ *     window of each view, or to now for a window that is overdue
+ */
+public record ClusterStatus(
+    int nodeId,
+    int sequencerLeader,
+    long timeMillis,
+    boolean isReshaped,
+    long planEpoch,
+    int workerCount,
+    long eventCount,
+    long deadLetterCount,
+    long delayMillis,
+    List<NodeStatus> nodes) {
+
+  /**
+   * One node.
+   *
+   * @param eventCount the events that the node's current incarnation has ingested
+   */
+  public record NodeStatus(
+      Member member, boolean isVoter, boolean isDiskFull, NodeReport report, long eventCount) {}
+}

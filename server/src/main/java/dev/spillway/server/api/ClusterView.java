@@ -1,0 +1,19 @@
+package dev.spillway.server.api;
+
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.log.state.ClusterSettings;
+import dev.spillway.log.state.Membership;
+
+/**
+ * An immutable view of the cluster from one node.
+ *
+ * @param isServing whether this node is registered and in contact with the sequencer. When false,
+ *     the other members may be stale, or empty before the first contact
+ */
+public record ClusterView(
+    int nodeId,
+    long clusterId,
+    boolean isServing,
+    ClusterSettings settings,
+    Membership membership,
+    Catalog catalog) {}

@@ -1,0 +1,54 @@
+package dev.spillway.server.api;
+
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.log.ProducerBatch;
+import dev.spillway.log.state.AppendResult;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What the Kafka and HTTP endpoints need from their node. Every method may be called from any
+ * thread. Futures may complete on the node's main loop, so callers must move real work to their own
+ * thread. A future that needs the sequencer fails with {@link UnavailableException} when this node
+ * cannot learn the outcome.
+ */
+public interface NodeService {
+  /** The catalog after a script, and the time from which all of its views count events. */
+  record SqlResult(Catalog catalog, long effectiveMillis) {}
+
+  /** Returns the current view. The call is cheap enough for every request. */
+  ClusterView getCluster();
+
+  /** Returns why {@code /readyz} should fail, or nothing when the node is ready. */
+  Optional<String> getUnreadyReason();
+
+  CompletableFuture<ClusterStatus> getStatus();
+
+  /** Returns an id that no producer has had, or nothing while the node is not registered. */
+  OptionalLong allocateProducerId();
+
+  /** Never fails. Batches that one thread appends are sequenced in that order. */
+  CompletableFuture<AppendResult> append(ProducerBatch batch);
+
+  ResultStreams getResults();
+
+  /** Applies all statements or none. Fails with the planner's {@code SqlException} if invalid. */
+  CompletableFuture<SqlResult> executeSql(String script);
+
+  /** Describes both plan shapes of a view, given by name or by its SQL. */
+  CompletableFuture<String> explain(String viewNameOrSql);
+
+  /** Starts the removal of a node. Completes with false if it is unknown or the last one. */
+  CompletableFuture<Boolean> drainNode(int nodeId);
+
+  /**
+   * Atomically writes to the replicated key-value store; an empty value deletes its key. Completes
+   * with false if the store, which holds 16 MiB, is full.
+   */
+  CompletableFuture<Boolean> putValues(Map<String, String> values);
+
+  /** Returns the entries whose key starts with {@code prefix}, including all completed writes. */
+  CompletableFuture<Map<String, String>> getValues(String prefix);
+}

@@ -1,0 +1,61 @@
+package dev.spillway.server.api;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
+
+/**
+ * Published results, by offset and by window. Every method may be called from any thread; futures
+ * and listeners run on the node's main loop, so callers must move real work to their own thread.
+ *
+ * <p>A stream id is a view's id, {@link #DEAD_LETTERS} or {@link #WINDOW_RECEIPTS}; the last two
+ * have one partition. A future fails with {@link java.util.NoSuchElementException} if the stream,
+ * partition or window does not exist. Another node may be a few milliseconds ahead of this one, so
+ * an offset or window past the end is not an error: wait for it.
+ */
+public interface ResultStreams {
+  int DEAD_LETTERS = -1;
+  int WINDOW_RECEIPTS = -2;
+
+  /** The first retained offset and the offset that the next row will get. */
+  record OffsetRange(long startOffset, long endOffset) {}
+
+  /** An offset and its row's timestamp, which is the last millisecond of the row's window. */
+  record TimedOffset(long offset, long timestampMillis) {}
+
+  /**
+   * Whole Kafka record batches with their final offsets, compressed with zstd or not at all. The
+   * first may start before the requested offset. Empty if that offset is outside {@code range}.
+   */
+  record FetchResult(OffsetRange range, ByteBuffer batches) {}
+
+  /** The start of the oldest retained window, and of the first that is not published yet. */
+  record WindowRange(long startMillis, long endMillis) {}
+
+  /** The receipt of one published window. */
+  record Window(
+      long startMillis, long endMillis, long acknowledgedCount, long deadLetterCount, long rowCount) {}
+
+  /** Consecutive windows, empty ones included. */
+  record WindowPage(WindowRange range, List<Window> windows) {}
+
+  CompletableFuture<OffsetRange> getOffsetRange(int streamId, int partition);
+
+  /** Returns the first row whose timestamp is at least {@code timestampMillis}. */
+  CompletableFuture<Optional<TimedOffset>> findOffset(
+      int streamId, int partition, long timestampMillis);
+
+  /** Returns at once what is published: at least one batch, and no more past {@code maxBytes}. */
+  CompletableFuture<FetchResult> fetch(int streamId, int partition, long offset, int maxBytes);
+
+  /** Returns up to {@code limit} retained windows that start at or after {@code fromMillis}. */
+  CompletableFuture<WindowPage> listWindows(int viewId, long fromMillis, int limit);
+
+  /** Returns all rows of a window: the record batches of each partition that has any, in order. */
+  CompletableFuture<List<ByteBuffer>> readWindow(int viewId, long startMillis);
+
+  /** Calls {@code listener} with a stream's id whenever the stream gains windows or rows. */
+  void addPublishListener(IntConsumer listener);
+}
