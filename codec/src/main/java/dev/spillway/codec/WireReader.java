@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 
 /**
@@ -123,6 +124,10 @@ public final class WireReader {
       elements.add(decoder.apply(this));
     }
     return List.copyOf(elements);
+  }
+
+  public <T> Optional<T> readOptional(Function<WireReader, T> decoder) {
+    return readBoolean() ? Optional.of(decoder.apply(this)) : Optional.empty();
   }
 
   public int remaining() {

@@ -3,6 +3,7 @@ package dev.spillway.codec;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /** Appends values to a growing array. {@link WireReader} reads them back in the same order. */
@@ -94,6 +95,13 @@ public final class WireWriter {
     for (T element : elements) {
       encoder.accept(element, this);
     }
+    return this;
+  }
+
+  /** Writes a flag and, if it is present, the value. */
+  public <T> WireWriter writeOptional(Optional<T> value, BiConsumer<T, WireWriter> encoder) {
+    writeBoolean(value.isPresent());
+    value.ifPresent(present -> encoder.accept(present, this));
     return this;
   }
 

@@ -1,6 +1,5 @@
 package dev.spillway.log.state;
 
-
 /**
  * The verdict on one attempt to append a batch.
  *

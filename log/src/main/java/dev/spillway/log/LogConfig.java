@@ -1,0 +1,75 @@
+package dev.spillway.log;
+
+import dev.spillway.log.state.ClusterSettings;
+import dev.spillway.log.state.NodeAddresses;
+import dev.spillway.transport.Address;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The settings of one node's log.
+ *
+ * @param seeds the internal address of each node that the cluster was created with, by node id. A
+ *     node that is not among them joins through them
+ * @param settings used only if this node creates the cluster
+ * @param reservedDiskBytes free space that input may not use, kept for results, repair and Raft
+ * @param isRecoveryForced makes this node the only voter, from whatever its disk holds. Commits
+ *     that the disk lacks are lost
+ */
+public record LogConfig(
+    int nodeId,
+    NodeAddresses addresses,
+    Map<Integer, Address> seeds,
+    ClusterSettings settings,
+    Timing timing,
+    long reservedDiskBytes,
+    int segmentBytes,
+    int snapshotInterval,
+    boolean isRecoveryForced) {
+
+  public static final long DEFAULT_RESERVED_DISK_BYTES = 512L << 20;
+  public static final int DEFAULT_SEGMENT_BYTES = 8 << 20;
+
+  /** Raft entries between snapshots: about a minute under load. */
+  public static final int DEFAULT_SNAPSHOT_INTERVAL = 8_192;
+
+  /**
+   * Intervals and timeouts, in milliseconds.
+   *
+   * @param chunkIntervalMillis the least time between a node's input chunks
+   * @param entryIntervalMillis the least time between sequencer entries that carry only input
+   * @param electionTimeoutMillis the silence after which voters replace the leader
+   * @param nodeTimeoutMillis the silence after which the leader fences a node
+   */
+  public record Timing(
+      long chunkIntervalMillis,
+      long entryIntervalMillis,
+      long electionTimeoutMillis,
+      long nodeTimeoutMillis) {
+    public static final Timing DEFAULT = new Timing(10, 5, 240, 300);
+
+    /** Returns the longest time between a node's messages to the leader. */
+    public long getHeartbeatMillis() {
+      return Math.max(1, nodeTimeoutMillis / 8);
+    }
+  }
+
+  public LogConfig {
+    seeds = Collections.unmodifiableMap(new TreeMap<>(seeds));
+  }
+
+  public static LogConfig withDefaults(
+      int nodeId, NodeAddresses addresses, Map<Integer, Address> seeds) {
+    return new LogConfig(
+        nodeId,
+        addresses,
+        seeds,
+        ClusterSettings.forNodeCount(seeds.size()),
+        Timing.DEFAULT,
+        DEFAULT_RESERVED_DISK_BYTES,
+        DEFAULT_SEGMENT_BYTES,
+        DEFAULT_SNAPSHOT_INTERVAL,
+        false);
+  }
+}

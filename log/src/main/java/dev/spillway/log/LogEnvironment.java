@@ -1,0 +1,31 @@
+package dev.spillway.log;
+
+import dev.spillway.transport.Clock;
+import dev.spillway.transport.Disk;
+import dev.spillway.transport.PeerNetwork;
+import dev.spillway.transport.Scheduler;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * Everything through which the log touches the outside world. The simulator supplies its own.
+ *
+ * @param mainLoop runs the protocol logic and never blocks
+ * @param consensusLoop runs Raft, and blocks on {@code consensusDisk}
+ * @param inputWriter blocks on {@code chunkDisk} for input chunks
+ * @param resultWriter blocks on {@code chunkDisk} for result chunks
+ * @param chunkReader blocks on reads of {@code chunkDisk}
+ */
+public record LogEnvironment(
+    Clock clock,
+    PeerNetwork network,
+    RandomGenerator random,
+    Scheduler mainLoop,
+    Scheduler consensusLoop,
+    Executor inputWriter,
+    Executor resultWriter,
+    Executor chunkReader,
+    Disk consensusDisk,
+    Disk chunkDisk,
+    PrometheusRegistry registry) {}

@@ -1,0 +1,27 @@
+package dev.spillway.log;
+
+import dev.spillway.log.state.CoverUnit;
+import dev.spillway.log.state.InputChunk;
+import dev.spillway.log.state.PublishedWindows;
+import dev.spillway.log.state.Slice;
+
+/** Observes a {@link ReplicatedLog} on the main loop. */
+public interface LogListener {
+  /**
+   * This node's incarnation has ended, or its state was replaced by a snapshot. Everything derived
+   * from the earlier state is void. {@link #onMembershipChanged} follows once it has a new one.
+   */
+  default void onReset() {}
+
+  /** Called for the input of every node, after the whole entry is applied. */
+  default void onInputCommitted(Slice slice, CoverUnit unit, InputChunk chunk) {}
+
+  /** Called after the entry's input, and after {@link #onReset} if this node was fenced. */
+  default void onMembershipChanged() {}
+
+  /** A stream of the {@link ResultIndex} has new windows. */
+  default void onPublished(int streamId, PublishedWindows windows) {}
+
+  /** Called last for each entry. */
+  default void onEntryApplied() {}
+}

@@ -1,0 +1,84 @@
+package dev.spillway.log.state;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** The committed chunks that are still needed, oldest first. */
+public final class ChunkTable {
+  /** The number of nodes that should hold each chunk. */
+  public static final int REPLICA_COUNT = 3;
+
+  /** An input chunk has one reference for each table that it holds batches of. */
+  private record Entry(ChunkDescriptor descriptor, int referenceCount) {}
+
+  private final Map<Long, Entry> entries = new LinkedHashMap<>();
+
+  public Optional<ChunkDescriptor> find(long chunkId) {
+    return Optional.ofNullable(entries.get(chunkId)).map(Entry::descriptor);
+  }
+
+  public boolean contains(long chunkId) {
+    return entries.containsKey(chunkId);
+  }
+
+  public Stream<ChunkDescriptor> stream() {
+    return entries.values().stream().map(Entry::descriptor);
+  }
+
+  void add(ChunkDescriptor descriptor, int referenceCount) {
+    entries.put(descriptor.chunkId(), new Entry(descriptor, referenceCount));
+  }
+
+  void release(long chunkId) {
+    entries.computeIfPresent(
+        chunkId,
+        (_, entry) ->
+            entry.referenceCount() == 1
+                ? null
+                : new Entry(entry.descriptor(), entry.referenceCount() - 1));
+  }
+
+  /** Adds a replica. Inactive ones are dropped as far as the active ones replace them. */
+  boolean addReplica(long chunkId, int nodeId, Membership membership) {
+    Entry entry = entries.get(chunkId);
+    if (entry == null || membership.findByNodeId(nodeId).isEmpty()) {
+      return false;
+    }
+    ChunkDescriptor old = entry.descriptor();
+    Comparator<Member> preference =
+        Comparator.comparing((Member member) -> member.nodeId() != nodeId)
+            .thenComparing(Member::isDraining)
+            .thenComparing(member -> !member.isLive());
+    List<Integer> replicas =
+        membership.getMembers().stream()
+            .filter(member -> member.nodeId() == nodeId || old.replicas().contains(member.nodeId()))
+            .sorted(preference)
+            .limit(Math.min(REPLICA_COUNT, membership.getPermanentCount()))
+            .map(Member::nodeId)
+            .toList();
+    add(
+        new ChunkDescriptor(chunkId, old.length(), old.checksum(), replicas),
+        entry.referenceCount());
+    return true;
+  }
+
+  void restore(WireReader reader) {
+    for (int count = reader.readCount(); count > 0; count--) {
+      add(ChunkDescriptor.readFrom(reader), reader.readVarInt());
+    }
+  }
+
+  void writeTo(WireWriter writer) {
+    writer.writeVarInt(entries.size());
+    for (Entry entry : entries.values()) {
+      entry.descriptor().writeTo(writer);
+      writer.writeVarInt(entry.referenceCount());
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package dev.spillway.log.state;
+
+import dev.spillway.engine.plan.Catalog;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** A change to the {@link SequencerState}. */
+public sealed interface Command {
+  /** Creates the cluster. Only the first one takes effect. */
+  record Initialize(long clusterId, ClusterSettings settings, List<Member> seeds)
+      implements Command {}
+
+  /** Grants a new incarnation, unless the node has had one since {@code previousIncarnation}. */
+  record Register(int nodeId, long token, int previousIncarnation, NodeAddresses addresses)
+      implements Command {}
+
+  /** Ends an incarnation for ever: its later proposals are ignored and its work moves. */
+  record Fence(int incarnation) implements Command {}
+
+  /** Publishes an incarnation's load. */
+  record Report(int incarnation, NodeReport report, boolean isDiskFull) implements Command {}
+
+  /** Starts the removal of a node. Rejected if it is unknown or the last one. */
+  record Drain(int nodeId) implements Command {}
+
+  /** Removes a draining node. Rejected while it holds a replica or an unfinished cover unit. */
+  record Remove(int nodeId) implements Command {}
+
+  /** Sequences the batches of a durable chunk. */
+  record CommitInput(ChunkDescriptor chunk, List<BatchDescriptor> batches) implements Command {}
+
+  /** Commits a result, unless its group has one. A result without rows has no chunk. */
+  record CommitResult(ResultHeader header, Optional<ChunkDescriptor> chunk) implements Command {}
+
+  /** Records that {@code nodeId} has stored a chunk, and forgets replicas that are not needed. */
+  record AddReplica(long chunkId, int nodeId) implements Command {}
+
+  /** Replaces the catalog. Rejected unless the current version is {@code expectedVersion}. */
+  record UpdateCatalog(long expectedVersion, Catalog catalog) implements Command {}
+
+  /** Decides that a record crashes or hangs its executor. The first reason stands. */
+  record Condemn(int tableId, int partition, long offset, String reason) implements Command {}
+
+  /** Writes to the key-value store; an empty value deletes. Rejected if the store is full. */
+  record PutValues(Map<String, String> values) implements Command {}
+
+  /** Changes nothing. Once it is applied, so is everything that committed before it was sent. */
+  record Barrier() implements Command {}
+}

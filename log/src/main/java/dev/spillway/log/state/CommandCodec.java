@@ -1,0 +1,89 @@
+package dev.spillway.log.state;
+
+import dev.spillway.codec.FormatException;
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.plan.Catalog;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The encoding of {@link Command}: a tag and the fields. Its version is the enclosing entry's. */
+final class CommandCodec {
+  private CommandCodec() {}
+
+  static void write(Command command, WireWriter writer) {
+    switch (command) {
+      case Command.Initialize(long clusterId, ClusterSettings settings, List<Member> seeds) -> {
+        settings.writeTo(writer.writeByte(1).writeLong(clusterId));
+        writer.writeList(seeds, Member::writeTo);
+      }
+      case Command.Register(int nodeId, long token, int previous, NodeAddresses addresses) ->
+          addresses.writeTo(
+              writer.writeByte(2).writeVarInt(nodeId).writeLong(token).writeVarInt(previous));
+      case Command.Fence(int incarnation) -> writer.writeByte(3).writeVarInt(incarnation);
+      case Command.Report(int incarnation, NodeReport report, boolean isDiskFull) -> {
+        report.writeTo(writer.writeByte(4).writeVarInt(incarnation));
+        writer.writeBoolean(isDiskFull);
+      }
+      case Command.Drain(int nodeId) -> writer.writeByte(5).writeVarInt(nodeId);
+      case Command.Remove(int nodeId) -> writer.writeByte(6).writeVarInt(nodeId);
+      case Command.CommitInput(ChunkDescriptor chunk, List<BatchDescriptor> batches) -> {
+        chunk.writeTo(writer.writeByte(7));
+        writer.writeList(batches, BatchDescriptor::writeTo);
+      }
+      case Command.CommitResult(ResultHeader header, Optional<ChunkDescriptor> chunk) -> {
+        header.writeTo(writer.writeByte(8));
+        writer.writeOptional(chunk, ChunkDescriptor::writeTo);
+      }
+      case Command.AddReplica(long chunkId, int nodeId) ->
+          writer.writeByte(9).writeVarLong(chunkId).writeVarInt(nodeId);
+      case Command.UpdateCatalog(long expectedVersion, Catalog catalog) ->
+          catalog.writeTo(writer.writeByte(10).writeVarLong(expectedVersion));
+      case Command.Condemn(int tableId, int partition, long offset, String reason) -> {
+        writer.writeByte(11).writeVarInt(tableId).writeVarInt(partition);
+        writer.writeVarLong(offset).writeString(reason);
+      }
+      case Command.PutValues(Map<String, String> values) ->
+          KeyValueStore.writeEntries(values, writer.writeByte(12));
+      case Command.Barrier() -> writer.writeByte(13);
+    }
+  }
+
+  static Command read(WireReader reader) {
+    int tag = reader.readByte();
+    return switch (tag) {
+      case 1 ->
+          new Command.Initialize(
+              reader.readLong(),
+              ClusterSettings.readFrom(reader),
+              reader.readList(Member::readFrom));
+      case 2 ->
+          new Command.Register(
+              reader.readVarInt(),
+              reader.readLong(),
+              reader.readVarInt(),
+              NodeAddresses.readFrom(reader));
+      case 3 -> new Command.Fence(reader.readVarInt());
+      case 4 ->
+          new Command.Report(
+              reader.readVarInt(), NodeReport.readFrom(reader), reader.readBoolean());
+      case 5 -> new Command.Drain(reader.readVarInt());
+      case 6 -> new Command.Remove(reader.readVarInt());
+      case 7 ->
+          new Command.CommitInput(
+              ChunkDescriptor.readFrom(reader), reader.readList(BatchDescriptor::readFrom));
+      case 8 ->
+          new Command.CommitResult(
+              ResultHeader.readFrom(reader), reader.readOptional(ChunkDescriptor::readFrom));
+      case 9 -> new Command.AddReplica(reader.readVarLong(), reader.readVarInt());
+      case 10 -> new Command.UpdateCatalog(reader.readVarLong(), Catalog.readFrom(reader));
+      case 11 ->
+          new Command.Condemn(
+              reader.readVarInt(), reader.readVarInt(), reader.readVarLong(), reader.readString());
+      case 12 -> new Command.PutValues(KeyValueStore.readEntries(reader));
+      case 13 -> new Command.Barrier();
+      default -> throw new FormatException("unknown sequencer command " + tag);
+    };
+  }
+}

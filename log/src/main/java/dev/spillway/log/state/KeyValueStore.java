@@ -1,0 +1,63 @@
+package dev.spillway.log.state;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** A small replicated map, for consumer groups and their offsets. */
+public final class KeyValueStore {
+  private static final long MAX_CHARACTERS = 16 << 20;
+
+  private final NavigableMap<String, String> entries = new TreeMap<>();
+  private long characterCount;
+
+  /** Returns a copy of the entries whose key starts with {@code prefix}. */
+  public Map<String, String> getByPrefix(String prefix) {
+    Map<String, String> matches = new TreeMap<>();
+    for (Map.Entry<String, String> entry : entries.tailMap(prefix).entrySet()) {
+      if (!entry.getKey().startsWith(prefix)) {
+        break;
+      }
+      matches.put(entry.getKey(), entry.getValue());
+    }
+    return matches;
+  }
+
+  boolean putAll(Map<String, String> values) {
+    long newCount = characterCount;
+    for (Map.Entry<String, String> entry : values.entrySet()) {
+      String key = entry.getKey();
+      newCount += getSize(key, entry.getValue()) - getSize(key, entries.getOrDefault(key, ""));
+    }
+    if (newCount > MAX_CHARACTERS) {
+      return false;
+    }
+    characterCount = newCount;
+    values.forEach((key, value) -> entries.compute(key, (_, _) -> value.isEmpty() ? null : value));
+    return true;
+  }
+
+  private static long getSize(String key, String value) {
+    return value.isEmpty() ? 0 : (long) key.length() + value.length();
+  }
+
+  void writeTo(WireWriter writer) {
+    writeEntries(entries, writer);
+  }
+
+  static void writeEntries(Map<String, String> values, WireWriter writer) {
+    writer.writeList(
+        new TreeMap<>(values).entrySet(),
+        (entry, target) -> target.writeString(entry.getKey()).writeString(entry.getValue()));
+  }
+
+  static Map<String, String> readEntries(WireReader reader) {
+    Map<String, String> values = new TreeMap<>();
+    for (int count = reader.readCount(); count > 0; count--) {
+      values.put(reader.readString(), reader.readString());
+    }
+    return values;
+  }
+}

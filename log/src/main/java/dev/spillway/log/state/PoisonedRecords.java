@@ -1,0 +1,71 @@
+package dev.spillway.log.state;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** Records that are known to crash or hang an executor. Tasks dead-letter them unevaluated. */
+public final class PoisonedRecords {
+  private record Verdict(Command.Condemn record, long timeMillis) {}
+
+  private final Deque<Verdict> verdicts = new ArrayDeque<>();
+  private final Map<List<Integer>, NavigableMap<Long, String>> reasonsByPartition = new HashMap<>();
+
+  public boolean isEmpty() {
+    return verdicts.isEmpty();
+  }
+
+  /** Returns the reason for each condemned offset of a partition. */
+  public NavigableMap<Long, String> getReasons(int tableId, int partition) {
+    NavigableMap<Long, String> reasons = reasonsByPartition.get(List.of(tableId, partition));
+    return reasons == null
+        ? Collections.emptyNavigableMap()
+        : Collections.unmodifiableNavigableMap(reasons);
+  }
+
+  void add(Command.Condemn record, long timeMillis) {
+    NavigableMap<Long, String> reasons =
+        reasonsByPartition.computeIfAbsent(getKey(record), _ -> new TreeMap<>());
+    if (reasons.putIfAbsent(record.offset(), record.reason()) == null) {
+      verdicts.add(new Verdict(record, timeMillis));
+    }
+  }
+
+  /** Forgets the verdicts made before {@code timeMillis}, when no older input remains. */
+  void removeBefore(long timeMillis) {
+    while (!verdicts.isEmpty() && verdicts.getFirst().timeMillis() < timeMillis) {
+      Command.Condemn record = verdicts.removeFirst().record();
+      reasonsByPartition.computeIfPresent(
+          getKey(record),
+          (_, reasons) -> {
+            reasons.remove(record.offset());
+            return reasons.isEmpty() ? null : reasons;
+          });
+    }
+  }
+
+  private static List<Integer> getKey(Command.Condemn record) {
+    return List.of(record.tableId(), record.partition());
+  }
+
+  void restore(WireReader reader) {
+    for (int count = reader.readCount(); count > 0; count--) {
+      add((Command.Condemn) CommandCodec.read(reader), reader.readVarLong());
+    }
+  }
+
+  void writeTo(WireWriter writer) {
+    writer.writeVarInt(verdicts.size());
+    for (Verdict verdict : verdicts) {
+      CommandCodec.write(verdict.record(), writer);
+      writer.writeVarLong(verdict.timeMillis());
+    }
+  }
+}

@@ -1,0 +1,25 @@
+package dev.spillway.log.state;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import java.nio.ByteBuffer;
+
+/**
+ * An encoded {@link Command} under its {@link ProposalId}. It takes effect only if its incarnation
+ * is live and its predecessor has taken effect, so it can be sent any number of times.
+ */
+public record Proposal(long id, ByteBuffer command) {
+  public static Proposal create(long id, Command command) {
+    WireWriter writer = new WireWriter();
+    CommandCodec.write(command, writer);
+    return new Proposal(id, writer.toBuffer());
+  }
+
+  public static Proposal readFrom(WireReader reader) {
+    return new Proposal(reader.readVarLong(), reader.readBuffer());
+  }
+
+  public void writeTo(WireWriter writer) {
+    writer.writeVarLong(id).writeBytes(command);
+  }
+}

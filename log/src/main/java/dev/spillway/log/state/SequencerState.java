@@ -1,0 +1,300 @@
+package dev.spillway.log.state;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.log.state.AppendResult.Status;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * The replicated state machine: order, time, deduplication, windows, membership and catalog. Every
+ * node applies the same entries to its own copy, so applying must be deterministic. Not
+ * thread-safe.
+ */
+public final class SequencerState {
+  private static final int SNAPSHOT_VERSION = 1;
+
+  /** A longer gap between entries is an outage, or a step of the clocks. */
+  private static final long OUTAGE_MILLIS = 10_000;
+
+  /** After an outage nothing expires for this long, so that clients can retry and catch up. */
+  private static final long EXPIRY_DELAY_MILLIS = Duration.ofMinutes(10).toMillis();
+
+  private final NodeTable nodes = new NodeTable();
+  private final ChunkTable chunks = new ChunkTable();
+  private final ResultIndex results = new ResultIndex(chunks);
+  private final WindowTable windows = new WindowTable(chunks, results);
+  private final Deduplication deduplication = new Deduplication();
+  private final PoisonedRecords poisonedRecords = new PoisonedRecords();
+  private final KeyValueStore values = new KeyValueStore();
+  private ClusterSettings settings = ClusterSettings.forNodeCount(1);
+  private Catalog catalog = Catalog.EMPTY;
+  private long catalogVersion;
+  private long clusterId;
+  private long entryCount;
+  private long timeMillis;
+  private long eventCount;
+
+  /** The time against which ages are measured. It stands still for a while after an outage. */
+  private long expiryMillis;
+
+  private long expiryResumeMillis;
+
+  /** Returns 0 until the cluster is created. */
+  public long getClusterId() {
+    return clusterId;
+  }
+
+  /** Returns the number of entries applied, which is the same on all nodes in the same state. */
+  public long getEntryCount() {
+    return entryCount;
+  }
+
+  /** Returns the time of the latest entry. It never decreases. */
+  public long getTimeMillis() {
+    return timeMillis;
+  }
+
+  /** Returns the number of events acknowledged in the cluster's life. */
+  public long getEventCount() {
+    return eventCount;
+  }
+
+  public ClusterSettings getSettings() {
+    return settings;
+  }
+
+  public Catalog getCatalog() {
+    return catalog;
+  }
+
+  /** Returns the number of catalog updates. */
+  public long getCatalogVersion() {
+    return catalogVersion;
+  }
+
+  public Membership getMembership() {
+    return nodes.getMembership();
+  }
+
+  public NodeTable getNodes() {
+    return nodes;
+  }
+
+  public ChunkTable getChunks() {
+    return chunks;
+  }
+
+  public WindowTable getWindows() {
+    return windows;
+  }
+
+  public ResultIndex getResults() {
+    return results;
+  }
+
+  public PoisonedRecords getPoisonedRecords() {
+    return poisonedRecords;
+  }
+
+  public KeyValueStore getValues() {
+    return values;
+  }
+
+  /** Returns whether a chunk may be deleted. That stays true, so a stale state is safe to ask. */
+  public boolean isGarbage(long chunkId) {
+    return !chunks.contains(chunkId) && nodes.isDecided(chunkId);
+  }
+
+  /** Returns whether a draining node holds no replica and no unfinished cover unit. */
+  public boolean isRemovable(Member member) {
+    return member.isDraining()
+        && (!member.isLive()
+            || windows.getSlices().stream()
+                .allMatch(slice -> slice.findUnit(member.incarnation()).isEmpty()))
+        && chunks.stream().noneMatch(chunk -> chunk.replicas().contains(member.nodeId()));
+  }
+
+  public void apply(SequencerEntry entry, StateListener listener) {
+    entryCount++;
+    advanceTime(entry.timeMillis());
+    windows.closeSlices(timeMillis);
+    for (Proposal proposal : entry.proposals()) {
+      long id = proposal.id();
+      if (id == ProposalId.LEADER) {
+        apply(proposal, listener);
+      } else if (nodes
+          .findLive(ProposalId.getIncarnation(id))
+          .filter(live -> live.advance(id))
+          .isPresent()) {
+        listener.onProposalApplied(id, apply(proposal, listener));
+      }
+    }
+    windows.publishWindows(timeMillis, listener);
+    results.expire(settings, expiryMillis, timeMillis);
+    deduplication.expire(expiryMillis);
+    poisonedRecords.removeBefore(
+        windows.getSlices().stream()
+            .findFirst()
+            .map(slice -> slice.startMillis() - 1_000)
+            .orElse(Long.MAX_VALUE));
+  }
+
+  private boolean apply(Proposal proposal, StateListener listener) {
+    return switch (CommandCodec.read(new WireReader(proposal.command()))) {
+      case Command.Initialize command -> initialize(command);
+      case Command.Register command -> clusterId != 0 && nodes.register(command, timeMillis);
+      case Command.Fence(int incarnation) -> nodes.fence(incarnation, timeMillis);
+      case Command.Report command -> nodes.report(command);
+      case Command.Drain(int nodeId) -> nodes.drain(nodeId);
+      case Command.Remove(int nodeId) -> removeNode(nodeId);
+      case Command.CommitInput command -> commitInput(command, listener);
+      case Command.CommitResult command -> windows.addResult(command, timeMillis);
+      case Command.AddReplica(long chunkId, int nodeId) ->
+          chunks.addReplica(chunkId, nodeId, getMembership());
+      case Command.UpdateCatalog command -> updateCatalog(command);
+      case Command.Condemn command -> {
+        poisonedRecords.add(command, timeMillis);
+        yield true;
+      }
+      case Command.PutValues command -> values.putAll(command.values());
+      case Command.Barrier() -> true;
+    };
+  }
+
+  private void advanceTime(long entryMillis) {
+    if (timeMillis != 0 && entryMillis - timeMillis > OUTAGE_MILLIS) {
+      expiryResumeMillis = entryMillis + EXPIRY_DELAY_MILLIS;
+    }
+    timeMillis = Math.max(timeMillis, entryMillis);
+    if (timeMillis >= expiryResumeMillis) {
+      expiryMillis = timeMillis;
+    }
+  }
+
+  private boolean initialize(Command.Initialize command) {
+    if (clusterId != 0) {
+      return false;
+    }
+    clusterId = command.clusterId();
+    settings = command.settings();
+    nodes.addSeeds(command.seeds(), timeMillis);
+    return true;
+  }
+
+  private boolean removeNode(int nodeId) {
+    Optional<Member> member = getMembership().findByNodeId(nodeId).filter(this::isRemovable);
+    member.ifPresent(nodes::remove);
+    return member.isPresent();
+  }
+
+  private boolean updateCatalog(Command.UpdateCatalog command) {
+    if (command.expectedVersion() != catalogVersion) {
+      return false;
+    }
+    catalogVersion++;
+    catalog = command.catalog();
+    windows.applyCatalog(catalog, settings, timeMillis);
+    return true;
+  }
+
+  private boolean commitInput(Command.CommitInput command, StateListener listener) {
+    long chunkId = command.chunk().chunkId();
+    List<AppendResult> verdicts = new ArrayList<>(command.batches().size());
+    Map<Integer, List<InputBatch>> batchesByTable = new TreeMap<>();
+    int byteOffset = 0;
+    for (BatchDescriptor batch : command.batches()) {
+      AppendResult verdict = sequence(batch);
+      verdicts.add(verdict);
+      if (verdict.status() == Status.COMMITTED) {
+        batchesByTable
+            .computeIfAbsent(batch.tableId(), _ -> new ArrayList<>())
+            .add(
+                new InputBatch(
+                    byteOffset,
+                    batch.length(),
+                    batch.partition(),
+                    verdict.baseOffset(),
+                    batch.recordCount()));
+      }
+      byteOffset += batch.length();
+    }
+    if (!batchesByTable.isEmpty()) {
+      chunks.add(command.chunk(), batchesByTable.size());
+    }
+    Incarnation origin = nodes.findLive(ProposalId.getIncarnation(chunkId)).orElseThrow();
+    batchesByTable.forEach(
+        (tableId, batches) -> {
+          InputChunk chunk = InputChunk.create(chunkId, timeMillis, batches);
+          origin.addEvents(chunk.recordCount());
+          eventCount += chunk.recordCount();
+          windows.addInput(tableId, chunk, catalog, listener);
+        });
+    listener.onBatchesSequenced(chunkId, verdicts);
+    return true;
+  }
+
+  private AppendResult sequence(BatchDescriptor batch) {
+    TableInput table = windows.findTable(batch.tableId());
+    if (table == null || !table.hasPartition(batch.partition())) {
+      return AppendResult.reject(
+          Status.UNKNOWN_TABLE,
+          "table "
+              + batch.tableId()
+              + " or its partition "
+              + batch.partition()
+              + " does not exist");
+    }
+    AppendResult verdict =
+        deduplication.sequence(batch, table.getEndOffset(batch.partition()), timeMillis);
+    if (verdict.status() == Status.COMMITTED) {
+      table.advance(batch.partition(), batch.recordCount());
+    }
+    return verdict;
+  }
+
+  public ByteBuffer encodeSnapshot() {
+    WireWriter writer = new WireWriter(1 << 12).writeByte(SNAPSHOT_VERSION).writeLong(clusterId);
+    writer.writeVarLong(entryCount).writeVarLong(timeMillis).writeVarLong(eventCount);
+    writer.writeVarLong(expiryMillis).writeVarLong(expiryResumeMillis).writeVarLong(catalogVersion);
+    settings.writeTo(writer);
+    catalog.writeTo(writer);
+    nodes.writeTo(writer);
+    chunks.writeTo(writer);
+    results.writeTo(writer);
+    windows.writeTo(writer);
+    deduplication.writeTo(writer);
+    poisonedRecords.writeTo(writer);
+    values.writeTo(writer);
+    return writer.toBuffer();
+  }
+
+  public static SequencerState decodeSnapshot(ByteBuffer snapshot) {
+    WireReader reader = new WireReader(snapshot);
+    reader.readVersion("sequencer snapshot", SNAPSHOT_VERSION);
+    SequencerState state = new SequencerState();
+    state.clusterId = reader.readLong();
+    state.entryCount = reader.readVarLong();
+    state.timeMillis = reader.readVarLong();
+    state.eventCount = reader.readVarLong();
+    state.expiryMillis = reader.readVarLong();
+    state.expiryResumeMillis = reader.readVarLong();
+    state.catalogVersion = reader.readVarLong();
+    state.settings = ClusterSettings.readFrom(reader);
+    state.catalog = Catalog.readFrom(reader);
+    state.nodes.restore(reader);
+    state.chunks.restore(reader);
+    state.results.restore(reader);
+    state.windows.restore(reader, state.timeMillis);
+    state.deduplication.restore(reader);
+    state.poisonedRecords.restore(reader);
+    state.values.putAll(KeyValueStore.readEntries(reader));
+    return state;
+  }
+}

@@ -1,0 +1,18 @@
+package dev.spillway.log.state;
+
+import java.util.List;
+
+/** Observes a {@link SequencerState} while it applies an entry. It must not change the state. */
+public interface StateListener {
+  StateListener NONE = new StateListener() {};
+
+  default void onInputCommitted(Slice slice, CoverUnit unit, InputChunk chunk) {}
+
+  /** Gives the verdict on each batch of an input chunk, in order. */
+  default void onBatchesSequenced(long chunkId, List<AppendResult> verdicts) {}
+
+  /** Called once for each proposal of a node, when it is accepted or finally rejected. */
+  default void onProposalApplied(long proposalId, boolean isAccepted) {}
+
+  default void onPublished(int streamId, PublishedWindows windows) {}
+}

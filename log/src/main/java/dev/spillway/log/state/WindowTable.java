@@ -1,0 +1,272 @@
+package dev.spillway.log.state;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.TableDefinition;
+import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.engine.plan.ViewDefinition;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Assigns committed input to slices and windows, and publishes windows in order. */
+public final class WindowTable {
+  private static final long DEAD_LETTER_WINDOW_MILLIS = 1_000;
+
+  private final ChunkTable chunks;
+  private final ResultIndex results;
+  private final NavigableMap<Integer, TableInput> tables = new TreeMap<>();
+  private final NavigableMap<Integer, Output> outputs = new TreeMap<>();
+  private final Set<Slice> slices = new LinkedHashSet<>();
+  private final List<Slice> openSlices = new ArrayList<>();
+
+  WindowTable(ChunkTable chunks, ResultIndex results) {
+    this.chunks = chunks;
+    this.results = results;
+  }
+
+  /** Returns the slices that an unpublished window contains, in the order of their first batch. */
+  public Collection<Slice> getSlices() {
+    return Collections.unmodifiableCollection(slices);
+  }
+
+  /** Returns a new list, by ascending output id and then start. */
+  public List<PendingWindow> getPendingWindows() {
+    List<PendingWindow> windows = new ArrayList<>();
+    outputs.values().forEach(output -> windows.addAll(output.getPendingWindows().values()));
+    return windows;
+  }
+
+  public Optional<PendingWindow> findPendingWindow(int outputId, long startMillis) {
+    return findOutput(outputId).map(output -> output.getPendingWindows().get(startMillis));
+  }
+
+  /** Returns the start of an output's first window that is not published. */
+  public Optional<Long> findNextWindowStart(int outputId) {
+    return findOutput(outputId).map(Output::getNextWindowStart);
+  }
+
+  /** Returns the time from which an output counts events. */
+  public Optional<Long> findFirstWindowStart(int outputId) {
+    return findOutput(outputId).map(Output::getFirstWindowStart);
+  }
+
+  /** Returns the first time after {@code timeMillis} at which a window ends. */
+  public long getNextBoundary(long timeMillis) {
+    long boundary = Long.MAX_VALUE;
+    for (Output output : outputs.values()) {
+      boundary = Math.min(boundary, output.getWindowStart(timeMillis) + output.getWindowMillis());
+    }
+    return boundary;
+  }
+
+  private Optional<Output> findOutput(int outputId) {
+    return Optional.ofNullable(outputs.get(outputId));
+  }
+
+  @Nullable TableInput findTable(int tableId) {
+    return tables.get(tableId);
+  }
+
+  /** Starts the outputs that {@code catalog} adds, and stops those that it drops. */
+  void applyCatalog(Catalog catalog, ClusterSettings settings, long nowMillis) {
+    for (TableDefinition table : catalog.tables()) {
+      if (tables.putIfAbsent(table.id(), new TableInput(settings.partitionCount())) == null) {
+        addOutput(-table.id(), table.name(), table.id(), DEAD_LETTER_WINDOW_MILLIS, 1, nowMillis);
+      }
+    }
+    for (ViewDefinition view : catalog.views()) {
+      if (!outputs.containsKey(view.id())) {
+        int groupCount = settings.getResultGroupCount(view);
+        addOutput(
+            view.id(), view.name(), view.tableId(), view.windowMillis(), groupCount, nowMillis);
+        results.createStream(view.id(), groupCount);
+      }
+    }
+    tables.keySet().retainAll(catalog.tables().stream().map(TableDefinition::id).toList());
+    List<Integer> viewIds = catalog.views().stream().map(ViewDefinition::id).toList();
+    for (Output output : List.copyOf(outputs.tailMap(1).values())) {
+      if (!viewIds.contains(output.getId())) {
+        dropView(output);
+      }
+    }
+  }
+
+  /** The first window is the earliest that has not ended and that no existing slice overlaps. */
+  private void addOutput(
+      int id, String name, int tableId, long windowMillis, int groupCount, long nowMillis) {
+    long lastSliceEnd = Objects.requireNonNull(tables.get(tableId)).getLastSliceEnd();
+    long firstWindow =
+        Math.max(Math.floorDiv(nowMillis, windowMillis), Math.ceilDiv(lastSliceEnd, windowMillis));
+    outputs.put(
+        id, new Output(id, name, tableId, windowMillis, groupCount, firstWindow * windowMillis));
+  }
+
+  private void dropView(Output output) {
+    outputs.remove(output.getId());
+    results.dropStream(output.getId());
+    for (PendingWindow window : output.getPendingWindows().values()) {
+      releaseSlices(window);
+      for (Command.CommitResult result : window.getResults()) {
+        result.chunk().ifPresent(chunk -> chunks.release(chunk.chunkId()));
+      }
+    }
+  }
+
+  void addInput(int tableId, InputChunk chunk, Catalog catalog, StateListener listener) {
+    TableInput table = Objects.requireNonNull(tables.get(tableId));
+    Slice slice = table.findOpenSlice();
+    if (slice == null) {
+      slice = createSlice(tableId, table.getLastSliceEnd(), catalog, chunk.arrivalMillis());
+      addSlice(slice);
+    }
+    listener.onInputCommitted(slice, slice.add(chunk), chunk);
+  }
+
+  private Slice createSlice(int tableId, long earliestStart, Catalog catalog, long nowMillis) {
+    long start = earliestStart;
+    long end = Long.MAX_VALUE;
+    for (Output output : outputs.values()) {
+      if (output.getTableId() == tableId) {
+        start = Math.max(start, output.getWindowStart(nowMillis));
+        end = Math.min(end, output.getWindowStart(nowMillis) + output.getWindowMillis());
+      }
+    }
+    TableDefinition table =
+        catalog.tables().stream().filter(other -> other.id() == tableId).findFirst().orElseThrow();
+    List<ViewDefinition> activeViews =
+        catalog.views().stream()
+            .filter(view -> view.tableId() == tableId)
+            .filter(view -> findFirstWindowStart(view.id()).orElseThrow() <= nowMillis)
+            .toList();
+    return new Slice(new TablePlan(table, activeViews), start, end);
+  }
+
+  /** Adds {@code slice} to each unpublished window that contains it. */
+  private void addSlice(Slice slice) {
+    slices.add(slice);
+    openSlices.add(slice);
+    TableInput table = tables.get(slice.tableId());
+    if (table != null) {
+      table.setOpenSlice(slice);
+    }
+    for (Output output : outputs.values()) {
+      if (output.getTableId() == slice.tableId()
+          && output.getNextWindowStart() <= slice.startMillis()) {
+        output.getOrCreateWindow(slice.startMillis()).addSlice(slice);
+      }
+    }
+  }
+
+  /** Accepts the first result of a group that covers its closed window exactly. */
+  boolean addResult(Command.CommitResult result, long nowMillis) {
+    ResultHeader header = result.header();
+    PendingWindow window =
+        findPendingWindow(header.outputId(), header.windowStartMillis()).orElse(null);
+    if (window == null
+        || window.endMillis() > nowMillis
+        || header.group() >= window.getResultGroupCount()
+        || window.hasResult(header.group())
+        || header.recordCount() != window.getRecordCount()) {
+      return false;
+    }
+    window.addResult(result);
+    result.chunk().ifPresent(chunk -> chunks.add(chunk, 1));
+    return true;
+  }
+
+  void closeSlices(long nowMillis) {
+    openSlices.forEach(slice -> slice.closeIfEnded(nowMillis));
+    openSlices.removeIf(Slice::isClosed);
+  }
+
+  void publishWindows(long nowMillis, StateListener listener) {
+    for (Output output : outputs.values()) {
+      publishWindows(output, nowMillis, listener);
+    }
+    // A dropped table's dead letters are still published.
+    outputs
+        .headMap(0)
+        .values()
+        .removeIf(
+            output ->
+                !tables.containsKey(output.getTableId()) && output.getPendingWindows().isEmpty());
+  }
+
+  private void publishWindows(Output output, long nowMillis, StateListener listener) {
+    long openStart = output.getWindowStart(nowMillis);
+    while (output.getNextWindowStart() < openStart) {
+      Map.Entry<Long, PendingWindow> first = output.getPendingWindows().firstEntry();
+      if (first == null || first.getKey() > output.getNextWindowStart()) {
+        long emptyEnd = first == null ? openStart : first.getKey();
+        long windowCount = (emptyEnd - output.getNextWindowStart()) / output.getWindowMillis();
+        results.publish(output, windowCount, List.of(), nowMillis, listener);
+        output.advance(windowCount);
+        continue;
+      }
+      PendingWindow window = first.getValue();
+      if (window.getResults().size() < window.getResultGroupCount()) {
+        return;
+      }
+      results.publish(output, 1, window.getResults(), nowMillis, listener);
+      output.advance(1);
+      releaseSlices(window);
+    }
+  }
+
+  private void releaseSlices(PendingWindow window) {
+    for (Slice slice : window.getSlices()) {
+      if (slice.release()) {
+        slices.remove(slice);
+        slice.listChunks().forEach(chunk -> chunks.release(chunk.chunkId()));
+      }
+    }
+  }
+
+  void restore(WireReader reader, long nowMillis) {
+    for (int count = reader.readCount(); count > 0; count--) {
+      tables.put(reader.readVarInt(), TableInput.readFrom(reader));
+    }
+    reader.readList(Output::readFrom).forEach(output -> outputs.put(output.getId(), output));
+    List<TablePlan> plans = reader.readList(TablePlan::readFrom);
+    for (int count = reader.readCount(); count > 0; count--) {
+      Slice slice =
+          new Slice(plans.get(reader.readVarInt()), reader.readVarLong(), reader.readVarLong());
+      reader.readList(InputChunk::readFrom).forEach(slice::add);
+      addSlice(slice);
+    }
+    closeSlices(nowMillis);
+    for (Command command : reader.readList(CommandCodec::read)) {
+      Command.CommitResult result = (Command.CommitResult) command;
+      ResultHeader header = result.header();
+      findPendingWindow(header.outputId(), header.windowStartMillis())
+          .orElseThrow()
+          .addResult(result);
+    }
+  }
+
+  void writeTo(WireWriter writer) {
+    writer.writeVarInt(tables.size());
+    tables.forEach((tableId, table) -> table.writeTo(writer.writeVarInt(tableId)));
+    writer.writeList(outputs.values(), Output::writeTo);
+    List<TablePlan> plans = slices.stream().map(Slice::plan).distinct().toList();
+    writer.writeList(plans, TablePlan::writeTo).writeVarInt(slices.size());
+    for (Slice slice : slices) {
+      writer.writeVarInt(plans.indexOf(slice.plan())).writeVarLong(slice.startMillis());
+      writer.writeVarLong(slice.endMillis()).writeList(slice.listChunks(), InputChunk::writeTo);
+    }
+    writer.writeList(
+        getPendingWindows().stream().flatMap(window -> window.getResults().stream()).toList(),
+        CommandCodec::write);
+  }
+}
