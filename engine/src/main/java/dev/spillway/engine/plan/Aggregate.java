@@ -7,7 +7,7 @@ import dev.spillway.codec.WireWriter;
  * One aggregate of a view.
  *
  * @param argument record expression, evaluated only where {@code filter} is TRUE
- * @param filter BOOLEAN record expression; {@link Expression#TRUE} without a FILTER clause
+ * @param filter BOOLEAN record expression; {@link Expression.Literal#TRUE} without a FILTER clause
  * @param type the result type
  */
 public record Aggregate(

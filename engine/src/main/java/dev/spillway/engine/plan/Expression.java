@@ -16,8 +16,6 @@ import org.jspecify.annotations.Nullable;
  * whole expression NULL.
  */
 public sealed interface Expression {
-  Expression TRUE = new Literal(DataType.BOOLEAN, true);
-
   DataType type();
 
   /** Returns the operands; empty for a leaf. */
@@ -39,7 +37,9 @@ public sealed interface Expression {
    * @param value null, Boolean, Long (INT, BIGINT and TIMESTAMP), Double, String, or BigDecimal
    *     with the scale of {@code type}
    */
-  record Literal(DataType type, @Nullable Object value) implements Expression {}
+  record Literal(DataType type, @Nullable Object value) implements Expression {
+    public static final Literal TRUE = new Literal(DataType.BOOLEAN, true);
+  }
 
   /** The value of {@code TableDefinition.columns().get(index)}. */
   record ColumnReference(DataType type, int index) implements Expression {}

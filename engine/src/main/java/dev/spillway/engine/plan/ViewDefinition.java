@@ -12,10 +12,10 @@ import java.util.stream.IntStream;
  * <p>A group exists only if a record passed {@code filter}, also in a view without group keys.
  *
  * @param sql the CREATE VIEW statement
- * @param filter BOOLEAN record expression; {@link Expression#TRUE} without a WHERE clause
+ * @param filter BOOLEAN record expression; {@link Expression.Literal#TRUE} without a WHERE clause
  * @param groupKeys record expressions, without the window bounds; NULL is a group
  * @param aggregates distinct aggregates; may be empty
- * @param having BOOLEAN group expression; {@link Expression#TRUE} without a HAVING clause
+ * @param having BOOLEAN group expression; {@link Expression.Literal#TRUE} without a HAVING clause
  * @param outputs group expressions: the members of each result row, in order
  */
 public record ViewDefinition(
