@@ -1,0 +1,65 @@
+package dev.spillway.transport;
+
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * A {@link Scheduler} on a single-threaded executor: a plain thread or a Netty event loop. Tasks
+ * that are submitted after the executor has shut down are dropped.
+ */
+public final class ExecutorScheduler implements Scheduler {
+  private final ScheduledExecutorService executor;
+  private final Consumer<Throwable> errorHandler;
+
+  /** {@code errorHandler} receives what a task throws; in production it halts the process. */
+  public ExecutorScheduler(ScheduledExecutorService executor, Consumer<Throwable> errorHandler) {
+    this.executor = executor;
+    this.errorHandler = errorHandler;
+  }
+
+  /** Returns a scheduler on a new daemon thread, for work that blocks or takes long. */
+  public static ExecutorScheduler startThread(String name, Consumer<Throwable> errorHandler) {
+    ScheduledThreadPoolExecutor executor =
+        new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().name(name).daemon().factory());
+    executor.setRemoveOnCancelPolicy(true);
+    executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    return new ExecutorScheduler(executor, errorHandler);
+  }
+
+  public ScheduledExecutorService getExecutor() {
+    return executor;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    try {
+      executor.execute(() -> runGuarded(task));
+    } catch (RejectedExecutionException ignored) {
+      // The process is shutting down.
+    }
+  }
+
+  @Override
+  public Cancellable schedule(long delayNanos, Runnable task) {
+    try {
+      Future<?> future =
+          executor.schedule(() -> runGuarded(task), delayNanos, TimeUnit.NANOSECONDS);
+      return () -> future.cancel(false);
+    } catch (RejectedExecutionException e) {
+      return () -> {};
+    }
+  }
+
+  /** Runs {@code task} at once. The caller must be on this scheduler's thread. */
+  public void runGuarded(Runnable task) {
+    try {
+      task.run();
+    } catch (Throwable error) {
+      errorHandler.accept(error);
+    }
+  }
+}

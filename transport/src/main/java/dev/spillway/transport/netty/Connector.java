@@ -1,0 +1,110 @@
+package dev.spillway.transport.netty;
+
+import dev.spillway.transport.Address;
+import dev.spillway.transport.security.Credential;
+import dev.spillway.transport.security.Handshake;
+import dev.spillway.transport.security.TlsSettings;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslHandler;
+import java.net.InetSocketAddress;
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import java.util.concurrent.Executor;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import org.jspecify.annotations.Nullable;
+
+/** Opens and authenticates outgoing connections. */
+final class Connector {
+  /** Shorter than TCP's first SYN retransmission, so a new attempt soon follows a partition. */
+  private static final int CONNECT_TIMEOUT_MILLIS = 500;
+
+  private static final int HANDSHAKE_TIMEOUT_MILLIS = 3_000;
+
+  /** Name resolution blocks, so it must stay off the event loops. */
+  private static final Executor RESOLVER = task -> Thread.ofVirtual().name("resolver").start(task);
+
+  private final Credential credential;
+  private final @Nullable SSLContext tls;
+
+  Connector(Credential credential, @Nullable SSLContext tls) {
+    this.credential = credential;
+    this.tls = tls;
+  }
+
+  /** Reports the outcome to {@code session} on {@code loop}, never inside this call. */
+  void connect(EventLoop loop, Address address, byte[] attachment, Session session) {
+    RESOLVER.execute(
+        () -> {
+          InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
+          ClientHandler handler =
+              new ClientHandler(new Handshake.Client(credential, attachment), session);
+          Channel channel =
+              new Bootstrap()
+                  .group(loop)
+                  .channel(EventLoops.getChannelClass())
+                  .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                  .disableResolver()
+                  .handler(createInitializer(address, handler))
+                  .connect(resolved)
+                  .channel();
+          channel.closeFuture().addListener(closed -> session.onClosed(channel));
+        });
+  }
+
+  private ChannelInitializer<Channel> createInitializer(Address address, ClientHandler handler) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        SocketOptions.configure(channel);
+        if (tls != null) {
+          SSLEngine engine = tls.createSSLEngine(address.host(), address.port());
+          engine.setUseClientMode(true);
+          engine.setSSLParameters(TlsSettings.createClientParameters());
+          channel.pipeline().addLast(new SslHandler(engine));
+        }
+        channel.pipeline().addLast(handler);
+      }
+    };
+  }
+
+  private static final class ClientHandler extends FrameHandler {
+    private final Handshake.Client handshake;
+    private final Session session;
+
+    ClientHandler(Handshake.Client handshake, Session session) {
+      this.handshake = handshake;
+      this.session = session;
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      startHandshakeTimeout(context.channel(), HANDSHAKE_TIMEOUT_MILLIS);
+      sendHandshakeFrame(context.channel(), handshake.getHello());
+    }
+
+    @Override
+    void onHandshakeFrame(Channel channel, ByteBuffer challenge) throws ProtocolException {
+      sendHandshakeFrame(channel, handshake.answerChallenge(challenge));
+      markAuthenticated();
+      session.onAuthenticated(channel);
+    }
+
+    @Override
+    void onMessage(Channel channel, ByteBuffer message) {
+      session.onMessage(channel, message);
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+      if (context.channel().isWritable()) {
+        session.onWritable();
+      }
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package dev.spillway.transport.netty;
+
+import dev.spillway.transport.Connection;
+import dev.spillway.transport.ConnectionListener;
+import dev.spillway.transport.ExecutorScheduler;
+import dev.spillway.transport.PeerNetwork;
+import dev.spillway.transport.Role;
+import dev.spillway.transport.Scheduler;
+import dev.spillway.transport.security.TlsSettings;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslHandler;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import org.jspecify.annotations.Nullable;
+
+/** A node's event loops and its internal port, which serves peers, launchers and workers. */
+public final class NettyTransport implements AutoCloseable {
+  private static final int MAX_CONNECTION_COUNT = 8192;
+
+  private final TransportSettings settings;
+  private final Consumer<Throwable> errorHandler;
+  private final List<EventLoopGroup> groups = new CopyOnWriteArrayList<>();
+  private final AtomicInteger connectionCount = new AtomicInteger();
+  private final @Nullable SSLContext serverTls;
+  private final ExecutorScheduler mainLoop;
+  private final NettyPeerNetwork peerNetwork;
+
+  /** {@code errorHandler} receives what a task or a listener throws. */
+  public NettyTransport(
+      TransportSettings settings, PrometheusRegistry registry, Consumer<Throwable> errorHandler)
+      throws IOException {
+    this.settings = settings;
+    this.errorHandler = errorHandler;
+    TlsSettings tls = settings.tls();
+    serverTls = tls == null ? null : tls.createServerContext();
+    Connector connector =
+        new Connector(
+            settings.secret().getCredential(Role.NODE),
+            tls == null ? null : TlsSettings.createClientContext(tls.caFile()));
+    mainLoop = startLoop("main-loop");
+    peerNetwork =
+        new NettyPeerNetwork(settings, mainLoop, connector, new TransportMetrics(registry));
+  }
+
+  public Scheduler getMainLoop() {
+    return mainLoop;
+  }
+
+  public PeerNetwork getPeerNetwork() {
+    return peerNetwork;
+  }
+
+  /** Starts another event loop. It serves the sockets of the peer channels that listen on it. */
+  public ExecutorScheduler startLoop(String name) {
+    EventLoopGroup group = EventLoops.createGroup(name, 1);
+    groups.add(group);
+    return new ExecutorScheduler(group.next(), errorHandler);
+  }
+
+  /**
+   * Opens the internal port. Call it after every peer channel has its listener. The acceptors run
+   * on the main loop for each process that has authenticated.
+   */
+  public void bind(
+      Function<Connection, ConnectionListener> workerAcceptor,
+      Function<Connection, ConnectionListener> launcherAcceptor)
+      throws IOException {
+    ServerHandler.RouteFinder routeFinder =
+        handshake ->
+            switch (handshake.getClientRole()) {
+              case NODE -> peerNetwork.findRoute(PeerHello.readFrom(handshake.readAttachment()));
+              case WORKER -> createMainLoopRoute(workerAcceptor);
+              case LAUNCHER -> createMainLoopRoute(launcherAcceptor);
+            };
+    ServerBootstrap bootstrap =
+        new ServerBootstrap()
+            .group(getMainEventLoop())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    acceptChannel(channel, routeFinder);
+                  }
+                });
+    EventLoops.bind(bootstrap, settings.bindAddress());
+  }
+
+  /** Closes every socket and stops the event loops. Must not be called on one of them. */
+  @Override
+  public void close() {
+    for (EventLoopGroup group : groups) {
+      group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+    }
+  }
+
+  private EventLoop getMainEventLoop() {
+    return (EventLoop) mainLoop.getExecutor();
+  }
+
+  private void acceptChannel(Channel channel, ServerHandler.RouteFinder routeFinder) {
+    channel.closeFuture().addListener(closed -> connectionCount.decrementAndGet());
+    if (connectionCount.incrementAndGet() > MAX_CONNECTION_COUNT) {
+      RefusalLog.warn(
+          channel.remoteAddress(),
+          new ProtocolException("the internal port has " + MAX_CONNECTION_COUNT + " connections"));
+      FrameHandler.closeChannel(channel);
+      return;
+    }
+    SocketOptions.configure(channel);
+    if (serverTls != null) {
+      SSLEngine engine = serverTls.createSSLEngine();
+      engine.setUseClientMode(false);
+      channel.pipeline().addLast(new SslHandler(engine));
+    }
+    channel.pipeline().addLast(new ServerHandler(settings.secret(), routeFinder));
+  }
+
+  private ServerHandler.Route createMainLoopRoute(
+      Function<Connection, ConnectionListener> acceptor) {
+    return new ServerHandler.Route(getMainEventLoop(), new NettyConnection(mainLoop, acceptor));
+  }
+}

@@ -1,0 +1,91 @@
+package dev.spillway.transport.netty;
+
+import dev.spillway.transport.Address;
+import dev.spillway.transport.ExecutorScheduler;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import java.nio.ByteBuffer;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The outgoing connection of one channel to one peer. It connects when there is something to send.
+ * Messages wait for the current attempt, and are dropped if it fails.
+ */
+final class PeerLink implements Session {
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final ExecutorScheduler loop;
+  private final Connector connector;
+  private final PeerHello hello;
+  private final Supplier<Address> address;
+  private final SendQueue queue;
+  private @Nullable Channel channel;
+
+  /** True from the start of an attempt until the retry delay after its connection has closed. */
+  private boolean started;
+
+  PeerLink(
+      ExecutorScheduler loop, Connector connector, PeerHello hello, Supplier<Address> address) {
+    this.loop = loop;
+    this.connector = connector;
+    this.hello = hello;
+    this.address = address;
+    queue = new SendQueue(loop, this::flush);
+  }
+
+  /** Returns false if the message was dropped because the queue is full. Thread-safe. */
+  boolean send(ByteBuffer... parts) {
+    return queue.offer(parts);
+  }
+
+  /** Closes the connection, so that the next message uses the current address. Thread-safe. */
+  void disconnect() {
+    loop.execute(
+        () -> {
+          if (channel != null) {
+            FrameHandler.closeChannel(channel);
+          }
+        });
+  }
+
+  @Override
+  public void onAuthenticated(Channel authenticated) {
+    SocketOptions.enableUnacknowledgedTimeout(authenticated);
+    channel = authenticated;
+    flush();
+  }
+
+  @Override
+  public void onMessage(Channel source, ByteBuffer message) {
+    FrameHandler.closeChannel(source); // Peers answer on their own links.
+  }
+
+  @Override
+  public void onWritable() {
+    loop.execute(this::flush);
+  }
+
+  @Override
+  public void onClosed(Channel closed) {
+    long delayNanos = channel == null ? RETRY_DELAY_NANOS : 0;
+    channel = null;
+    queue.clear();
+    loop.schedule(
+        delayNanos,
+        () -> {
+          started = false;
+          flush();
+        });
+  }
+
+  private void flush() {
+    if (channel != null) {
+      queue.writeTo(channel);
+    } else if (!started && !queue.isEmpty()) {
+      started = true;
+      connector.connect((EventLoop) loop.getExecutor(), address.get(), hello.toArray(), this);
+    }
+  }
+}

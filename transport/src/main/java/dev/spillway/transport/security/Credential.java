@@ -1,0 +1,35 @@
+package dev.spillway.transport.security;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import dev.spillway.transport.Role;
+import java.util.HexFormat;
+
+/** A key that proves one role and subject. The cluster secret cannot be recovered from it. */
+public final class Credential {
+  private static final int FORMAT_VERSION = 1;
+
+  final Role role;
+  final String subject;
+  final byte[] key;
+
+  Credential(Role role, String subject, byte[] key) {
+    this.role = role;
+    this.subject = subject;
+    this.key = key;
+  }
+
+  /** Reverses {@link #encode}. */
+  public static Credential decode(String text) {
+    WireReader reader = new WireReader(HexFormat.of().parseHex(text));
+    reader.readVersion("credential", FORMAT_VERSION);
+    return new Credential(reader.readEnum(Role.values()), reader.readString(), reader.readBytes());
+  }
+
+  /** Returns secret text for a child's environment. Other users can read a command line. */
+  public String encode() {
+    WireWriter writer = new WireWriter().writeByte(FORMAT_VERSION);
+    return HexFormat.of()
+        .formatHex(writer.writeEnum(role).writeString(subject).writeBytes(key).toArray());
+  }
+}

@@ -1,0 +1,86 @@
+package dev.spillway.transport.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.spillway.transport.Role;
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class HandshakeTest {
+  private final ClusterSecret secret = ClusterSecret.of(ClusterSecret.generateText() + "\r\n");
+
+  @Test
+  void authenticatesBothSidesAndCarriesTheAttachment() throws Exception {
+    Credential credential = Credential.decode(secret.createWorkerCredential().encode());
+    Handshake.Client client = new Handshake.Client(credential, new byte[] {42});
+    Handshake.Server server = new Handshake.Server(secret, client.getHello());
+
+    server.checkResponse(client.answerChallenge(server.getChallenge()));
+
+    assertThat(server.getClientRole()).isEqualTo(Role.WORKER);
+    assertThat(server.readAttachment().readByte()).isEqualTo(42);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NODE", "LAUNCHER"})
+  void aWorkerKeyProvesNoOtherRole(Role claimedRole) {
+    Credential worker = secret.createWorkerCredential();
+    Handshake.Client client = createClient(new Credential(claimedRole, worker.subject, worker.key));
+    assertThatThrownBy(() -> runHandshake(client, client.getHello()))
+        .hasMessageContaining("authentication failed");
+  }
+
+  @Test
+  void aResponseIsValidForOneConnectionOnly() throws Exception {
+    Handshake.Client client = createClient(secret.getCredential(Role.NODE));
+    ByteBuffer response =
+        client.answerChallenge(new Handshake.Server(secret, client.getHello()).getChallenge());
+    Handshake.Server second = new Handshake.Server(secret, client.getHello());
+    assertThatThrownBy(() -> second.checkResponse(response)).isInstanceOf(ProtocolException.class);
+  }
+
+  @Test
+  void theServersProofIsNotAValidResponse() throws Exception {
+    Handshake.Server server =
+        new Handshake.Server(secret, createClient(secret.getCredential(Role.NODE)).getHello());
+    ByteBuffer challenge = server.getChallenge();
+    assertThatThrownBy(() -> server.checkResponse(challenge.position(challenge.limit() - 32)))
+        .isInstanceOf(ProtocolException.class);
+  }
+
+  @Test
+  void refusesEveryAlteredOrTruncatedHello() {
+    Handshake.Client client = createClient(secret.createWorkerCredential());
+    for (int index = 0; index < client.getHello().remaining(); index++) {
+      ByteBuffer truncated = client.getHello().limit(index);
+      assertThatThrownBy(() -> runHandshake(client, truncated))
+          .isInstanceOf(ProtocolException.class);
+      for (int bit = 0; bit < Byte.SIZE; bit++) {
+        ByteBuffer altered =
+            ByteBuffer.allocate(client.getHello().remaining()).put(client.getHello()).flip();
+        altered.put(index, (byte) (altered.get(index) ^ (1 << bit)));
+        assertThatThrownBy(() -> runHandshake(client, altered))
+            .isInstanceOf(ProtocolException.class);
+      }
+    }
+  }
+
+  @Test
+  void refusesAShortSecret() {
+    assertThatThrownBy(() -> ClusterSecret.of("short"))
+        .hasMessage("the cluster secret has 5 characters, expected at least 32");
+  }
+
+  private static Handshake.Client createClient(Credential credential) {
+    return new Handshake.Client(credential, new byte[] {1, 2, 3});
+  }
+
+  private void runHandshake(Handshake.Client client, ByteBuffer hello) throws ProtocolException {
+    Handshake.Server server = new Handshake.Server(secret, hello);
+    server.checkResponse(client.answerChallenge(server.getChallenge()));
+  }
+}
