@@ -1,0 +1,98 @@
+package dev.spillway.sql;
+
+import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.Expression.Call;
+import dev.spillway.engine.plan.ScalarFunction;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
+
+/** The built-in scalar functions and operators whose operands are all ordinary expressions. */
+final class BuiltinFunctions {
+  static final int UNBOUNDED = Integer.MAX_VALUE;
+
+  private static final Set<String> NON_DETERMINISTIC =
+      Set.of(
+          "RAND",
+          "RANDOM",
+          "RAND_INTEGER",
+          "UUID",
+          "NOW",
+          "LOCALTIME",
+          "LOCALTIMESTAMP",
+          "CURRENT_DATE",
+          "CURRENT_TIME",
+          "CURRENT_TIMESTAMP",
+          "CURRENT_ROW_TIMESTAMP",
+          "UNIX_TIMESTAMP");
+
+  private static final BuiltinFunctions INSTANCE = new BuiltinFunctions();
+
+  /** {@code lowering} checks the operand types and returns the call in the runtime's functions. */
+  record Builtin(int minArity, int maxArity, Function<Arguments, Expression> lowering) {}
+
+  private final Map<String, Builtin> builtins = new HashMap<>();
+
+  private BuiltinFunctions() {
+    LogicFunctions.register(this);
+    NumericFunctions.register(this);
+    StringFunctions.register(this);
+    TimeFunctions.register(this);
+  }
+
+  /** {@code name} is in upper case. */
+  static @Nullable Builtin find(String name) {
+    return INSTANCE.builtins.get(name);
+  }
+
+  static void checkDeterministic(SqlNode node, String name) {
+    if (NON_DETERMINISTIC.contains(name)) {
+      throw new SqlException(
+          node, name + " is not deterministic: a retried task must compute the same result");
+    }
+  }
+
+  static void checkArity(SqlCall call, int minArity, int maxArity) {
+    int count = call.operandCount();
+    if (count < minArity || count > maxArity) {
+      String expected =
+          minArity == maxArity
+              ? String.valueOf(minArity)
+              : minArity + (maxArity == UNBOUNDED ? " or more" : " to " + maxArity);
+      throw new SqlException(
+          call,
+          "the argument count of %s is %d, expected %s"
+              .formatted(ExpressionBinder.getName(call), count, expected));
+    }
+  }
+
+  void add(String name, int minArity, int maxArity, Function<Arguments, Expression> lowering) {
+    builtins.put(name, new Builtin(minArity, maxArity, lowering));
+  }
+
+  /** Adds a function that the runtime implements with a fixed signature. */
+  void add(String name, ScalarFunction function, DataType result, DataType... parameters) {
+    add(
+        name,
+        parameters.length,
+        parameters.length,
+        arguments ->
+            new Call(
+                result,
+                function,
+                IntStream.range(0, parameters.length)
+                    .mapToObj(index -> arguments.get(index, parameters[index]))
+                    .toList()));
+  }
+
+  void addAlias(String alias, String name) {
+    builtins.put(alias, Objects.requireNonNull(builtins.get(name)));
+  }
+}

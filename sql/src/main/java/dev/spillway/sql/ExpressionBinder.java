@@ -1,0 +1,288 @@
+package dev.spillway.sql;
+
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.Expression.Call;
+import dev.spillway.engine.plan.Expression.ColumnReference;
+import dev.spillway.engine.plan.FunctionDefinition;
+import dev.spillway.engine.plan.ScalarFunction;
+import dev.spillway.engine.plan.TypeKind;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.calcite.sql.SqlBasicTypeNameSpec;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlDataTypeSpec;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlIntervalQualifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.fun.SqlCase;
+import org.apache.calcite.sql.fun.SqlLikeOperator;
+import org.apache.calcite.sql.fun.SqlLiteralChainOperator;
+import org.apache.calcite.sql.fun.SqlTrimFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves the names in a scalar expression, checks its types and lowers it to the plan model. */
+final class ExpressionBinder {
+  /** Binds the nodes whose meaning depends on the clause: aggregates, group keys, ROW_NUMBER. */
+  interface ClauseRule {
+    /** Returns null for a node that is bound as usual. */
+    @Nullable Expression bind(SqlNode node);
+  }
+
+  private static final Set<String> UNSUPPORTED_AGGREGATES =
+      Set.of(
+          "APPROX_COUNT_DISTINCT",
+          "ARRAY_AGG",
+          "COLLECT",
+          "FIRST_VALUE",
+          "LAST_VALUE",
+          "LISTAGG",
+          "PERCENTILE",
+          "STDDEV",
+          "STDDEV_POP",
+          "STDDEV_SAMP",
+          "VARIANCE",
+          "VAR_POP",
+          "VAR_SAMP");
+
+  private final Catalog catalog;
+  private final UserFunctions userFunctions;
+  private final Scope scope;
+  private final ClauseRule rule;
+  private int depth;
+
+  ExpressionBinder(Catalog catalog, UserFunctions userFunctions, Scope scope) {
+    this(catalog, userFunctions, scope, node -> null);
+  }
+
+  private ExpressionBinder(
+      Catalog catalog, UserFunctions userFunctions, Scope scope, ClauseRule rule) {
+    this.catalog = catalog;
+    this.userFunctions = userFunctions;
+    this.scope = scope;
+    this.rule = rule;
+  }
+
+  static String getName(SqlCall call) {
+    return call.getOperator().getName().toUpperCase(Locale.ROOT);
+  }
+
+  /** Returns a binder that tries {@code newRule} before the rules of this one. */
+  ExpressionBinder withRule(ClauseRule newRule) {
+    return new ExpressionBinder(
+        catalog,
+        userFunctions,
+        scope,
+        node -> {
+          Expression bound = newRule.bind(node);
+          return bound != null ? bound : rule.bind(node);
+        });
+  }
+
+  /** Binds a scalar that has no expected type. */
+  Expression bindValue(SqlNode node) {
+    return bindArguments("the expression", List.of(node)).getValue(0);
+  }
+
+  Expression bindCondition(String clause, SqlNode node) {
+    return bindArguments(clause, List.of(node)).getBoolean(0);
+  }
+
+  /** Binds a scalar or a ROW column. */
+  Expression bindValueOrRow(SqlNode node) {
+    return new Arguments("the expression", List.of(node), List.of(bind(node))).getValue(0);
+  }
+
+  Arguments bindArguments(String name, List<SqlNode> nodes) {
+    List<Expression> values = new ArrayList<>();
+    for (SqlNode node : nodes) {
+      Expression value = bind(node);
+      if (value instanceof ColumnReference && value.type().kind() == TypeKind.ROW) {
+        throw new SqlException(node, "column " + node + " is a ROW; select one of its members");
+      }
+      values.add(value);
+    }
+    return new Arguments(name, nodes, values);
+  }
+
+  private Expression bind(SqlNode node) {
+    SizeLimit.checkDepth(node, ++depth);
+    Expression bound = rule.bind(node);
+    if (bound == null) {
+      bound =
+          switch (node) {
+            case SqlLiteral literal -> Literals.bind(literal);
+            case SqlIdentifier name when !name.isStar() -> scope.resolve(name).expression();
+            case SqlCall call -> bindCall(call);
+            default -> throw new SqlException(node, node + " is not a value");
+          };
+    }
+    SizeLimit.check(node, List.of(bound));
+    depth--;
+    return bound;
+  }
+
+  private Expression bindCall(SqlCall call) {
+    if (call.isA(SqlKind.QUERY) || call.getKind() == SqlKind.EXISTS) {
+      throw new SqlException(call, "a subquery is supported only in FROM");
+    }
+    List<SqlNode> operands = call.getOperandList();
+    return switch (call.getKind()) {
+      case AND -> Expressions.conjoin(bindChain(call));
+      case OR -> Expressions.disjoin(bindChain(call));
+      case IS_NULL, IS_NOT_NULL ->
+          Expressions.negateIf(
+              call.getKind() == SqlKind.IS_NOT_NULL,
+              Expressions.callBoolean(ScalarFunction.IS_NULL, bindValueOrRow(call.operand(0))));
+      case IN, NOT_IN -> bindIn(call);
+      case CASE -> bindCase((SqlCase) call);
+      case CAST, SAFE_CAST -> bindCast(call);
+      case LITERAL_CHAIN -> Literals.bind(SqlLiteralChainOperator.concatenateOperands(call));
+      case TRIM ->
+          StringFunctions.lowerTrim(
+              call.<SqlLiteral>operand(0).getValueAs(SqlTrimFunction.Flag.class),
+              bindArguments("TRIM", operands.subList(1, 3)));
+      case OVER ->
+          throw new SqlException(
+              call, "OVER is supported only as ROW_NUMBER() in the SELECT list or in QUALIFY");
+      default -> {
+        Expression timeCall = bindTimeCall(call);
+        yield timeCall != null ? timeCall : bindFunction(call);
+      }
+    };
+  }
+
+  /** Binds {@code a AND b AND ...} without recursion: generated SQL has very long chains. */
+  private List<Expression> bindChain(SqlCall call) {
+    Deque<SqlNode> terms = new ArrayDeque<>();
+    SqlNode left = call;
+    while (left instanceof SqlCall link && link.getKind() == call.getKind()) {
+      terms.addFirst(link.operand(1));
+      left = link.operand(0);
+    }
+    terms.addFirst(left);
+    return bindArguments(getName(call), List.copyOf(terms)).getAll(DataType.BOOLEAN);
+  }
+
+  private Expression bindIn(SqlCall call) {
+    if (!(call.operand(1) instanceof SqlNodeList candidates)) {
+      throw new SqlException(call.operand(1), "a subquery is supported only in FROM");
+    }
+    List<SqlNode> operands = new ArrayList<>(candidates);
+    operands.addFirst(call.operand(0));
+    return Expressions.negateIf(
+        call.getKind() == SqlKind.NOT_IN, LogicFunctions.lowerIn(bindArguments("IN", operands)));
+  }
+
+  private Expression bindCase(SqlCase call) {
+    List<Expression> conditions = new ArrayList<>();
+    for (SqlNode condition : call.getWhenOperands()) {
+      conditions.add(bindCondition("WHEN", condition));
+    }
+    List<SqlNode> results = new ArrayList<>(call.getThenOperands());
+    results.add(Objects.requireNonNull(call.getElseOperand()));
+    return LogicFunctions.lowerCase(conditions, bindArguments("CASE", results));
+  }
+
+  private Expression bindCast(SqlCall call) {
+    if (!(call.operand(1) instanceof SqlDataTypeSpec declaration)) {
+      throw new SqlException(call, "CAST to an interval is not supported");
+    }
+    Expression value = bindValue(call.operand(0));
+    DataType type = Types.resolve(declaration);
+    if (!Types.isCastable(value.type(), type)) {
+      throw new SqlException(call, "cannot cast " + value.type() + " to " + type);
+    }
+    Expression result = Expressions.cast(value, type);
+    if (call.getKind() == SqlKind.SAFE_CAST
+        && !value.type().equals(type)
+        && result instanceof Call) {
+      result = Expressions.call(type, ScalarFunction.TRY_CAST, value);
+    }
+    int precision = ((SqlBasicTypeNameSpec) declaration.getTypeNameSpec()).getPrecision();
+    if (type.kind() == TypeKind.STRING && precision >= 0 && precision < Integer.MAX_VALUE) {
+      return Expressions.callString(
+          ScalarFunction.SUBSTRING,
+          result,
+          Expressions.createBigint(1),
+          Expressions.createBigint(precision));
+    }
+    if (type.kind() == TypeKind.TIMESTAMP && precision >= 0 && precision < 3) {
+      return TimeFunctions.floor(result, Math.powExact(10L, 3 - precision));
+    }
+    return result;
+  }
+
+  /** Binds the calls that have an interval or a time unit as an operand; null for others. */
+  private @Nullable Expression bindTimeCall(SqlCall call) {
+    String name = getName(call);
+    List<SqlNode> operands = call.getOperandList();
+    if (name.equals("TIMESTAMPDIFF") && operands.size() == 3) {
+      return TimeFunctions.lowerDifference(
+          Literals.getUnitMillis(operands.getFirst()), bindArguments(name, operands.subList(1, 3)));
+    }
+    if (operands.size() != 2) {
+      return null;
+    }
+    SqlNode first = operands.getFirst();
+    SqlNode second = operands.getLast();
+    if (name.equals("EXTRACT") && first instanceof SqlIntervalQualifier unit) {
+      String unitName = Objects.requireNonNullElse(unit.timeFrameName, unit.getStartUnit().name());
+      return TimeFunctions.lowerExtract(unitName, bindArguments(name, List.of(second)));
+    }
+    if (name.equals("FLOOR") && second instanceof SqlIntervalQualifier) {
+      return TimeFunctions.floor(bindTimestamp(name, first), Literals.getUnitMillis(second));
+    }
+    if ((name.equals("+") || name.equals("-")) && Literals.isInterval(second)) {
+      long millis = Literals.getIntervalMillis(second);
+      return TimeFunctions.addMillis(
+          bindTimestamp(name, first), name.equals("+") ? millis : -millis);
+    }
+    return null;
+  }
+
+  private Expression bindTimestamp(String name, SqlNode node) {
+    return bindArguments(name, List.of(node)).get(0, DataType.TIMESTAMP);
+  }
+
+  private Expression bindFunction(SqlCall call) {
+    if (Aggregation.isAggregate(call)) {
+      throw new SqlException(
+          call,
+          "an aggregate is allowed only in SELECT and HAVING, and not inside another aggregate");
+    }
+    String name = getName(call);
+    if (call.getFunctionQuantifier() != null) {
+      throw new SqlException(call, name + " does not take DISTINCT or ALL");
+    }
+    Optional<FunctionDefinition> userFunction = catalog.findFunction(name);
+    if (userFunction.isPresent()) {
+      return userFunctions.bindCall(
+          call, userFunction.get(), bindArguments(name, call.getOperandList()));
+    }
+    boolean isNegated = call.getOperator() instanceof SqlLikeOperator like && like.isNegated();
+    BuiltinFunctions.Builtin builtin =
+        BuiltinFunctions.find(isNegated ? name.substring("NOT ".length()) : name);
+    if (builtin == null) {
+      BuiltinFunctions.checkDeterministic(call, name);
+      throw new SqlException(
+          call,
+          UNSUPPORTED_AGGREGATES.contains(name)
+              ? "aggregate " + name + " is not supported; use COUNT, SUM, MIN, MAX or AVG"
+              : "function or operator " + name + " is unknown or not supported");
+    }
+    BuiltinFunctions.checkArity(call, builtin.minArity(), builtin.maxArity());
+    return Expressions.negateIf(
+        isNegated, builtin.lowering().apply(bindArguments(name, call.getOperandList())));
+  }
+}

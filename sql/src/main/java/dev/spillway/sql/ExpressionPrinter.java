@@ -1,0 +1,105 @@
+package dev.spillway.sql;
+
+import dev.spillway.engine.plan.Aggregate;
+import dev.spillway.engine.plan.AggregateFunction;
+import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.Expression.AggregateReference;
+import dev.spillway.engine.plan.Expression.Call;
+import dev.spillway.engine.plan.Expression.ColumnReference;
+import dev.spillway.engine.plan.Expression.GroupKeyReference;
+import dev.spillway.engine.plan.Expression.Literal;
+import dev.spillway.engine.plan.Expression.UdfCall;
+import dev.spillway.engine.plan.Expression.Variable;
+import dev.spillway.engine.plan.ScalarFunction;
+import dev.spillway.engine.plan.TableDefinition;
+import dev.spillway.engine.plan.TypeKind;
+import dev.spillway.engine.plan.ViewDefinition;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Prints the expressions of one view in a notation close to SQL. */
+record ExpressionPrinter(TableDefinition table, ViewDefinition view) {
+  private static final Map<ScalarFunction, String> INFIX_OPERATORS = createInfixOperators();
+
+  String print(Expression expression) {
+    return switch (expression) {
+      case Literal literal -> printLiteral(literal);
+      case ColumnReference column -> table.columns().get(column.index()).getName();
+      case GroupKeyReference key -> print(view.groupKeys().get(key.index()));
+      case AggregateReference aggregate -> print(view.aggregates().get(aggregate.index()));
+      case Variable variable -> variable.name().toLowerCase(Locale.ROOT);
+      case UdfCall call -> call.function().name() + "(" + printAll(call.arguments()) + ")";
+      case Call call -> printCall(call);
+    };
+  }
+
+  String print(Aggregate aggregate) {
+    boolean isRowCount =
+        aggregate.function() == AggregateFunction.COUNT
+            && aggregate.argument().equals(Literal.TRUE);
+    String call =
+        aggregate.function() + "(" + (isRowCount ? "*" : print(aggregate.argument())) + ")";
+    return aggregate.filter().equals(Literal.TRUE)
+        ? call
+        : call + " FILTER (WHERE " + print(aggregate.filter()) + ")";
+  }
+
+  String printAll(List<Expression> expressions) {
+    return expressions.stream().map(this::print).collect(Collectors.joining(", "));
+  }
+
+  private String printCall(Call call) {
+    String operator = INFIX_OPERATORS.get(call.function());
+    if (operator != null) {
+      return call.arguments().stream()
+          .map(this::printOperand)
+          .collect(Collectors.joining(" " + operator + " "));
+    }
+    boolean isCast =
+        call.function() == ScalarFunction.CAST || call.function() == ScalarFunction.TRY_CAST;
+    return call.function()
+        + "("
+        + printAll(call.arguments())
+        + (isCast ? " AS " + call.type() : "")
+        + ")";
+  }
+
+  private String printOperand(Expression operand) {
+    if (operand instanceof GroupKeyReference key) {
+      return printOperand(view.groupKeys().get(key.index()));
+    }
+    boolean isInfix = operand instanceof Call call && INFIX_OPERATORS.containsKey(call.function());
+    return isInfix ? "(" + print(operand) + ")" : print(operand);
+  }
+
+  private static String printLiteral(Literal literal) {
+    return switch (literal.value()) {
+      case null -> "NULL";
+      case String text -> "'" + text.replace("'", "''") + "'";
+      case BigDecimal number -> number.toPlainString();
+      case Long millis when literal.type().kind() == TypeKind.TIMESTAMP ->
+          "TIMESTAMP '" + Instant.ofEpochMilli(millis) + "'";
+      case Object value -> value.toString().toUpperCase(Locale.ROOT);
+    };
+  }
+
+  private static Map<ScalarFunction, String> createInfixOperators() {
+    Map<ScalarFunction, String> operators =
+        new HashMap<>(
+            Map.of(
+                ScalarFunction.AND, "AND",
+                ScalarFunction.OR, "OR",
+                ScalarFunction.ADD, "+",
+                ScalarFunction.SUBTRACT, "-",
+                ScalarFunction.MULTIPLY, "*",
+                ScalarFunction.DIVIDE, "/",
+                ScalarFunction.MODULO, "%"));
+    LogicFunctions.COMPARISONS.forEach((symbol, function) -> operators.put(function, symbol));
+    return Map.copyOf(operators);
+  }
+}

@@ -1,0 +1,147 @@
+package dev.spillway.sql;
+
+import dev.spillway.engine.plan.Aggregate;
+import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.Expression.Call;
+import dev.spillway.engine.plan.Expression.ColumnReference;
+import dev.spillway.engine.plan.Expression.Literal;
+import dev.spillway.engine.plan.Expression.UdfCall;
+import dev.spillway.engine.plan.Expression.Variable;
+import dev.spillway.engine.plan.ScalarFunction;
+import dev.spillway.engine.plan.TypeKind;
+import dev.spillway.engine.plan.ViewDefinition;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+
+/** Constructors and traversals of plan expressions. */
+final class Expressions {
+  /** The keyword NULL before its context gives it a type. No other literal has the kind ROW. */
+  static final Literal UNTYPED_NULL = new Literal(DataType.ROW, null);
+
+  static final Literal FALSE = new Literal(DataType.BOOLEAN, false);
+
+  private Expressions() {}
+
+  static Literal createBigint(long value) {
+    return new Literal(DataType.BIGINT, value);
+  }
+
+  static Literal createString(String value) {
+    return new Literal(DataType.STRING, value);
+  }
+
+  static Expression call(DataType type, ScalarFunction function, Expression... arguments) {
+    return new Call(type, function, List.of(arguments));
+  }
+
+  static Expression callBoolean(ScalarFunction function, Expression... arguments) {
+    return call(DataType.BOOLEAN, function, arguments);
+  }
+
+  static Expression callBigint(ScalarFunction function, Expression... arguments) {
+    return call(DataType.BIGINT, function, arguments);
+  }
+
+  static Expression callString(ScalarFunction function, Expression... arguments) {
+    return call(DataType.STRING, function, arguments);
+  }
+
+  static Expression negateIf(boolean isNegated, Expression condition) {
+    return isNegated ? callBoolean(ScalarFunction.NOT, condition) : condition;
+  }
+
+  /** Converts {@code value}; a numeric literal is converted now if that loses nothing. */
+  static Expression cast(Expression value, DataType type) {
+    if (value.type().equals(type)) {
+      return value;
+    }
+    if (value instanceof Literal literal) {
+      Object constant = literal.value();
+      if (constant == null) {
+        return new Literal(type, null);
+      }
+      if (Types.isNumeric(value.type()) && !(constant instanceof Double)) {
+        BigDecimal number = new BigDecimal(constant.toString());
+        if (type.kind() == TypeKind.DOUBLE) {
+          return new Literal(type, number.doubleValue());
+        }
+        if (type.kind() == TypeKind.BIGINT && constant instanceof Long) {
+          return new Literal(type, constant);
+        }
+        if (type.kind() == TypeKind.DECIMAL
+            && number.scale() <= type.scale()
+            && number.setScale(type.scale()).precision() <= type.precision()) {
+          return new Literal(type, number.setScale(type.scale()));
+        }
+      }
+    }
+    return call(type, ScalarFunction.CAST, value);
+  }
+
+  /** Returns the conjunction of {@code conditions}, flattened; TRUE if there are none. */
+  static Expression conjoin(List<Expression> conditions) {
+    List<Expression> terms =
+        conditions.stream().flatMap(term -> getConjuncts(term).stream()).toList();
+    return switch (terms.size()) {
+      case 0 -> Literal.TRUE;
+      case 1 -> terms.getFirst();
+      default -> new Call(DataType.BOOLEAN, ScalarFunction.AND, terms);
+    };
+  }
+
+  static Expression disjoin(List<Expression> conditions) {
+    return conditions.size() == 1
+        ? conditions.getFirst()
+        : new Call(DataType.BOOLEAN, ScalarFunction.OR, conditions);
+  }
+
+  static List<Expression> getConjuncts(Expression condition) {
+    if (condition instanceof Call call && call.function() == ScalarFunction.AND) {
+      return call.arguments();
+    }
+    return condition.equals(Literal.TRUE) ? List.of() : List.of(condition);
+  }
+
+  /** Returns whether {@code root} or any of its descendants satisfies {@code predicate}. */
+  static boolean contains(Expression root, Predicate<Expression> predicate) {
+    return predicate.test(root)
+        || root.arguments().stream().anyMatch(argument -> contains(argument, predicate));
+  }
+
+  /** Returns whether {@code expression} can differ between two records of one window. */
+  static boolean dependsOnRecord(Expression expression) {
+    return contains(
+        expression, node -> node instanceof ColumnReference || node == Variable.ARRIVAL_TIME);
+  }
+
+  static Expression replaceLeaves(Expression root, UnaryOperator<Expression> replacement) {
+    List<Expression> arguments =
+        root.arguments().stream().map(argument -> replaceLeaves(argument, replacement)).toList();
+    return switch (root) {
+      case Call call -> new Call(call.type(), call.function(), arguments);
+      case UdfCall call -> new UdfCall(call.type(), call.function(), arguments);
+      default -> replacement.apply(root);
+    };
+  }
+
+  /** Returns the root of every expression in {@code view}. */
+  static List<Expression> listRoots(ViewDefinition view) {
+    List<Expression> roots = new ArrayList<>(view.groupKeys());
+    roots.add(view.filter());
+    for (Aggregate aggregate : view.aggregates()) {
+      roots.add(aggregate.argument());
+      roots.add(aggregate.filter());
+    }
+    roots.add(view.having());
+    if (view.topK().isPresent()) {
+      roots.add(view.topK().get().filter());
+      view.topK().get().sortKeys().forEach(key -> roots.add(key.expression()));
+    }
+    view.outputs().forEach(output -> roots.add(output.expression()));
+    return roots;
+  }
+}

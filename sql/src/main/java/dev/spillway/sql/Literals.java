@@ -1,0 +1,124 @@
+package dev.spillway.sql;
+
+import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.plan.Expression.Literal;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
+import java.time.temporal.ChronoField;
+import java.time.temporal.TemporalAccessor;
+import java.util.Set;
+import org.apache.calcite.avatica.util.TimeUnit;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlCharStringLiteral;
+import org.apache.calcite.sql.SqlIntervalLiteral;
+import org.apache.calcite.sql.SqlIntervalQualifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNumericLiteral;
+import org.apache.calcite.sql.SqlUnknownLiteral;
+
+/** Converts literals of the syntax tree to values. */
+final class Literals {
+  private static final Set<TimeUnit> FIXED_LENGTH_UNITS =
+      Set.of(TimeUnit.DAY, TimeUnit.HOUR, TimeUnit.MINUTE, TimeUnit.SECOND, TimeUnit.MILLISECOND);
+
+  private Literals() {}
+
+  static Literal bind(SqlLiteral literal) {
+    if (literal instanceof SqlNumericLiteral number) {
+      return bindNumber(number);
+    }
+    if (literal instanceof SqlCharStringLiteral) {
+      return Expressions.createString(literal.getValueAs(String.class));
+    }
+    if (literal instanceof SqlUnknownLiteral typed && typed.tag.equalsIgnoreCase("TIMESTAMP")) {
+      return parseTimestamp(literal, typed.getValue());
+    }
+    return switch (literal.getTypeName()) {
+      case NULL -> Expressions.UNTYPED_NULL;
+      case BOOLEAN -> new Literal(DataType.BOOLEAN, literal.getValue());
+      default -> throw new SqlException(literal, "literal " + literal + " is not supported here");
+    };
+  }
+
+  /** Parses {@code yyyy-MM-dd[ HH:mm[:ss[.SSS]]]} in UTC, or ISO-8601 with an offset. */
+  static Literal parseTimestamp(SqlNode source, String text) {
+    String isoText = text.strip().replace(' ', 'T');
+    try {
+      TemporalAccessor parsed =
+          DateTimeFormatter.ISO_DATE_TIME.parse(
+              isoText.contains("T") ? isoText : isoText + "T00:00");
+      Instant instant =
+          parsed.isSupported(ChronoField.INSTANT_SECONDS)
+              ? Instant.from(parsed)
+              : LocalDateTime.from(parsed).toInstant(ZoneOffset.UTC);
+      return new Literal(DataType.TIMESTAMP, instant.toEpochMilli());
+    } catch (DateTimeParseException | ArithmeticException e) {
+      throw new SqlException(
+          source, "'" + text + "' is not a timestamp of the form yyyy-MM-dd HH:mm:ss.SSS");
+    }
+  }
+
+  static boolean isInterval(SqlNode node) {
+    return node instanceof SqlIntervalLiteral || node.getKind() == SqlKind.INTERVAL;
+  }
+
+  /** Returns the length of {@code INTERVAL 'n' unit} or {@code INTERVAL n unit}. */
+  static long getIntervalMillis(SqlNode node) {
+    try {
+      if (node instanceof SqlIntervalLiteral literal) {
+        var interval = literal.getValueAs(SqlIntervalLiteral.IntervalValue.class);
+        long unitMillis = getUnitMillis(interval.getIntervalQualifier());
+        return new BigDecimal(interval.getIntervalLiteral().strip())
+            .multiply(BigDecimal.valueOf(unitMillis * interval.getSign()))
+            .longValueExact();
+      }
+      if (node instanceof SqlCall call
+          && isInterval(call)
+          && call.operand(0) instanceof SqlNumericLiteral count) {
+        return count
+            .getValueAs(BigDecimal.class)
+            .multiply(BigDecimal.valueOf(getUnitMillis(call.operand(1))))
+            .longValueExact();
+      }
+    } catch (NumberFormatException | ArithmeticException e) {
+      throw new SqlException(node, "the interval must be a whole number of milliseconds");
+    }
+    throw new SqlException(node, "expected a constant interval, such as INTERVAL '1' SECOND");
+  }
+
+  static long getUnitMillis(SqlNode node) {
+    if (node instanceof SqlIntervalQualifier unit
+        && unit.timeFrameName == null
+        && unit.getEndUnit() == null
+        && FIXED_LENGTH_UNITS.contains(unit.getStartUnit())) {
+      return unit.getStartUnit().multiplier.longValueExact();
+    }
+    throw new SqlException(node, "the time unit must be DAY, HOUR, MINUTE or SECOND");
+  }
+
+  private static Literal bindNumber(SqlNumericLiteral literal) {
+    BigDecimal value = literal.getValueAs(BigDecimal.class);
+    if (!literal.isExact()) {
+      if (!Double.isFinite(value.doubleValue())) {
+        throw new SqlException(literal, value + " is outside the range of DOUBLE");
+      }
+      return new Literal(DataType.DOUBLE, value.doubleValue());
+    }
+    int precision = Math.max(value.precision(), value.scale());
+    if (precision > DataType.MAX_PRECISION) {
+      throw new SqlException(literal, "the number has " + precision + " digits; the limit is 38");
+    }
+    int bitLength = value.unscaledValue().bitLength();
+    if (value.scale() == 0 && bitLength < Long.SIZE) {
+      return new Literal(
+          bitLength < Integer.SIZE ? DataType.INT : DataType.BIGINT, value.longValueExact());
+    }
+    return new Literal(DataType.decimal(precision, value.scale()), value);
+  }
+}

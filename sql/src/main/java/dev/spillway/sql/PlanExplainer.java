@@ -1,0 +1,131 @@
+package dev.spillway.sql;
+
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.Distribution;
+import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.Expression.ColumnReference;
+import dev.spillway.engine.plan.Expression.Literal;
+import dev.spillway.engine.plan.NamedExpression;
+import dev.spillway.engine.plan.SortKey;
+import dev.spillway.engine.plan.TableDefinition;
+import dev.spillway.engine.plan.TopK;
+import dev.spillway.engine.plan.ViewDefinition;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Prints the two shapes of a view's plan, with the operators in the order of the data flow. */
+final class PlanExplainer {
+  private final TableDefinition table;
+  private final ViewDefinition view;
+  private final ExpressionPrinter printer;
+  private final StringBuilder text = new StringBuilder();
+
+  private PlanExplainer(TableDefinition table, ViewDefinition view) {
+    this.table = table;
+    this.view = view;
+    printer = new ExpressionPrinter(table, view);
+  }
+
+  static String explain(Catalog catalog, ViewDefinition view) {
+    return new PlanExplainer(catalog.findTable(view.tableId()).orElseThrow(), view).print();
+  }
+
+  private String print() {
+    text.append(
+        "View %s: tumbling windows of %d ms over %s\n"
+            .formatted(view.name(), view.windowMillis(), table.name()));
+    for (NamedExpression output : view.outputs()) {
+      text.append("  %s %s\n".formatted(output.name(), output.expression().type()));
+    }
+    text.append("\nSteady plan\n");
+    addStage("each node's local executor");
+    addPartialOperators();
+    addMergeStages();
+    text.append("\nBurst plan\n");
+    addStage("each node's router");
+    addOperator("Split", "committed batches into tasks, each accepted once");
+    addStage("short-lived workers");
+    addPartialOperators();
+    addMergeStages();
+    return text.toString();
+  }
+
+  private void addPartialOperators() {
+    List<Expression> roots = Expressions.listRoots(view);
+    List<Expression> columns =
+        IntStream.range(0, table.columns().size())
+            .<Expression>mapToObj(
+                index -> new ColumnReference(table.columns().get(index).type(), index))
+            .filter(
+                column ->
+                    roots.stream().anyMatch(root -> Expressions.contains(root, column::equals)))
+            .toList();
+    addOperator("Scan", table.name() + " [" + printer.printAll(columns) + "]");
+    addFilter(view.filter());
+    addOperator(
+        "PartialAggregate",
+        "keys [%s], aggregates %s"
+            .formatted(
+                printer.printAll(view.groupKeys()),
+                view.aggregates().stream().map(printer::print).toList()));
+  }
+
+  private void addMergeStages() {
+    boolean isSingle = view.getDistribution() == Distribution.SINGLE;
+    addStage("each node's combiner");
+    addOperator("Combine", "the partials of a window into one contribution per key group");
+    addOperator(
+        "Exchange",
+        isSingle
+            ? "to one key group"
+            : "by hash of [" + printKeys(view.getDistributionKeys()) + "]");
+    addStage(isSingle ? "the key group's owner" : "each key group's owner");
+    addOperator("FinalAggregate", "once the contributions cover the window");
+    addFilter(view.having());
+    view.topK().ifPresent(this::addTopK);
+    addOperator(
+        "Project",
+        printer.printAll(view.outputs().stream().map(NamedExpression::expression).toList()));
+  }
+
+  private void addTopK(TopK topK) {
+    String order =
+        topK.sortKeys().stream().map(this::printSortKey).collect(Collectors.joining(", "));
+    String partition =
+        topK.partitionKeys().isEmpty() ? "" : " per [" + printKeys(topK.partitionKeys()) + "]";
+    String description = "first " + topK.limit() + partition + " by " + order;
+    if (view.getDistribution() == Distribution.TOP_K) {
+      addOperator("TopKCandidates", description);
+      addOperator("Exchange", "to one result group");
+      addStage("the result group's owner");
+    }
+    addOperator("TopK", description);
+    addFilter(topK.filter());
+  }
+
+  private String printSortKey(SortKey key) {
+    String nullOrder = key.nullsFirst() ? " NULLS FIRST" : " NULLS LAST";
+    return printer.print(key.expression())
+        + (key.descending() ? " DESC" : "")
+        + (key.nullsFirst() == key.descending() ? nullOrder : "");
+  }
+
+  private String printKeys(List<Integer> indexes) {
+    return printer.printAll(indexes.stream().map(view.groupKeys()::get).toList());
+  }
+
+  private void addFilter(Expression condition) {
+    if (!condition.equals(Literal.TRUE)) {
+      addOperator("Filter", printer.print(condition));
+    }
+  }
+
+  private void addStage(String location) {
+    text.append("  on ").append(location).append('\n');
+  }
+
+  private void addOperator(String name, String description) {
+    text.append("    %-17s %s\n".formatted(name, description));
+  }
+}

@@ -1,0 +1,276 @@
+package dev.spillway.sql;
+
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.Expression.Variable;
+import dev.spillway.engine.plan.NamedExpression;
+import dev.spillway.engine.plan.TableDefinition;
+import dev.spillway.engine.plan.ViewDefinition;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlNumericLiteral;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlWith;
+import org.apache.calcite.sql.SqlWithItem;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the query of a CREATE VIEW into a {@link ViewDefinition}. */
+final class QueryBinder {
+  private static final int MAX_QUERY_DEPTH = 64;
+
+  /** The operators so far, and the fields that they expose to the enclosing query. */
+  private record Relation(ViewBuilder view, Scope scope) {
+    Relation withFields(String alias, List<NamedExpression> fields) {
+      return new Relation(view, scope.withFields(alias, fields));
+    }
+  }
+
+  private final Catalog catalog;
+  private final UserFunctions userFunctions;
+
+  /** The WITH items in scope, innermost last. */
+  private final List<SqlWithItem> withItems = new ArrayList<>();
+
+  private int queryDepth;
+
+  QueryBinder(Catalog catalog, UserFunctions userFunctions) {
+    this.catalog = catalog;
+    this.userFunctions = userFunctions;
+  }
+
+  /** {@code columnNames} renames the outputs unless it is empty. */
+  ViewDefinition bindView(String name, String sql, List<SqlNode> columnNames, SqlNode query) {
+    Relation relation = rename(bindRelation(query), "", columnNames);
+    Set<String> names = new HashSet<>();
+    for (NamedExpression output : relation.scope().fields()) {
+      if (!names.add(output.name())) {
+        throw new SqlException(query, "the view has two columns named " + output.name());
+      }
+    }
+    return relation.view().build(query, catalog.nextId(), name, sql, relation.scope().fields());
+  }
+
+  private Relation bindRelation(SqlNode node) {
+    if (++queryDepth > MAX_QUERY_DEPTH) {
+      throw new SqlException(node, "queries are nested more than " + MAX_QUERY_DEPTH + " deep");
+    }
+    return switch (node.getKind()) {
+      case IDENTIFIER -> bindName((SqlIdentifier) node);
+      case EXPLICIT_TABLE -> bindRelation(((SqlCall) node).operand(0));
+      case COLLECTION_TABLE -> bindTumble(((SqlCall) node).operand(0));
+      case SELECT -> bindSelect((SqlSelect) node);
+      case AS -> {
+        List<SqlNode> operands = ((SqlCall) node).getOperandList();
+        yield rename(
+            bindRelation(operands.getFirst()),
+            operands.get(1).toString(),
+            operands.subList(2, operands.size()));
+      }
+      case WITH -> {
+        ((SqlWith) node).withList.forEach(item -> withItems.add((SqlWithItem) item));
+        yield bindRelation(((SqlWith) node).body);
+      }
+      case ORDER_BY ->
+          throw new SqlException(
+              node, "ORDER BY and LIMIT are not supported; use ROW_NUMBER for top-k");
+      default -> throw new SqlException(node, node.getKind() + " is not supported in a view");
+    };
+  }
+
+  private Relation bindName(SqlIdentifier identifier) {
+    String name = identifier.toString();
+    for (int index = withItems.size() - 1; index >= 0; index--) {
+      SqlWithItem item = withItems.get(index);
+      if (item.name.toString().equals(name)) {
+        // An item sees only earlier items. The query is a chain, so nothing needs the later ones.
+        withItems.subList(index, withItems.size()).clear();
+        return rename(
+            bindRelation(item.query), name, item.columnList == null ? List.of() : item.columnList);
+      }
+    }
+    if (catalog.findView(name).isPresent()) {
+      throw new SqlException(identifier, name + " is a view; a view can read only a table");
+    }
+    TableDefinition table =
+        catalog
+            .findTable(name)
+            .orElseThrow(
+                () ->
+                    new SqlException(
+                        identifier,
+                        "unknown table %s; the tables are %s"
+                            .formatted(
+                                name,
+                                catalog.tables().stream().map(TableDefinition::name).toList())));
+    return new Relation(
+        new ViewBuilder(table), Scope.of(name, table.columns(), table.computedColumns()));
+  }
+
+  private static Relation rename(Relation relation, String alias, List<SqlNode> columnNames) {
+    List<NamedExpression> fields = new ArrayList<>(relation.scope().fields());
+    if (!columnNames.isEmpty() && columnNames.size() != fields.size()) {
+      throw new SqlException(
+          columnNames.getFirst(),
+          "the list has %d names, but the query has %d columns"
+              .formatted(columnNames.size(), fields.size()));
+    }
+    for (int index = 0; index < columnNames.size(); index++) {
+      fields.set(
+          index,
+          new NamedExpression(columnNames.get(index).toString(), fields.get(index).expression()));
+    }
+    return relation.withFields(alias, fields);
+  }
+
+  private Relation bindTumble(SqlCall call) {
+    WindowBinder.Tumble tumble = WindowBinder.parseTableFunction(call);
+    Relation input = bindRelation(tumble.input());
+    input
+        .view()
+        .addWindow(
+            call, WindowBinder.bindSize(tumble.timeColumn(), tumble.size(), createBinder(input)));
+    List<NamedExpression> fields = new ArrayList<>(input.scope().fields());
+    fields.add(new NamedExpression("window_start", Variable.WINDOW_START));
+    fields.add(new NamedExpression("window_end", Variable.WINDOW_END));
+    fields.add(
+        new NamedExpression("window_time", TimeFunctions.addMillis(Variable.WINDOW_END, -1)));
+    return input.withFields(input.scope().alias(), fields);
+  }
+
+  private Relation bindSelect(SqlSelect select) {
+    Relation input = bindRelation(getSource(select));
+    ViewBuilder view = input.view();
+    ExpressionBinder binder = createBinder(input);
+    if (select.getWhere() != null) {
+      view.addFilter(binder.bindCondition("WHERE", select.getWhere()));
+    }
+    Aggregation aggregation = null;
+    if (isAggregating(select)) {
+      aggregation = bindGroupBy(select, view, binder);
+      binder = binder.withRule(aggregation::bindGroupNode);
+    }
+    if (select.getHaving() != null) {
+      view.addFilter(binder.bindCondition("HAVING", select.getHaving()));
+    }
+    ExpressionBinder selectBinder = binder.withRule(createRankingRule(view, binder));
+    List<NamedExpression> fields = new ArrayList<>();
+    for (SqlNode item : select.getSelectList()) {
+      if (item instanceof SqlIdentifier star && star.isStar()) {
+        fields.addAll(expandStar(star, input.scope(), aggregation));
+      } else {
+        fields.add(bindSelectItem(item, fields.size(), input.scope(), selectBinder));
+      }
+      SizeLimit.check(item, fields.stream().map(NamedExpression::expression).toList());
+    }
+    if (select.getQualify() != null) {
+      ExpressionBinder qualifyBinder = selectBinder.withRule(node -> findAlias(node, fields));
+      view.addFilter(qualifyBinder.bindCondition("QUALIFY", select.getQualify()));
+    }
+    return input.withFields("", fields);
+  }
+
+  /** Returns the FROM clause, after refusing the clauses that views do not support. */
+  private static SqlNode getSource(SqlSelect select) {
+    if (select.isDistinct()) {
+      throw new SqlException(select, "SELECT DISTINCT is not supported; use GROUP BY");
+    }
+    if (!select.getWindowList().isEmpty()) {
+      throw new SqlException(select.getWindowList(), "WINDOW is not supported; use OVER (...)");
+    }
+    if (select.getFrom() == null) {
+      throw new SqlException(select, "the query needs a FROM clause");
+    }
+    return select.getFrom();
+  }
+
+  private static boolean isAggregating(SqlSelect select) {
+    return select.getGroup() != null
+        || select.getHaving() != null
+        || select.getSelectList().stream()
+            .map(QueryBinder::removeAlias)
+            .anyMatch(Aggregation::isAggregate);
+  }
+
+  private static Aggregation bindGroupBy(
+      SqlSelect select, ViewBuilder view, ExpressionBinder binder) {
+    SqlNodeList group = select.getGroup();
+    List<Expression> expressions = new ArrayList<>();
+    for (SqlNode item : group == null ? List.<SqlNode>of() : group) {
+      if (item instanceof SqlNumericLiteral) {
+        throw new SqlException(
+            item, "GROUP BY does not take a column number; repeat the expression");
+      } else if (item.getKind() == SqlKind.TUMBLE) {
+        view.addWindow(item, WindowBinder.bindGroupWindow((SqlCall) item, binder));
+        expressions.add(Variable.WINDOW_START);
+      } else if (item.getKind() == SqlKind.ROW) {
+        ((SqlCall) item).getOperandList().forEach(key -> expressions.add(binder.bindValue(key)));
+      } else {
+        expressions.add(binder.bindValue(item));
+      }
+    }
+    return view.addAggregation(
+        group == null || group.isEmpty() ? select : group.get(0), binder, expressions);
+  }
+
+  private static ExpressionBinder.ClauseRule createRankingRule(
+      ViewBuilder view, ExpressionBinder binder) {
+    return node -> {
+      if (node.getKind() != SqlKind.OVER) {
+        return null;
+      }
+      view.addRanking((SqlCall) node, binder);
+      return Variable.ROW_NUMBER;
+    };
+  }
+
+  private static List<NamedExpression> expandStar(
+      SqlIdentifier star, Scope scope, @Nullable Aggregation aggregation) {
+    List<NamedExpression> fields = new ArrayList<>();
+    for (NamedExpression field : scope.expandStar(star)) {
+      Expression value = field.expression();
+      fields.add(
+          new NamedExpression(
+              field.name(),
+              aggregation == null
+                  ? value
+                  : aggregation.toGroupExpression(star, field.name(), value)));
+    }
+    return fields;
+  }
+
+  private static NamedExpression bindSelectItem(
+      SqlNode item, int index, Scope scope, ExpressionBinder binder) {
+    Expression value = binder.bindValueOrRow(removeAlias(item));
+    String name =
+        switch (item) {
+          case SqlCall call when call.getKind() == SqlKind.AS -> call.operand(1).toString();
+          case SqlIdentifier identifier -> scope.resolve(identifier).name();
+          default -> "EXPR$" + index;
+        };
+    return new NamedExpression(name, value);
+  }
+
+  private static SqlNode removeAlias(SqlNode item) {
+    return item.getKind() == SqlKind.AS ? ((SqlCall) item).operand(0) : item;
+  }
+
+  private static @Nullable Expression findAlias(SqlNode node, List<NamedExpression> fields) {
+    for (NamedExpression field : fields) {
+      if (node instanceof SqlIdentifier name && name.names.equals(List.of(field.name()))) {
+        return field.expression();
+      }
+    }
+    return null;
+  }
+
+  private ExpressionBinder createBinder(Relation relation) {
+    return new ExpressionBinder(catalog, userFunctions, relation.scope());
+  }
+}

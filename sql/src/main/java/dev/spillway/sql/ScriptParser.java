@@ -1,0 +1,176 @@
+package dev.spillway.sql;
+
+import java.io.StringReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+import org.apache.calcite.config.Lex;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.parser.SqlAbstractParserImpl;
+import org.apache.calcite.sql.parser.SqlParseException;
+import org.apache.calcite.sql.parser.SqlParser;
+import org.apache.calcite.sql.parser.SqlParserPos;
+import org.apache.calcite.sql.validate.SqlConformanceEnum;
+import org.apache.flink.sql.parser.impl.FlinkSqlParserImpl;
+import org.apache.flink.sql.parser.impl.FlinkSqlParserImplConstants;
+import org.apache.flink.sql.parser.impl.Token;
+import org.apache.flink.sql.parser.impl.TokenMgrError;
+
+/** Parses a script with Flink's Calcite grammar into statements and their source text. */
+final class ScriptParser {
+  static final int MAX_SCRIPT_LENGTH = 1 << 20;
+  static final int MAX_PARENTHESIS_DEPTH = 64;
+
+  private static final SqlParser.Config CONFIG =
+      SqlParser.config()
+          .withParserFactory(FlinkSqlParserImpl.FACTORY)
+          .withLex(Lex.JAVA)
+          .withIdentifierMaxLength(256)
+          .withConformance(SqlConformanceEnum.LENIENT);
+
+  /** {@code text} runs from the first token to the last, without the semicolon. */
+  record Statement(SqlNode node, String text) {}
+
+  private final String script;
+  private final List<Integer> lineOffsets = new ArrayList<>(List.of(0));
+  private final List<Token> tokens = new ArrayList<>();
+
+  private ScriptParser(String source) {
+    script = source.replaceFirst("^\uFEFF", "").replaceAll("\r\n?", "\n");
+    for (int end = script.indexOf('\n'); end >= 0; end = script.indexOf('\n', end + 1)) {
+      lineOffsets.add(end + 1);
+    }
+  }
+
+  static List<Statement> parse(String script) {
+    if (script.length() > MAX_SCRIPT_LENGTH) {
+      throw new SqlException(
+          1,
+          1,
+          "the script has %d characters; the limit is %d"
+              .formatted(script.length(), MAX_SCRIPT_LENGTH));
+    }
+    return new ScriptParser(script).parseStatements();
+  }
+
+  private List<Statement> parseStatements() {
+    boolean isLexed = readTokens();
+    List<String> texts = splitStatements();
+    if (isLexed && texts.isEmpty()) {
+      return List.of();
+    }
+    SqlNodeList nodes;
+    try {
+      nodes = SqlParser.create(script, CONFIG).parseStmtList();
+    } catch (SqlParseException e) {
+      throw describeSyntaxError(e);
+    }
+    return IntStream.range(0, nodes.size())
+        .mapToObj(index -> new Statement(nodes.get(index), texts.get(index)))
+        .toList();
+  }
+
+  /** Returns false at a lexical error, which the parser then reports with its position. */
+  private boolean readTokens() {
+    FlinkSqlParserImpl lexer = new FlinkSqlParserImpl(new StringReader(script));
+    lexer.setTabSize(1);
+    lexer.switchTo(SqlAbstractParserImpl.LexicalState.BTID);
+    int depth = 0;
+    try {
+      for (Token token = lexer.getNextToken();
+          token.kind != FlinkSqlParserImplConstants.EOF;
+          token = lexer.getNextToken()) {
+        tokens.add(token);
+        if (token.kind == FlinkSqlParserImplConstants.RPAREN) {
+          depth--;
+        } else if (token.kind == FlinkSqlParserImplConstants.LPAREN
+            && ++depth > MAX_PARENTHESIS_DEPTH) {
+          throw new SqlException(
+              token.beginLine,
+              token.beginColumn,
+              "parentheses are nested more than " + MAX_PARENTHESIS_DEPTH + " deep");
+        }
+      }
+      return true;
+    } catch (TokenMgrError e) {
+      return false;
+    }
+  }
+
+  private List<String> splitStatements() {
+    List<String> texts = new ArrayList<>();
+    int firstIndex = 0;
+    for (int index = 0; index <= tokens.size(); index++) {
+      if (index < tokens.size()
+          && tokens.get(index).kind != FlinkSqlParserImplConstants.SEMICOLON) {
+        continue;
+      }
+      if (index > firstIndex) {
+        Token first = tokens.get(firstIndex);
+        Token last = tokens.get(index - 1);
+        texts.add(
+            script.substring(
+                lineOffsets.get(first.beginLine - 1) + first.beginColumn - 1,
+                lineOffsets.get(last.endLine - 1) + last.endColumn));
+      }
+      firstIndex = index + 1;
+    }
+    return texts;
+  }
+
+  private SqlException describeSyntaxError(SqlParseException error) {
+    SqlParserPos position = error.getPos();
+    if (position == null) {
+      boolean isTooDeep = error.getCause() instanceof StackOverflowError;
+      return new SqlException(
+          1,
+          1,
+          isTooDeep ? "an expression is nested too deeply" : "syntax error: " + error.getCause());
+    }
+    int line = Math.max(1, position.getLineNum());
+    int column = Math.max(1, position.getColumnNum());
+    String summary =
+        String.valueOf(error.getMessage())
+            .lines()
+            .findFirst()
+            .orElse("")
+            .replaceFirst(" at line \\d+, column \\d+\\.", "");
+    if (summary.startsWith("Lexical error") || summary.contains("\"<EOF>\"")) {
+      return new SqlException(
+          line,
+          column,
+          "syntax error: the script ends inside a statement, comment or quoted name, or has an"
+              + " invalid character here");
+    }
+    for (int index = 0; index < tokens.size(); index++) {
+      Token token = tokens.get(index);
+      if (token.beginLine == line && token.beginColumn == column) {
+        return new SqlException(line, column, "syntax error: " + summary + getHint(index));
+      }
+    }
+    return new SqlException(line, column, "syntax error: " + summary);
+  }
+
+  private String getHint(int tokenIndex) {
+    String image = tokens.get(tokenIndex).image;
+    String word = image.toUpperCase(Locale.ROOT);
+    if (word.startsWith("\"")) {
+      return "; quote names with backticks and strings with single quotes";
+    }
+    if (word.equals("'")) {
+      return "; the string has no closing quote";
+    }
+    if (word.startsWith("MILLISECOND")) {
+      return "; write milliseconds as a fraction, as in INTERVAL '0.1' SECOND";
+    }
+    if (word.equals("CREATE") || word.equals("DROP")) {
+      return "; end the previous statement with a semicolon";
+    }
+    if (SqlParser.create("", CONFIG).getMetadata().isReservedWord(word)) {
+      return "; " + word + " is a reserved word: to use it as a name, write `" + image + "`";
+    }
+    return "";
+  }
+}

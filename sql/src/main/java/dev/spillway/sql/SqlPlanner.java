@@ -1,0 +1,81 @@
+package dev.spillway.sql;
+
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.ViewDefinition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.flink.sql.parser.ddl.view.SqlCreateView;
+
+/**
+ * Compiles SQL scripts into catalog changes. Thread-safe. Every method throws {@link SqlException}
+ * for a script that it refuses.
+ */
+public final class SqlPlanner {
+  private final UserFunctions userFunctions;
+
+  /** {@code udfs} loads the classes that CREATE FUNCTION names. */
+  public SqlPlanner(ClassLoader udfs) {
+    userFunctions = new UserFunctions(udfs);
+  }
+
+  /** Returns {@code catalog} with every statement of {@code script} applied. */
+  public Catalog apply(Catalog catalog, String script) {
+    return applyScript(new CatalogEditor(userFunctions, catalog, false), script);
+  }
+
+  /**
+   * As {@link #apply}, for a script that runs at every start. A definition that compiles to the
+   * same plan as an existing one keeps its id, and so its data, even if the script drops it first.
+   */
+  public Catalog applyIdempotently(Catalog catalog, String script) {
+    return applyScript(new CatalogEditor(userFunctions, catalog, true), script);
+  }
+
+  /**
+   * Describes the steady and the burst plan of an existing view, of a query, or of the views that a
+   * script would create.
+   */
+  public String explain(Catalog catalog, String viewNameOrSql) {
+    String name = viewNameOrSql.strip();
+    Optional<ViewDefinition> existing = catalog.findView(name);
+    if (existing.isPresent()) {
+      return PlanExplainer.explain(catalog, existing.get());
+    }
+    if (name.chars().noneMatch(Character::isWhitespace)) {
+      throw new SqlException(
+          1,
+          1,
+          "unknown view %s; the views are %s"
+              .formatted(name, catalog.views().stream().map(ViewDefinition::name).toList()));
+    }
+    CatalogEditor editor = new CatalogEditor(userFunctions, catalog, true);
+    List<String> plans = new ArrayList<>();
+    for (ScriptParser.Statement statement : ScriptParser.parse(viewNameOrSql)) {
+      if (statement.node().isA(SqlKind.QUERY)) {
+        ViewDefinition view =
+            new QueryBinder(editor.getCatalog(), userFunctions)
+                .bindView("query", statement.text(), List.of(), statement.node());
+        plans.add(PlanExplainer.explain(editor.getCatalog(), view));
+        continue;
+      }
+      editor.apply(statement);
+      if (statement.node() instanceof SqlCreateView create) {
+        Catalog result = editor.getCatalog();
+        plans.add(
+            PlanExplainer.explain(
+                result, result.findView(create.getName().getSimple()).orElseThrow()));
+      }
+    }
+    if (plans.isEmpty()) {
+      throw new SqlException(1, 1, "the script has no query or CREATE VIEW to explain");
+    }
+    return String.join("\n", plans);
+  }
+
+  private static Catalog applyScript(CatalogEditor editor, String script) {
+    ScriptParser.parse(script).forEach(editor::apply);
+    return editor.getCatalog();
+  }
+}

@@ -1,0 +1,166 @@
+package dev.spillway.sql;
+
+import static dev.spillway.engine.plan.DataType.BIGINT;
+import static dev.spillway.engine.plan.DataType.BOOLEAN;
+import static dev.spillway.engine.plan.DataType.INT;
+import static dev.spillway.engine.plan.DataType.STRING;
+import static dev.spillway.sql.Expressions.call;
+import static dev.spillway.sql.Expressions.callBigint;
+import static dev.spillway.sql.Expressions.callBoolean;
+import static dev.spillway.sql.Expressions.callString;
+import static dev.spillway.sql.Expressions.createBigint;
+import static dev.spillway.sql.Expressions.createString;
+
+import com.google.re2j.Pattern;
+import com.google.re2j.PatternSyntaxException;
+import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.Expression.Call;
+import dev.spillway.engine.plan.ScalarFunction;
+import java.util.List;
+import org.apache.calcite.sql.fun.SqlTrimFunction;
+
+/** String and regular expression functions. */
+final class StringFunctions {
+  private StringFunctions() {}
+
+  static void register(BuiltinFunctions functions) {
+    registerDirect(functions);
+    registerLowered(functions);
+    registerPatterns(functions);
+    functions.addAlias("||", "CONCAT");
+    functions.addAlias("CHARACTER_LENGTH", "CHAR_LENGTH");
+    functions.addAlias("LENGTH", "CHAR_LENGTH");
+    functions.addAlias("SUBSTR", "SUBSTRING");
+    functions.addAlias("LOCATE", "POSITION");
+    functions.addAlias("STARTSWITH", "STARTS_WITH");
+    functions.addAlias("ENDSWITH", "ENDS_WITH");
+    functions.addAlias("RLIKE", "REGEXP");
+  }
+
+  /** Lowers {@code TRIM(side characters FROM text)}; the arguments are (characters, text). */
+  static Expression lowerTrim(SqlTrimFunction.Flag side, Arguments arguments) {
+    Expression text = arguments.getString(1);
+    if (side != SqlTrimFunction.Flag.TRAILING) {
+      text = callString(ScalarFunction.LTRIM, text, arguments.getString(0));
+    }
+    if (side != SqlTrimFunction.Flag.LEADING) {
+      text = callString(ScalarFunction.RTRIM, text, arguments.getString(0));
+    }
+    return text;
+  }
+
+  private static void registerDirect(BuiltinFunctions functions) {
+    functions.add("UPPER", ScalarFunction.UPPER, STRING, STRING);
+    functions.add("LOWER", ScalarFunction.LOWER, STRING, STRING);
+    functions.add("REVERSE", ScalarFunction.REVERSE, STRING, STRING);
+    functions.add("MD5", ScalarFunction.MD5, STRING, STRING);
+    functions.add("SHA256", ScalarFunction.SHA256, STRING, STRING);
+    functions.add("CHAR_LENGTH", ScalarFunction.CHAR_LENGTH, INT, STRING);
+    functions.add("POSITION", ScalarFunction.POSITION, INT, STRING, STRING);
+    functions.add("REPLACE", ScalarFunction.REPLACE, STRING, STRING, STRING, STRING);
+    functions.add("LPAD", ScalarFunction.LPAD, STRING, STRING, BIGINT, STRING);
+    functions.add("RPAD", ScalarFunction.RPAD, STRING, STRING, BIGINT, STRING);
+    functions.add("SPLIT_INDEX", ScalarFunction.SPLIT_INDEX, STRING, STRING, STRING, BIGINT);
+    functions.add("STARTS_WITH", ScalarFunction.STARTS_WITH, BOOLEAN, STRING, STRING);
+    functions.add("ENDS_WITH", ScalarFunction.ENDS_WITH, BOOLEAN, STRING, STRING);
+    for (ScalarFunction function : List.of(ScalarFunction.CONCAT, ScalarFunction.CONCAT_WS)) {
+      functions.add(
+          function.name(),
+          1,
+          BuiltinFunctions.UNBOUNDED,
+          arguments -> new Call(STRING, function, arguments.getAll(STRING)));
+    }
+  }
+
+  private static void registerLowered(BuiltinFunctions functions) {
+    for (ScalarFunction function : List.of(ScalarFunction.LTRIM, ScalarFunction.RTRIM)) {
+      functions.add(
+          function.name(),
+          1,
+          2,
+          arguments ->
+              callString(
+                  function,
+                  arguments.getString(0),
+                  arguments.size() == 1 ? createString(" ") : arguments.getString(1)));
+    }
+    functions.add(
+        "SUBSTRING",
+        2,
+        3,
+        arguments ->
+            callString(
+                ScalarFunction.SUBSTRING,
+                arguments.getString(0),
+                arguments.getBigint(1),
+                arguments.size() == 2 ? createBigint(Integer.MAX_VALUE) : arguments.getBigint(2)));
+    functions.add("LEFT", 2, 2, arguments -> lowerAffix(arguments, createBigint(1)));
+    functions.add("RIGHT", 2, 2, StringFunctions::lowerRight);
+    functions.add(
+        "INSTR",
+        2,
+        2,
+        arguments ->
+            call(INT, ScalarFunction.POSITION, arguments.getString(1), arguments.getString(0)));
+  }
+
+  private static void registerPatterns(BuiltinFunctions functions) {
+    functions.add("LIKE", 2, 3, arguments -> LikePattern.lower(arguments, false));
+    functions.add("ILIKE", 2, 3, arguments -> LikePattern.lower(arguments, true));
+    functions.add(
+        "REGEXP",
+        2,
+        2,
+        arguments ->
+            callBoolean(
+                ScalarFunction.REGEXP,
+                arguments.getString(0),
+                createString(compile(arguments).pattern())));
+    functions.add("REGEXP_EXTRACT", 2, 3, StringFunctions::lowerRegexpExtract);
+    functions.add(
+        "REGEXP_REPLACE",
+        3,
+        3,
+        arguments ->
+            callString(
+                ScalarFunction.REGEXP_REPLACE,
+                arguments.getString(0),
+                createString(compile(arguments).pattern()),
+                arguments.getString(2)));
+  }
+
+  private static Expression lowerRight(Arguments arguments) {
+    Expression length =
+        Expressions.cast(call(INT, ScalarFunction.CHAR_LENGTH, arguments.getString(0)), BIGINT);
+    Expression count = callBigint(ScalarFunction.LEAST, length, getCount(arguments));
+    return lowerAffix(arguments, callBigint(ScalarFunction.NEGATE, count));
+  }
+
+  private static Expression lowerAffix(Arguments arguments, Expression start) {
+    return callString(ScalarFunction.SUBSTRING, arguments.getString(0), start, getCount(arguments));
+  }
+
+  private static Expression getCount(Arguments arguments) {
+    return callBigint(ScalarFunction.GREATEST, arguments.getBigint(1), createBigint(0));
+  }
+
+  private static Expression lowerRegexpExtract(Arguments arguments) {
+    Pattern pattern = compile(arguments);
+    long group =
+        arguments.size() == 2 ? 0 : arguments.getIntegerLiteral(2, 0, pattern.groupCount());
+    return callString(
+        ScalarFunction.REGEXP_EXTRACT,
+        arguments.getString(0),
+        createString(pattern.pattern()),
+        createBigint(group));
+  }
+
+  private static Pattern compile(Arguments arguments) {
+    try {
+      return Pattern.compile(arguments.getStringLiteral(1));
+    } catch (PatternSyntaxException e) {
+      throw arguments.createError(
+          1, "invalid RE2 regular expression: " + e.getDescription() + " in " + e.getPattern());
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package dev.spillway.sql;
+
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.Column;
+import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.plan.NamedExpression;
+import dev.spillway.engine.plan.TableDefinition;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.calcite.sql.SqlDataTypeSpec;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.flink.sql.parser.ddl.SqlTableColumn;
+import org.apache.flink.sql.parser.ddl.SqlTableOption;
+import org.apache.flink.sql.parser.ddl.table.SqlCreateTable;
+import org.apache.flink.sql.parser.type.ExtendedSqlRowTypeNameSpec;
+
+/** Turns a CREATE TABLE into a {@link TableDefinition}. */
+final class TableBinder {
+  static final int MAX_COLUMN_COUNT = 4096;
+  static final int MAX_ROW_DEPTH = 16;
+
+  private static final Map<String, List<String>> OPTION_VALUES =
+      Map.of("format", List.of("json"), "delivery", List.of("exactly-once", "at-least-once"));
+
+  private final Catalog catalog;
+  private final UserFunctions userFunctions;
+  private final List<Column> columns = new ArrayList<>();
+  private final Set<List<String>> declaredPaths = new HashSet<>();
+
+  TableBinder(Catalog catalog, UserFunctions userFunctions) {
+    this.catalog = catalog;
+    this.userFunctions = userFunctions;
+  }
+
+  TableDefinition bindTable(String name, String sql, SqlCreateTable statement) {
+    checkClauses(statement);
+    List<SqlTableColumn.SqlComputedColumn> computedDeclarations = new ArrayList<>();
+    for (SqlNode node : statement.getColumnList()) {
+      switch (node) {
+        case SqlTableColumn.SqlRegularColumn column ->
+            addColumn(List.of(), column.getName(), column.getType());
+        case SqlTableColumn.SqlComputedColumn column -> {
+          declarePath(List.of(), column.getName());
+          computedDeclarations.add(column);
+        }
+        default -> throw new SqlException(node, "METADATA columns are not supported");
+      }
+    }
+    ExpressionBinder binder =
+        new ExpressionBinder(catalog, userFunctions, Scope.of(name, columns, List.of()));
+    List<NamedExpression> computedColumns =
+        computedDeclarations.stream()
+            .map(
+                column ->
+                    new NamedExpression(
+                        column.getName().getSimple(), binder.bindValue(column.getExpr())))
+            .toList();
+    SizeLimit.check(statement, computedColumns.stream().map(NamedExpression::expression).toList());
+    boolean isAtLeastOnce = "at-least-once".equals(bindOptions(statement).get("delivery"));
+    return new TableDefinition(
+        catalog.nextId(), name, sql, isAtLeastOnce, columns, computedColumns);
+  }
+
+  private static void checkClauses(SqlCreateTable statement) {
+    if (statement.getClass() != SqlCreateTable.class || statement.getColumnList().isEmpty()) {
+      throw new SqlException(
+          statement, "CREATE TABLE needs a column list; LIKE and AS are not supported");
+    }
+    if (statement.getWatermark().isPresent()) {
+      throw new SqlException(
+          statement.getWatermark().get(),
+          "WATERMARK is not supported: windows use the arrival time; declare a column AS PROCTIME()");
+    }
+    if (!statement.getFullConstraints().isEmpty()) {
+      throw new SqlException(
+          statement.getFullConstraints().getFirst(), "PRIMARY KEY and UNIQUE are not supported");
+    }
+    if (!statement.getPartitionKeyList().isEmpty() || statement.getDistribution() != null) {
+      throw new SqlException(statement, "PARTITIONED BY and DISTRIBUTED BY are not supported");
+    }
+  }
+
+  private void addColumn(List<String> parent, SqlIdentifier name, SqlDataTypeSpec type) {
+    List<String> path = declarePath(parent, name);
+    if (Objects.equals(type.getNullable(), false)) {
+      throw new SqlException(name, "NOT NULL is not supported: a missing member is NULL");
+    }
+    if (type.getTypeNameSpec() instanceof ExtendedSqlRowTypeNameSpec row) {
+      if (path.size() > MAX_ROW_DEPTH) {
+        throw new SqlException(name, "ROW types are nested more than " + MAX_ROW_DEPTH + " deep");
+      }
+      columns.add(new Column(path, DataType.ROW));
+      for (int index = 0; index < row.getFieldNames().size(); index++) {
+        addColumn(path, row.getFieldNames().get(index), row.getFieldTypes().get(index));
+      }
+    } else {
+      columns.add(new Column(path, Types.resolve(type)));
+    }
+  }
+
+  private List<String> declarePath(List<String> parent, SqlIdentifier name) {
+    List<String> path = new ArrayList<>(parent);
+    path.add(name.toString());
+    if (!declaredPaths.add(path)) {
+      throw new SqlException(name, "column " + String.join(".", path) + " is declared twice");
+    }
+    if (declaredPaths.size() > MAX_COLUMN_COUNT) {
+      throw new SqlException(name, "the table has more than " + MAX_COLUMN_COUNT + " columns");
+    }
+    return path;
+  }
+
+  private static Map<String, String> bindOptions(SqlCreateTable statement) {
+    Map<String, String> options = new HashMap<>();
+    // The statement's own accessor returns a map, without the positions that errors need.
+    for (SqlNode operand : statement.getOperandList()) {
+      for (SqlNode node : operand instanceof SqlNodeList list ? list : List.<SqlNode>of()) {
+        if (node instanceof SqlTableOption option) {
+          addOption(options, option);
+        }
+      }
+    }
+    return options;
+  }
+
+  private static void addOption(Map<String, String> options, SqlTableOption option) {
+    String key = option.getKeyString().toLowerCase(Locale.ROOT);
+    String value = option.getValueString().toLowerCase(Locale.ROOT);
+    List<String> allowedValues = OPTION_VALUES.get(key);
+    if (allowedValues == null) {
+      throw new SqlException(
+          option.getKey(), "unknown option '" + key + "'; the options are 'format' and 'delivery'");
+    }
+    if (!allowedValues.contains(value)) {
+      throw new SqlException(
+          option.getValue(),
+          "option '%s' is '%s', expected one of %s".formatted(key, value, allowedValues));
+    }
+    if (options.put(key, value) != null) {
+      throw new SqlException(option.getKey(), "option '" + key + "' is set twice");
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package dev.spillway.sql;
+
+import static dev.spillway.sql.Expressions.callBigint;
+import static dev.spillway.sql.Expressions.cast;
+import static dev.spillway.sql.Expressions.createBigint;
+
+import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.Expression.Variable;
+import dev.spillway.engine.plan.ScalarFunction;
+import java.time.temporal.ChronoField;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/** Timestamp functions, lowered to integer arithmetic on epoch milliseconds. */
+final class TimeFunctions {
+  private static final Map<String, ChronoField> FIELDS =
+      Map.of(
+          "YEAR", ChronoField.YEAR,
+          "MONTH", ChronoField.MONTH_OF_YEAR,
+          "DAY", ChronoField.DAY_OF_MONTH,
+          "DOY", ChronoField.DAY_OF_YEAR,
+          "ISODOW", ChronoField.DAY_OF_WEEK,
+          "HOUR", ChronoField.HOUR_OF_DAY,
+          "MINUTE", ChronoField.MINUTE_OF_HOUR,
+          "SECOND", ChronoField.SECOND_OF_MINUTE,
+          "EPOCH", ChronoField.INSTANT_SECONDS);
+
+  private TimeFunctions() {}
+
+  static void register(BuiltinFunctions functions) {
+    functions.add("PROCTIME", 0, 0, arguments -> Variable.ARRIVAL_TIME);
+    functions.add("TO_TIMESTAMP_LTZ", 1, 2, TimeFunctions::lowerFromEpoch);
+    for (String unit : List.of("YEAR", "MONTH", "DAY", "HOUR", "MINUTE", "SECOND")) {
+      functions.add(
+          unit.equals("DAY") ? "DAYOFMONTH" : unit,
+          1,
+          1,
+          arguments -> lowerExtract(unit, arguments));
+    }
+  }
+
+  static Expression lowerExtract(String unit, Arguments timestamp) {
+    ChronoField field = FIELDS.get(unit.toUpperCase(Locale.ROOT));
+    if (field == null) {
+      throw timestamp.createError(
+          0,
+          "EXTRACT does not support %s; use one of %s"
+              .formatted(unit, FIELDS.keySet().stream().sorted().toList()));
+    }
+    return callBigint(
+        ScalarFunction.EXTRACT,
+        Expressions.createString(field.name()),
+        timestamp.get(0, DataType.TIMESTAMP));
+  }
+
+  static Expression addMillis(Expression timestamp, long millis) {
+    return cast(
+        callBigint(ScalarFunction.ADD, toMillis(timestamp), createBigint(millis)),
+        DataType.TIMESTAMP);
+  }
+
+  /** Rounds down to a multiple of {@code unitMillis}, also before the epoch. */
+  static Expression floor(Expression timestamp, long unitMillis) {
+    Expression millis = toMillis(timestamp);
+    Expression unit = createBigint(unitMillis);
+    Expression signedRemainder = callBigint(ScalarFunction.MODULO, millis, unit);
+    Expression remainder =
+        callBigint(
+            ScalarFunction.MODULO, callBigint(ScalarFunction.ADD, signedRemainder, unit), unit);
+    return cast(callBigint(ScalarFunction.SUBTRACT, millis, remainder), DataType.TIMESTAMP);
+  }
+
+  /** Lowers {@code TIMESTAMPDIFF(unit, start, end)}; the arguments are (start, end). */
+  static Expression lowerDifference(long unitMillis, Arguments arguments) {
+    Expression difference =
+        callBigint(
+            ScalarFunction.SUBTRACT,
+            toMillis(arguments.get(1, DataType.TIMESTAMP)),
+            toMillis(arguments.get(0, DataType.TIMESTAMP)));
+    return callBigint(ScalarFunction.DIVIDE, difference, createBigint(unitMillis));
+  }
+
+  private static Expression toMillis(Expression timestamp) {
+    return cast(timestamp, DataType.BIGINT);
+  }
+
+  private static Expression lowerFromEpoch(Arguments arguments) {
+    long precision = arguments.size() == 1 ? 3 : arguments.getIntegerLiteral(1, 0, 3);
+    Expression millis = arguments.getBigint(0);
+    if (precision < 3) {
+      millis =
+          callBigint(
+              ScalarFunction.MULTIPLY,
+              millis,
+              createBigint(Math.powExact(10L, 3 - (int) precision)));
+    }
+    return cast(millis, DataType.TIMESTAMP);
+  }
+}

@@ -1,0 +1,144 @@
+package dev.spillway.sql;
+
+import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.plan.TypeKind;
+import org.apache.calcite.sql.SqlBasicTypeNameSpec;
+import org.apache.calcite.sql.SqlDataTypeSpec;
+import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
+
+/** Type declarations and the rules that derive result types. */
+final class Types {
+  /** The minimum scale of a decimal quotient, as in Flink. */
+  private static final int MIN_QUOTIENT_SCALE = 6;
+
+  /** The scale that a product keeps when its exact type would exceed the maximum precision. */
+  private static final int MIN_PRODUCT_SCALE = 18;
+
+  private Types() {}
+
+  /** Returns the scalar type that {@code declaration} names. */
+  static DataType resolve(SqlDataTypeSpec declaration) {
+    String name = declaration.getTypeName().toString();
+    if (declaration.getTypeNameSpec() instanceof SqlBasicTypeNameSpec basic) {
+      DataType type =
+          switch (name) {
+            case "BOOLEAN" -> DataType.BOOLEAN;
+            case "INTEGER" -> DataType.INT;
+            case "BIGINT" -> DataType.BIGINT;
+            case "DOUBLE" -> DataType.DOUBLE;
+            case "VARCHAR" -> DataType.STRING;
+            case "TIMESTAMP", "TIMESTAMP_WITH_LOCAL_TIME_ZONE" -> DataType.TIMESTAMP;
+            case "DECIMAL" -> resolveDecimal(declaration, basic);
+            default -> null;
+          };
+      if (type != null) {
+        return type;
+      }
+    }
+    throw new SqlException(
+        declaration,
+        "type %s is not supported; use BOOLEAN, INT, BIGINT, DOUBLE, DECIMAL, STRING or TIMESTAMP"
+            .formatted(name));
+  }
+
+  private static DataType resolveDecimal(SqlNode node, SqlBasicTypeNameSpec declaration) {
+    int precision = declaration.getPrecision() < 0 ? 10 : declaration.getPrecision();
+    int scale = Math.max(0, declaration.getScale());
+    if (precision < 1 || precision > DataType.MAX_PRECISION || scale > precision) {
+      throw new SqlException(
+          node,
+          "DECIMAL(%d, %d) needs a precision from 1 to 38 and a scale from 0 to the precision"
+              .formatted(precision, scale));
+    }
+    return DataType.decimal(precision, scale);
+  }
+
+  static boolean isInteger(DataType type) {
+    return type.kind() == TypeKind.INT || type.kind() == TypeKind.BIGINT;
+  }
+
+  static boolean isNumeric(DataType type) {
+    return isInteger(type) || type.kind() == TypeKind.DOUBLE || type.kind() == TypeKind.DECIMAL;
+  }
+
+  /** Returns the DECIMAL type that holds every value of the exact numeric {@code type}. */
+  static DataType toDecimal(DataType type) {
+    return switch (type.kind()) {
+      case INT -> DataType.decimal(10, 0);
+      case BIGINT -> DataType.decimal(19, 0);
+      default -> type;
+    };
+  }
+
+  /** Returns a DECIMAL type, giving up integer digits if the maximum precision requires it. */
+  static DataType createDecimal(int integerDigits, int scale) {
+    return DataType.decimal(
+        Math.clamp((long) integerDigits + scale, 1, DataType.MAX_PRECISION), scale);
+  }
+
+  static int getIntegerDigits(DataType decimal) {
+    return decimal.precision() - decimal.scale();
+  }
+
+  /** Returns the type to which both convert implicitly, or null. */
+  static @Nullable DataType findCommonType(DataType left, DataType right) {
+    if (left.equals(right)) {
+      return left;
+    }
+    if (!isNumeric(left) || !isNumeric(right)) {
+      return null;
+    }
+    if (left.kind() == TypeKind.DOUBLE || right.kind() == TypeKind.DOUBLE) {
+      return DataType.DOUBLE;
+    }
+    if (isInteger(left) && isInteger(right)) {
+      return DataType.BIGINT;
+    }
+    return createDecimal(
+        Math.max(getIntegerDigits(toDecimal(left)), getIntegerDigits(toDecimal(right))),
+        Math.max(left.scale(), right.scale()));
+  }
+
+  static DataType getProductType(DataType left, DataType right) {
+    return reduceScale(
+        getIntegerDigits(left) + getIntegerDigits(right),
+        left.scale() + right.scale(),
+        MIN_PRODUCT_SCALE);
+  }
+
+  static DataType getQuotientType(DataType dividend, DataType divisor) {
+    return reduceScale(
+        getIntegerDigits(dividend) + divisor.scale(),
+        Math.max(MIN_QUOTIENT_SCALE, dividend.scale() + divisor.precision() + 1),
+        Math.max(MIN_QUOTIENT_SCALE, dividend.scale()));
+  }
+
+  static DataType getSumType(DataType argument) {
+    return switch (argument.kind()) {
+      case INT -> DataType.BIGINT;
+      case DOUBLE -> DataType.DOUBLE;
+      default -> DataType.decimal(DataType.MAX_PRECISION, argument.scale());
+    };
+  }
+
+  static DataType getAverageType(DataType argument) {
+    return argument.kind() == TypeKind.DOUBLE
+        ? argument
+        : DataType.decimal(DataType.MAX_PRECISION, Math.max(MIN_QUOTIENT_SCALE, argument.scale()));
+  }
+
+  static boolean isCastable(DataType source, DataType target) {
+    return source.equals(target)
+        || source.kind() == TypeKind.STRING
+        || target.kind() == TypeKind.STRING
+        || (isNumeric(source) && isNumeric(target))
+        || (source.kind() == TypeKind.BOOLEAN && isInteger(target))
+        || (target.kind() == TypeKind.BOOLEAN && isInteger(source));
+  }
+
+  private static DataType reduceScale(int integerDigits, int scale, int minScale) {
+    int availableScale = Math.max(DataType.MAX_PRECISION - integerDigits, minScale);
+    return createDecimal(integerDigits, Math.min(scale, availableScale));
+  }
+}

@@ -1,0 +1,124 @@
+package dev.spillway.sql;
+
+import dev.spillway.engine.plan.Aggregate;
+import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.Expression.Variable;
+import dev.spillway.engine.plan.NamedExpression;
+import dev.spillway.engine.plan.TableDefinition;
+import dev.spillway.engine.plan.ViewDefinition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operators of one view, added from the innermost query outward. A query without joins is a
+ * chain, and projections are inlined, so a filter's position follows from the operators so far.
+ */
+final class ViewBuilder {
+  private final TableDefinition table;
+  private final List<Expression> recordFilters = new ArrayList<>();
+  private final List<Expression> groupFilters = new ArrayList<>();
+  private final List<Expression> rankFilters = new ArrayList<>();
+  private long windowMillis;
+  private @Nullable Aggregation aggregation;
+  private @Nullable Ranking ranking;
+
+  ViewBuilder(TableDefinition table) {
+    this.table = table;
+  }
+
+  void addFilter(Expression condition) {
+    if (ranking != null) {
+      rankFilters.add(condition);
+    } else if (aggregation != null) {
+      groupFilters.add(condition);
+    } else {
+      recordFilters.add(condition);
+    }
+  }
+
+  void addWindow(SqlNode source, long sizeMillis) {
+    if (windowMillis != 0) {
+      throw new SqlException(source, "a view supports one window");
+    }
+    windowMillis = sizeMillis;
+  }
+
+  Aggregation addAggregation(
+      SqlNode source, ExpressionBinder recordBinder, List<Expression> groupExpressions) {
+    if (aggregation != null) {
+      throw new SqlException(source, "an aggregation of an aggregation is not supported");
+    }
+    if (windowMillis == 0) {
+      throw new SqlException(
+          source, "an aggregation needs a window: select FROM " + WindowBinder.SYNTAX);
+    }
+    if (!groupExpressions.contains(Variable.WINDOW_START)
+        && !groupExpressions.contains(Variable.WINDOW_END)) {
+      throw new SqlException(source, "GROUP BY must include window_start and window_end");
+    }
+    aggregation = new Aggregation(recordBinder, windowMillis, groupExpressions);
+    return aggregation;
+  }
+
+  void addRanking(SqlCall over, ExpressionBinder groupBinder) {
+    if (aggregation == null) {
+      throw new SqlException(over, "ROW_NUMBER ranks groups, so its input needs a GROUP BY");
+    }
+    Ranking added = Ranking.bind(over, groupBinder, aggregation.getKeys());
+    if (ranking != null && !(rankFilters.isEmpty() && ranking.hasSameOrder(added))) {
+      throw new SqlException(over, "a view supports one ROW_NUMBER");
+    }
+    ranking = added;
+  }
+
+  ViewDefinition build(
+      SqlNode source, int id, String name, String sql, List<NamedExpression> outputs) {
+    if (aggregation == null) {
+      throw new SqlException(
+          source,
+          "a view must aggregate: select FROM %s and GROUP BY window_start, window_end"
+              .formatted(WindowBinder.SYNTAX));
+    }
+    List<Aggregate> aggregates = new ArrayList<>();
+    for (Aggregate aggregate : aggregation.getAggregates()) {
+      aggregates.add(
+          new Aggregate(
+              aggregate.function(),
+              toRecordExpression(aggregate.argument()),
+              toRecordExpression(aggregate.filter()),
+              aggregate.type()));
+    }
+    ViewDefinition view =
+        new ViewDefinition(
+            id,
+            name,
+            sql,
+            table.id(),
+            windowMillis,
+            toRecordExpression(Expressions.conjoin(recordFilters)),
+            aggregation.getKeys().stream().map(this::toRecordExpression).toList(),
+            aggregates,
+            Expressions.conjoin(groupFilters),
+            Optional.ofNullable(ranking).map(rank -> rank.toTopK(Expressions.conjoin(rankFilters))),
+            outputs);
+    SizeLimit.check(source, Expressions.listRoots(view));
+    return view;
+  }
+
+  /** Before aggregation the runtime knows only the arrival time, from which the bounds follow. */
+  private Expression toRecordExpression(Expression expression) {
+    Expression start = TimeFunctions.floor(Variable.ARRIVAL_TIME, windowMillis);
+    return Expressions.replaceLeaves(
+        expression,
+        leaf -> {
+          if (leaf == Variable.WINDOW_END) {
+            return TimeFunctions.addMillis(start, windowMillis);
+          }
+          return leaf == Variable.WINDOW_START ? start : leaf;
+        });
+  }
+}
