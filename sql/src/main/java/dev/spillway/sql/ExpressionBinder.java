@@ -199,7 +199,7 @@ final class ExpressionBinder {
       throw new SqlException(call, "CAST to an interval is not supported");
     }
     Expression value = bindValue(call.operand(0));
-    DataType type = Types.resolve(declaration);
+    DataType type = Types.resolve(call, declaration);
     if (!Types.isCastable(value.type(), type)) {
       throw new SqlException(call, "cannot cast " + value.type() + " to " + type);
     }

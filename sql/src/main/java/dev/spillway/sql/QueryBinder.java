@@ -16,6 +16,7 @@ import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlNumericLiteral;
+import org.apache.calcite.sql.SqlOrderBy;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlWith;
 import org.apache.calcite.sql.SqlWithItem;
@@ -77,9 +78,12 @@ final class QueryBinder {
         ((SqlWith) node).withList.forEach(item -> withItems.add((SqlWithItem) item));
         yield bindRelation(((SqlWith) node).body);
       }
-      case ORDER_BY ->
-          throw new SqlException(
-              node, "ORDER BY and LIMIT are not supported; use ROW_NUMBER for top-k");
+      case ORDER_BY -> {
+        SqlNodeList order = ((SqlOrderBy) node).orderList;
+        throw new SqlException(
+            order.isEmpty() ? node : order.get(0),
+            "ORDER BY and LIMIT are not supported; use ROW_NUMBER for top-k");
+      }
       default -> throw new SqlException(node, node.getKind() + " is not supported in a view");
     };
   }
@@ -169,11 +173,19 @@ final class QueryBinder {
       }
       SizeLimit.check(item, fields.stream().map(NamedExpression::expression).toList());
     }
+    Relation output = input.withFields("", fields);
     if (select.getQualify() != null) {
-      ExpressionBinder qualifyBinder = selectBinder.withRule(node -> findAlias(node, fields));
+      // Names in QUALIFY are those of the SELECT list, except inside OVER and aggregates.
+      ExpressionBinder qualifyBinder =
+          createBinder(output)
+              .withRule(
+                  node ->
+                      node.getKind() == SqlKind.OVER || Aggregation.isAggregate(node)
+                          ? selectBinder.bindValue(node)
+                          : null);
       view.addFilter(qualifyBinder.bindCondition("QUALIFY", select.getQualify()));
     }
-    return input.withFields("", fields);
+    return output;
   }
 
   /** Returns the FROM clause, after refusing the clauses that views do not support. */
@@ -259,15 +271,6 @@ final class QueryBinder {
 
   private static SqlNode removeAlias(SqlNode item) {
     return item.getKind() == SqlKind.AS ? ((SqlCall) item).operand(0) : item;
-  }
-
-  private static @Nullable Expression findAlias(SqlNode node, List<NamedExpression> fields) {
-    for (NamedExpression field : fields) {
-      if (node instanceof SqlIdentifier name && name.names.equals(List.of(field.name()))) {
-        return field.expression();
-      }
-    }
-    return null;
   }
 
   private ExpressionBinder createBinder(Relation relation) {

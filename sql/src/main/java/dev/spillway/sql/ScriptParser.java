@@ -147,14 +147,22 @@ final class ScriptParser {
     for (int index = 0; index < tokens.size(); index++) {
       Token token = tokens.get(index);
       if (token.beginLine == line && token.beginColumn == column) {
-        return new SqlException(line, column, "syntax error: " + summary + getHint(index));
+        // With two tokens of lookahead, the parser reports the token before the offending one.
+        boolean isLookahead =
+            summary.startsWith("Encountered \"" + token.image + " ") && index + 1 < tokens.size();
+        return describeUnexpectedToken(isLookahead ? tokens.get(index + 1) : token, summary);
       }
     }
     return new SqlException(line, column, "syntax error: " + summary);
   }
 
-  private String getHint(int tokenIndex) {
-    String image = tokens.get(tokenIndex).image;
+  private static SqlException describeUnexpectedToken(Token token, String summary) {
+    String reason = summary.startsWith("Encountered") ? "unexpected " + token.image : summary;
+    return new SqlException(
+        token.beginLine, token.beginColumn, "syntax error: " + reason + getHint(token.image));
+  }
+
+  private static String getHint(String image) {
     String word = image.toUpperCase(Locale.ROOT);
     if (word.startsWith("\"")) {
       return "; quote names with backticks and strings with single quotes";

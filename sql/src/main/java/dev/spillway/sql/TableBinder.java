@@ -81,7 +81,8 @@ final class TableBinder {
     }
     if (!statement.getFullConstraints().isEmpty()) {
       throw new SqlException(
-          statement.getFullConstraints().getFirst(), "PRIMARY KEY and UNIQUE are not supported");
+          statement.getFullConstraints().getFirst().getColumns().get(0),
+          "PRIMARY KEY and UNIQUE are not supported");
     }
     if (!statement.getPartitionKeyList().isEmpty() || statement.getDistribution() != null) {
       throw new SqlException(statement, "PARTITIONED BY and DISTRIBUTED BY are not supported");
@@ -102,7 +103,7 @@ final class TableBinder {
         addColumn(path, row.getFieldNames().get(index), row.getFieldTypes().get(index));
       }
     } else {
-      columns.add(new Column(path, Types.resolve(type)));
+      columns.add(new Column(path, Types.resolve(name, type)));
     }
   }
 

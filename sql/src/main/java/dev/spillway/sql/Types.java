@@ -17,8 +17,8 @@ final class Types {
 
   private Types() {}
 
-  /** Returns the scalar type that {@code declaration} names. */
-  static DataType resolve(SqlDataTypeSpec declaration) {
+  /** Returns the scalar type that {@code declaration} names; errors point at {@code source}. */
+  static DataType resolve(SqlNode source, SqlDataTypeSpec declaration) {
     String name = declaration.getTypeName().toString();
     if (declaration.getTypeNameSpec() instanceof SqlBasicTypeNameSpec basic) {
       DataType type =
@@ -29,7 +29,7 @@ final class Types {
             case "DOUBLE" -> DataType.DOUBLE;
             case "VARCHAR" -> DataType.STRING;
             case "TIMESTAMP", "TIMESTAMP_WITH_LOCAL_TIME_ZONE" -> DataType.TIMESTAMP;
-            case "DECIMAL" -> resolveDecimal(declaration, basic);
+            case "DECIMAL" -> resolveDecimal(source, basic);
             default -> null;
           };
       if (type != null) {
@@ -37,7 +37,7 @@ final class Types {
       }
     }
     throw new SqlException(
-        declaration,
+        source,
         "type %s is not supported; use BOOLEAN, INT, BIGINT, DOUBLE, DECIMAL, STRING or TIMESTAMP"
             .formatted(name));
   }

@@ -1,0 +1,188 @@
+package dev.spillway.sql;
+
+import static dev.spillway.sql.Fixtures.CATALOG;
+import static dev.spillway.sql.Fixtures.PLANNER;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.spillway.engine.plan.Catalog;
+import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** In each script, {@code ^} marks the position that the error must report. */
+class RefusalTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "-->",
+      quoteCharacter = '~',
+      textBlock =
+          """
+      ^missing > 1 --> unknown column missing; the columns are [k, tag,
+      ^device.model = 'a' --> unknown column model; the columns are [os, screen]
+      ^s.model = 'a' --> column s is STRING and has no members
+      ^device = 1 --> is a ROW
+      ^i --> the argument of WHERE must be BOOLEAN, but is INT
+      s = ^1 --> cannot combine STRING with INT
+      i + ^s > 1 --> argument 2 of + must be a number, but is STRING
+      UPPER(^i) = 'a' --> must be STRING, but is INT
+      ^UPPER(s, s) = 'a' --> the argument count of UPPER is 2, expected 1
+      ^frobnicate(s) --> FROBNICATE is unknown
+      ^RAND() < 0.5 --> RAND is not deterministic
+      ts < ^CURRENT_TIMESTAMP --> CURRENT_TIMESTAMP is not deterministic
+      ts < ^now() --> NOW is not deterministic
+      s = ^UUID() --> UUID is not deterministic
+      ^COUNT(*) > 1 --> an aggregate is allowed only in SELECT and HAVING
+      s LIKE ^tag --> must be a string literal
+      s LIKE ^'a!' ESCAPE '!' --> the escape character must precede
+      REGEXP(s, ^'(?=a)') --> invalid RE2 regular expression
+      REGEXP_EXTRACT(s, '(a)', ^2) = 'a' --> an integer literal from 0 to 1
+      ROUND(d, ^i) > 1 --> must be an integer literal
+      ^CAST(ts AS INT) > 1 --> cannot cast TIMESTAMP to INT
+      ^CAST(i AS FLOAT) > 1 --> type FLOAT is not supported
+      ts > ^'yesterday' --> is not a timestamp
+      i IN (^SELECT 1) --> a subquery is supported only in FROM
+      addLength(^d, s) > 1 --> argument 1 of ADDLENGTH must be INT, but is DOUBLE
+      ^addLength(i) > 1 --> the argument count of ADDLENGTH is 1, expected 2
+      s = ^"click" --> strings with single quotes
+      ^value > 1 --> write `value`
+      d > ^1e999 --> outside the range of DOUBLE
+      """)
+  void refusesCondition(String condition, String reason) {
+    assertRefusal(
+        "CREATE VIEW v AS\nSELECT COUNT(*) FROM $windows\nWHERE " + condition + " $group", reason);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "-->",
+      quoteCharacter = '~',
+      textBlock =
+          """
+      ^SELECT k FROM events --> a view must aggregate
+      SELECT COUNT(*) FROM events GROUP BY ^k --> an aggregation needs a window
+      SELECT COUNT(*) FROM $windows GROUP BY ^k --> must include window_start and window_end
+      SELECT k + ^i FROM $windows $group, k --> column i must be in GROUP BY
+      SELECT ^* FROM $windows $group, k --> column tag must be in GROUP BY
+      SELECT k FROM $windows $group, ^1 --> does not take a column number
+      SELECT ^COUNT(DISTINCT k) FROM $windows $group --> COUNT(DISTINCT ...) is not supported
+      SELECT ^STDDEV_POP(d) FROM $windows $group --> aggregate STDDEV_POP is not supported
+      SELECT SUM(^MAX(i)) FROM $windows $group --> not inside another aggregate
+      SELECT SUM(^s) FROM $windows $group --> must be a number, but is STRING
+      ^SELECT k, COUNT(*) AS k FROM $windows $group, k --> two columns named k
+      ^SELECT DISTINCT k FROM $windows --> use GROUP BY
+      SELECT k FROM $windows $group, k ORDER BY ^k LIMIT 3 --> use ROW_NUMBER for top-k
+      SELECT 1 FROM events a ^JOIN events b ON a.k = b.k --> JOIN is not supported
+      SELECT 1 FROM ^missing --> unknown table missing; the tables are [events]
+      SELECT MAX(n) FROM (SELECT window_end, COUNT(*) n FROM $windows $group, k) GROUP BY ^window_end --> an aggregation of an aggregation
+      SELECT 1 FROM TABLE(^HOP(TABLE events, DESCRIPTOR(arrival), INTERVAL '1' SECOND, INTERVAL '2' SECOND)) --> HOP is not supported
+      SELECT 1 FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(^ts), INTERVAL '1' SECOND)) --> declared AS PROCTIME()
+      SELECT 1 FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival), ^INTERVAL '0.099' SECOND)) --> the window size is 99 ms
+      SELECT 1 FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival), ^INTERVAL '1' DAY)) --> from 100 ms to 1 minute
+      SELECT 1 FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival), INTERVAL '100' ^MILLISECOND)) --> INTERVAL '0.1' SECOND
+      SELECT 1 FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival), INTERVAL '2' SECOND, ^INTERVAL '1' SECOND)) --> aligned to the epoch in UTC
+      SELECT ^ROW_NUMBER() OVER (PARTITION BY window_end ORDER BY k) FROM $windows $group, k --> needs a condition such as
+      SELECT ROW_NUMBER() OVER ^(ORDER BY k) FROM $windows $group, k --> PARTITION BY must include window_start
+      SELECT ROW_NUMBER() OVER (PARTITION BY window_end, ^COUNT(*) ORDER BY k) FROM $windows $group, k --> only the window bounds and group keys
+      SELECT ^RANK() OVER (PARTITION BY window_end ORDER BY k) FROM $windows $group, k --> ROW_NUMBER() is the only function
+      SELECT ^ROW_NUMBER() OVER (PARTITION BY window_end ORDER BY k) FROM $windows --> its input needs a GROUP BY
+      """)
+  void refusesQuery(String query, String reason) {
+    assertRefusal("CREATE VIEW v AS\n" + query, reason);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "-->",
+      quoteCharacter = '~',
+      textBlock =
+          """
+      CREATE TABLE ^events (a INT) --> table events already exists
+      CREATE VIEW ^events AS SELECT COUNT(*) FROM $windows $group --> table events already exists
+      CREATE TABLE ^dead_letters (a INT) --> reserved for a system stream
+      CREATE TABLE ^window_receipts (a INT) --> reserved for a system stream
+      CREATE TABLE ^`my table` (a INT) --> not a valid topic name
+      CREATE TABLE ^`..` (a INT) --> not a valid topic name
+      CREATE TABLE ^shop.orders (a INT) --> write `shop.orders`
+      CREATE TABLE t (a INT, ^a STRING) --> column a is declared twice
+      CREATE TABLE t (^a ARRAY<INT>) --> is not supported
+      CREATE TABLE t (^a DECIMAL(39, 2)) --> a precision from 1 to 38
+      CREATE TABLE t (^a INT NOT NULL) --> NOT NULL is not supported
+      CREATE TABLE t (a TIMESTAMP(3), ^WATERMARK FOR a AS a) --> WATERMARK is not supported
+      CREATE TABLE t (a INT, PRIMARY KEY (^a) NOT ENFORCED) --> PRIMARY KEY and UNIQUE are not supported
+      CREATE TABLE t (a INT) WITH (^'connector' = 'kafka') --> unknown option 'connector'
+      CREATE TABLE t (a INT) WITH ('format' = ^'avro') --> expected one of [json]
+      ^CREATE TABLE t LIKE events --> LIKE and AS are not supported
+      ^CREATE TEMPORARY TABLE t (a INT) --> TEMPORARY
+      CREATE TABLE t (a INT) ^CREATE TABLE u (a INT) --> end the previous statement with a semicolon
+      CREATE FUNCTION f AS ^'com.example.Missing.run' --> is not in a UDF jar
+      CREATE FUNCTION f AS ^'java.lang.System.lineSeparator' --> is not in a UDF jar
+      CREATE FUNCTION f AS ^'run' --> expected 'class.method'
+      CREATE FUNCTION f AS ^'dev.spillway.sql.SampleFunctions.missing' --> has 0 public static methods named missing
+      CREATE FUNCTION f AS ^'dev.spillway.sql.SampleFunctions.getSign' --> has 2 public static methods named getSign
+      CREATE FUNCTION f AS ^'dev.spillway.sql.SampleFunctions.countBytes' --> Java type byte[] has no SQL type
+      CREATE FUNCTION ^md5 AS 'dev.spillway.sql.SampleFunctions.addDay' --> MD5 is a built-in function
+      ^DROP VIEW events --> view events does not exist
+      CREATE VIEW v AS SELECT COUNT(*) FROM $windows $group; ^DROP TABLE events --> events is used by v
+      CREATE VIEW v AS SELECT MAX(addDay(ts)) FROM $windows $group; ^DROP FUNCTION addDay --> addDay is used by v
+      ^SELECT 1 --> only CREATE and DROP
+      """)
+  void refusesStatement(String statement, String reason) {
+    assertRefusal("-- The position counts this line.\n\t" + statement, reason);
+  }
+
+  @Test
+  void refusesClassThatUdfJarsOnlyInherit() throws IOException {
+    try (URLClassLoader jars = new URLClassLoader(new URL[0], getClass().getClassLoader())) {
+      String script = "CREATE FUNCTION f AS 'dev.spillway.sql.SampleFunctions.addDay'";
+      assertThatThrownBy(() -> new SqlPlanner(jars).apply(Catalog.EMPTY, script))
+          .hasMessageContaining("is not in a UDF jar");
+    }
+  }
+
+  @Test
+  void refusesInputBeyondSizeLimits() {
+    assertConditionRefusal(
+        "(".repeat(5000) + "flag" + ")".repeat(5000), "nested more than 64 deep");
+    assertConditionRefusal("i" + " + i".repeat(5000) + " > 0", "nested");
+    assertConditionRefusal("NOT ".repeat(100_000) + "flag", "nested");
+    assertConditionRefusal(
+        "CASE WHEN flag THEN ".repeat(20_000) + "flag" + " END".repeat(20_000), "nested");
+    assertConditionRefusal(
+        "NULLIF(".repeat(40) + "flag" + ", TRUE)".repeat(40), "expand to more than");
+    assertConditionRefusal("flag" + " ".repeat(1 << 20), "the limit is 1048576");
+  }
+
+  @Test
+  void refusesScriptTruncatedAtAnyPosition() {
+    String script =
+        Fixtures.expand(
+            "CREATE VIEW v AS /* note */ SELECT MAX(`s` || 'x') FROM (SELECT * FROM $windows) GROUP BY (window_end)");
+    for (int length = 1; length < script.length(); length++) {
+      String prefix = script.substring(0, length);
+      assertThatThrownBy(() -> PLANNER.apply(CATALOG, prefix), prefix)
+          .isInstanceOf(SqlException.class);
+    }
+  }
+
+  private static void assertConditionRefusal(String condition, String reason) {
+    assertThatThrownBy(
+            () -> Fixtures.planView("SELECT COUNT(*) FROM $windows WHERE " + condition + " $group"))
+        .isInstanceOf(SqlException.class)
+        .hasMessageContaining(reason);
+  }
+
+  private static void assertRefusal(String template, String reason) {
+    String marked = Fixtures.expand(template);
+    String prefix = marked.substring(0, marked.indexOf('^'));
+    long line = prefix.chars().filter(character -> character == '\n').count() + 1;
+    int column = prefix.length() - prefix.lastIndexOf('\n');
+    assertThatThrownBy(() -> PLANNER.apply(CATALOG, marked.replace("^", "")))
+        .as(template)
+        .isInstanceOf(SqlException.class)
+        .hasMessageContaining(reason)
+        .hasMessageStartingWith("line " + line + ", column " + column + ": ");
+  }
+}
