@@ -17,6 +17,7 @@
     <module>server</module>
     <module>testkit</module>
     <module>simulator</module>
+    <module>examples/curio</module>
     <module>cli</module>
     <module>system-test</module>
   </modules>
@@ -201,6 +202,10 @@
         <plugin>
           <artifactId>maven-compiler-plugin</artifactId>
           <version>3.16.0</version>
+        </plugin>
+        <plugin>
+          <artifactId>maven-clean-plugin</artifactId>
+          <version>3.5.0</version>
         </plugin>
         <plugin>
           <artifactId>maven-resources-plugin</artifactId>

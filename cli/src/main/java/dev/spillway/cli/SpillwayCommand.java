@@ -1,0 +1,72 @@
+package dev.spillway.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The entry point of {@code bin/spillway}. */
+@Command(
+    name = "spillway",
+    header = "Exact windowed SQL over event streams that stays fast through bursts.",
+    mixinStandardHelpOptions = true,
+    versionProvider = SpillwayCommand.VersionProvider.class,
+    subcommands = {
+      CommandLine.HelpCommand.class,
+    })
+public final class SpillwayCommand {
+  private SpillwayCommand() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  public static CommandLine createCommandLine() {
+    return new CommandLine(new SpillwayCommand())
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler((error, _) -> reportUsageError(error))
+        .setExecutionExceptionHandler(SpillwayCommand::reportFailure);
+  }
+
+  private static int reportUsageError(ParameterException error) {
+    CommandLine command = error.getCommandLine();
+    command.getErr().println("error: " + error.getMessage());
+    if (command.getSubcommands().isEmpty()) {
+      UnmatchedArgumentException.printSuggestions(error, command.getErr());
+      command.getErr().println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+    } else {
+      command.usage(command.getErr());
+    }
+    return ExitCode.USAGE;
+  }
+
+  /** Failures of the environment get one line. Anything else is a bug and keeps its stack trace. */
+  private static int reportFailure(Exception error, CommandLine command, ParseResult parsed)
+      throws Exception {
+    Exception cause =
+        error instanceof UncheckedIOException unchecked ? unchecked.getCause() : error;
+    if (cause instanceof IOException) {
+      // The message of a FileSystemException is often only a path.
+      command
+          .getErr()
+          .println("error: " + (cause instanceof FileSystemException ? cause : cause.getMessage()));
+      return ExitCode.SOFTWARE;
+    }
+    throw error;
+  }
+
+  static final class VersionProvider implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      String version = SpillwayCommand.class.getPackage().getImplementationVersion();
+      return new String[] {"spillway " + Objects.requireNonNullElse(version, "(unpackaged)")};
+    }
+  }
+}
