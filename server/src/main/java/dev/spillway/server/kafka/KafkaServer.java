@@ -1,0 +1,123 @@
+package dev.spillway.server.kafka;
+
+import dev.spillway.server.api.ClientSecurity;
+import dev.spillway.server.api.NodeService;
+import dev.spillway.server.kafka.fetch.FetchHandler;
+import dev.spillway.server.kafka.fetch.ListOffsetsHandler;
+import dev.spillway.server.kafka.group.GroupAdminHandler;
+import dev.spillway.server.kafka.group.GroupCoordinator;
+import dev.spillway.server.kafka.group.MembershipHandler;
+import dev.spillway.server.kafka.group.OffsetHandler;
+import dev.spillway.server.kafka.metadata.MetadataCache;
+import dev.spillway.server.kafka.metadata.MetadataHandler;
+import dev.spillway.server.kafka.metadata.TopicAdminHandler;
+import dev.spillway.server.kafka.produce.ProduceHandler;
+import dev.spillway.server.kafka.sasl.SaslHandler;
+import dev.spillway.server.kafka.wire.ApiDispatcher;
+import dev.spillway.server.kafka.wire.ConnectionInitializer;
+import dev.spillway.server.kafka.wire.ConnectionLimits;
+import dev.spillway.transport.Address;
+import dev.spillway.transport.netty.EventLoops;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.handler.ssl.SslContext;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.jspecify.annotations.Nullable;
+
+/** The Kafka protocol endpoint of a node: tables are topics to produce to, views to consume. */
+public final class KafkaServer implements AutoCloseable {
+  /** Large enough that one system call reads a typical request. */
+  private static final int READ_BUFFER_BYTES = 64 * 1024;
+
+  private final GroupCoordinator coordinator;
+  private final ConnectionInitializer connections;
+  private final Channel listener;
+
+  /** Listens on {@code address}. The caller owns {@code eventLoops}, and must close this first. */
+  public KafkaServer(
+      NodeService node,
+      ClientSecurity security,
+      EventLoopGroup eventLoops,
+      Address address,
+      @Nullable SslContext tls,
+      PrometheusRegistry registry,
+      ConnectionLimits limits)
+      throws IOException {
+    var cache = new MetadataCache(node);
+    coordinator = new GroupCoordinator(node, cache, eventLoops.next());
+    var dispatcher = new ApiDispatcher();
+    addDataRoutes(dispatcher, node, cache, registry);
+    addGroupRoutes(dispatcher, coordinator, cache);
+    var sasl = new SaslHandler(security, tls != null);
+    dispatcher.addImmediateRoute(ApiKeys.SASL_HANDSHAKE, 1, sasl::selectMechanism);
+    dispatcher.addImmediateRoute(ApiKeys.SASL_AUTHENTICATE, 2, sasl::authenticate);
+    connections = new ConnectionInitializer(eventLoops, limits, security, tls, dispatcher);
+    GaugeWithCallback.builder()
+        .name("spillway_kafka_connections")
+        .help("Open Kafka client connections")
+        .callback(gauge -> gauge.call(connections.getConnectionCount()))
+        .register(registry);
+    var bootstrap =
+        new ServerBootstrap()
+            .group(eventLoops)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childOption(
+                ChannelOption.RECVBUF_ALLOCATOR, new FixedRecvByteBufAllocator(READ_BUFFER_BYTES))
+            .childHandler(connections);
+    listener = EventLoops.bind(bootstrap, address);
+  }
+
+  public int getPort() {
+    return ((InetSocketAddress) listener.localAddress()).getPort();
+  }
+
+  @Override
+  public void close() {
+    listener.close().awaitUninterruptibly();
+    coordinator.close();
+    connections.closeConnections();
+  }
+
+  /** Produce and Fetch stop below version 13, which replaces topic names with ids. */
+  private static void addDataRoutes(
+      ApiDispatcher dispatcher,
+      NodeService node,
+      MetadataCache cache,
+      PrometheusRegistry registry) {
+    var produce = new ProduceHandler(node, cache, registry);
+    var topics = new TopicAdminHandler(cache);
+    dispatcher.addRoute(ApiKeys.PRODUCE, 11, produce::produce);
+    dispatcher.addImmediateRoute(ApiKeys.INIT_PRODUCER_ID, 5, produce::initProducerId);
+    dispatcher.addRoute(ApiKeys.FETCH, 12, new FetchHandler(node, cache));
+    dispatcher.addRoute(ApiKeys.LIST_OFFSETS, 6, new ListOffsetsHandler(node.getResults(), cache));
+    dispatcher.addRoute(ApiKeys.METADATA, 12, new MetadataHandler(cache));
+    dispatcher.addImmediateRoute(ApiKeys.CREATE_TOPICS, 7, topics::createTopics);
+    dispatcher.addImmediateRoute(ApiKeys.DESCRIBE_CONFIGS, 4, topics::describeConfigs);
+  }
+
+  /** FindCoordinator and OffsetFetch stop below the versions that batch several groups. */
+  private static void addGroupRoutes(
+      ApiDispatcher dispatcher, GroupCoordinator coordinator, MetadataCache cache) {
+    var membership = new MembershipHandler(coordinator, cache);
+    var offsets = new OffsetHandler(coordinator, cache);
+    var admin = new GroupAdminHandler(coordinator);
+    dispatcher.addImmediateRoute(ApiKeys.FIND_COORDINATOR, 3, membership::findCoordinator);
+    dispatcher.addRoute(ApiKeys.JOIN_GROUP, 9, membership::joinGroup);
+    dispatcher.addRoute(ApiKeys.SYNC_GROUP, 5, membership::syncGroup);
+    dispatcher.addRoute(ApiKeys.HEARTBEAT, 4, membership::renewSession);
+    dispatcher.addRoute(ApiKeys.LEAVE_GROUP, 5, membership::leaveGroup);
+    dispatcher.addRoute(ApiKeys.OFFSET_COMMIT, 8, offsets::commitOffsets);
+    dispatcher.addRoute(ApiKeys.OFFSET_FETCH, 7, offsets::fetchOffsets);
+    dispatcher.addRoute(ApiKeys.LIST_GROUPS, 5, admin::listGroups);
+    dispatcher.addRoute(ApiKeys.DESCRIBE_GROUPS, 5, admin::describeGroups);
+    dispatcher.addRoute(ApiKeys.DELETE_GROUPS, 2, admin::deleteGroups);
+  }
+}

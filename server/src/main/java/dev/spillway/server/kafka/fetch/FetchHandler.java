@@ -1,0 +1,53 @@
+package dev.spillway.server.kafka.fetch;
+
+import dev.spillway.server.api.NodeService;
+import dev.spillway.server.kafka.metadata.ClusterMetadata;
+import dev.spillway.server.kafka.metadata.MetadataCache;
+import dev.spillway.server.kafka.wire.ApiHandler;
+import dev.spillway.server.kafka.wire.Request;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+
+/**
+ * Answers Fetch for any partition, whoever leads it. Every fetch is full: there are no sessions.
+ */
+public final class FetchHandler implements ApiHandler {
+  private final PublicationWaiters waiters = new PublicationWaiters();
+  private final NodeService node;
+  private final MetadataCache cache;
+
+  public FetchHandler(NodeService node, MetadataCache cache) {
+    this.node = node;
+    this.cache = cache;
+    node.getResults().addPublishListener(waiters::notifyWaiters);
+  }
+
+  @Override
+  public CompletableFuture<FetchResponseData> handle(Request request) {
+    FetchRequestData body = request.parseBody(FetchRequestData::new);
+    ClusterMetadata metadata = cache.getMetadata();
+    int partitionCount = body.topics().stream().mapToInt(topic -> topic.partitions().size()).sum();
+    int totalBytes = Math.min(body.maxBytes(), FetchOperation.MAX_RESPONSE_BYTES);
+    int bytesPerPartition = Math.max(1, totalBytes / Math.max(1, partitionCount));
+    Map<TopicPartition, PartitionRead> reads = new LinkedHashMap<>();
+    for (var topic : body.topics()) {
+      for (var partition : topic.partitions()) {
+        int index = partition.partition();
+        reads.put(
+            new TopicPartition(topic.topic(), index),
+            new PartitionRead(
+                topic.topic(),
+                index,
+                StreamAccess.resolve(metadata, request.getSession(), topic.topic(), index),
+                partition.fetchOffset(),
+                Math.clamp(partition.partitionMaxBytes(), 1, bytesPerPartition)));
+      }
+    }
+    return new FetchOperation(node, request, body, List.copyOf(reads.values())).start(waiters);
+  }
+}

@@ -1,0 +1,116 @@
+package dev.spillway.server.kafka.fetch;
+
+import dev.spillway.server.api.NodeService;
+import dev.spillway.server.kafka.wire.Request;
+import io.netty.channel.EventLoop;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * One long poll: reads its partitions at the start and after each publication, until there are
+ * enough bytes, an error or a timeout. Its state belongs to the connection's event loop.
+ */
+final class FetchOperation {
+  static final int MAX_RESPONSE_BYTES = 8 << 20;
+  private static final int MAX_WAIT_MILLIS = 30_000;
+  private static final int FIRST_VERSION_WITH_ZSTD = 10;
+
+  private final CompletableFuture<FetchResponseData> response = new CompletableFuture<>();
+  private final NodeService node;
+  private final FetchRequestData body;
+  private final List<PartitionRead> partitions;
+  private final EventLoop eventLoop;
+  private final boolean decompress;
+  private boolean reading;
+  private boolean publishedDuringRead;
+  private boolean timedOut;
+
+  FetchOperation(
+      NodeService node, Request request, FetchRequestData body, List<PartitionRead> partitions) {
+    this.node = node;
+    this.body = body;
+    this.partitions = partitions;
+    this.eventLoop = request.getEventLoop();
+    this.decompress =
+        request.getVersion() < FIRST_VERSION_WITH_ZSTD || !request.getSession().isModernClient();
+  }
+
+  CompletableFuture<FetchResponseData> start(PublicationWaiters waiters) {
+    Runnable waiter = () -> eventLoop.execute(this::readPartitions);
+    partitions.forEach(partition -> waiters.add(partition.access.streamId(), waiter));
+    Future<?> timeout =
+        eventLoop.schedule(
+            this::onTimeout,
+            Math.clamp(body.maxWaitMs(), 0, MAX_WAIT_MILLIS),
+            TimeUnit.MILLISECONDS);
+    var _ =
+        response.whenComplete(
+            (_, _) -> {
+              timeout.cancel(false);
+              partitions.forEach(partition -> waiters.remove(partition.access.streamId(), waiter));
+            });
+    readPartitions();
+    return response;
+  }
+
+  private void readPartitions() {
+    publishedDuringRead = reading;
+    if (reading || response.isDone()) {
+      return;
+    }
+    reading = true;
+    var reads = partitions.stream().map(p -> p.read(node)).toArray(CompletableFuture<?>[]::new);
+    var _ = CompletableFuture.allOf(reads).thenRunAsync(this::onReadsComplete, eventLoop);
+  }
+
+  private void onReadsComplete() {
+    reading = false;
+    long byteCount = partitions.stream().mapToLong(PartitionRead::getByteCount).sum();
+    if (timedOut
+        || byteCount >= body.minBytes()
+        || partitions.stream().anyMatch(PartitionRead::hasError)) {
+      sendResponse();
+    } else if (publishedDuringRead) {
+      readPartitions();
+    }
+  }
+
+  private void onTimeout() {
+    timedOut = true;
+    if (!reading) {
+      sendResponse();
+    }
+  }
+
+  private void sendResponse() {
+    try {
+      response.complete(createResponse());
+    } catch (RuntimeException e) {
+      response.completeExceptionally(e);
+    }
+  }
+
+  private FetchResponseData createResponse() {
+    // A node without contact to the sequencer publishes nothing, so its consumers must move.
+    Errors errorIfEmpty =
+        node.getCluster().isServing() ? Errors.NONE : Errors.NOT_LEADER_OR_FOLLOWER;
+    int remainingBytes = Math.clamp(body.maxBytes(), 1, MAX_RESPONSE_BYTES);
+    var data = new FetchResponseData();
+    List<FetchableTopicResponse> topics = data.responses();
+    for (PartitionRead partition : partitions) {
+      if (topics.isEmpty() || !topics.getLast().topic().equals(partition.topicName)) {
+        topics.add(new FetchableTopicResponse().setTopic(partition.topicName));
+      }
+      var partitionData = partition.createResponse(remainingBytes > 0, decompress, errorIfEmpty);
+      remainingBytes -= partitionData.records().sizeInBytes();
+      topics.getLast().partitions().add(partitionData);
+    }
+    return data;
+  }
+}

@@ -1,0 +1,75 @@
+package dev.spillway.server.kafka.fetch;
+
+import dev.spillway.server.api.ResultStreams;
+import dev.spillway.server.api.ResultStreams.TimedOffset;
+import dev.spillway.server.kafka.metadata.ClusterMetadata;
+import dev.spillway.server.kafka.metadata.MetadataCache;
+import dev.spillway.server.kafka.wire.ApiHandler;
+import dev.spillway.server.kafka.wire.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+
+/** Answers ListOffsets: the earliest offset, the latest, or the first at or after a time. */
+public final class ListOffsetsHandler implements ApiHandler {
+  private static final int UNKNOWN = -1;
+
+  private final ResultStreams results;
+  private final MetadataCache cache;
+
+  public ListOffsetsHandler(ResultStreams results, MetadataCache cache) {
+    this.results = results;
+    this.cache = cache;
+  }
+
+  @Override
+  public CompletableFuture<ListOffsetsResponseData> handle(Request request) {
+    ClusterMetadata metadata = cache.getMetadata();
+    var response = new ListOffsetsResponseData();
+    List<CompletableFuture<?>> lookups = new ArrayList<>();
+    for (var topic : request.parseBody(ListOffsetsRequestData::new).topics()) {
+      var topicResponse = new ListOffsetsTopicResponse().setName(topic.name());
+      response.topics().add(topicResponse);
+      for (var partition : topic.partitions()) {
+        int index = partition.partitionIndex();
+        var entry = new ListOffsetsPartitionResponse().setPartitionIndex(index);
+        topicResponse.partitions().add(entry);
+        var access = StreamAccess.resolve(metadata, request.getSession(), topic.name(), index);
+        if (!access.isGranted()) {
+          entry.setErrorCode(access.error().code());
+        } else if (!metadata.isServing()) {
+          entry.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
+        } else {
+          lookups.add(
+              findOffset(access.streamId(), index, partition.timestamp())
+                  .thenApply(
+                      found ->
+                          entry.setOffset(found.offset()).setTimestamp(found.timestampMillis()))
+                  .exceptionally(
+                      failure -> entry.setErrorCode(StreamAccess.toError(failure).code())));
+        }
+      }
+    }
+    return CompletableFuture.allOf(lookups.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> response);
+  }
+
+  private CompletableFuture<TimedOffset> findOffset(int streamId, int partition, long timestamp) {
+    if (timestamp >= 0) {
+      return results
+          .findOffset(streamId, partition, timestamp)
+          .thenApply(found -> found.orElse(new TimedOffset(UNKNOWN, UNKNOWN)));
+    }
+    boolean earliest = timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP;
+    return results
+        .getOffsetRange(streamId, partition)
+        .thenApply(
+            range -> new TimedOffset(earliest ? range.startOffset() : range.endOffset(), UNKNOWN));
+  }
+}

@@ -1,0 +1,102 @@
+package dev.spillway.server.kafka.fetch;
+
+import dev.spillway.server.api.NodeService;
+import dev.spillway.server.api.ResultStreams.FetchResult;
+import dev.spillway.server.api.ResultStreams.OffsetRange;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+
+/** One partition of a Fetch request, and the outcome of its latest read. */
+final class PartitionRead {
+  /**
+   * No key has this prefix. Reading it is a barrier: the node first applies all earlier commits.
+   */
+  private static final String BARRIER_PREFIX = "kafka/barrier";
+
+  private static final FetchResult NO_RESULT =
+      new FetchResult(new OffsetRange(-1, -1), ByteBuffer.allocate(0));
+
+  final String topicName;
+  final StreamAccess access;
+  private final int partition;
+  private final long offset;
+  private final int maxBytes;
+  private FetchResult result = NO_RESULT;
+  private Errors error;
+
+  PartitionRead(String topicName, int partition, StreamAccess access, long offset, int maxBytes) {
+    this.topicName = topicName;
+    this.partition = partition;
+    this.access = access;
+    this.offset = offset;
+    this.maxBytes = maxBytes;
+    this.error = access.error();
+  }
+
+  /** The outcome is visible to whatever depends on the returned future, which never fails. */
+  CompletableFuture<?> read(NodeService node) {
+    if (!access.isGranted()) {
+      return CompletableFuture.completedFuture(result);
+    }
+    return fetchBatches(node)
+        .thenCompose(first -> confirmEndOffset(node, first))
+        .handle(
+            (fetched, failure) -> {
+              result = failure == null ? fetched : NO_RESULT;
+              error = failure == null ? checkRange(fetched) : StreamAccess.toError(failure);
+              return result;
+            });
+  }
+
+  boolean hasError() {
+    return error != Errors.NONE;
+  }
+
+  int getByteCount() {
+    return result.batches().remaining();
+  }
+
+  /**
+   * @param includeRecords false once the response has reached its size limit
+   * @param errorIfEmpty the code for a partition that has neither records nor an error of its own
+   */
+  PartitionData createResponse(boolean includeRecords, boolean decompress, Errors errorIfEmpty) {
+    MemoryRecords records = MemoryRecords.EMPTY;
+    if (includeRecords && getByteCount() > 0) {
+      ByteBuffer batches = result.batches();
+      records =
+          MemoryRecords.readableRecords(
+              decompress ? BatchDecompressor.decompress(batches, maxBytes) : batches.slice());
+    }
+    return new PartitionData()
+        .setPartitionIndex(partition)
+        .setErrorCode((hasError() || getByteCount() > 0 ? error : errorIfEmpty).code())
+        .setLogStartOffset(result.range().startOffset())
+        .setHighWatermark(result.range().endOffset())
+        .setLastStableOffset(result.range().endOffset())
+        .setRecords(records);
+  }
+
+  private CompletableFuture<FetchResult> fetchBatches(NodeService node) {
+    return node.getResults().fetch(access.streamId(), partition, offset, maxBytes);
+  }
+
+  /**
+   * An offset past the end usually comes from a node that is ahead of this one. OFFSET_OUT_OF_RANGE
+   * would make the consumer skip or repeat rows, so it needs proof that this node is current.
+   */
+  private CompletableFuture<FetchResult> confirmEndOffset(NodeService node, FetchResult first) {
+    return offset > first.range().endOffset()
+        ? node.getValues(BARRIER_PREFIX).thenCompose(_ -> fetchBatches(node))
+        : CompletableFuture.completedFuture(first);
+  }
+
+  private Errors checkRange(FetchResult fetched) {
+    return offset < fetched.range().startOffset() || offset > fetched.range().endOffset()
+        ? Errors.OFFSET_OUT_OF_RANGE
+        : Errors.NONE;
+  }
+}

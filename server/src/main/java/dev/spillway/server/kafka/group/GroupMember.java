@@ -1,0 +1,117 @@
+package dev.spillway.server.kafka.group;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** One member of a {@link ConsumerGroup}, which owns and modifies it. */
+final class GroupMember {
+  final String memberId;
+  final @Nullable String instanceId;
+  final String clientId;
+  final String clientHost;
+
+  /** Subscription metadata by assignor name, in the member's order of preference. */
+  final Map<String, byte[]> protocols = new LinkedHashMap<>();
+
+  int sessionTimeoutMillis;
+  int rebalanceTimeoutMillis;
+  byte[] assignment = new byte[0];
+  long lastRequestMillis;
+  @Nullable CompletableFuture<JoinGroupResponseData> pendingJoin;
+  @Nullable CompletableFuture<SyncGroupResponseData> pendingSync;
+
+  GroupMember(String memberId, @Nullable String instanceId, String clientId, String clientHost) {
+    this.memberId = memberId;
+    this.instanceId = instanceId;
+    this.clientId = clientId;
+    this.clientHost = clientHost;
+  }
+
+  /** Takes the settings of a JoinGroup request. Returns whether the subscription changed. */
+  boolean updateSubscription(JoinGroupRequestData request) {
+    sessionTimeoutMillis = request.sessionTimeoutMs();
+    rebalanceTimeoutMillis =
+        request.rebalanceTimeoutMs() < 0 ? sessionTimeoutMillis : request.rebalanceTimeoutMs();
+    boolean changed =
+        protocols.size() != request.protocols().size()
+            || request.protocols().stream()
+                .anyMatch(offer -> !Arrays.equals(protocols.get(offer.name()), offer.metadata()));
+    protocols.clear();
+    request.protocols().forEach(offer -> protocols.put(offer.name(), offer.metadata()));
+    return changed;
+  }
+
+  byte[] getMetadata(String protocolName) {
+    return protocols.getOrDefault(protocolName, new byte[0]);
+  }
+
+  /** A member cannot send heartbeats while it waits for a response, so it does not expire then. */
+  boolean isExpired(long nowMillis) {
+    return pendingJoin == null
+        && pendingSync == null
+        && nowMillis - lastRequestMillis > sessionTimeoutMillis;
+  }
+
+  void completeJoin(JoinGroupResponseData response, long nowMillis) {
+    if (pendingJoin != null) {
+      pendingJoin.complete(response);
+      pendingJoin = null;
+      lastRequestMillis = nowMillis;
+    }
+  }
+
+  void completeSync(SyncGroupResponseData response, long nowMillis) {
+    if (pendingSync != null) {
+      pendingSync.complete(response);
+      pendingSync = null;
+      lastRequestMillis = nowMillis;
+    }
+  }
+
+  void failPendingRequests(Errors error, long nowMillis) {
+    completeJoin(
+        new JoinGroupResponseData().setErrorCode(error.code()).setMemberId(memberId), nowMillis);
+    completeSync(new SyncGroupResponseData().setErrorCode(error.code()), nowMillis);
+  }
+
+  void writeTo(WireWriter writer) {
+    writer
+        .writeString(memberId)
+        .writeString(instanceId == null ? "" : instanceId)
+        .writeString(clientId)
+        .writeString(clientHost)
+        .writeInt(sessionTimeoutMillis)
+        .writeInt(rebalanceTimeoutMillis)
+        .writeBytes(assignment)
+        .writeList(
+            protocols.entrySet(),
+            (entry, output) -> output.writeString(entry.getKey()).writeBytes(entry.getValue()));
+  }
+
+  static GroupMember readFrom(WireReader reader) {
+    String memberId = reader.readString();
+    String instanceId = reader.readString();
+    var member =
+        new GroupMember(
+            memberId,
+            instanceId.isEmpty() ? null : instanceId,
+            reader.readString(),
+            reader.readString());
+    member.sessionTimeoutMillis = reader.readInt();
+    member.rebalanceTimeoutMillis = reader.readInt();
+    member.assignment = reader.readBytes();
+    for (int count = reader.readCount(); count > 0; count--) {
+      member.protocols.put(reader.readString(), reader.readBytes());
+    }
+    return member;
+  }
+}

@@ -1,0 +1,110 @@
+package dev.spillway.server.kafka.group;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.spillway.server.api.NodeService;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/**
+ * Keeps groups in the replicated key-value store. Thread-safe.
+ *
+ * <p>Under {@code kafka/v1/GROUP/}, the key {@code state} holds the last stable generation in
+ * Base64, and {@code STREAM/PARTITION} holds {@code OFFSET,COMMIT_MILLIS,METADATA}. Offsets are
+ * stored by stream id, so a view that is dropped and created again does not inherit them.
+ */
+final class GroupStore {
+  private static final String PREFIX = "kafka/v1/";
+  private static final String STATE_KEY = "state";
+  private static final String DELETED = "";
+
+  record StreamPartition(int streamId, int partition) {}
+
+  record CommittedOffset(long offset, long commitMillis, String metadata) {}
+
+  private final NodeService node;
+
+  GroupStore(NodeService node) {
+    this.node = node;
+  }
+
+  CompletableFuture<Set<String>> listGroupIds() {
+    return node.getValues(PREFIX)
+        .thenApply(
+            values ->
+                values.keySet().stream()
+                    .map(key -> key.substring(PREFIX.length(), key.indexOf('/', PREFIX.length())))
+                    .map(encodedId -> URLDecoder.decode(encodedId, UTF_8))
+                    .collect(Collectors.toSet()));
+  }
+
+  CompletableFuture<Optional<byte[]>> loadState(String groupId) {
+    String key = getPrefix(groupId) + STATE_KEY;
+    return node.getValues(key)
+        .thenApply(values -> Optional.ofNullable(values.get(key)).map(Base64.getDecoder()::decode));
+  }
+
+  /** An empty {@code state} deletes the stored one. */
+  CompletableFuture<Boolean> saveState(String groupId, byte[] state) {
+    return node.putValues(
+        Map.of(getPrefix(groupId) + STATE_KEY, Base64.getEncoder().encodeToString(state)));
+  }
+
+  CompletableFuture<Map<StreamPartition, CommittedOffset>> loadOffsets(String groupId) {
+    String prefix = getPrefix(groupId);
+    return node.getValues(prefix).thenApply(values -> parseOffsets(prefix, values));
+  }
+
+  /** Completes with false if the store is full. */
+  CompletableFuture<Boolean> saveOffsets(
+      String groupId, Map<StreamPartition, CommittedOffset> offsets) {
+    String prefix = getPrefix(groupId);
+    Map<String, String> values = new HashMap<>();
+    offsets.forEach(
+        (key, value) ->
+            values.put(
+                prefix + key.streamId() + "/" + key.partition(),
+                value.offset() + "," + value.commitMillis() + "," + value.metadata()));
+    return node.putValues(values);
+  }
+
+  /** Completes with false if nothing was stored for the group. */
+  CompletableFuture<Boolean> deleteGroup(String groupId) {
+    return node.getValues(getPrefix(groupId))
+        .thenCompose(
+            values ->
+                values.isEmpty()
+                    ? CompletableFuture.completedFuture(false)
+                    : node.putValues(
+                        values.keySet().stream()
+                            .collect(Collectors.toMap(key -> key, _ -> DELETED))));
+  }
+
+  private static Map<StreamPartition, CommittedOffset> parseOffsets(
+      String prefix, Map<String, String> values) {
+    Map<StreamPartition, CommittedOffset> offsets = new HashMap<>();
+    values.forEach(
+        (key, value) -> {
+          String[] ids = key.substring(prefix.length()).split("/", 2);
+          if (ids.length == 2) {
+            String[] fields = value.split(",", 3);
+            offsets.put(
+                new StreamPartition(Integer.parseInt(ids[0]), Integer.parseInt(ids[1])),
+                new CommittedOffset(
+                    Long.parseLong(fields[0]), Long.parseLong(fields[1]), fields[2]));
+          }
+        });
+    return offsets;
+  }
+
+  private static String getPrefix(String groupId) {
+    return PREFIX + URLEncoder.encode(groupId, UTF_8) + "/";
+  }
+}

@@ -1,0 +1,157 @@
+package dev.spillway.server.kafka.group;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.spillway.server.kafka.fetch.StreamAccess;
+import dev.spillway.server.kafka.group.GroupStore.CommittedOffset;
+import dev.spillway.server.kafka.group.GroupStore.StreamPartition;
+import dev.spillway.server.kafka.metadata.ClusterMetadata;
+import dev.spillway.server.kafka.metadata.MetadataCache;
+import dev.spillway.server.kafka.metadata.Topic;
+import dev.spillway.server.kafka.wire.Request;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponsePartition;
+import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponseTopic;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartition;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopic;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Answers OffsetCommit, once the offsets are replicated, and OffsetFetch. */
+public final class OffsetHandler {
+  private static final int MAX_METADATA_LENGTH = 4096;
+  private static final CommittedOffset NO_OFFSET = new CommittedOffset(-1, 0, "");
+
+  private final GroupCoordinator coordinator;
+  private final MetadataCache cache;
+
+  public OffsetHandler(GroupCoordinator coordinator, MetadataCache cache) {
+    this.coordinator = coordinator;
+    this.cache = cache;
+  }
+
+  public CompletableFuture<OffsetCommitResponseData> commitOffsets(Request request) {
+    var body = request.parseBody(OffsetCommitRequestData::new);
+    ClusterMetadata metadata = cache.getMetadata();
+    var response = new OffsetCommitResponseData();
+    Map<StreamPartition, CommittedOffset> offsets = new HashMap<>();
+    for (var topic : body.topics()) {
+      var topicResponse = new OffsetCommitResponseTopic().setName(topic.name());
+      response.topics().add(topicResponse);
+      for (var partition : topic.partitions()) {
+        int index = partition.partitionIndex();
+        var access = StreamAccess.resolve(metadata, request.getSession(), topic.name(), index);
+        String text = Objects.requireNonNullElse(partition.committedMetadata(), "");
+        Errors error =
+            text.length() > MAX_METADATA_LENGTH ? Errors.OFFSET_METADATA_TOO_LARGE : access.error();
+        if (error == Errors.NONE) {
+          offsets.put(
+              new StreamPartition(access.streamId(), index),
+              new CommittedOffset(partition.committedOffset(), System.currentTimeMillis(), text));
+        }
+        var entry = new OffsetCommitResponsePartition().setPartitionIndex(index);
+        topicResponse.partitions().add(entry.setErrorCode(error.code()));
+      }
+    }
+    return coordinator
+        .accessGroup(
+            request.getSession(),
+            body.groupId(),
+            group -> saveOffsets(group, body, offsets),
+            error -> error)
+        .thenApply(error -> applyGroupError(response, error));
+  }
+
+  public CompletableFuture<OffsetFetchResponseData> fetchOffsets(Request request) {
+    var body = request.parseBody(OffsetFetchRequestData::new);
+    return coordinator.accessGroup(
+        request.getSession(),
+        body.groupId(),
+        _ ->
+            coordinator
+                .getStore()
+                .loadOffsets(body.groupId())
+                .thenApplyAsync(
+                    offsets -> createFetchResponse(body, offsets, Errors.NONE),
+                    request.getEventLoop()),
+        error -> createFetchResponse(body, Map.of(), error));
+  }
+
+  private CompletableFuture<Errors> saveOffsets(
+      ConsumerGroup group,
+      OffsetCommitRequestData body,
+      Map<StreamPartition, CommittedOffset> offsets) {
+    Errors error =
+        group.validateCommit(
+            body.memberId(), body.groupInstanceId(), body.generationIdOrMemberEpoch());
+    if (error != Errors.NONE || offsets.isEmpty()) {
+      return completedFuture(error);
+    }
+    return coordinator
+        .getStore()
+        .saveOffsets(body.groupId(), offsets)
+        .thenApply(stored -> stored ? Errors.NONE : Errors.INVALID_COMMIT_OFFSET_SIZE);
+  }
+
+  private static OffsetCommitResponseData applyGroupError(
+      OffsetCommitResponseData response, Errors error) {
+    if (error != Errors.NONE) {
+      response.topics().forEach(t -> t.partitions().forEach(p -> p.setErrorCode(error.code())));
+    }
+    return response;
+  }
+
+  /** Version 1 has no error code for the whole response, so each partition carries it too. */
+  private OffsetFetchResponseData createFetchResponse(
+      OffsetFetchRequestData body, Map<StreamPartition, CommittedOffset> offsets, Errors error) {
+    ClusterMetadata metadata = cache.getMetadata();
+    var response = new OffsetFetchResponseData().setErrorCode(error.code());
+    for (var requested : body.topics() == null ? listCommitted(metadata, offsets) : body.topics()) {
+      Topic topic = metadata.findTopic(requested.name());
+      var topicResponse = new OffsetFetchResponseTopic().setName(requested.name());
+      response.topics().add(topicResponse);
+      for (int index : requested.partitionIndexes()) {
+        CommittedOffset committed =
+            topic == null
+                ? NO_OFFSET
+                : offsets.getOrDefault(new StreamPartition(topic.id(), index), NO_OFFSET);
+        topicResponse
+            .partitions()
+            .add(
+                new OffsetFetchResponsePartition()
+                    .setPartitionIndex(index)
+                    .setCommittedOffset(committed.offset())
+                    .setMetadata(committed.metadata())
+                    .setErrorCode(error.code()));
+      }
+    }
+    return response;
+  }
+
+  private static List<OffsetFetchRequestTopic> listCommitted(
+      ClusterMetadata metadata, Map<StreamPartition, CommittedOffset> offsets) {
+    List<OffsetFetchRequestTopic> topics = new ArrayList<>();
+    for (Topic topic : metadata.topics().values()) {
+      List<Integer> indexes =
+          IntStream.range(0, topic.partitionCount())
+              .filter(index -> offsets.containsKey(new StreamPartition(topic.id(), index)))
+              .boxed()
+              .toList();
+      if (!indexes.isEmpty()) {
+        topics.add(
+            new OffsetFetchRequestTopic().setName(topic.name()).setPartitionIndexes(indexes));
+      }
+    }
+    return topics;
+  }
+}

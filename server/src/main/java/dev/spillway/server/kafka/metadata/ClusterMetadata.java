@@ -1,0 +1,45 @@
+package dev.spillway.server.kafka.metadata;
+
+import dev.spillway.log.state.Member;
+import dev.spillway.server.api.ClusterView;
+import java.util.Map;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link ClusterView} in Kafka's terms. Any node can serve any partition: leaders only spread the
+ * clients.
+ *
+ * @param epochSinceNanos the {@link System#nanoTime} at which this leader epoch was first seen
+ */
+public record ClusterMetadata(ClusterView view, Map<String, Topic> topics, long epochSinceNanos) {
+  public @Nullable Topic findTopic(String name) {
+    return topics.get(name);
+  }
+
+  /** Returns whether the other members are current. Leaders are defined only if so. */
+  public boolean isServing() {
+    return view.isServing() && !view.membership().getLiveMembers().isEmpty();
+  }
+
+  public Member getLeader(int partition) {
+    return view.membership().getOwner(partition);
+  }
+
+  public int getLeaderEpoch() {
+    return view.membership().getEpoch();
+  }
+
+  public Member getCoordinator(String groupId) {
+    return view.membership().getOwner(groupId.hashCode() & Integer.MAX_VALUE);
+  }
+
+  public boolean isLocal(Member member) {
+    return member.nodeId() == view.nodeId();
+  }
+
+  /** Changes when a topic is dropped and created again, which resets the clients' leader epochs. */
+  Uuid getTopicId(Topic topic) {
+    return new Uuid(view.clusterId(), (1L << Integer.SIZE) | Integer.toUnsignedLong(topic.id()));
+  }
+}

@@ -1,0 +1,28 @@
+package dev.spillway.server.kafka.metadata;
+
+import dev.spillway.server.api.ClusterView;
+import dev.spillway.server.api.NodeService;
+
+/** Indexes the node's view once per change rather than once per request. Thread-safe. */
+public final class MetadataCache {
+  private final NodeService node;
+  private volatile ClusterMetadata cached;
+
+  public MetadataCache(NodeService node) {
+    this.node = node;
+    ClusterView view = node.getCluster();
+    this.cached = new ClusterMetadata(view, Topic.indexByName(view), System.nanoTime());
+  }
+
+  public ClusterMetadata getMetadata() {
+    ClusterView view = node.getCluster();
+    ClusterMetadata metadata = cached;
+    if (!metadata.view().equals(view)) {
+      boolean sameEpoch = metadata.getLeaderEpoch() == view.membership().getEpoch();
+      long epochSinceNanos = sameEpoch ? metadata.epochSinceNanos() : System.nanoTime();
+      metadata = new ClusterMetadata(view, Topic.indexByName(view), epochSinceNanos);
+      cached = metadata;
+    }
+    return metadata;
+  }
+}

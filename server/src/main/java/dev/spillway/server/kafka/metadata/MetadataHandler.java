@@ -1,0 +1,99 @@
+package dev.spillway.server.kafka.metadata;
+
+import dev.spillway.log.state.Member;
+import dev.spillway.server.kafka.wire.ApiHandler;
+import dev.spillway.server.kafka.wire.Request;
+import dev.spillway.transport.Address;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Answers Metadata: the live nodes, the topics and their leaders. */
+public final class MetadataHandler implements ApiHandler {
+  private static final int FIRST_VERSION_WITH_NULL_NAMES = 12;
+
+  private final MetadataCache cache;
+
+  public MetadataHandler(MetadataCache cache) {
+    this.cache = cache;
+  }
+
+  @Override
+  public CompletableFuture<MetadataResponseData> handle(Request request) {
+    ClusterMetadata metadata = cache.getMetadata();
+    if (!metadata.isServing()) {
+      // A disconnect makes the client ask another node. A stale answer could keep it here.
+      return CompletableFuture.failedFuture(new IOException("this node has no current metadata"));
+    }
+    var response =
+        new MetadataResponseData()
+            .setClusterId("spillway-" + Long.toHexString(metadata.view().clusterId()))
+            .setControllerId(metadata.view().nodeId());
+    for (Member member : metadata.view().membership().getLiveMembers()) {
+      Address address = member.addresses().kafka();
+      response
+          .brokers()
+          .add(
+              new MetadataResponseBroker()
+                  .setNodeId(member.nodeId())
+                  .setHost(address.host())
+                  .setPort(address.port()));
+    }
+    List<MetadataRequestTopic> requested = request.parseBody(MetadataRequestData::new).topics();
+    short version = request.getVersion();
+    if (requested == null || (version == 0 && requested.isEmpty())) {
+      metadata.topics().values().forEach(t -> response.topics().add(describeTopic(metadata, t)));
+    } else {
+      requested.stream()
+          .distinct()
+          .forEach(entry -> response.topics().add(describeRequested(metadata, entry, version)));
+    }
+    return CompletableFuture.completedFuture(response);
+  }
+
+  private static MetadataResponseTopic describeRequested(
+      ClusterMetadata metadata, MetadataRequestTopic requested, short version) {
+    boolean byId = requested.name() == null || requested.name().isEmpty();
+    for (Topic topic : metadata.topics().values()) {
+      if (byId
+          ? metadata.getTopicId(topic).equals(requested.topicId())
+          : topic.name().equals(requested.name())) {
+        return describeTopic(metadata, topic);
+      }
+    }
+    Errors error =
+        byId && version >= FIRST_VERSION_WITH_NULL_NAMES
+            ? Errors.UNKNOWN_TOPIC_ID
+            : Errors.UNKNOWN_TOPIC_OR_PARTITION;
+    return new MetadataResponseTopic()
+        .setErrorCode(error.code())
+        .setName(Objects.requireNonNullElse(requested.name(), ""))
+        .setTopicId(requested.topicId());
+  }
+
+  private static MetadataResponseTopic describeTopic(ClusterMetadata metadata, Topic topic) {
+    var description =
+        new MetadataResponseTopic().setName(topic.name()).setTopicId(metadata.getTopicId(topic));
+    for (int partition = 0; partition < topic.partitionCount(); partition++) {
+      int leaderId = metadata.getLeader(partition).nodeId();
+      description
+          .partitions()
+          .add(
+              new MetadataResponsePartition()
+                  .setPartitionIndex(partition)
+                  .setLeaderId(leaderId)
+                  .setLeaderEpoch(metadata.getLeaderEpoch())
+                  .setReplicaNodes(List.of(leaderId))
+                  .setIsrNodes(List.of(leaderId)));
+    }
+    return description;
+  }
+}

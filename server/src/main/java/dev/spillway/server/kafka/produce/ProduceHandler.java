@@ -1,0 +1,172 @@
+package dev.spillway.server.kafka.produce;
+
+import dev.spillway.log.ProducerBatch;
+import dev.spillway.server.api.ClientSecurity.Right;
+import dev.spillway.server.api.NodeService;
+import dev.spillway.server.kafka.metadata.ClusterMetadata;
+import dev.spillway.server.kafka.metadata.MetadataCache;
+import dev.spillway.server.kafka.metadata.Topic;
+import dev.spillway.server.kafka.wire.ClientSession;
+import dev.spillway.server.kafka.wire.Request;
+import io.netty.util.AttributeKey;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Answers Produce and InitProducerId. Batches go to the log as slices of the request frame. */
+public final class ProduceHandler {
+  public static final String NO_TRANSACTIONS = ProducedBatch.NO_TRANSACTIONS;
+
+  private static final Logger LOG = LoggerFactory.getLogger(ProduceHandler.class);
+  private static final AttributeKey<Boolean> REJECTION_LOGGED =
+      AttributeKey.valueOf(ProduceHandler.class, "rejectionLogged");
+
+  /** Every node has seen a membership change by then, so that redirects cannot form a cycle. */
+  private static final Duration REDIRECT_DELAY = Duration.ofSeconds(2);
+
+  private record ValidBatch(ProducerBatch batch, PartitionProduceResponse response) {}
+
+  private final NodeService node;
+  private final MetadataCache cache;
+  private final ProduceMetrics metrics;
+
+  public ProduceHandler(NodeService node, MetadataCache cache, PrometheusRegistry registry) {
+    this.node = node;
+    this.cache = cache;
+    this.metrics = new ProduceMetrics(registry);
+  }
+
+  public InitProducerIdResponseData initProducerId(Request request) {
+    var response = new InitProducerIdResponseData();
+    if (request.parseBody(InitProducerIdRequestData::new).transactionalId() != null) {
+      return response.setErrorCode(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code());
+    }
+    if (!request.getSession().hasRight(Right.PRODUCE)) {
+      return response.setErrorCode(Errors.CLUSTER_AUTHORIZATION_FAILED.code());
+    }
+    OptionalLong producerId = node.allocateProducerId();
+    if (producerId.isEmpty()) {
+      request.disconnectAfterResponse();
+      return response.setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+    }
+    return response.setProducerId(producerId.getAsLong());
+  }
+
+  public CompletableFuture<ProduceResponseData> produce(Request request) {
+    ProduceRequestData body = request.parseBody(ProduceRequestData::new);
+    ClusterMetadata metadata = cache.getMetadata();
+    ClientSession session = request.getSession();
+    var operation = new ProduceOperation(request, body.acks() != 0, metrics);
+    List<ValidBatch> batches = new ArrayList<>();
+    ApiException rejection = null;
+    for (var topic : body.topicData()) {
+      var partitionResponses = operation.addTopic(topic.name()).partitionResponses();
+      for (PartitionProduceData partition : topic.partitionData()) {
+        var response = new PartitionProduceResponse().setIndex(partition.index()).setBaseOffset(-1);
+        partitionResponses.add(response);
+        try {
+          batches.add(
+              new ValidBatch(createBatch(metadata, session, topic.name(), partition), response));
+        } catch (ApiException e) {
+          rejection = e;
+          operation.setOutcome(response, Errors.forException(e), String.valueOf(e.getMessage()));
+          logRejection(request, e);
+        }
+      }
+    }
+    // kafkajs rewinds the sequences of a whole request after an error on any of its partitions.
+    if (rejection != null && !session.isModernClient()) {
+      for (ValidBatch batch : batches) {
+        operation.setOutcome(
+            batch.response(), Errors.forException(rejection), "another batch was rejected");
+      }
+    } else {
+      // A client without a response cannot be redirected, and kafkajs would repartition its retry.
+      submitBatches(operation, batches, metadata, session.isModernClient() && body.acks() != 0);
+    }
+    return operation.finishSubmission();
+  }
+
+  /**
+   * Clients refresh their metadata only every five minutes, or after an error. Redirects bring them
+   * to a node that has joined since.
+   */
+  private void submitBatches(
+      ProduceOperation operation,
+      List<ValidBatch> batches,
+      ClusterMetadata metadata,
+      boolean followsRedirects) {
+    for (ValidBatch entry : batches) {
+      int partition = entry.batch().partition();
+      if (followsRedirects
+          && metadata.isServing()
+          && !metadata.isLocal(metadata.getLeader(partition))
+          && System.nanoTime() - metadata.epochSinceNanos() > REDIRECT_DELAY.toNanos()) {
+        operation.redirectPartition(
+            entry.response(), metadata.getLeader(partition), metadata.getLeaderEpoch());
+      } else {
+        operation.awaitVerdict(entry.response(), node.append(entry.batch()));
+      }
+    }
+  }
+
+  private static ProducerBatch createBatch(
+      ClusterMetadata metadata, ClientSession session, String name, PartitionProduceData data) {
+    if (!session.hasRight(Right.PRODUCE)) {
+      throw Errors.TOPIC_AUTHORIZATION_FAILED.exception("the user lacks the produce right");
+    }
+    Topic topic = metadata.findTopic(name);
+    if (topic == null || !topic.hasPartition(data.index())) {
+      // A node that has not caught up cannot know that the topic is missing.
+      throw metadata.isServing()
+          ? Errors.UNKNOWN_TOPIC_OR_PARTITION.exception("the table or partition does not exist")
+          : Errors.NOT_LEADER_OR_FOLLOWER.exception("this node has no current metadata");
+    }
+    if (topic.kind() == Topic.Kind.STREAM) {
+      throw Errors.INVALID_TOPIC_EXCEPTION.exception(
+          "'" + name + "' is a read-only result stream; produce to a table");
+    }
+    MemoryRecords records =
+        data.records() instanceof MemoryRecords present ? present : MemoryRecords.EMPTY;
+    var batch = new ProducedBatch(records.buffer());
+    if (!batch.isIdempotent() && topic.kind() != Topic.Kind.AT_LEAST_ONCE_TABLE) {
+      throw Errors.POLICY_VIOLATION.exception(
+          "table '"
+              + name
+              + "' requires enable.idempotence=true (kafkajs: idempotent: true), because a retry"
+              + " could be counted twice; or declare the table WITH ('delivery' ="
+              + " 'at-least-once')");
+    }
+    return new ProducerBatch(
+        topic.id(),
+        data.index(),
+        batch.getProducerKey(),
+        batch.getRecordCount(),
+        batch.computeDigest(session.isModernClient()),
+        records.buffer());
+  }
+
+  /** Responses before Produce 8 carry no message, so the log has it, once per connection. */
+  private static void logRejection(Request request, ApiException rejection) {
+    ClientSession session = request.getSession();
+    if (!(rejection instanceof RetriableException)
+        && session.getAttribute(REJECTION_LOGGED).setIfAbsent(true) == null) {
+      LOG.warn("Rejected a Kafka batch from {}: {}", session.getHost(), rejection.getMessage());
+    }
+  }
+}

@@ -1,0 +1,27 @@
+package dev.spillway.server.kafka.produce;
+
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Counts produced batches by error code. Clients hide retriable errors from applications. */
+final class ProduceMetrics {
+  private final Counter batches;
+  private final CounterDataPoint acknowledgedBatches;
+
+  ProduceMetrics(PrometheusRegistry registry) {
+    batches =
+        Counter.builder()
+            .name("spillway_kafka_produced_batches_total")
+            .help("Batches from Kafka producers, by the error code of the response")
+            .labelNames("error")
+            .withoutExemplars()
+            .register(registry);
+    acknowledgedBatches = batches.labelValues(Errors.NONE.name());
+  }
+
+  void countBatch(Errors error) {
+    (error == Errors.NONE ? acknowledgedBatches : batches.labelValues(error.name())).inc();
+  }
+}

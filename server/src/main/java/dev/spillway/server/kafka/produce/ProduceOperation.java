@@ -1,0 +1,116 @@
+package dev.spillway.server.kafka.produce;
+
+import dev.spillway.log.state.AppendResult;
+import dev.spillway.log.state.Member;
+import dev.spillway.server.kafka.wire.Request;
+import dev.spillway.transport.Address;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.NodeEndpoint;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Builds the response to one Produce request from the verdicts on its batches. */
+final class ProduceOperation {
+  private static final int FIRST_VERSION_WITH_LEADER_HINTS = 10;
+
+  private final ProduceResponseData response = new ProduceResponseData();
+  private final CompletableFuture<ProduceResponseData> future = new CompletableFuture<>();
+
+  /** Pending appends, plus one until {@link #finishSubmission}. It also publishes the verdicts. */
+  private final AtomicInteger pendingCount = new AtomicInteger(1);
+
+  private final Request request;
+  private final boolean responseExpected;
+  private final ProduceMetrics metrics;
+
+  ProduceOperation(Request request, boolean responseExpected, ProduceMetrics metrics) {
+    this.request = request;
+    this.responseExpected = responseExpected;
+    this.metrics = metrics;
+    if (!responseExpected) {
+      request.suppressResponse();
+    }
+  }
+
+  TopicProduceResponse addTopic(String name) {
+    var topic = new TopicProduceResponse().setName(name);
+    response.responses().add(topic);
+    return topic;
+  }
+
+  void awaitVerdict(PartitionProduceResponse partition, CompletableFuture<AppendResult> verdict) {
+    pendingCount.incrementAndGet();
+    var _ =
+        verdict.thenAccept(
+            result -> {
+              partition.setBaseOffset(result.baseOffset());
+              partition.setLogAppendTimeMs(result.arrivalMillis());
+              setOutcome(partition, toError(result.status()), result.message());
+              completeOne();
+            });
+  }
+
+  void setOutcome(PartitionProduceResponse partition, Errors error, String message) {
+    metrics.countBatch(error);
+    if (error == Errors.NONE) {
+      return;
+    }
+    partition.setErrorCode(error.code()).setErrorMessage(message);
+    // A disconnect is the only error signal for acks=0. After REQUEST_TIMED_OUT it makes the client
+    // refresh its metadata, without which it would retry on a partitioned node for minutes.
+    if (!responseExpected || error == Errors.REQUEST_TIMED_OUT) {
+      request.disconnectAfterResponse();
+    }
+  }
+
+  void redirectPartition(PartitionProduceResponse partition, Member leader, int leaderEpoch) {
+    setOutcome(
+        partition, Errors.NOT_LEADER_OR_FOLLOWER, "the leader is now node " + leader.nodeId());
+    if (request.getVersion() < FIRST_VERSION_WITH_LEADER_HINTS) {
+      return;
+    }
+    partition.currentLeader().setLeaderId(leader.nodeId()).setLeaderEpoch(leaderEpoch);
+    if (response.nodeEndpoints().find(leader.nodeId()) == null) {
+      Address address = leader.addresses().kafka();
+      response
+          .nodeEndpoints()
+          .add(
+              new NodeEndpoint()
+                  .setNodeId(leader.nodeId())
+                  .setHost(address.host())
+                  .setPort(address.port()));
+    }
+  }
+
+  CompletableFuture<ProduceResponseData> finishSubmission() {
+    completeOne();
+    return future;
+  }
+
+  private void completeOne() {
+    if (pendingCount.decrementAndGet() == 0) {
+      future.complete(response);
+    }
+  }
+
+  /**
+   * NOT_ENOUGH_REPLICAS is the one code that every client retries and reads as "not stored", and
+   * REQUEST_TIMED_OUT as "perhaps stored". Neither causes an epoch bump, as a gap error would.
+   */
+  private static Errors toError(AppendResult.Status status) {
+    return switch (status) {
+      case COMMITTED, DUPLICATE -> Errors.NONE;
+      case OLD_DUPLICATE -> Errors.DUPLICATE_SEQUENCE_NUMBER;
+      case REFUSED, SEQUENCE_GAP -> Errors.NOT_ENOUGH_REPLICAS;
+      case OUT_OF_ORDER -> Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
+      case STALE_EPOCH -> Errors.INVALID_PRODUCER_EPOCH;
+      case UNKNOWN_PRODUCER -> Errors.UNKNOWN_PRODUCER_ID;
+      case CONFLICT -> Errors.INVALID_RECORD;
+      case UNKNOWN_TABLE -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
+      case UNAVAILABLE -> Errors.REQUEST_TIMED_OUT;
+    };
+  }
+}

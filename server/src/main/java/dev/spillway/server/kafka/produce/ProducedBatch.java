@@ -1,0 +1,111 @@
+package dev.spillway.server.kafka.produce;
+
+import dev.spillway.log.ProducerBatch;
+import dev.spillway.log.state.ProducerKey;
+import dev.spillway.server.kafka.wire.BatchLayout;
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.RecordBatch;
+
+/** The header of a record batch from a producer. The records are never decoded here. */
+final class ProducedBatch {
+  static final String NO_TRANSACTIONS =
+      "Spillway does not support transactions: remove transactional.id and keep idempotence on";
+
+  private static final int TRANSACTIONAL_AND_CONTROL_FLAGS = 0x30;
+  private static final long GOLDEN_RATIO_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+  private final ByteBuffer bytes;
+
+  /**
+   * Checks the header and the checksum of a heap buffer that starts at index 0.
+   *
+   * @throws ApiException unless {@code bytes} is exactly one acceptable batch
+   */
+  ProducedBatch(ByteBuffer bytes) {
+    this.bytes = bytes;
+    if (bytes.limit() < BatchLayout.RECORDS
+        || bytes.get(BatchLayout.MAGIC) != RecordBatch.MAGIC_VALUE_V2
+        || bytes.getInt(BatchLayout.LENGTH) != bytes.limit() - BatchLayout.LEADER_EPOCH) {
+      throw Errors.INVALID_RECORD.exception("expected exactly one record batch with magic 2");
+    }
+    if (bytes.getInt(BatchLayout.CRC) != BatchLayout.computeCrc(bytes, BatchLayout.ATTRIBUTES)) {
+      throw Errors.CORRUPT_MESSAGE.exception("the record batch does not match its CRC");
+    }
+    validateAttributes(bytes.getShort(BatchLayout.ATTRIBUTES));
+    validateCounts();
+  }
+
+  boolean isIdempotent() {
+    return bytes.getLong(BatchLayout.PRODUCER_ID) >= 0;
+  }
+
+  int getRecordCount() {
+    return bytes.getInt(BatchLayout.RECORD_COUNT);
+  }
+
+  ProducerKey getProducerKey() {
+    return isIdempotent()
+        ? ProducerKey.forKafka(
+            bytes.getLong(BatchLayout.PRODUCER_ID),
+            bytes.getShort(BatchLayout.PRODUCER_EPOCH),
+            bytes.getInt(BatchLayout.BASE_SEQUENCE))
+        : ProducerKey.ANONYMOUS;
+  }
+
+  /**
+   * Hashes the content, without the producer id, epoch and sequence, which an epoch bump rewrites.
+   *
+   * @param includeTimestamps whether the header's create times are the same on a retry. They tell a
+   *     renumbered batch from a later one with equal values. Records store only timestamp deltas
+   */
+  long computeDigest(boolean includeTimestamps) {
+    long digest = Integer.toUnsignedLong(BatchLayout.computeCrc(bytes, BatchLayout.RECORDS));
+    digest = mixHash(digest | (long) bytes.limit() << Integer.SIZE, getRecordCount());
+    if (includeTimestamps) {
+      digest = mixHash(digest, bytes.getLong(BatchLayout.BASE_TIMESTAMP));
+      digest = mixHash(digest, bytes.getLong(BatchLayout.MAX_TIMESTAMP));
+    }
+    return digest;
+  }
+
+  private static long mixHash(long hash, long value) {
+    return Long.rotateLeft(hash * GOLDEN_RATIO_MULTIPLIER, 31) ^ value;
+  }
+
+  private static void validateAttributes(short attributes) {
+    if ((attributes & TRANSACTIONAL_AND_CONTROL_FLAGS) != 0) {
+      throw Errors.INVALID_RECORD.exception(NO_TRANSACTIONS);
+    }
+    int codec = attributes & BatchLayout.CODEC_MASK;
+    if (codec > CompressionType.ZSTD.id) {
+      throw Errors.UNSUPPORTED_COMPRESSION_TYPE.exception("unknown compression codec " + codec);
+    }
+  }
+
+  private void validateCounts() {
+    int recordCount = getRecordCount();
+    if (recordCount > ProducerBatch.MAX_RECORD_COUNT || bytes.limit() > ProducerBatch.MAX_BYTES) {
+      throw Errors.MESSAGE_TOO_LARGE.exception(
+          "the batch has %d records and %d bytes; the limits are %d and %d"
+              .formatted(
+                  recordCount,
+                  bytes.limit(),
+                  ProducerBatch.MAX_RECORD_COUNT,
+                  ProducerBatch.MAX_BYTES));
+    }
+    int lastOffsetDelta = bytes.getInt(BatchLayout.LAST_OFFSET_DELTA);
+    if (recordCount < 1 || lastOffsetDelta != recordCount - 1) {
+      throw Errors.INVALID_RECORD.exception(
+          "the batch declares %d records and a last offset delta of %d"
+              .formatted(recordCount, lastOffsetDelta));
+    }
+    if (isIdempotent()
+        && (bytes.getShort(BatchLayout.PRODUCER_EPOCH) < 0
+            || bytes.getInt(BatchLayout.BASE_SEQUENCE) < 0)) {
+      throw Errors.INVALID_RECORD.exception("the producer epoch or base sequence is negative");
+    }
+  }
+}

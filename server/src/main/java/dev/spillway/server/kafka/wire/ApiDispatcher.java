@@ -1,0 +1,79 @@
+package dev.spillway.server.kafka.wire;
+
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Routes requests by API key, and answers ApiVersions from the same table. */
+public final class ApiDispatcher implements ApiHandler {
+  private static final Set<ApiKeys> UNAUTHENTICATED_APIS =
+      EnumSet.of(ApiKeys.API_VERSIONS, ApiKeys.SASL_HANDSHAKE, ApiKeys.SASL_AUTHENTICATE);
+  private static final int FIRST_MODERN_API_VERSIONS_VERSION = 3;
+
+  private record Route(short maxVersion, ApiHandler handler) {}
+
+  private final Map<ApiKeys, Route> routes = new EnumMap<>(ApiKeys.class);
+
+  public ApiDispatcher() {
+    addImmediateRoute(ApiKeys.API_VERSIONS, 5, this::negotiateVersions);
+  }
+
+  /** Serves {@code key} from the oldest version that kafka-clients knows to {@code maxVersion}. */
+  public void addRoute(ApiKeys key, int maxVersion, ApiHandler handler) {
+    routes.put(key, new Route((short) maxVersion, handler));
+  }
+
+  public void addImmediateRoute(
+      ApiKeys key, int maxVersion, Function<Request, ApiMessage> handler) {
+    addRoute(key, maxVersion, request -> CompletableFuture.completedFuture(handler.apply(request)));
+  }
+
+  @Override
+  public CompletableFuture<? extends ApiMessage> handle(Request request) {
+    ApiKeys key = request.getApiKey();
+    Route route = routes.get(key);
+    short version = request.getVersion();
+    if (route == null || version < key.oldestVersion() || version > route.maxVersion()) {
+      if (key == ApiKeys.API_VERSIONS) {
+        return CompletableFuture.completedFuture(
+            listVersions().setErrorCode(Errors.UNSUPPORTED_VERSION.code()));
+      }
+      throw new InvalidRequestException(key.name + " version " + version + " is not supported");
+    }
+    if (!request.getSession().isAuthenticated() && !UNAUTHENTICATED_APIS.contains(key)) {
+      throw new InvalidRequestException(key.name + " requires SASL authentication");
+    }
+    return route.handler().handle(request);
+  }
+
+  private ApiMessage negotiateVersions(Request request) {
+    request.getSession().setModernClient(request.getVersion() >= FIRST_MODERN_API_VERSIONS_VERSION);
+    return listVersions();
+  }
+
+  private ApiVersionsResponseData listVersions() {
+    var response = new ApiVersionsResponseData();
+    for (var entry : routes.entrySet()) {
+      ApiKeys key = entry.getKey();
+      // librdkafka before 2.11.1 disables compression unless Produce is advertised from version 0.
+      short minVersion = key == ApiKeys.PRODUCE ? 0 : key.oldestVersion();
+      response
+          .apiKeys()
+          .add(
+              new ApiVersion()
+                  .setApiKey(key.id)
+                  .setMinVersion(minVersion)
+                  .setMaxVersion(entry.getValue().maxVersion()));
+    }
+    return response;
+  }
+}

@@ -1,0 +1,243 @@
+package dev.spillway.server.kafka.wire;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the requests of one connection and sends the responses in request order.
+ *
+ * <p>Produce requests are pipelined: the next one starts without waiting for a commit. Any other
+ * request runs alone, which orders its effects and bounds the size of pending responses. While a
+ * frame cannot start, the socket is not read.
+ */
+final class ClientConnection extends ChannelInboundHandlerAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
+
+  /** librdkafka sends one partition per request and up to five requests per partition. */
+  private static final int MAX_PIPELINED_REQUESTS = 1024;
+
+  private static final int MAX_UNAUTHENTICATED_FRAME_BYTES = 4096;
+
+  private record Exchange(
+      Request request, int frameLength, CompletableFuture<? extends ApiMessage> response) {}
+
+  private final Channel channel;
+  private final ClientSession session;
+  private final ApiHandler handler;
+  private final ConnectionSet connections;
+  private final ConnectionLimits limits;
+  private final FrameReader frames = new FrameReader(this::admitFrame);
+  private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>();
+  private final AtomicBoolean writeScheduled = new AtomicBoolean();
+  private final Runnable writeTask = this::writeResponses;
+  private final long openedNanos = System.nanoTime();
+  private long frameStartNanos = openedNanos;
+  private long writeProgressNanos = openedNanos;
+  private int unsentResponseCount;
+  private boolean waitingForMemory;
+  private boolean closing;
+
+  ClientConnection(
+      Channel channel,
+      ClientSession session,
+      ApiHandler handler,
+      ConnectionSet connections,
+      ConnectionLimits limits) {
+    this.channel = channel;
+    this.session = session;
+    this.handler = handler;
+    this.connections = connections;
+    this.limits = limits;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    connections.add(this);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf bytes = (ByteBuf) message;
+    if (closing) {
+      bytes.release();
+      return;
+    }
+    frames.addInput(bytes);
+    startRequests();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (channel.isWritable()) {
+      scheduleWrite();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    closeAfterFailure(cause);
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    closing = true;
+    connections.remove(this);
+    long reservedBytes = frames.getPartialFrameLength();
+    frames.releaseBuffers();
+    for (Exchange exchange : exchanges) {
+      reservedBytes += exchange.frameLength();
+      exchange.response().cancel(false);
+    }
+    exchanges.clear();
+    connections.releaseRequestBytes(reservedBytes);
+  }
+
+  void resumeAfterMemoryWait() {
+    waitingForMemory = false;
+    startRequests();
+  }
+
+  void closeIfExpired(long nowNanos, Duration writeTimeout) {
+    long stallTimeoutNanos = limits.stallTimeout().toNanos();
+    if (!session.isAuthenticated() && nowNanos - openedNanos > stallTimeoutNanos) {
+      close("authentication timed out");
+    } else if (frames.getPartialFrameLength() > 0
+        && nowNanos - frameStartNanos > stallTimeoutNanos) {
+      close("a request frame stayed incomplete");
+    } else if (unsentResponseCount > 0 && nowNanos - writeProgressNanos > writeTimeout.toNanos()) {
+      close("the client does not read its responses");
+    } else if (exchanges.isEmpty() && nowNanos - frameStartNanos > limits.idleTimeout().toNanos()) {
+      close("the connection is idle");
+    }
+  }
+
+  void close(String reason) {
+    LOG.debug("Closing Kafka connection from {}: {}", channel.remoteAddress(), reason);
+    closing = true;
+    var _ = channel.close();
+  }
+
+  private void closeAfterFailure(Throwable failure) {
+    Throwable cause =
+        failure instanceof CompletionException && failure.getCause() != null
+            ? failure.getCause()
+            : failure;
+    if (!(cause instanceof IOException)) {
+      LOG.warn("Closing Kafka connection from {}: {}", channel.remoteAddress(), cause.toString());
+    }
+    close(cause.toString());
+  }
+
+  private boolean admitFrame(int length) {
+    Exchange last = exchanges.peekLast();
+    if (waitingForMemory
+        || !channel.isWritable()
+        || exchanges.size() >= MAX_PIPELINED_REQUESTS
+        || (last != null && last.request().getApiKey() != ApiKeys.PRODUCE)) {
+      return false;
+    }
+    int maxLength =
+        session.isAuthenticated() ? limits.maxFrameBytes() : MAX_UNAUTHENTICATED_FRAME_BYTES;
+    if (length <= 0 || length > maxLength) {
+      throw new InvalidRequestException(
+          "request length %d is not between 1 and %d bytes".formatted(length, maxLength));
+    }
+    if (!connections.tryReserveRequestBytes(length)) {
+      waitingForMemory = true;
+      connections.awaitRequestBytes(this);
+      return false;
+    }
+    frameStartNanos = System.nanoTime();
+    return true;
+  }
+
+  private void startRequests() {
+    try {
+      ByteBuffer frame;
+      while (!closing && (frame = frames.readFrame()) != null) {
+        startRequest(frame);
+      }
+      channel.config().setAutoRead(!frames.hasUnreadInput());
+    } catch (RuntimeException e) {
+      closeAfterFailure(e);
+    }
+  }
+
+  private void startRequest(ByteBuffer frame) {
+    Exchange exchange;
+    try {
+      var request = new Request(frame, session);
+      exchange = new Exchange(request, frame.capacity(), handler.handle(request));
+    } catch (RuntimeException e) {
+      connections.releaseRequestBytes(frame.capacity());
+      throw e;
+    }
+    exchanges.add(exchange);
+    var _ = exchange.response().whenComplete((_, _) -> scheduleWrite());
+  }
+
+  /** Any thread. Responses that complete together share one task and one flush. */
+  private void scheduleWrite() {
+    if (writeScheduled.compareAndSet(false, true)) {
+      channel.eventLoop().execute(writeTask);
+    }
+  }
+
+  private void writeResponses() {
+    writeScheduled.set(false);
+    long releasedBytes = 0;
+    try {
+      while (!closing && !exchanges.isEmpty() && exchanges.element().response().isDone()) {
+        Exchange exchange = exchanges.remove();
+        releasedBytes += exchange.frameLength();
+        writeResponse(exchange.request(), exchange.response().join());
+        if (exchange.request().isLastOfConnection()) {
+          closing = true;
+          channel.write(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+        }
+      }
+      channel.flush();
+    } catch (RuntimeException e) {
+      channel.flush();
+      closeAfterFailure(e);
+    }
+    connections.releaseRequestBytes(releasedBytes);
+    startRequests();
+  }
+
+  private void writeResponse(Request request, ApiMessage response) {
+    if (!request.isResponseExpected()) {
+      return;
+    }
+    ByteBuf frame = ResponseEncoder.encode(channel.alloc(), request, response);
+    int length = frame.readableBytes();
+    if (unsentResponseCount++ == 0) {
+      writeProgressNanos = System.nanoTime();
+    }
+    connections.addResponseBytes(length);
+    channel.write(frame).addListener(_ -> onResponseSent(length));
+  }
+
+  private void onResponseSent(int length) {
+    connections.addResponseBytes(-length);
+    if (--unsentResponseCount > 0) {
+      writeProgressNanos = System.nanoTime();
+    }
+  }
+}

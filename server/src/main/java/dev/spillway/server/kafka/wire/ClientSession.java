@@ -1,0 +1,62 @@
+package dev.spillway.server.kafka.wire;
+
+import dev.spillway.server.api.ClientSecurity.Right;
+import dev.spillway.server.api.ClientSecurity.User;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.util.Attribute;
+import io.netty.util.AttributeKey;
+import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
+
+/** What is known about the client of one connection. Only its event loop modifies it. */
+public final class ClientSession {
+  private final Channel channel;
+  private @Nullable User user;
+  private boolean modernClient;
+
+  ClientSession(Channel channel, @Nullable User anonymousUser) {
+    this.channel = channel;
+    this.user = anonymousUser;
+  }
+
+  public boolean isAuthenticated() {
+    return user != null;
+  }
+
+  public void setUser(User user) {
+    this.user = user;
+  }
+
+  public boolean hasRight(Right right) {
+    return user != null && user.hasRight(right);
+  }
+
+  /**
+   * Returns whether the client sent ApiVersions 3 or later on this connection, as the Java client,
+   * librdkafka and franz-go do. Other clients, kafkajs in particular, are assumed to lack zstd and
+   * to encode and partition their messages again on every retry.
+   */
+  public boolean isModernClient() {
+    return modernClient;
+  }
+
+  public void setModernClient(boolean modernClient) {
+    this.modernClient = modernClient;
+  }
+
+  public String getHost() {
+    return channel.remoteAddress() instanceof InetSocketAddress address
+        ? address.getHostString()
+        : "";
+  }
+
+  /** Returns the state that one handler keeps for this connection. */
+  public <T> Attribute<T> getAttribute(AttributeKey<T> key) {
+    return channel.attr(key);
+  }
+
+  EventLoop getEventLoop() {
+    return channel.eventLoop();
+  }
+}

@@ -1,0 +1,27 @@
+package dev.spillway.server.kafka.wire;
+
+import java.time.Duration;
+
+/**
+ * Bounds on what clients can make a node hold.
+ *
+ * @param maxConnections further connections are closed at once
+ * @param maxFrameBytes a larger request closes its connection
+ * @param maxRequestBytes total size of unanswered requests; at the limit no socket is read
+ * @param maxResponseBytes total size of unsent responses; above it stalled readers are disconnected
+ * @param stallTimeout time allowed to authenticate, to send one frame or to receive one response
+ * @param idleTimeout time without a request after which a connection is closed
+ */
+public record ConnectionLimits(
+    int maxConnections,
+    int maxFrameBytes,
+    long maxRequestBytes,
+    long maxResponseBytes,
+    Duration stallTimeout,
+    Duration idleTimeout) {
+
+  /** The idle timeout is above the 9 minutes after which the Java client disconnects by itself. */
+  public static final ConnectionLimits DEFAULT =
+      new ConnectionLimits(
+          10_000, 16 << 20, 64 << 20, 128 << 20, Duration.ofSeconds(30), Duration.ofMinutes(10));
+}

@@ -1,0 +1,73 @@
+package dev.spillway.server.kafka.wire;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The connections of one event loop and their share of the memory limits. Single-threaded. */
+final class ConnectionSet {
+  private static final Duration STALL_TIMEOUT_UNDER_PRESSURE = Duration.ofSeconds(1);
+
+  private final Set<ClientConnection> connections = new HashSet<>();
+  private final ArrayDeque<ClientConnection> waitingConnections = new ArrayDeque<>();
+  private final ConnectionLimits limits;
+  private final long maxRequestBytes;
+  private final long maxResponseBytes;
+  private long requestBytes;
+  private long responseBytes;
+
+  ConnectionSet(ConnectionLimits limits, int eventLoopCount) {
+    this.limits = limits;
+    this.maxRequestBytes = limits.maxRequestBytes() / eventLoopCount;
+    this.maxResponseBytes = limits.maxResponseBytes() / eventLoopCount;
+  }
+
+  void add(ClientConnection connection) {
+    connections.add(connection);
+  }
+
+  void remove(ClientConnection connection) {
+    connections.remove(connection);
+    waitingConnections.remove(connection);
+  }
+
+  /** The last reservation may exceed the limit, so that small frames cannot starve a large one. */
+  boolean tryReserveRequestBytes(int length) {
+    if (requestBytes >= maxRequestBytes) {
+      return false;
+    }
+    requestBytes += length;
+    return true;
+  }
+
+  /** Queues a connection whose reservation failed. Connections resume in arrival order. */
+  void awaitRequestBytes(ClientConnection connection) {
+    waitingConnections.add(connection);
+  }
+
+  void releaseRequestBytes(long length) {
+    requestBytes -= length;
+    while (requestBytes < maxRequestBytes && !waitingConnections.isEmpty()) {
+      waitingConnections.remove().resumeAfterMemoryWait();
+    }
+  }
+
+  void addResponseBytes(int delta) {
+    responseBytes += delta;
+  }
+
+  void closeExpiredConnections() {
+    long nowNanos = System.nanoTime();
+    for (ClientConnection connection : List.copyOf(connections)) {
+      connection.closeIfExpired(
+          nowNanos,
+          responseBytes > maxResponseBytes ? STALL_TIMEOUT_UNDER_PRESSURE : limits.stallTimeout());
+    }
+  }
+
+  void closeConnections() {
+    List.copyOf(connections).forEach(connection -> connection.close("the endpoint is stopping"));
+  }
+}

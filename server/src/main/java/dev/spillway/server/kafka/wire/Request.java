@@ -1,0 +1,71 @@
+package dev.spillway.server.kafka.wire;
+
+import io.netty.channel.EventLoop;
+import java.nio.ByteBuffer;
+import java.util.function.BiFunction;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Readable;
+import org.apache.kafka.common.requests.RequestHeader;
+
+/** One request frame with a parsed header. The body is a heap buffer that is never reused. */
+public final class Request {
+  private final RequestHeader header;
+  private final ByteBuffer body;
+  private final ClientSession session;
+  private boolean responseExpected = true;
+  private boolean lastOfConnection;
+
+  Request(ByteBuffer frame, ClientSession session) {
+    this.header = RequestHeader.parse(frame);
+    this.body = frame;
+    this.session = session;
+  }
+
+  /** Parses the body with the constructor of a message class. Call it once. */
+  public <T> T parseBody(BiFunction<Readable, Short, T> parser) {
+    return parser.apply(new ByteBufferAccessor(body), getVersion());
+  }
+
+  public ApiKeys getApiKey() {
+    return header.apiKey();
+  }
+
+  public short getVersion() {
+    return header.apiVersion();
+  }
+
+  public String getClientId() {
+    return header.clientId();
+  }
+
+  public ClientSession getSession() {
+    return session;
+  }
+
+  public EventLoop getEventLoop() {
+    return session.getEventLoop();
+  }
+
+  /** Discards the response, as a producer with {@code acks=0} expects. */
+  public void suppressResponse() {
+    responseExpected = false;
+  }
+
+  /** Closes the connection after this response. Call it before the response future completes. */
+  public void disconnectAfterResponse() {
+    lastOfConnection = true;
+  }
+
+  boolean isLastOfConnection() {
+    return lastOfConnection;
+  }
+
+  boolean isResponseExpected() {
+    return responseExpected;
+  }
+
+  int getCorrelationId() {
+    return header.correlationId();
+  }
+}
