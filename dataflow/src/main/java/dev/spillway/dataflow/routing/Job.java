@@ -1,0 +1,15 @@
+package dev.spillway.dataflow.routing;
+
+import dev.spillway.log.state.InputChunk;
+
+/** A set of input chunks, each record of which is reported in exactly one partial. */
+public interface Job {
+  /** Adds the batches of {@code chunk}. Not allowed after {@link #close}. */
+  void addChunk(InputChunk chunk);
+
+  /** Declares that no more input follows. Idempotent. */
+  void close();
+
+  /** Drops the remaining work. The listener is not called afterwards. Idempotent. */
+  void cancel();
+}

@@ -1,0 +1,17 @@
+package dev.spillway.dataflow.routing;
+
+import dev.spillway.engine.plan.TablePlan;
+
+/** Computes the partial aggregates of committed input. Main loop only. */
+public interface JobRunner {
+  /**
+   * Opens a job without input. The listener runs on the main loop, never inside a call to this
+   * interface or to {@link Job}.
+   *
+   * @param endMillis the end of the job's slice; the job with the lowest value runs first
+   */
+  Job openJob(TablePlan plan, long endMillis, JobListener listener);
+
+  /** Returns the current load and plan shape. */
+  RouterStatus getStatus();
+}

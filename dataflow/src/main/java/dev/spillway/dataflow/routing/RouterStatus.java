@@ -1,0 +1,19 @@
+package dev.spillway.dataflow.routing;
+
+/**
+ * The state of one node's router.
+ *
+ * @param workerCount connected short-lived workers, without the resident executors
+ * @param isReshaped whether the burst plan is in effect: workers are connected or starting
+ * @param backlogMillis estimated time to compute all committed input that has no partial yet
+ * @param backlogRecordCount committed records that have no partial yet
+ * @param readyResidentCount resident executors that are connected and warmed up
+ * @param demandCores cores that the current arrival rate needs
+ */
+public record RouterStatus(
+    int workerCount,
+    boolean isReshaped,
+    long backlogMillis,
+    long backlogRecordCount,
+    int readyResidentCount,
+    double demandCores) {}
