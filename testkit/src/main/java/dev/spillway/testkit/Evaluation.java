@@ -1,0 +1,134 @@
+package dev.spillway.testkit;
+
+import dev.spillway.testkit.check.ResultChecker;
+import dev.spillway.testkit.check.ResultChecker.CheckedWindow;
+import dev.spillway.testkit.generator.DelayHistograms;
+import dev.spillway.testkit.generator.SendSummary.WindowAcks;
+import dev.spillway.testkit.generator.Shard;
+import dev.spillway.testkit.generator.WindowTiming;
+import dev.spillway.testkit.oracle.WindowTotals;
+import dev.spillway.testkit.report.ClockOffsets;
+import dev.spillway.testkit.report.LoadReport.WindowFigures;
+import dev.spillway.testkit.workload.View;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+
+/** The part of a run after the last acknowledgement: checks each window, then computes delays. */
+final class Evaluation {
+  private final RunClock clock;
+  private final SortedMap<Long, WindowAcks> acksByWindow;
+  private final List<Shard> shards;
+  private final ResultChecker checker;
+  private final ClockOffsets offsets;
+  private final List<WindowTiming> timings = new ArrayList<>();
+  private final List<WindowFigures> windowFigures = new ArrayList<>();
+
+  Evaluation(
+      RunClock clock,
+      SortedMap<Long, WindowAcks> acksByWindow,
+      List<Shard> shards,
+      ResultChecker checker) {
+    this.clock = clock;
+    this.acksByWindow = acksByWindow;
+    this.shards = shards;
+    this.checker = checker;
+    offsets = ClockOffsets.estimate(acksByWindow.values());
+  }
+
+  /** Returns the end of a window on the run's clock. */
+  long computeEndMicros(long windowStart) {
+    WindowAcks acks = acksByWindow.get(windowStart);
+    return clock.toRunMicros(windowStart + View.WINDOW_MILLIS)
+        - (acks == null ? offsets.computeTypicalMicros() : offsets.computeWindowMicros(acks));
+  }
+
+  /** Checks every window from the first to the last acknowledgement, the empty ones included. */
+  void checkWindows() throws IOException, InterruptedException {
+    List<Long> windowStarts =
+        acksByWindow.isEmpty()
+            ? List.of()
+            : LongStream.iterate(
+                    acksByWindow.firstKey(),
+                    start -> start <= acksByWindow.lastKey(),
+                    start -> start + View.WINDOW_MILLIS)
+                .boxed()
+                .toList();
+    for (Shard shard : shards) {
+      shard.startOracle(windowStarts);
+    }
+    for (long windowStart : windowStarts) {
+      WindowTotals totals = new WindowTotals();
+      for (Shard shard : shards) {
+        shard.addNextTotals(totals);
+      }
+      recordWindow(checker.checkWindow(windowStart, totals));
+    }
+    if (!windowStarts.isEmpty()) {
+      long startMillis = (clock.startEpochMicros() + offsets.computeTypicalMicros()) / 1000;
+      checker.checkRemainingRows(
+          Math.min(View.getWindowStart(startMillis), windowStarts.getFirst()),
+          windowStarts.getLast());
+    }
+  }
+
+  private void recordWindow(CheckedWindow window) {
+    WindowAcks acks = acksByWindow.get(window.windowStart());
+    if (acks == null || window.lastRowMicros().isEmpty()) {
+      return;
+    }
+    WindowTiming timing =
+        new WindowTiming(
+            window.windowStart(),
+            computeEndMicros(window.windowStart()),
+            window.lastRowMicros().getAsLong());
+    timings.add(timing);
+    windowFigures.add(
+        new WindowFigures(
+            Instant.ofEpochMilli(window.windowStart()).toString(),
+            timing.endMicros() / 1e6,
+            acks.eventCount(),
+            window.rowCount(),
+            timing.computeResultDelayMicros() / 1e3));
+  }
+
+  /** Returns the delays by the second of the scheduled send. The shards compute concurrently. */
+  SortedMap<Integer, DelayHistograms> computeDelays() {
+    SortedMap<Integer, DelayHistograms> bySecond = new TreeMap<>();
+    List<CompletableFuture<Map<Integer, DelayHistograms>>> parts =
+        shards.stream()
+            .map(
+                shard ->
+                    CompletableFuture.supplyAsync(
+                        () -> computeShardDelays(shard), Thread::startVirtualThread))
+            .toList();
+    for (CompletableFuture<Map<Integer, DelayHistograms>> part : parts) {
+      part.join()
+          .forEach((second, delays) -> bySecond.merge(second, delays, DelayHistograms::addAll));
+    }
+    return bySecond;
+  }
+
+  private Map<Integer, DelayHistograms> computeShardDelays(Shard shard) {
+    try {
+      return shard.computeDelays(timings);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  List<WindowFigures> getWindowFigures() {
+    return windowFigures;
+  }
+
+  ClockOffsets getClockOffsets() {
+    return offsets;
+  }
+}

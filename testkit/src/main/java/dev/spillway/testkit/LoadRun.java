@@ -1,0 +1,230 @@
+package dev.spillway.testkit;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.spillway.testkit.check.ResultChecker;
+import dev.spillway.testkit.check.Subscriber;
+import dev.spillway.testkit.check.TopicLog;
+import dev.spillway.testkit.check.Violations;
+import dev.spillway.testkit.generator.LocalShard;
+import dev.spillway.testkit.generator.RemoteShard;
+import dev.spillway.testkit.generator.SendSummary;
+import dev.spillway.testkit.generator.Shard;
+import dev.spillway.testkit.generator.ShardAssignment;
+import dev.spillway.testkit.generator.TrailerProducer;
+import dev.spillway.testkit.report.ClusterMonitor;
+import dev.spillway.testkit.report.Figures;
+import dev.spillway.testkit.report.Hardware;
+import dev.spillway.testkit.report.LoadReport;
+import dev.spillway.testkit.workload.LoadSpec;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.SocketTimeoutException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A checked load against a running system, which must receive no other input for the table.
+ *
+ * {@snippet :
+ * LoadSpec spec = LoadSpec.of(Workload.COUNTS, seed, RateProfile.constant(5_000, 20));
+ * try (LoadRun run = LoadRun.start(spec, Target.of(bootstrap, httpUrls), RunOptions.DEFAULT)) {
+ *   run.sleepUntilSecond(5);
+ *   killNode();
+ *   LoadReport report = run.awaitReport();
+ *   assertThat(report.check().exact()).as(report::toString).isTrue();
+ * }
+ * }
+ */
+public final class LoadRun implements Closeable {
+  /** Leaves time for the start to reach every generator. */
+  private static final long START_DELAY_MICROS = 300_000;
+
+  /** The oracle starts this long after the last window, so that it does not delay timely rows. */
+  private static final long ORACLE_DELAY_MICROS = 1_500_000;
+
+  /** Exceeds the error of the clock offset, so that no trailer event is in the last window. */
+  private static final long TRAILER_DELAY_MICROS = 20_000;
+
+  private final LoadSpec spec;
+  private final Target target;
+  private final RunOptions options;
+  private final Violations violations = new Violations();
+  private final ResultChecker checker;
+  private final ClusterMonitor monitor;
+  private final List<Subscriber> subscribers = new ArrayList<>();
+  private final List<Shard> shards = new ArrayList<>();
+  private @Nullable TrailerProducer trailer;
+  private @Nullable RunClock clock;
+
+  private LoadRun(LoadSpec spec, Target target, RunOptions options) {
+    this.spec = spec;
+    this.target = target;
+    this.options = options;
+    checker =
+        new ResultChecker(spec.workload(), target.isPeer(), options.stallTimeout(), violations);
+    monitor = new ClusterMonitor(target);
+  }
+
+  /** Connects the subscribers and producers, and returns when the first event is due. */
+  public static LoadRun start(LoadSpec spec, Target target, RunOptions options)
+      throws IOException, InterruptedException {
+    LoadRun run = new LoadRun(spec, target, options);
+    try {
+      run.connect();
+      run.startSending();
+      return run;
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      run.close();
+      throw e;
+    }
+  }
+
+  private void connect() throws IOException, InterruptedException {
+    createShards();
+    for (TopicLog log : checker.getLogs()) {
+      subscribers.add(new Subscriber(target, log));
+      subscribers.getLast().seekToEnd(options.stallTimeout());
+    }
+    for (Shard shard : shards) {
+      shard.awaitReady();
+    }
+    if (target.isPeer()) {
+      trailer = new TrailerProducer(target);
+    }
+    monitor.scrapeMetrics();
+  }
+
+  private void createShards() throws IOException {
+    long timeoutMillis = options.stallTimeout().toMillis();
+    RunOptions.RemoteGenerators remote = options.remoteGenerators();
+    if (remote == null) {
+      ShardAssignment assignment = new ShardAssignment(spec, 0, 1, timeoutMillis);
+      shards.add(new LocalShard(assignment, target, options.scorer()));
+      return;
+    }
+    remote.listener().setSoTimeout(Math.toIntExact(timeoutMillis));
+    for (int index = 0; index < remote.count(); index++) {
+      ShardAssignment assignment = new ShardAssignment(spec, index, remote.count(), timeoutMillis);
+      try {
+        shards.add(new RemoteShard(remote.listener().accept(), assignment));
+      } catch (SocketTimeoutException e) {
+        throw new IOException(
+            "only %d of %d generators joined".formatted(index, remote.count()), e);
+      }
+    }
+  }
+
+  /** The seed places the start, and so the burst, at a random position within a window. */
+  private void startSending() throws IOException, InterruptedException {
+    long nowNanos = System.nanoTime();
+    long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    long phaseMicros = new SplittableRandom(spec.seed()).nextLong(1_000_000);
+    long delayMicros =
+        START_DELAY_MICROS + Math.floorMod(phaseMicros - nowMicros - START_DELAY_MICROS, 1_000_000);
+    RunClock runClock = new RunClock(nowNanos + delayMicros * 1000, nowMicros + delayMicros);
+    clock = runClock;
+    subscribers.forEach(subscriber -> subscriber.start(runClock));
+    monitor.start(runClock);
+    for (Shard shard : shards) {
+      shard.start(runClock);
+    }
+    runClock.sleepUntil(0);
+  }
+
+  public RunClock getClock() {
+    return requireNonNull(clock);
+  }
+
+  /** Blocks until this many seconds of the run have passed. */
+  public void sleepUntilSecond(double seconds) throws InterruptedException {
+    getClock().sleepUntil((long) (seconds * 1e6));
+  }
+
+  /** Ends the load of this process before its schedule does. What was sent is still checked. */
+  public void stopSending() {
+    for (Shard shard : shards) {
+      if (shard instanceof LocalShard local) {
+        local.stopSending();
+      }
+    }
+  }
+
+  /** Returns the cluster's latest worker count, if an HTTP address has answered. */
+  public OptionalInt findWorkerCount() {
+    return monitor.findLatestWorkerCount();
+  }
+
+  /** Returns when the last row so far of a window was received, while the load is running. */
+  public OptionalLong findLastRowMicros(long windowStart) {
+    return checker.findLastRowMicros(windowStart);
+  }
+
+  /** Waits for the end of the load and for its results, however late, and checks them. */
+  public LoadReport awaitReport() throws IOException, InterruptedException {
+    SendSummary sent = shards.getFirst().awaitAcknowledgements();
+    for (Shard shard : shards.subList(1, shards.size())) {
+      sent = sent.merge(shard.awaitAcknowledgements());
+    }
+    sent.failures().forEach(cause -> violations.add(Violations.Kind.UNACKNOWLEDGED_EVENTS, cause));
+    Evaluation evaluation = new Evaluation(getClock(), sent.windows(), shards, checker);
+    if (sent.windows().isEmpty()) {
+      violations.add(Violations.Kind.UNACKNOWLEDGED_EVENTS, "no event was acknowledged");
+    } else {
+      long lastEndMicros = evaluation.computeEndMicros(sent.windows().lastKey());
+      if (trailer != null) {
+        getClock().sleepUntil(lastEndMicros + TRAILER_DELAY_MICROS);
+        trailer.start();
+      }
+      getClock().sleepUntil(lastEndMicros + ORACLE_DELAY_MICROS);
+    }
+    evaluation.checkWindows();
+    monitor.scrapeMetrics();
+    return createReport(sent, evaluation);
+  }
+
+  private LoadReport createReport(SendSummary sent, Evaluation evaluation) throws IOException {
+    var delaysBySecond = evaluation.computeDelays();
+    List<LoadReport.WindowFigures> windows = evaluation.getWindowFigures();
+    Map<Violations.Kind, Long> violationCounts = violations.getCounts();
+    boolean isExact = violationCounts.isEmpty();
+    return new LoadReport(
+        LoadReport.FORMAT_VERSION,
+        options.command(),
+        Hardware.describeMachine(),
+        Instant.EPOCH.plus(getClock().startEpochMicros(), ChronoUnit.MICROS).toString(),
+        spec,
+        new LoadReport.Check(
+            isExact,
+            sent.windows().values().stream().mapToLong(SendSummary.WindowAcks::eventCount).sum(),
+            windows.stream().mapToLong(LoadReport.WindowFigures::rowCount).sum(),
+            violationCounts,
+            violations.getExamples()),
+        sent.retryCount(),
+        sent.maxLagMicros() / 1e3,
+        evaluation.getClockOffsets(),
+        isExact ? Figures.computePhases(spec.rates(), delaysBySecond, windows) : Map.of(),
+        Figures.computeCluster(spec.rates(), monitor.getSamples(), monitor.getCounterIncreases()),
+        Figures.computeSeconds(delaysBySecond, monitor.getSamples()),
+        windows);
+  }
+
+  @Override
+  public void close() throws IOException {
+    monitor.close();
+    subscribers.forEach(Subscriber::close);
+    if (trailer != null) {
+      trailer.close();
+    }
+    for (Shard shard : shards) {
+      shard.close();
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package dev.spillway.testkit;
+
+import dev.spillway.testkit.oracle.FraudScorer;
+import java.net.ServerSocket;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a {@link LoadRun} is carried out.
+ *
+ * @param scorer the fraud model, which the oracle of the fraud workload needs
+ * @param stallTimeout how long to wait without progress for metadata, acknowledgements or rows
+ * @param remoteGenerators the other generator processes, or null for none
+ * @param command recorded in the report
+ */
+public record RunOptions(
+    @Nullable FraudScorer scorer,
+    Duration stallTimeout,
+    @Nullable RemoteGenerators remoteGenerators,
+    String command) {
+
+  public static final RunOptions DEFAULT = new RunOptions(null, Duration.ofSeconds(60), null, "");
+
+  /**
+   * Generator processes that join through {@code listener}. The process of the run then sends
+   * nothing itself, which leaves its cores to the subscribers.
+   */
+  public record RemoteGenerators(ServerSocket listener, int count) {}
+
+  public RunOptions withScorer(FraudScorer value) {
+    return new RunOptions(value, stallTimeout, remoteGenerators, command);
+  }
+
+  public RunOptions withStallTimeout(Duration value) {
+    return new RunOptions(scorer, value, remoteGenerators, command);
+  }
+
+  public RunOptions withRemoteGenerators(RemoteGenerators value) {
+    return new RunOptions(scorer, stallTimeout, value, command);
+  }
+}

@@ -1,0 +1,71 @@
+package dev.spillway.testkit.check;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.spillway.testkit.check.Violations.Kind;
+import dev.spillway.testkit.workload.View;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The received rows of {@code window_receipts}. Those of other views are ignored. */
+final class ReceiptLog extends TopicLog {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  record Receipt(
+      long acknowledgedCount, long processedCount, long deadLetterCount, long rowCount) {}
+
+  private final Map<String, NavigableMap<Long, Receipt>> receiptsByView = new HashMap<>();
+
+  ReceiptLog(Iterable<View> views, Violations violations) {
+    super("window_receipts", false, violations);
+    views.forEach(view -> receiptsByView.put(view.getTopic(), new TreeMap<>()));
+  }
+
+  /** Views advance independently, so order is checked per view and not per partition. */
+  @Override
+  long storeRow(int partition, byte[] value, long receivedMicros) throws IOException {
+    JsonNode row = JSON.readTree(value);
+    String view = row.required("view").asText();
+    NavigableMap<Long, Receipt> receipts = receiptsByView.get(view);
+    if (receipts != null) {
+      long windowStart = Instant.parse(row.required("window_start").asText()).toEpochMilli();
+      long windowEnd = Instant.parse(row.required("window_end").asText()).toEpochMilli();
+      long expectedStart =
+          receipts.isEmpty() ? windowStart : receipts.lastKey() + View.WINDOW_MILLIS;
+      if (windowStart != expectedStart || windowEnd != expectedStart + View.WINDOW_MILLIS) {
+        violations.add(
+            Kind.RECEIPT,
+            "expected the window that starts at %s, got %s"
+                .formatted(Instant.ofEpochMilli(expectedStart), row));
+      }
+      receipts.put(
+          windowStart,
+          new Receipt(
+              row.required("acknowledged_count").asLong(-1),
+              row.required("processed_count").asLong(-1),
+              row.required("dead_letter_count").asLong(-1),
+              row.required("row_count").asLong(-1)));
+    }
+    return UNORDERED;
+  }
+
+  synchronized @Nullable Receipt findReceipt(View view, long windowStart) {
+    NavigableMap<Long, Receipt> receipts = receiptsByView.get(view.getTopic());
+    return receipts == null ? null : receipts.get(windowStart);
+  }
+
+  void compareWindow(View view, long windowStart, Receipt expected) {
+    Receipt actual = findReceipt(view, windowStart);
+    if (!expected.equals(actual)) {
+      violations.add(
+          Kind.RECEIPT,
+          "%s of %s is %s, expected %s"
+              .formatted(describeWindow(windowStart), view.getTopic(), actual, expected));
+    }
+  }
+}

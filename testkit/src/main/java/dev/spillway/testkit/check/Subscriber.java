@@ -1,0 +1,133 @@
+package dev.spillway.testkit.check;
+
+import dev.spillway.testkit.RunClock;
+import dev.spillway.testkit.Target;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+
+/**
+ * Reads all partitions of one topic from their current end with an unmodified {@link
+ * KafkaConsumer}. Rows are parsed on a second thread, so parsing does not delay their receipt.
+ */
+public final class Subscriber implements AutoCloseable {
+  private static final int MAX_POLL_RECORDS = 20_000;
+  private static final int MAX_QUEUED_POLLS = 256;
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+
+  private record PolledRecords(ConsumerRecords<byte[], byte[]> records, long receivedMicros) {}
+
+  private final TopicLog log;
+  private final KafkaConsumer<byte[], byte[]> consumer;
+  private final BlockingQueue<PolledRecords> queue = new ArrayBlockingQueue<>(MAX_QUEUED_POLLS);
+  private List<Thread> threads = List.of();
+
+  public Subscriber(Target target, TopicLog log) {
+    this.log = log;
+    Map<String, Object> config =
+        Map.of(
+            "auto.offset.reset",
+            "none",
+            "enable.auto.commit",
+            false,
+            "allow.auto.create.topics",
+            false,
+            "isolation.level",
+            "read_committed",
+            "max.poll.records",
+            MAX_POLL_RECORDS,
+            "max.partition.fetch.bytes",
+            4 << 20,
+            "fetch.max.bytes",
+            16 << 20,
+            "fetch.max.wait.ms",
+            target.requestTimeoutMillis() / 3);
+    consumer =
+        new KafkaConsumer<>(
+            target.createKafkaConfig("consumer", config),
+            new ByteArrayDeserializer(),
+            new ByteArrayDeserializer());
+  }
+
+  /** Resolves the current end of every partition. */
+  public void seekToEnd(Duration timeout) throws IOException {
+    try {
+      List<TopicPartition> partitions =
+          consumer.partitionsFor(log.getTopic(), timeout).stream()
+              .map(info -> new TopicPartition(info.topic(), info.partition()))
+              .toList();
+      if (partitions.isEmpty()) {
+        throw new IOException(
+            "topic " + log.getTopic() + " does not exist; deploy the SQL files of the workload");
+      }
+      consumer.assign(partitions);
+      consumer.seekToEnd(partitions);
+      for (TopicPartition partition : partitions) {
+        consumer.position(partition, timeout);
+      }
+    } catch (KafkaException e) {
+      throw new IOException("cannot read topic " + log.getTopic() + ": " + e.getMessage(), e);
+    }
+  }
+
+  public void start(RunClock clock) {
+    Thread.Builder builder = Thread.ofPlatform().daemon();
+    threads =
+        List.of(
+            builder.name("subscriber-" + log.getTopic()).start(() -> pollRecords(clock)),
+            builder.name("parser-" + log.getTopic()).start(this::storeRecords));
+  }
+
+  private void pollRecords(RunClock clock) {
+    try {
+      while (true) {
+        ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_TIMEOUT);
+        queue.put(new PolledRecords(records, clock.getMicros()));
+      }
+    } catch (InterruptedException | InterruptException e) {
+      // Cleared, so that the consumer can be closed.
+      Thread.interrupted();
+    } catch (RuntimeException e) {
+      log.violations.add(Violations.Kind.SUBSCRIBER_FAILURE, log.getTopic() + ": " + e);
+    } finally {
+      closeConsumer();
+    }
+  }
+
+  private void storeRecords() {
+    try {
+      while (true) {
+        PolledRecords polled = queue.take();
+        for (ConsumerRecord<byte[], byte[]> record : polled.records()) {
+          byte[] value = record.value() == null ? new byte[0] : record.value();
+          log.addRecord(record.partition(), record.offset(), value, polled.receivedMicros());
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void closeConsumer() {
+    consumer.close(CloseOptions.timeout(Duration.ZERO));
+  }
+
+  @Override
+  public void close() {
+    if (threads.isEmpty()) {
+      closeConsumer();
+    }
+    threads.forEach(Thread::interrupt);
+  }
+}

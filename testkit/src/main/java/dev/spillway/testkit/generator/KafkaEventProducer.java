@@ -1,0 +1,106 @@
+package dev.spillway.testkit.generator;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
+
+import dev.spillway.testkit.RunClock;
+import dev.spillway.testkit.Target;
+import dev.spillway.testkit.workload.Event;
+import dev.spillway.testkit.workload.EventEncoder;
+import dev.spillway.testkit.workload.EventGenerator;
+import dev.spillway.testkit.workload.ProducerSettings;
+import dev.spillway.testkit.workload.ProducerSettings.Partitioning;
+import dev.spillway.testkit.workload.Workload;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.jspecify.annotations.Nullable;
+
+/** Sends events with an unmodified, idempotent {@link KafkaProducer}. */
+final class KafkaEventProducer implements EventProducer {
+  /**
+   * The record timestamp. The client reports it back if the acknowledgement has no arrival time, so
+   * it must be a value that no server reports.
+   */
+  private static final long CREATE_TIME = 0;
+
+  private final KafkaProducer<byte[], byte[]> producer;
+  private final EventGenerator generator;
+  private final AckLog acks;
+  private final boolean isKeyed;
+  private final @Nullable Integer partition;
+  private @Nullable RunClock clock;
+  private @Nullable EventEncoder encoder;
+
+  KafkaEventProducer(Target target, EventGenerator generator, int producerIndex, AckLog acks) {
+    ProducerSettings settings = generator.getSpec().producers();
+    this.generator = generator;
+    this.acks = acks;
+    producer = createProducer(target, settings);
+    isKeyed = settings.partitioning() == Partitioning.KEYED;
+    int partitionCount = producer.partitionsFor(Workload.TABLE).size();
+    partition =
+        settings.partitioning() == Partitioning.FIXED ? producerIndex % partitionCount : null;
+  }
+
+  static KafkaProducer<byte[], byte[]> createProducer(Target target, ProducerSettings settings) {
+    Map<String, Object> config = new HashMap<>();
+    config.put("enable.idempotence", true);
+    config.put("compression.type", settings.compression().name().toLowerCase(Locale.ROOT));
+    config.put("compression.zstd.level", 1);
+    config.put("compression.gzip.level", 1);
+    config.put("linger.ms", settings.lingerMillis());
+    config.put("batch.size", 128 << 10);
+    config.put("buffer.memory", 64L << 20);
+    config.put("delivery.timeout.ms", Integer.MAX_VALUE);
+    config.put("max.block.ms", Long.MAX_VALUE);
+    config.put("partitioner.availability.timeout.ms", target.requestTimeoutMillis() / 4L);
+    return new KafkaProducer<>(
+        target.createKafkaConfig("producer", config),
+        new ByteArraySerializer(),
+        new ByteArraySerializer());
+  }
+
+  @Override
+  public void start(RunClock runClock) {
+    clock = runClock;
+    encoder = new EventEncoder(generator.getSpec().events(), runClock.startEpochMicros() / 1000);
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback receives the outcome.
+  public void sendEvent(long eventIndex) {
+    Event event = generator.generateEvent(eventIndex);
+    byte[] key = isKeyed ? Long.toString(event.viewerId()).getBytes(US_ASCII) : null;
+    byte[] value = requireNonNull(encoder).encodeEvent(event);
+    producer.send(
+        new ProducerRecord<>(Workload.TABLE, partition, CREATE_TIME, key, value),
+        (metadata, failure) -> {
+          if (failure != null) {
+            acks.recordFailure(1, failure.toString());
+          } else if (metadata.timestamp() <= CREATE_TIME) {
+            acks.recordFailure(1, "the acknowledgement has no LogAppendTime");
+          } else {
+            acks.recordAck(eventIndex, 1, metadata.timestamp(), requireNonNull(clock).getMicros());
+          }
+        });
+  }
+
+  @Override
+  public long getRetryCount() {
+    return producer.metrics().entrySet().stream()
+        .filter(entry -> entry.getKey().group().equals("producer-metrics"))
+        .filter(entry -> entry.getKey().name().equals("record-retry-total"))
+        .mapToLong(entry -> ((Number) entry.getValue().metricValue()).longValue())
+        .sum();
+  }
+
+  @Override
+  public void close() {
+    producer.close(Duration.ZERO);
+  }
+}

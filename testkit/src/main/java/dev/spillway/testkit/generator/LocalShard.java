@@ -1,0 +1,128 @@
+package dev.spillway.testkit.generator;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.spillway.testkit.RunClock;
+import dev.spillway.testkit.Target;
+import dev.spillway.testkit.oracle.FraudScorer;
+import dev.spillway.testkit.oracle.WindowTotals;
+import dev.spillway.testkit.workload.EventEncoder;
+import dev.spillway.testkit.workload.EventGenerator;
+import dev.spillway.testkit.workload.Workload;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+
+/** A shard that runs in this process. */
+public final class LocalShard implements Shard {
+  private static final int WARM_UP_EVENT_COUNT = 200_000;
+
+  private final EventGenerator generator;
+  private final @Nullable FraudScorer scorer;
+  private final Duration stallTimeout;
+  private final ProducerGroup producers;
+  private final int oracleThreadCount = Runtime.getRuntime().availableProcessors();
+  private final ExecutorService oracleThreads =
+      Executors.newFixedThreadPool(
+          oracleThreadCount, Thread.ofPlatform().daemon().name("oracle-", 0).factory());
+  private final Queue<Long> unstartedWindows = new ArrayDeque<>();
+  private final Queue<CompletableFuture<WindowTotals>> startedWindows = new ArrayDeque<>();
+  private @Nullable RunClock clock;
+  private @Nullable AcknowledgedEvents events;
+
+  /**
+   * Creates a shard.
+   *
+   * @param scorer required for the fraud workload
+   */
+  public LocalShard(ShardAssignment assignment, Target target, @Nullable FraudScorer scorer) {
+    boolean isFraud = assignment.spec().workload() == Workload.FRAUD;
+    if (isFraud && scorer == null) {
+      throw new IllegalArgumentException("the fraud workload needs the UDF jar (--udf-jar)");
+    }
+    this.scorer = isFraud ? scorer : null;
+    generator = new EventGenerator(assignment.spec());
+    stallTimeout = Duration.ofMillis(assignment.stallTimeoutMillis());
+    producers =
+        new ProducerGroup(generator, target, assignment.shardIndex(), assignment.shardCount());
+  }
+
+  @Override
+  public void awaitReady() throws IOException, InterruptedException {
+    producers.connect(stallTimeout);
+    // Compiles both the normal and the burst path, so that the ramp causes no deoptimization.
+    EventEncoder encoder = new EventEncoder(generator.getSpec().events(), 0);
+    long eventCount = generator.getSchedule().getEventCount();
+    for (long count = 0; count < Math.min(eventCount, WARM_UP_EVENT_COUNT); count++) {
+      encoder.encodeEvent(generator.generateEvent(count * 2_654_435_761L % eventCount));
+    }
+  }
+
+  @Override
+  public void start(RunClock runClock) {
+    clock = runClock;
+    producers.start(runClock);
+  }
+
+  /** Sends no further event. The events already sent are still checked. Thread-safe. */
+  public void stopSending() {
+    producers.stopSending();
+  }
+
+  @Override
+  public SendSummary awaitAcknowledgements() throws InterruptedException {
+    List<String> failures = producers.awaitOutcomes(stallTimeout);
+    events = new AcknowledgedEvents(generator, producers.getAcknowledgedRanges());
+    return new SendSummary(
+        producers.getRetryCount(),
+        failures,
+        producers.getMaxLagMicros(),
+        events.summarizeWindows(requireNonNull(clock)));
+  }
+
+  @Override
+  public void startOracle(List<Long> windowStarts) {
+    unstartedWindows.addAll(windowStarts);
+    startWindows();
+  }
+
+  @Override
+  public void addNextTotals(WindowTotals totals) {
+    totals.addAll(takeNextTotals());
+  }
+
+  WindowTotals takeNextTotals() {
+    WindowTotals totals = startedWindows.remove().join();
+    startWindows();
+    return totals;
+  }
+
+  /** Computes a bounded number of windows ahead, so that memory does not grow with the run. */
+  private void startWindows() {
+    AcknowledgedEvents acknowledged = requireNonNull(events);
+    while (!unstartedWindows.isEmpty() && startedWindows.size() <= oracleThreadCount) {
+      long windowStart = unstartedWindows.remove();
+      startedWindows.add(
+          CompletableFuture.supplyAsync(
+              () -> acknowledged.computeTotals(windowStart, scorer), oracleThreads));
+    }
+  }
+
+  @Override
+  public Map<Integer, DelayHistograms> computeDelays(List<WindowTiming> windows) {
+    return requireNonNull(events).computeDelays(windows);
+  }
+
+  @Override
+  public void close() {
+    producers.close();
+    oracleThreads.shutdownNow();
+  }
+}

@@ -1,0 +1,68 @@
+package dev.spillway.testkit.generator;
+
+import dev.spillway.testkit.RunClock;
+import dev.spillway.testkit.workload.Schedule;
+import java.util.Map;
+
+/**
+ * Hands each event to its producer at its scheduled time, whatever the state of earlier events (an
+ * open loop). Delays count from the scheduled time, so a blocked send is measured.
+ */
+final class Pacer implements Runnable {
+  private static final long TICK_MICROS = 1000;
+
+  private final Schedule schedule;
+  private final RunClock clock;
+  private final int stride;
+  private final EventProducer[] producers;
+  private final long[] nextIndexes;
+  private volatile long sentCount;
+  private volatile long maxLagMicros;
+  private volatile boolean isStopped;
+
+  Pacer(Schedule schedule, RunClock clock, int stride, Map<Integer, EventProducer> byIndex) {
+    this.schedule = schedule;
+    this.clock = clock;
+    this.stride = stride;
+    producers = byIndex.values().toArray(EventProducer[]::new);
+    nextIndexes = byIndex.keySet().stream().mapToLong(index -> index).toArray();
+  }
+
+  @Override
+  public void run() {
+    long count = 0;
+    long dueCount = 0;
+    long tickMicros = 0;
+    try {
+      while (dueCount < schedule.getEventCount() && !isStopped) {
+        clock.sleepUntil(tickMicros + TICK_MICROS);
+        long nowMicros = clock.getMicros();
+        maxLagMicros = Math.max(maxLagMicros, nowMicros - tickMicros);
+        // A pacer that is behind catches up in steps, so that its producers advance together.
+        tickMicros = Math.min(nowMicros, tickMicros + 20 * TICK_MICROS);
+        dueCount = schedule.countDueEvents(tickMicros);
+        for (int index = 0; index < producers.length; index++) {
+          for (; nextIndexes[index] < dueCount; nextIndexes[index] += stride) {
+            producers[index].sendEvent(nextIndexes[index]);
+            count++;
+          }
+        }
+        sentCount = count;
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  void stop() {
+    isStopped = true;
+  }
+
+  long getSentCount() {
+    return sentCount;
+  }
+
+  long getMaxLagMicros() {
+    return maxLagMicros;
+  }
+}

@@ -1,0 +1,11 @@
+package dev.spillway.testkit.generator;
+
+/**
+ * When a window ended and when its last row, of any view, was received. Both are on the run's
+ * clock, corrected for the offset of the server's clock.
+ */
+public record WindowTiming(long windowStart, long endMicros, long lastRowMicros) {
+  public long computeResultDelayMicros() {
+    return lastRowMicros - endMicros;
+  }
+}

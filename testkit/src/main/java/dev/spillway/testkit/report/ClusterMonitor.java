@@ -1,0 +1,163 @@
+package dev.spillway.testkit.report;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.spillway.testkit.RunClock;
+import dev.spillway.testkit.Target;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpResponse;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Samples {@code /v1/status} of any node and {@code /metrics} of every node during a run. A node
+ * that does not answer is skipped. Thread-safe.
+ */
+public final class ClusterMonitor implements AutoCloseable {
+  private static final long STATUS_INTERVAL_MILLIS = 200;
+
+  /** Bounds what is lost of the counters of a node that is killed. */
+  private static final long METRICS_INTERVAL_MILLIS = 5000;
+
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  /** The cluster-wide state at a time on the run's clock. */
+  public record StatusSample(long micros, int workerCount, boolean isReshaped) {}
+
+  private final Target target;
+  private final HttpClient client =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final ScheduledExecutorService executor =
+      Executors.newScheduledThreadPool(2, Thread.ofPlatform().daemon().name("monitor").factory());
+  private final List<StatusSample> samples = new ArrayList<>();
+  private final CounterTotals counters = new CounterTotals();
+  private int statusNodeIndex;
+
+  public ClusterMonitor(Target target) {
+    this.target = target;
+  }
+
+  /** Reads the counters, from which the run's increases are counted. */
+  public void scrapeMetrics() {
+    synchronized (counters) {
+      for (int index = 0; index < target.httpAddresses().size(); index++) {
+        Optional<String> text = fetchBody(index, "/metrics");
+        if (text.isPresent()) {
+          counters.addScrape(index, text.get());
+        }
+      }
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The tasks handle their failures.
+  public void start(RunClock clock) {
+    if (!target.httpAddresses().isEmpty()) {
+      executor.scheduleWithFixedDelay(
+          () -> sampleStatus(clock), 0, STATUS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+      executor.scheduleWithFixedDelay(
+          this::scrapeMetrics,
+          METRICS_INTERVAL_MILLIS,
+          METRICS_INTERVAL_MILLIS,
+          TimeUnit.MILLISECONDS);
+    }
+  }
+
+  public synchronized List<StatusSample> getSamples() {
+    return List.copyOf(samples);
+  }
+
+  public synchronized OptionalInt findLatestWorkerCount() {
+    return samples.isEmpty()
+        ? OptionalInt.empty()
+        : OptionalInt.of(samples.getLast().workerCount());
+  }
+
+  /** Returns the increase of each counter series so far, summed over the nodes. */
+  public SortedMap<String, Double> getCounterIncreases() {
+    synchronized (counters) {
+      return new TreeMap<>(counters.increases);
+    }
+  }
+
+  private void sampleStatus(RunClock clock) {
+    Optional<StatusSample> sample =
+        fetchBody(statusNodeIndex, "/v1/status").flatMap(body -> parseStatus(body, clock));
+    if (sample.isEmpty()) {
+      statusNodeIndex++;
+      return;
+    }
+    synchronized (this) {
+      samples.add(sample.get());
+    }
+  }
+
+  private static Optional<StatusSample> parseStatus(String body, RunClock clock) {
+    try {
+      JsonNode status = JSON.readTree(body);
+      return Optional.of(
+          new StatusSample(
+              clock.getMicros(),
+              status.required("worker_count").asInt(),
+              status.required("plan").asText().equals("burst")));
+    } catch (IOException | IllegalArgumentException e) {
+      return Optional.empty();
+    }
+  }
+
+  private Optional<String> fetchBody(int nodeIndex, String path) {
+    try {
+      HttpResponse<String> response =
+          client.send(
+              target.createHttpRequest(nodeIndex, path).build(),
+              HttpResponse.BodyHandlers.ofString());
+      return response.statusCode() == 200 ? Optional.of(response.body()) : Optional.empty();
+    } catch (IOException e) {
+      return Optional.empty();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+    client.shutdownNow();
+  }
+
+  /** Sums the increases of Prometheus counters and histograms across restarts of their nodes. */
+  static final class CounterTotals {
+    final Map<String, Double> increases = new HashMap<>();
+    private final Map<Integer, Map<String, Double>> lastValuesByNode = new HashMap<>();
+
+    void addScrape(int nodeIndex, String text) {
+      Map<String, Double> values = new HashMap<>();
+      text.lines()
+          .filter(line -> line.matches("\\w+_(total|bucket|sum|count)(\\{.*})? [-+.\\dEe]+"))
+          .forEach(
+              line -> {
+                int separator = line.lastIndexOf(' ');
+                values.put(
+                    line.substring(0, separator), Double.valueOf(line.substring(separator + 1)));
+              });
+      Map<String, Double> lastValues = lastValuesByNode.put(nodeIndex, values);
+      if (lastValues != null) {
+        values.forEach(
+            (series, value) -> {
+              double last = lastValues.getOrDefault(series, 0.0);
+              increases.merge(series, value >= last ? value - last : value, Double::sum);
+            });
+      }
+    }
+  }
+}

@@ -1,0 +1,145 @@
+package dev.spillway.testkit.report;
+
+import dev.spillway.testkit.generator.DelayHistograms;
+import dev.spillway.testkit.report.ClusterMonitor.StatusSample;
+import dev.spillway.testkit.report.LoadReport.ClusterFigures;
+import dev.spillway.testkit.report.LoadReport.Percentiles;
+import dev.spillway.testkit.report.LoadReport.Phase;
+import dev.spillway.testkit.report.LoadReport.PhaseFigures;
+import dev.spillway.testkit.report.LoadReport.SecondFigures;
+import dev.spillway.testkit.report.LoadReport.WindowFigures;
+import dev.spillway.testkit.workload.RateProfile;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+
+/** Reduces the measurements of a run to the figures of a {@link LoadReport}. */
+public final class Figures {
+  private static final double ONSET_SECONDS = 10;
+
+  private Figures() {}
+
+  /** Returns the figures of each phase that has events. */
+  public static Map<Phase, PhaseFigures> computePhases(
+      RateProfile rates,
+      SortedMap<Integer, DelayHistograms> bySecond,
+      List<WindowFigures> windows) {
+    Map<Phase, PhaseFigures> phases = new EnumMap<>(Phase.class);
+    for (Phase phase : Phase.values()) {
+      DelayHistograms total = DelayHistograms.createEmpty();
+      bySecond.forEach(
+          (second, delays) -> {
+            if (isInPhase(rates, phase, second)) {
+              total.addAll(delays);
+            }
+          });
+      double worstWindowMillis =
+          windows.stream()
+              .filter(window -> isInPhase(rates, phase, window.endSeconds() - 1))
+              .mapToDouble(WindowFigures::delayMillis)
+              .max()
+              .orElse(0);
+      if (total.delay().getTotalCount() > 0) {
+        phases.put(
+            phase,
+            new PhaseFigures(
+                total.delay().getTotalCount(),
+                computePercentiles(total.delay()),
+                computePercentiles(total.raw()),
+                computePercentiles(total.ack()),
+                worstWindowMillis));
+      }
+    }
+    return phases;
+  }
+
+  /** Classifies the second from {@code start}. One that overlaps a burst belongs to the burst. */
+  private static boolean isInPhase(RateProfile rates, Phase phase, double start) {
+    return start + 1 > rates.warmUpSeconds()
+        && switch (phase) {
+          case ALL -> true;
+          case NORMAL -> !overlapsBurst(rates, start, Double.POSITIVE_INFINITY);
+          case BURST -> overlapsBurst(rates, start, Double.POSITIVE_INFINITY);
+          case BURST_FIRST_10_S -> overlapsBurst(rates, start, ONSET_SECONDS);
+        };
+  }
+
+  private static boolean overlapsBurst(RateProfile rates, double start, double maxBurstSeconds) {
+    return IntStream.range(0, rates.burstCount())
+        .anyMatch(
+            index -> {
+              double burstStart = rates.computeBurstStartSeconds(index);
+              double burstEnd =
+                  Math.min(rates.computeBurstEndSeconds(index), burstStart + maxBurstSeconds);
+              return start + 1 > burstStart && start < burstEnd;
+            });
+  }
+
+  public static List<SecondFigures> computeSeconds(
+      SortedMap<Integer, DelayHistograms> bySecond, List<StatusSample> samples) {
+    return bySecond.entrySet().stream()
+        .map(
+            entry ->
+                new SecondFigures(
+                    entry.getKey(),
+                    entry.getValue().delay().getTotalCount(),
+                    samples.stream()
+                        .filter(sample -> sample.micros() / 1_000_000 == entry.getKey())
+                        .map(StatusSample::workerCount)
+                        .max(Integer::compare)
+                        .orElse(null),
+                    computePercentiles(entry.getValue().delay()),
+                    computePercentiles(entry.getValue().ack())))
+        .toList();
+  }
+
+  public static @Nullable ClusterFigures computeCluster(
+      RateProfile rates, List<StatusSample> samples, Map<String, Double> counters) {
+    if (samples.isEmpty()) {
+      return null;
+    }
+    double workerSeconds = 0;
+    Double firstWorkerSeconds = null;
+    double idleSeconds = 0;
+    for (int index = 1; index < samples.size(); index++) {
+      StatusSample previous = samples.get(index - 1);
+      StatusSample sample = samples.get(index);
+      workerSeconds += previous.workerCount() * (sample.micros() - previous.micros()) / 1e6;
+      if (previous.workerCount() > 0 || previous.isReshaped()) {
+        idleSeconds = sample.micros() / 1e6;
+      }
+      if (firstWorkerSeconds == null && sample.workerCount() > 0) {
+        firstWorkerSeconds = sample.micros() / 1e6;
+      }
+    }
+    double burstEndSeconds =
+        rates.burstCount() == 0 ? 0 : rates.computeBurstEndSeconds(rates.burstCount() - 1);
+    return new ClusterFigures(
+        samples.stream().mapToInt(StatusSample::workerCount).max().orElse(0),
+        workerSeconds,
+        firstWorkerSeconds,
+        samples.getLast().workerCount() > 0 ? null : Math.max(0, idleSeconds - burstEndSeconds),
+        sumCounters(counters, series -> series.startsWith("process_cpu_seconds_total")),
+        sumCounters(counters, series -> series.matches("spillway_\\w*refus\\w*_total.*")),
+        counters);
+  }
+
+  private static double sumCounters(Map<String, Double> counters, Predicate<String> isIncluded) {
+    return counters.entrySet().stream()
+        .filter(entry -> isIncluded.test(entry.getKey()))
+        .mapToDouble(Map.Entry::getValue)
+        .sum();
+  }
+
+  private static Percentiles computePercentiles(Histogram micros) {
+    return new Percentiles(
+        micros.getValueAtPercentile(50) / 1e3,
+        micros.getValueAtPercentile(99) / 1e3,
+        micros.getMaxValue() / 1e3);
+  }
+}

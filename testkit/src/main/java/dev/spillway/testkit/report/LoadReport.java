@@ -1,0 +1,122 @@
+package dev.spillway.testkit.report;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import dev.spillway.testkit.check.Violations;
+import dev.spillway.testkit.workload.LoadSpec;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The outcome of a run. Times in seconds count from its start, and delays are in milliseconds.
+ *
+ * @param retryCount the events that a producer sent again, counted once per attempt
+ * @param generatorLagMillis the longest time by which the generator fell behind its schedule
+ * @param phases the delay figures; empty if the run is not exact
+ * @param cluster null if no HTTP address answered
+ */
+public record LoadReport(
+    int formatVersion,
+    String command,
+    String hardware,
+    String startTime,
+    LoadSpec spec,
+    Check check,
+    long retryCount,
+    double generatorLagMillis,
+    ClockOffsets clockOffsets,
+    Map<Phase, PhaseFigures> phases,
+    @Nullable ClusterFigures cluster,
+    List<SecondFigures> seconds,
+    List<WindowFigures> windows) {
+
+  public static final int FORMAT_VERSION = 1;
+
+  private static final ObjectMapper JSON =
+      new ObjectMapper()
+          .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .enable(SerializationFeature.INDENT_OUTPUT);
+
+  /** A set of events, by the second of their scheduled send. None includes the warm-up. */
+  public enum Phase {
+    NORMAL,
+    BURST,
+    BURST_FIRST_10_S,
+    ALL
+  }
+
+  /** What was compared with the oracle, and what differed. */
+  public record Check(
+      boolean exact,
+      long eventCount,
+      long rowCount,
+      Map<Violations.Kind, Long> violationCounts,
+      List<String> violationExamples) {}
+
+  /** A distribution over events, in milliseconds. */
+  public record Percentiles(double p50, double p99, double max) {}
+
+  /**
+   * The delays of one phase; see {@link dev.spillway.testkit.generator.DelayHistograms}.
+   *
+   * @param worstWindowMillis the longest time from the end of a window to its last row
+   */
+  public record PhaseFigures(
+      long eventCount,
+      Percentiles delay,
+      Percentiles rawDelay,
+      Percentiles ackLatency,
+      double worstWindowMillis) {}
+
+  /**
+   * What the cluster reported about itself.
+   *
+   * @param collapseSeconds from the end of the last burst until no worker is left; null if one is
+   *     left at the end of the run
+   * @param counters the increase of every counter and histogram series, summed over the nodes
+   */
+  public record ClusterFigures(
+      int peakWorkerCount,
+      double workerSeconds,
+      @Nullable Double firstWorkerSeconds,
+      @Nullable Double collapseSeconds,
+      double nodeCpuSeconds,
+      double refusalCount,
+      Map<String, Double> counters) {}
+
+  /** The events that were scheduled in one second, and the most workers during it. */
+  public record SecondFigures(
+      int second,
+      long eventCount,
+      @Nullable Integer workerCount,
+      Percentiles delay,
+      Percentiles ackLatency) {}
+
+  /** One window with rows. {@code delayMillis} is the time from its end to its last row. */
+  public record WindowFigures(
+      String windowStart, double endSeconds, long eventCount, long rowCount, double delayMillis) {}
+
+  public void writeTo(Path file) throws IOException {
+    JSON.writeValue(file.toFile(), this);
+  }
+
+  public static LoadReport readFrom(Path file) throws IOException {
+    LoadReport report = JSON.readValue(file.toFile(), LoadReport.class);
+    if (report.formatVersion != FORMAT_VERSION) {
+      throw new IOException(
+          "%s has format_version %d, expected %d"
+              .formatted(file, report.formatVersion, FORMAT_VERSION));
+    }
+    return report;
+  }
+
+  /** Returns the text report, which is also what a failed assertion should show. */
+  @Override
+  public String toString() {
+    return ReportFormatter.formatReport(this);
+  }
+}

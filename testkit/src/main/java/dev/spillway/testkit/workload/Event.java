@@ -1,0 +1,34 @@
+package dev.spillway.testkit.workload;
+
+/**
+ * One generated event. The session, country, address and user agent are functions of the viewer.
+ *
+ * @param amountCents positive, or 0 for a click, whose amount is NULL
+ * @param isBad whether the event is encoded as an invalid record, which no view may count
+ */
+public record Event(
+    long index,
+    long id,
+    Type type,
+    long scheduledMicros,
+    long viewerId,
+    int productId,
+    int quantity,
+    long amountCents,
+    int dwellMillis,
+    boolean isBad) {
+
+  private static final int SELLER_COUNT = 50_000;
+
+  /** The value of the event_type column. */
+  public enum Type {
+    CLICK,
+    ADD_TO_CART,
+    PURCHASE
+  }
+
+  /** Returns the seller of a product, which never changes. */
+  public static int getSellerId(int productId) {
+    return 1 + Hashing.toRange(Hashing.mix(productId), SELLER_COUNT);
+  }
+}

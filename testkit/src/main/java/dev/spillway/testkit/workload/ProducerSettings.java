@@ -1,0 +1,50 @@
+package dev.spillway.testkit.workload;
+
+/** How events are sent. Producer {@code p} sends the events with index modulo count equal to p. */
+public record ProducerSettings(
+    int count,
+    Protocol protocol,
+    Compression compression,
+    Partitioning partitioning,
+    int lingerMillis) {
+
+  /** The ingest protocol. Results are always read with the Kafka protocol. */
+  public enum Protocol {
+    KAFKA,
+    HTTP
+  }
+
+  /** The codec of a batch or a request body. */
+  public enum Compression {
+    NONE,
+    GZIP,
+    SNAPPY,
+    LZ4,
+    ZSTD
+  }
+
+  /** How a Kafka producer chooses the partition. */
+  public enum Partitioning {
+    /** No record key: the client's default partitioner. */
+    STICKY,
+    /** The viewer id is the record key. */
+    KEYED,
+    /** Producer {@code p} uses only partition {@code p} modulo the partition count. */
+    FIXED
+  }
+
+  public ProducerSettings {
+    EventSettings.checkRange("the producer count", count, 1, 100_000);
+    EventSettings.checkRange("lingerMillis", lingerMillis, 0, 60_000);
+    if (protocol == Protocol.HTTP
+        && (compression == Compression.SNAPPY || compression == Compression.LZ4)) {
+      throw new IllegalArgumentException(
+          "compression must be NONE, GZIP or ZSTD for HTTP, got " + compression);
+    }
+  }
+
+  /** Returns the settings of the main job: zstd, no record key and a linger of 20 ms. */
+  public static ProducerSettings of(int count, Protocol protocol) {
+    return new ProducerSettings(count, protocol, Compression.ZSTD, Partitioning.STICKY, 20);
+  }
+}
