@@ -1,5 +1,6 @@
 package dev.spillway.cli;
 
+import dev.spillway.cli.load.LoadCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -18,6 +19,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     mixinStandardHelpOptions = true,
     versionProvider = SpillwayCommand.VersionProvider.class,
     subcommands = {
+      LoadCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class SpillwayCommand {

@@ -1,0 +1,119 @@
+package dev.spillway.cli.load;
+
+import dev.spillway.testkit.RunOptions;
+import dev.spillway.testkit.generator.GeneratorProcess;
+import dev.spillway.testkit.oracle.FraudScorer;
+import dev.spillway.testkit.report.LoadReport;
+import dev.spillway.transport.Address;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code spillway load}. */
+@Command(
+    name = "load",
+    mixinStandardHelpOptions = true,
+    sortOptions = false,
+    description = {
+      "Run a workload, check every result row and report the delay.",
+      "The exit code is 0 only if every row is right. See docs/benchmarking.md."
+    },
+    subcommands = PlotCommand.class)
+public final class LoadCommand implements Callable<Integer> {
+  @Spec
+  @SuppressWarnings("NullAway.Init")
+  private CommandSpec command;
+
+  @Mixin private final TargetOptions targetOptions = new TargetOptions();
+  @Mixin private final SpecOptions specOptions = new SpecOptions();
+
+  @Option(
+      names = "--udf-jar",
+      paramLabel = "JAR",
+      description = "The fraud model, which the oracle of the fraud workload needs.")
+  private @Nullable Path udfJar;
+
+  @Option(
+      names = "--stall-timeout",
+      paramLabel = "SECONDS",
+      description =
+          "Fails the run after this long without an awaited generator, acknowledgement or row"
+              + " (default: ${DEFAULT-VALUE}).")
+  private int stallTimeoutSeconds = 120;
+
+  @Option(names = "--report", paramLabel = "FILE", description = "Also writes the report as JSON.")
+  private @Nullable Path reportFile;
+
+  @Option(
+      names = "--generators",
+      paramLabel = "N",
+      description = "Leaves the sending to N processes that use --join, and only subscribes.")
+  private int generatorCount;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      description = "Where the generators join (default: ${DEFAULT-VALUE}).")
+  private String listenAddress = "127.0.0.1:7070";
+
+  @Option(
+      names = "--join",
+      paramLabel = "HOST:PORT",
+      description = "Acts as a generator of the run at that address, which defines the workload.")
+  private @Nullable String coordinatorAddress;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try {
+      return runLoad();
+    } catch (IllegalArgumentException | KafkaException e) {
+      Throwable cause = e instanceof KafkaException && e.getCause() != null ? e.getCause() : e;
+      throw new CommandLine.ParameterException(command.commandLine(), cause.getMessage(), e);
+    }
+  }
+
+  private int runLoad() throws IOException, InterruptedException {
+    Duration stallTimeout = Duration.ofSeconds(stallTimeoutSeconds);
+    FraudScorer scorer = udfJar == null ? null : FraudScorer.load(udfJar);
+    if (coordinatorAddress != null) {
+      GeneratorProcess.runShard(
+          resolveAddress(coordinatorAddress), stallTimeout, targetOptions.toTarget(), scorer);
+      return 0;
+    }
+    CommandLine commandLine = command.commandLine();
+    String arguments = String.join(" ", commandLine.getParseResult().originalArgs());
+    RunOptions options = new RunOptions(scorer, stallTimeout, null, "spillway " + arguments);
+    try (ServerSocket listener = new ServerSocket()) {
+      if (generatorCount > 0) {
+        listener.bind(resolveAddress(listenAddress), generatorCount);
+        options =
+            options.withRemoteGenerators(new RunOptions.RemoteGenerators(listener, generatorCount));
+      }
+      LoadReport report =
+          LoadConsole.runLoad(
+              specOptions.toSpec(), targetOptions.toTarget(), options, commandLine.getErr());
+      commandLine.getOut().println(report);
+      commandLine.getOut().flush();
+      if (reportFile != null) {
+        report.writeTo(reportFile);
+      }
+      return report.check().exact() ? 0 : 1;
+    }
+  }
+
+  private static InetSocketAddress resolveAddress(String text) {
+    Address address = Address.parse(text);
+    return new InetSocketAddress(address.host(), address.port());
+  }
+}
