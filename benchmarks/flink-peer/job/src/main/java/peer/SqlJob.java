@@ -1,0 +1,111 @@
+package peer;
+
+import curio.FraudModel;
+import java.util.Properties;
+import java.util.stream.Collectors;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.table.api.bridge.java.StreamStatementSet;
+import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
+import org.apache.flink.table.functions.ScalarFunction;
+
+/** The views as one statement set that shares the source and the per-product aggregation. */
+public final class SqlJob {
+    /** The function fraud_score. */
+    public static final class FraudScore extends ScalarFunction {
+        public Integer eval(Long viewerId, String ip, String userAgent, Integer dwellMillis) {
+            return FraudModel.computeScore(viewerId, ip, userAgent, dwellMillis);
+        }
+    }
+
+    private SqlJob() {}
+
+    static void defineJob(StreamExecutionEnvironment environment, JobSettings settings) {
+        StreamTableEnvironment tables = StreamTableEnvironment.create(environment);
+        tables.getConfig()
+                .set("table.local-time-zone", "UTC")
+                .set("table.optimizer.agg-phase-strategy", "TWO_PHASE")
+                .set("table.optimizer.reuse-optimize-block-with-digest-enabled", "true");
+
+        // Only the referenced fields are declared, so the JSON parser skips the others.
+        tables.executeSql("""
+                CREATE TABLE events (
+                  event_type STRING, seller_id INT, product_id INT, amount DECIMAL(10, 2), %s
+                  append_time TIMESTAMP_LTZ(3) METADATA FROM 'timestamp' VIRTUAL,
+                  WATERMARK FOR append_time AS append_time - INTERVAL '0.001' SECOND
+                ) WITH ('connector' = 'kafka', 'topic' = 'events', 'format' = 'json',
+                  'scan.startup.mode' = 'earliest-offset', %s)
+                """.formatted(
+                        settings.hasFraudView() ? "viewer_id BIGINT, ip STRING, user_agent STRING, dwell_ms INT," : "",
+                        formatProperties(settings.getConsumerProperties())));
+        createSink(tables, settings, "product_stats", "product_id INT, clicks BIGINT, purchases BIGINT, revenue DECIMAL(38, 2)");
+        createSink(tables, settings, "top_products", "product_id INT, event_count BIGINT, row_num BIGINT");
+        createSink(tables, settings, "top_sellers", "seller_id INT, revenue DECIMAL(38, 2), row_num BIGINT");
+
+        tables.executeSql("""
+                CREATE TEMPORARY VIEW product_totals AS
+                SELECT window_start, window_end, product_id,
+                  COUNT(*) FILTER (WHERE event_type = 'click') AS clicks,
+                  COUNT(*) FILTER (WHERE event_type = 'purchase') AS purchases,
+                  SUM(amount) FILTER (WHERE event_type = 'purchase') AS revenue,
+                  COUNT(*) AS event_count
+                FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(append_time), INTERVAL '1' SECOND))
+                GROUP BY window_start, window_end, product_id""");
+        tables.executeSql("""
+                CREATE TEMPORARY VIEW seller_totals AS
+                SELECT window_start, window_end, seller_id, SUM(amount) AS revenue
+                FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(append_time), INTERVAL '1' SECOND))
+                WHERE event_type = 'purchase'
+                GROUP BY window_start, window_end, seller_id""");
+
+        StreamStatementSet statements = tables.createStatementSet();
+        statements.addInsertSql("""
+                INSERT INTO product_stats
+                SELECT window_start, window_end, product_id, clicks, purchases, revenue FROM product_totals""");
+        statements.addInsertSql(formatTopTen("top_products", "product_totals", "product_id", "event_count"));
+        statements.addInsertSql(formatTopTen("top_sellers", "seller_totals", "seller_id", "revenue"));
+        if (settings.hasFraudView()) {
+            addFraudView(tables, statements, settings);
+        }
+        System.out.println(statements.explain());
+        statements.attachAsDataStream();
+    }
+
+    private static void addFraudView(StreamTableEnvironment tables, StreamStatementSet statements, JobSettings settings) {
+        tables.createTemporarySystemFunction("fraud_score", FraudScore.class);
+        createSink(tables, settings, "suspicious_products",
+                "product_id INT, suspicious_events BIGINT, amount_at_risk DECIMAL(38, 2)");
+        statements.addInsertSql("""
+                INSERT INTO suspicious_products
+                SELECT window_start, window_end, product_id, COUNT(*), SUM(amount)
+                FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(append_time), INTERVAL '1' SECOND))
+                WHERE fraud_score(viewer_id, ip, user_agent, dwell_ms) >= %d
+                GROUP BY window_start, window_end, product_id""".formatted(JobSettings.SUSPICIOUS_SCORE));
+    }
+
+    private static String formatTopTen(String sink, String view, String key, String score) {
+        return """
+                INSERT INTO %1$s
+                SELECT window_start, window_end, %3$s, %4$s, row_num FROM (
+                  SELECT window_start, window_end, %3$s, %4$s,
+                    ROW_NUMBER() OVER (PARTITION BY window_start, window_end ORDER BY %4$s DESC, %3$s ASC) AS row_num
+                  FROM %2$s)
+                WHERE row_num <= 10""".formatted(sink, view, key, score);
+    }
+
+    private static void createSink(StreamTableEnvironment tables, JobSettings settings, String topic, String columns) {
+        // The fixed partitioner maps each subtask to one partition, which preserves the window order per key.
+        tables.executeSql("""
+                CREATE TABLE %1$s (window_start TIMESTAMP_LTZ(3), window_end TIMESTAMP_LTZ(3), %2$s)
+                WITH ('connector' = 'kafka', 'topic' = '%1$s', 'format' = 'json', 'sink.partitioner' = 'fixed',
+                  'json.timestamp-format.standard' = 'ISO-8601',
+                  'sink.delivery-guarantee' = '%3$s', 'sink.transactional-id-prefix' = '%1$s',
+                  'sink.transaction-naming-strategy' = 'POOLING', %4$s)
+                """.formatted(topic, columns, settings.guarantee(), formatProperties(settings.getProducerProperties())));
+    }
+
+    private static String formatProperties(Properties properties) {
+        return properties.entrySet().stream()
+                .map(entry -> "'properties.%s' = '%s'".formatted(entry.getKey(), entry.getValue()))
+                .collect(Collectors.joining(", "));
+    }
+}
