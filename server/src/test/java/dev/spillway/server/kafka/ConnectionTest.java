@@ -1,0 +1,170 @@
+package dev.spillway.server.kafka;
+
+import static dev.spillway.server.kafka.FakeCluster.waitUntil;
+import static dev.spillway.server.kafka.RawClient.createBatch;
+import static dev.spillway.server.kafka.RawClient.createProduce;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.spillway.log.state.AppendResult;
+import dev.spillway.server.kafka.wire.ConnectionLimits;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+class ConnectionTest {
+  private static final int MAX_CONNECTIONS = 3;
+  private static final int MAX_FRAME_BYTES = 8192;
+  private static final int MAX_REQUEST_BYTES = 10_000;
+
+  @AutoClose private final FakeCluster cluster = new FakeCluster();
+  private final List<CompletableFuture<AppendResult>> verdicts = new CopyOnWriteArrayList<>();
+  @AutoClose private RawClient client;
+
+  @BeforeEach
+  void startNode() throws IOException {
+    var limits =
+        new ConnectionLimits(
+            MAX_CONNECTIONS,
+            MAX_FRAME_BYTES,
+            MAX_REQUEST_BYTES,
+            1 << 20,
+            Duration.ofMillis(500),
+            Duration.ofMinutes(1));
+    cluster.startNode(0, FakeSecurity.OPEN, null, limits);
+    cluster.sequencer =
+        _ -> {
+          verdicts.add(new CompletableFuture<>());
+          return verdicts.getLast();
+        };
+    client = new RawClient(cluster.getPort(0));
+  }
+
+  @Test
+  void startsPipelinedRequestsAtOnceAndAnswersInOrder() throws Exception {
+    for (int sequence = 0; sequence < 5; sequence++) {
+      client.send(createProduce(createBatch(0, sequence, 1, "a")), 9);
+    }
+    waitUntil(() -> verdicts.size() == 5);
+    for (int index = 4; index >= 0; index--) {
+      verdicts.get(index).complete(FakeCluster.commitAt(index));
+    }
+    for (int index = 0; index < 5; index++) {
+      assertThat(client.receiveProduce().getFirst().baseOffset()).isEqualTo(index);
+    }
+  }
+
+  @Test
+  void stopsReadingAtTheMemoryLimitAndResumes() throws Exception {
+    var peakPendingCount = new AtomicLong();
+    var sequencer = cluster.sequencer;
+    cluster.sequencer =
+        batch -> {
+          long pendingCount = 1 + verdicts.stream().filter(v -> !v.isDone()).count();
+          peakPendingCount.accumulateAndGet(pendingCount, Math::max);
+          return sequencer.apply(batch);
+        };
+    for (int sequence = 0; sequence < 10; sequence++) {
+      client.send(createProduce(createBatch(0, sequence, 1, "a".repeat(4000))), 9);
+    }
+    for (int index = 0; index < 10; index++) {
+      int expectedCount = Math.min(10, index + 3);
+      waitUntil(() -> verdicts.size() >= expectedCount);
+      verdicts.get(index).complete(FakeCluster.commitAt(index));
+      assertThat(client.receiveProduce().getFirst().baseOffset()).isEqualTo(index);
+    }
+    assertThat(peakPendingCount).hasValue(3);
+  }
+
+  @Test
+  void releasesTheMemoryOfAClosedConnection() throws Exception {
+    try (var other = new RawClient(cluster.getPort(0))) {
+      other.send(createProduce(createBatch(0, 0, 1, "a".repeat(6000))), 9);
+      other.send(createProduce(createBatch(0, 1, 1, "a".repeat(6000))), 9);
+      waitUntil(() -> verdicts.size() == 2);
+      client.send(new MetadataRequestData(), 12);
+    }
+    assertThat(((MetadataResponseData) client.receive()).brokers()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 0, MAX_FRAME_BYTES + 1, 100})
+  void closesOnAnInvalidLengthOrAFrameThatStaysIncomplete(int length) throws Exception {
+    client.sendBytes(ByteBuffer.allocate(4).putInt(length));
+    assertThat(client.isClosedByServer()).isTrue();
+  }
+
+  @Test
+  void refusesConnectionsAboveTheLimit() throws Exception {
+    try (var _ = new RawClient(cluster.getPort(0)).negotiateVersions();
+        var _ = new RawClient(cluster.getPort(0)).negotiateVersions();
+        var excess = new RawClient(cluster.getPort(0))) {
+      assertThat(excess.isClosedByServer()).isTrue();
+    }
+  }
+
+  @Test
+  void answersAnUnknownApiVersionsVersionInVersionZero() throws Exception {
+    client.sendBytes(
+        ByteBuffer.allocate(15).putInt(11).putShort(ApiKeys.API_VERSIONS.id).putShort((short) 99));
+    ByteBuffer frame = client.receiveFrame().position(Integer.BYTES);
+    var response = new ApiVersionsResponseData(new ByteBufferAccessor(frame), (short) 0);
+    assertThat(response.errorCode()).isEqualTo(Errors.UNSUPPORTED_VERSION.code());
+    client.send(new ApiVersionsRequestData(), 2);
+    var versions = ((ApiVersionsResponseData) client.receive()).apiKeys();
+    assertThat(versions.find(ApiKeys.PRODUCE.id).minVersion()).isZero();
+  }
+
+  @Test
+  void describesAllTopicsInEveryMetadataVersion() throws Exception {
+    for (int version = 0; version <= 12; version++) {
+      client.send(new MetadataRequestData().setTopics(version == 0 ? List.of() : null), version);
+      assertThat(((MetadataResponseData) client.receive()).topics())
+          .map(topic -> topic.name())
+          .containsExactly("events", "logs", "totals", "dead_letters", "window_receipts");
+    }
+  }
+
+  @Test
+  void disconnectsAClientThatDoesNotReadAndServesOthers() throws Exception {
+    var random = new Random(1);
+    String row =
+        random
+            .ints(4 << 20, 'a', 'z')
+            .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
+            .toString();
+    cluster.streams.publishRows(0, 1, row);
+    try (var other = new RawClient(cluster.getPort(0))) {
+      assertThatThrownBy(
+              () -> {
+                while (true) {
+                  client.send(RawClient.createFetch(0, 0), 11);
+                  other.send(RawClient.createFetch(1, 10), 11);
+                  assertThat(other.receiveFetch().highWatermark()).isEqualTo(1);
+                }
+              })
+          .isInstanceOf(IOException.class);
+      other.send(RawClient.createFetch(0, 0), 11);
+      assertThat(other.receiveFetch().records().sizeInBytes()).isGreaterThan(row.length());
+    }
+  }
+}

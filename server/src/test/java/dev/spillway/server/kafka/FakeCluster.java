@@ -1,0 +1,228 @@
+package dev.spillway.server.kafka;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.log.ProducerBatch;
+import dev.spillway.log.state.AppendResult;
+import dev.spillway.log.state.ClusterSettings;
+import dev.spillway.log.state.Member;
+import dev.spillway.log.state.Membership;
+import dev.spillway.log.state.NodeAddresses;
+import dev.spillway.server.api.ClientSecurity;
+import dev.spillway.server.api.ClusterStatus;
+import dev.spillway.server.api.ClusterView;
+import dev.spillway.server.api.NodeService;
+import dev.spillway.server.api.ResultStreams;
+import dev.spillway.server.kafka.wire.ConnectionLimits;
+import dev.spillway.sql.SqlPlanner;
+import dev.spillway.transport.Address;
+import dev.spillway.transport.netty.EventLoops;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContext;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+/** Real Kafka endpoints on loopback, over one in-memory state that the test controls. */
+final class FakeCluster implements AutoCloseable {
+  static final String TABLE = "events";
+  static final String AT_LEAST_ONCE_TABLE = "logs";
+  static final String VIEW = "totals";
+  static final int PARTITION_COUNT = 2;
+  static final long ARRIVAL_MILLIS = 1_700_000_000_123L;
+  static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Catalog CATALOG =
+      new SqlPlanner(FakeCluster.class.getClassLoader())
+          .apply(
+              Catalog.EMPTY,
+              """
+              CREATE TABLE events (k STRING, t AS PROCTIME());
+              CREATE TABLE logs (k STRING) WITH ('delivery' = 'at-least-once');
+              CREATE VIEW totals AS SELECT window_start, k, COUNT(*) AS n
+              FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(t), INTERVAL '1' SECOND))
+              GROUP BY window_start, window_end, k;
+              """);
+
+  record Append(int nodeId, ProducerBatch batch) {}
+
+  final FakeStreams streams = new FakeStreams();
+  final List<Append> appends = new CopyOnWriteArrayList<>();
+  final Map<String, String> values = new ConcurrentHashMap<>();
+  final Set<Integer> isolatedNodeIds = ConcurrentHashMap.newKeySet();
+  volatile Function<ProducerBatch, CompletableFuture<AppendResult>> sequencer =
+      batch -> completedFuture(commitAt(batch.key().sequence()));
+  volatile Runnable onReadBarrier = () -> {};
+
+  private final EventLoopGroup eventLoops = EventLoops.createGroup("kafka-test", 1);
+  private final Map<Integer, KafkaServer> servers = new ConcurrentHashMap<>();
+  private final Map<Integer, Member> members = new HashMap<>();
+  private final AtomicLong nextProducerId = new AtomicLong();
+  private volatile Membership membership = Membership.EMPTY;
+
+  static AppendResult commitAt(long baseOffset) {
+    return new AppendResult(AppendResult.Status.COMMITTED, baseOffset, ARRIVAL_MILLIS, "");
+  }
+
+  static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() > deadlineNanos) {
+        throw new AssertionError("the condition is still false after " + TIMEOUT);
+      }
+      Thread.sleep(5);
+    }
+  }
+
+  void startNode(int nodeId) throws IOException {
+    startNode(nodeId, FakeSecurity.OPEN, null, ConnectionLimits.DEFAULT);
+  }
+
+  void startNode(int nodeId, ClientSecurity security, SslContext tls, ConnectionLimits limits)
+      throws IOException {
+    var server =
+        new KafkaServer(
+            new FakeNode(nodeId),
+            security,
+            eventLoops,
+            new Address("127.0.0.1", 0),
+            tls,
+            new PrometheusRegistry(),
+            limits);
+    servers.put(nodeId, server);
+    setLive(nodeId, true);
+  }
+
+  void stopNode(int nodeId) {
+    setLive(nodeId, false);
+    servers.remove(nodeId).close();
+  }
+
+  void setLive(int nodeId, boolean isLive) {
+    var address = new Address("127.0.0.1", getPort(nodeId));
+    var addresses = new NodeAddresses(address, address, address);
+    members.put(nodeId, new Member(nodeId, nodeId + 1, 0, addresses, isLive, false, 0));
+    membership = new Membership(membership.getEpoch() + 1, List.copyOf(members.values()));
+  }
+
+  int getPort(int nodeId) {
+    return servers.get(nodeId).getPort();
+  }
+
+  Map<String, Object> createConfig(Map<String, ?> overrides) {
+    Map<String, Object> config = new HashMap<>(overrides);
+    config.put(
+        "bootstrap.servers",
+        servers.values().stream()
+            .map(server -> "127.0.0.1:" + server.getPort())
+            .collect(Collectors.joining(",")));
+    return config;
+  }
+
+  KafkaProducer<String, String> createProducer(Map<String, ?> overrides) {
+    return new KafkaProducer<>(
+        createConfig(overrides), new StringSerializer(), new StringSerializer());
+  }
+
+  KafkaConsumer<String, String> createConsumer(Map<String, ?> overrides) {
+    return new KafkaConsumer<>(
+        createConfig(overrides), new StringDeserializer(), new StringDeserializer());
+  }
+
+  @Override
+  public void close() {
+    servers.values().forEach(KafkaServer::close);
+    eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  private final class FakeNode implements NodeService {
+    private final int nodeId;
+
+    FakeNode(int nodeId) {
+      this.nodeId = nodeId;
+    }
+
+    @Override
+    public ClusterView getCluster() {
+      var settings = new ClusterSettings(PARTITION_COUNT, PARTITION_COUNT, 60_000, 1 << 20);
+      boolean isServing = !isolatedNodeIds.contains(nodeId);
+      return new ClusterView(nodeId, 42, isServing, settings, membership, CATALOG);
+    }
+
+    @Override
+    public OptionalLong allocateProducerId() {
+      return OptionalLong.of(nextProducerId.incrementAndGet());
+    }
+
+    @Override
+    public CompletableFuture<AppendResult> append(ProducerBatch batch) {
+      CompletableFuture<AppendResult> verdict = sequencer.apply(batch);
+      appends.add(new Append(nodeId, batch));
+      return verdict;
+    }
+
+    @Override
+    public ResultStreams getResults() {
+      return streams;
+    }
+
+    @Override
+    public CompletableFuture<Boolean> putValues(Map<String, String> entries) {
+      entries.forEach(
+          (key, value) -> values.compute(key, (_, _) -> value.isEmpty() ? null : value));
+      return completedFuture(true);
+    }
+
+    @Override
+    public CompletableFuture<Map<String, String>> getValues(String prefix) {
+      onReadBarrier.run();
+      Map<String, String> matches = new HashMap<>(values);
+      matches.keySet().removeIf(key -> !key.startsWith(prefix));
+      return completedFuture(matches);
+    }
+
+    @Override
+    public Optional<String> getUnreadyReason() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<ClusterStatus> getStatus() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<SqlResult> executeSql(String script) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<String> explain(String viewNameOrSql) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> drainNode(int drainedNodeId) {
+      throw new UnsupportedOperationException();
+    }
+  }
+}

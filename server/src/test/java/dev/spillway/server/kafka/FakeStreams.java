@@ -1,0 +1,105 @@
+package dev.spillway.server.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.spillway.codec.WireWriter;
+import dev.spillway.server.api.ResultStreams;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+
+/** The results of {@link FakeCluster#VIEW}, as zstd batches. Every stream id reads them. */
+final class FakeStreams implements ResultStreams {
+  private static final int VIEW_ID = 3;
+
+  private record Batch(int partition, OffsetRange range, long timestampMillis, ByteBuffer bytes) {}
+
+  final AtomicInteger fetchCount = new AtomicInteger();
+  private final List<Batch> batches = new ArrayList<>();
+  private final List<IntConsumer> listeners = new ArrayList<>();
+
+  synchronized void publishRows(int partition, long timestampMillis, String... rows) {
+    long offset = getRange(partition).endOffset();
+    SimpleRecord[] records =
+        Arrays.stream(rows)
+            .map(row -> new SimpleRecord(timestampMillis, row.getBytes(UTF_8)))
+            .toArray(SimpleRecord[]::new);
+    ByteBuffer bytes =
+        MemoryRecords.withRecords(offset, Compression.zstd().build(), records).buffer();
+    batches.add(
+        new Batch(
+            partition, new OffsetRange(offset, offset + rows.length), timestampMillis, bytes));
+    listeners.forEach(listener -> listener.accept(VIEW_ID));
+  }
+
+  synchronized void deleteOldestBatch() {
+    batches.removeFirst();
+  }
+
+  @Override
+  public CompletableFuture<OffsetRange> getOffsetRange(int streamId, int partition) {
+    return completedFuture(getRange(partition));
+  }
+
+  @Override
+  public CompletableFuture<Optional<TimedOffset>> findOffset(
+      int streamId, int partition, long timestampMillis) {
+    return completedFuture(
+        getBatches(partition).stream()
+            .filter(batch -> batch.timestampMillis() >= timestampMillis)
+            .map(batch -> new TimedOffset(batch.range().startOffset(), batch.timestampMillis()))
+            .findFirst());
+  }
+
+  @Override
+  public synchronized CompletableFuture<FetchResult> fetch(
+      int streamId, int partition, long offset, int maxBytes) {
+    var output = new WireWriter();
+    OffsetRange range = getRange(partition);
+    for (Batch batch : getBatches(partition)) {
+      if (offset >= range.startOffset()
+          && offset < batch.range().endOffset()
+          && output.size() < maxBytes) {
+        output.writeRaw(batch.bytes().duplicate());
+      }
+    }
+    fetchCount.incrementAndGet();
+    return completedFuture(new FetchResult(range, output.toBuffer()));
+  }
+
+  @Override
+  public synchronized void addPublishListener(IntConsumer listener) {
+    listeners.add(listener);
+  }
+
+  @Override
+  public CompletableFuture<WindowPage> listWindows(int viewId, long fromMillis, int limit) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<List<ByteBuffer>> readWindow(int viewId, long startMillis) {
+    throw new UnsupportedOperationException();
+  }
+
+  private synchronized List<Batch> getBatches(int partition) {
+    return batches.stream().filter(batch -> batch.partition() == partition).toList();
+  }
+
+  private OffsetRange getRange(int partition) {
+    List<Batch> retained = getBatches(partition);
+    return retained.isEmpty()
+        ? new OffsetRange(0, 0)
+        : new OffsetRange(
+            retained.getFirst().range().startOffset(), retained.getLast().range().endOffset());
+  }
+}

@@ -1,0 +1,142 @@
+package dev.spillway.server.kafka;
+
+import static dev.spillway.server.kafka.FakeCluster.TIMEOUT;
+import static dev.spillway.server.kafka.FakeCluster.VIEW;
+import static dev.spillway.server.kafka.FakeCluster.waitUntil;
+import static dev.spillway.server.kafka.RawClient.createFetch;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(60)
+class FetchTest {
+  private static final TopicPartition PARTITION = new TopicPartition(VIEW, 0);
+  private static final int LONG_WAIT_MILLIS = 30_000;
+
+  @AutoClose private final FakeCluster cluster = new FakeCluster();
+  @AutoClose private RawClient client;
+
+  @BeforeEach
+  void publishRows() throws IOException {
+    cluster.startNode(0);
+    cluster.streams.publishRows(0, 999, "a", "b");
+    cluster.streams.publishRows(0, 1999, "c");
+    client = new RawClient(cluster.getPort(0));
+  }
+
+  @Test
+  void consumerReadsFromTheMiddleOfABatchAndFindsOffsets() {
+    try (var consumer = cluster.createConsumer(Map.of("fetch.max.wait.ms", 20))) {
+      consumer.assign(List.of(PARTITION));
+      consumer.seek(PARTITION, 1);
+      assertThat(consumer.poll(TIMEOUT)).map(ConsumerRecord::value).containsExactly("b", "c");
+      assertThat(consumer.beginningOffsets(List.of(PARTITION))).containsEntry(PARTITION, 0L);
+      assertThat(consumer.endOffsets(List.of(PARTITION))).containsEntry(PARTITION, 3L);
+      var found = consumer.offsetsForTimes(Map.of(PARTITION, 1000L)).get(PARTITION);
+      assertThat(found.offset()).isEqualTo(2);
+      assertThat(found.timestamp()).isEqualTo(1999);
+      assertThat(consumer.offsetsForTimes(Map.of(PARTITION, 2000L)).get(PARTITION)).isNull();
+    }
+  }
+
+  @Test
+  void refusesToReadATable() {
+    try (var consumer = cluster.createConsumer(Map.of())) {
+      consumer.assign(List.of(new TopicPartition(FakeCluster.TABLE, 0)));
+      assertThatThrownBy(() -> consumer.poll(TIMEOUT))
+          .isInstanceOf(TopicAuthorizationException.class);
+    }
+  }
+
+  @Test
+  void publicationCompletesAPendingFetch() throws Exception {
+    client.send(createFetch(3, LONG_WAIT_MILLIS), 12);
+    waitUntil(() -> cluster.streams.fetchCount.get() == 1);
+    cluster.streams.publishRows(1, 2999, "another partition");
+    waitUntil(() -> cluster.streams.fetchCount.get() == 2);
+    cluster.streams.publishRows(0, 2999, "d");
+    assertValues(client.receiveFetch(), "d");
+  }
+
+  @Test
+  void timeoutReturnsEmptyRecordsAndAStableOffset() throws Exception {
+    client.send(createFetch(3, 10), 11);
+    PartitionData response = client.receiveFetch();
+    assertValues(response);
+    assertThat(response.lastStableOffset()).isEqualTo(3);
+    assertThat(response.preferredReadReplica()).isEqualTo(-1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, 12, zstd",
+    "true, 10, zstd",
+    "true, 9, none",
+    "false, 11, none",
+    "false, 4, none"
+  })
+  void decompressesOnlyForClientsWithoutZstd(boolean modern, int version, String expectedCodec)
+      throws Exception {
+    if (modern) {
+      client.negotiateVersions();
+    }
+    client.send(createFetch(0, 0), version);
+    PartitionData response = client.receiveFetch();
+    assertValues(response, "a", "b", "c");
+    for (RecordBatch batch : ((MemoryRecords) response.records()).batches()) {
+      batch.ensureValid();
+      assertThat(batch.compressionType().name).isEqualTo(expectedCodec);
+    }
+  }
+
+  @Test
+  void laggingNodeCatchesUpBeforeItReportsAnOffsetOutOfRange() throws Exception {
+    client.send(createFetch(4, LONG_WAIT_MILLIS), 12);
+    assertThat(client.receiveFetch().errorCode()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
+    cluster.onReadBarrier = () -> cluster.streams.publishRows(0, 2999, "d", "e");
+    client.send(createFetch(4, LONG_WAIT_MILLIS), 12);
+    assertValues(client.receiveFetch(), "d", "e");
+  }
+
+  @Test
+  void reportsADeletedOffset() throws Exception {
+    cluster.streams.deleteOldestBatch();
+    client.send(createFetch(1, LONG_WAIT_MILLIS), 12);
+    PartitionData response = client.receiveFetch();
+    assertThat(response.errorCode()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
+    assertThat(response.logStartOffset()).isEqualTo(2);
+  }
+
+  @Test
+  void isolatedNodeServesItsRowsAndThenRedirects() throws Exception {
+    cluster.isolatedNodeIds.add(0);
+    client.send(createFetch(2, 0), 12);
+    assertValues(client.receiveFetch(), "c");
+    client.send(createFetch(3, 0), 12);
+    assertThat(client.receiveFetch().errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+  }
+
+  private static void assertValues(PartitionData response, String... expected) {
+    assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.NONE);
+    assertThat(((MemoryRecords) response.records()).records())
+        .map(row -> Utils.utf8(row.value()))
+        .containsExactly(expected);
+  }
+}

@@ -1,0 +1,227 @@
+package dev.spillway.server.kafka;
+
+import static dev.spillway.server.kafka.FakeCluster.TABLE;
+import static dev.spillway.server.kafka.FakeCluster.waitUntil;
+import static dev.spillway.server.kafka.RawClient.createBatch;
+import static dev.spillway.server.kafka.RawClient.createProduce;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.spillway.log.ProducerBatch;
+import dev.spillway.log.state.AppendResult;
+import dev.spillway.log.state.AppendResult.Status;
+import dev.spillway.log.state.ProducerKey;
+import dev.spillway.server.kafka.wire.BatchLayout;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+class ProduceTest {
+  @AutoClose private final FakeCluster cluster = new FakeCluster();
+
+  @BeforeEach
+  void startNode() throws IOException {
+    cluster.startNode(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "gzip", "snappy", "lz4", "zstd"})
+  void appendsTheBatchUnopenedAndReturnsTheArrivalTime(String codec) throws Exception {
+    cluster.sequencer = _ -> completedFuture(FakeCluster.commitAt(40));
+    try (var producer = cluster.createProducer(Map.of("compression.type", codec))) {
+      RecordMetadata ack = producer.send(new ProducerRecord<>(TABLE, 1, null, "{}")).get();
+      assertThat(ack.offset()).isEqualTo(40);
+      assertThat(ack.timestamp()).isEqualTo(FakeCluster.ARRIVAL_MILLIS);
+    }
+    ProducerBatch batch = cluster.appends.getFirst().batch();
+    assertThat(batch.key()).isEqualTo(ProducerKey.forKafka(1, 0, 0));
+    assertThat(batch.partition()).isEqualTo(1);
+    var stored = MemoryRecords.readableRecords(batch.batch()).firstBatch();
+    assertThat(stored.compressionType().name).isEqualTo(codec);
+    assertThat(Utils.utf8(stored.iterator().next().value())).isEqualTo("{}");
+  }
+
+  @Test
+  void acceptsAProducerWithoutIdempotenceOnlyForAtLeastOnceTables() throws Exception {
+    try (var producer = cluster.createProducer(Map.of("enable.idempotence", false))) {
+      assertThatThrownBy(() -> producer.send(new ProducerRecord<>(TABLE, "{}")).get())
+          .hasMessageContaining("enable.idempotence=true");
+      producer.send(new ProducerRecord<>(FakeCluster.AT_LEAST_ONCE_TABLE, "{}")).get();
+    }
+    assertThat(cluster.appends).map(a -> a.batch().key()).containsExactly(ProducerKey.ANONYMOUS);
+  }
+
+  @Test
+  void sendsNoResponseWithoutAcknowledgementsAndDisconnectsOnAnError() throws Exception {
+    try (var client = new RawClient(cluster.getPort(0))) {
+      client.send(createProduce(createBatch(0, 0, 1, "a")).setAcks((short) 0), 9);
+      client.send(createProduce(MemoryRecords.EMPTY).setAcks((short) 0), 9);
+      assertThat(client.isClosedByServer()).isTrue();
+    }
+    assertThat(cluster.appends).hasSize(1);
+  }
+
+  @Test
+  void explainsThatViewsAreReadOnlyAndTransactionsUnsupported() {
+    try (var producer = cluster.createProducer(Map.of())) {
+      assertThatThrownBy(() -> producer.send(new ProducerRecord<>(FakeCluster.VIEW, "{}")).get())
+          .hasMessageContaining("read-only");
+    }
+    try (var producer = cluster.createProducer(Map.of("transactional.id", "t"))) {
+      assertThatThrownBy(producer::initTransactions)
+          .hasStackTraceContaining("does not support transactions");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "OLD_DUPLICATE, DUPLICATE_SEQUENCE_NUMBER",
+    "REFUSED, NOT_ENOUGH_REPLICAS",
+    "SEQUENCE_GAP, NOT_ENOUGH_REPLICAS",
+    "OUT_OF_ORDER, OUT_OF_ORDER_SEQUENCE_NUMBER",
+    "STALE_EPOCH, INVALID_PRODUCER_EPOCH",
+    "UNKNOWN_PRODUCER, UNKNOWN_PRODUCER_ID",
+    "CONFLICT, INVALID_RECORD",
+    "UNKNOWN_TABLE, UNKNOWN_TOPIC_OR_PARTITION",
+    "UNAVAILABLE, REQUEST_TIMED_OUT"
+  })
+  void mapsEachVerdictAndKeepsItsCause(Status status, Errors expected) throws Exception {
+    cluster.sequencer = _ -> completedFuture(AppendResult.reject(status, "the cause"));
+    try (var client = new RawClient(cluster.getPort(0))) {
+      client.send(createProduce(createBatch(0, 0, 1, "a")), 9);
+      var response = client.receiveProduce().getFirst();
+      assertThat(Errors.forCode(response.errorCode())).isEqualTo(expected);
+      assertThat(response.errorMessage()).isEqualTo("the cause");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 5, 6, 7, 8, 9, 10, 11})
+  void servesEveryAdvertisedVersion(int version) throws Exception {
+    try (var client = new RawClient(cluster.getPort(0))) {
+      client.send(createProduce(createBatch(0, 5, 1, "a")), version);
+      assertThat(client.receiveProduce().getFirst().baseOffset()).isEqualTo(5);
+    }
+  }
+
+  @Test
+  void digestIgnoresRenumberingAndCoversValuesAndCreateTime() throws Exception {
+    try (var client = new RawClient(cluster.getPort(0)).negotiateVersions()) {
+      long digest = getDigest(client, createBatch(0, 9, 1000, "a"));
+      assertThat(getDigest(client, createBatch(1, 0, 1000, "a"))).isEqualTo(digest);
+      assertThat(getDigest(client, createBatch(0, 9, 1000, "b"))).isNotEqualTo(digest);
+      assertThat(getDigest(client, createBatch(0, 9, 1001, "a"))).isNotEqualTo(digest);
+    }
+  }
+
+  @Test
+  void digestIgnoresCreateTimeForClientsThatEncodeRetriesAgain() throws Exception {
+    try (var client = new RawClient(cluster.getPort(0))) {
+      long digest = getDigest(client, createBatch(0, 9, 1000, "a"));
+      assertThat(getDigest(client, createBatch(0, 9, 2000, "a"))).isEqualTo(digest);
+      assertThat(getDigest(client, createBatch(0, 9, 1000, "b"))).isNotEqualTo(digest);
+    }
+  }
+
+  @Test
+  void rejectsMalformedBatches() throws Exception {
+    MemoryRecords corrupt = createBatch(0, 0, 1, "a");
+    corrupt.buffer().put(BatchLayout.RECORDS + 2, (byte) 99);
+    assertRejected(corrupt, Errors.CORRUPT_MESSAGE);
+    assertRejected(MemoryRecords.EMPTY, Errors.INVALID_RECORD);
+    assertRejected(patchBatch(b -> b.put(BatchLayout.MAGIC, (byte) 1)), Errors.INVALID_RECORD);
+    assertRejected(patchBatch(b -> b.putInt(BatchLayout.LENGTH, 50)), Errors.INVALID_RECORD);
+    assertRejected(patchBatch(b -> b.putInt(BatchLayout.RECORD_COUNT, 0)), Errors.INVALID_RECORD);
+    assertRejected(patchBatch(b -> b.putInt(BatchLayout.RECORD_COUNT, 2)), Errors.INVALID_RECORD);
+    assertRejected(patchBatch(b -> b.putInt(BatchLayout.BASE_SEQUENCE, -1)), Errors.INVALID_RECORD);
+    assertRejected(
+        patchBatch(b -> b.putInt(BatchLayout.RECORD_COUNT, 1 << 30)), Errors.MESSAGE_TOO_LARGE);
+    assertRejected(
+        patchBatch(b -> b.putShort(BatchLayout.ATTRIBUTES, (short) 7)),
+        Errors.UNSUPPORTED_COMPRESSION_TYPE);
+    assertThat(cluster.appends).isEmpty();
+  }
+
+  @Test
+  void rejectsTheWholeRequestOnlyOfAClientThatRewindsIt() throws Exception {
+    var request = createProduce(createBatch(0, 0, 1, "a"), MemoryRecords.EMPTY);
+    try (var legacy = new RawClient(cluster.getPort(0));
+        var modern = new RawClient(cluster.getPort(0)).negotiateVersions()) {
+      legacy.send(request, 7);
+      assertThat(legacy.receiveProduce())
+          .map(response -> Errors.forCode(response.errorCode()))
+          .containsExactly(Errors.INVALID_RECORD, Errors.INVALID_RECORD);
+      modern.send(request, 7);
+      assertThat(modern.receiveProduce())
+          .map(response -> Errors.forCode(response.errorCode()))
+          .containsExactly(Errors.NONE, Errors.INVALID_RECORD);
+    }
+    assertThat(cluster.appends).hasSize(1);
+  }
+
+  @Test
+  void producerMovesToAnAddedNodeWithoutAFailedSend() throws Exception {
+    try (var producer = cluster.createProducer(Map.of())) {
+      producer.send(new ProducerRecord<>(TABLE, 1, null, "{}")).get();
+      cluster.startNode(1);
+      while (cluster.appends.getLast().nodeId() != 1) {
+        producer.send(new ProducerRecord<>(TABLE, 1, null, "{}")).get();
+      }
+    }
+    assertThat(cluster.appends).map(append -> append.batch().key()).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void producerLeavesANodeThatCannotReachTheSequencer() throws Exception {
+    cluster.startNode(1);
+    try (var producer = cluster.createProducer(Map.of())) {
+      producer.send(new ProducerRecord<>(TABLE, 1, null, "{}")).get();
+      cluster.isolatedNodeIds.add(1);
+      cluster.setLive(1, false);
+      cluster.sequencer = _ -> completedFuture(AppendResult.reject(Status.UNAVAILABLE, "isolated"));
+      var ack = producer.send(new ProducerRecord<>(TABLE, 1, null, "{}"));
+      waitUntil(() -> cluster.appends.getLast().nodeId() == 0);
+      cluster.sequencer = _ -> completedFuture(FakeCluster.commitAt(1));
+      assertThat(ack.get().offset()).isEqualTo(1);
+    }
+    List<FakeCluster.Append> attempts = cluster.appends.subList(1, cluster.appends.size());
+    assertThat(attempts).map(a -> a.batch().key()).containsOnly(ProducerKey.forKafka(1, 0, 1));
+  }
+
+  private long getDigest(RawClient client, MemoryRecords batch) throws IOException {
+    client.send(createProduce(batch), 7);
+    client.receive();
+    return cluster.appends.getLast().batch().digest();
+  }
+
+  private static MemoryRecords patchBatch(Consumer<ByteBuffer> patch) {
+    ByteBuffer bytes = createBatch(0, 0, 1, "a").buffer();
+    patch.accept(bytes);
+    bytes.putInt(BatchLayout.CRC, BatchLayout.computeCrc(bytes, BatchLayout.ATTRIBUTES));
+    return MemoryRecords.readableRecords(bytes);
+  }
+
+  private void assertRejected(MemoryRecords batch, Errors expected) throws IOException {
+    try (var client = new RawClient(cluster.getPort(0))) {
+      client.send(createProduce(batch), 9);
+      assertThat(Errors.forCode(client.receiveProduce().getFirst().errorCode()))
+          .isEqualTo(expected);
+    }
+  }
+}
