@@ -1,0 +1,222 @@
+package dev.spillway.log;
+
+import dev.spillway.log.StageMetrics.Stage;
+import dev.spillway.log.replication.ChunkReplicator;
+import dev.spillway.log.state.AppendResult;
+import dev.spillway.log.state.AppendResult.Status;
+import dev.spillway.log.state.BatchDescriptor;
+import dev.spillway.log.state.ChunkDescriptor;
+import dev.spillway.log.state.Command;
+import dev.spillway.log.state.ProposalKind;
+import dev.spillway.log.storage.ChunkStore;
+import dev.spillway.log.storage.DiskRecord;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Packs the batches of a few milliseconds into a chunk, has it replicated and sequenced, and gives
+ * each batch its verdict. Only {@link #append} and the counter may be used off the main loop.
+ */
+final class InputAppender {
+  private static final int TARGET_CHUNK_BYTES = 2 << 20;
+  private static final int MAX_CHUNK_BATCHES = 4_096;
+
+  /** Past this many unacknowledged bytes, batches are refused. */
+  private static final long MAX_STORED_BYTES = 128 << 20;
+
+  /** Past this many unacknowledged batches, even a refusal cannot be sequenced. */
+  private static final int MAX_PENDING_BATCHES = 100_000;
+
+  private record Arrival(ProducerBatch batch, CompletableFuture<AppendResult> result, long nanos) {}
+
+  private static final class PendingChunk {
+    final List<CompletableFuture<AppendResult>> results = new ArrayList<>();
+    final List<BatchDescriptor> batches = new ArrayList<>();
+    String refusalReason = "";
+    int byteCount;
+    long proposedNanos;
+  }
+
+  private final LogEnvironment environment;
+  private final LeaderLink link;
+  private final ChunkStore store;
+  private final ChunkReplicator replicator;
+  private final StageMetrics stages;
+  private final BooleanSupplier isServing;
+  private final long intervalNanos;
+  private final Queue<Arrival> arrivals = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean isSealScheduled = new AtomicBoolean();
+  private final AtomicLong queuedRecordCount = new AtomicLong();
+  private final Map<Long, PendingChunk> pendingChunks = new LinkedHashMap<>();
+  private Supplier<Optional<String>> admission = Optional::empty;
+  private long pendingBytes;
+  private int pendingBatchCount;
+  private volatile long lastSealNanos;
+
+  InputAppender(
+      LogConfig config,
+      LogEnvironment environment,
+      LeaderLink link,
+      ChunkStore store,
+      ChunkReplicator replicator,
+      StageMetrics stages,
+      BooleanSupplier isServing) {
+    this.environment = environment;
+    this.link = link;
+    this.store = store;
+    this.replicator = replicator;
+    this.stages = stages;
+    this.isServing = isServing;
+    intervalNanos = TimeUnit.MILLISECONDS.toNanos(config.timing().chunkIntervalMillis());
+    lastSealNanos = environment.clock().getMonotonicNanos() - intervalNanos;
+  }
+
+  void setAdmission(Supplier<Optional<String>> admission) {
+    this.admission = admission;
+  }
+
+  long getQueuedRecordCount() {
+    return queuedRecordCount.get();
+  }
+
+  /** Wakes the main loop once per chunk, not once per batch. The endpoints bound the queue. */
+  CompletableFuture<AppendResult> append(ProducerBatch batch) {
+    long nowNanos = environment.clock().getMonotonicNanos();
+    CompletableFuture<AppendResult> result = new CompletableFuture<>();
+    arrivals.add(new Arrival(batch, result, nowNanos));
+    if (!isSealScheduled.get() && isSealScheduled.compareAndSet(false, true)) {
+      environment
+          .mainLoop()
+          .schedule(Math.max(0, lastSealNanos + intervalNanos - nowNanos), this::sealArrivals);
+    }
+    return result;
+  }
+
+  private void sealArrivals() {
+    lastSealNanos = environment.clock().getMonotonicNanos();
+    isSealScheduled.set(false);
+    while (!arrivals.isEmpty()) {
+      if (!isServing.getAsBoolean()) {
+        arrivals
+            .remove()
+            .result()
+            .complete(
+                AppendResult.reject(
+                    Status.UNAVAILABLE, "this node is not in contact with the sequencer"));
+      } else if (pendingBatchCount >= MAX_PENDING_BATCHES) {
+        arrivals
+            .remove()
+            .result()
+            .complete(
+                AppendResult.reject(
+                    Status.UNAVAILABLE,
+                    MAX_PENDING_BATCHES + " batches are waiting for the sequencer"));
+      } else {
+        sealChunk();
+      }
+    }
+  }
+
+  private void sealChunk() {
+    PendingChunk chunk = new PendingChunk();
+    chunk.refusalReason = findRefusalReason().orElse("");
+    boolean isRefused = !chunk.refusalReason.isEmpty();
+    stages.record(Stage.CHUNK_LINGER, lastSealNanos - arrivals.element().nanos());
+    List<ByteBuffer> parts = new ArrayList<>();
+    long recordCount = 0;
+    while (!arrivals.isEmpty()
+        && chunk.byteCount < TARGET_CHUNK_BYTES
+        && chunk.batches.size() < MAX_CHUNK_BATCHES) {
+      Arrival arrival = arrivals.remove();
+      ProducerBatch batch = arrival.batch();
+      int length = isRefused ? 0 : batch.batch().remaining();
+      chunk.results.add(arrival.result());
+      chunk.batches.add(
+          new BatchDescriptor(
+              batch.tableId(),
+              batch.partition(),
+              batch.key(),
+              batch.recordCount(),
+              batch.digest(),
+              length));
+      chunk.byteCount += length;
+      parts.add(batch.batch());
+      recordCount += batch.recordCount();
+    }
+    ProposalQueue.Slot slot = link.getQueue(ProposalKind.INPUT).reserve();
+    pendingChunks.put(slot.id, chunk);
+    pendingBytes += chunk.byteCount;
+    pendingBatchCount += chunk.batches.size();
+    if (isRefused) {
+      propose(slot, chunk, new ChunkDescriptor(slot.id, 0, 0, List.of()));
+      return;
+    }
+    queuedRecordCount.addAndGet(recordCount);
+    DiskRecord record = DiskRecord.create(slot.id, parts);
+    store.cache(record);
+    long sealNanos = lastSealNanos;
+    replicator.replicate(
+        record,
+        descriptor -> {
+          propose(slot, chunk, descriptor);
+          stages.record(Stage.INPUT_REPLICATION, chunk.proposedNanos - sealNanos);
+        });
+  }
+
+  private Optional<String> findRefusalReason() {
+    if (pendingBytes >= MAX_STORED_BYTES) {
+      return Optional.of((MAX_STORED_BYTES >> 20) + " MiB of input are waiting for replication");
+    }
+    return replicator.hasDiskSpace() ? admission.get() : Optional.of("the nodes' disks are full");
+  }
+
+  private void propose(ProposalQueue.Slot slot, PendingChunk chunk, ChunkDescriptor descriptor) {
+    chunk.proposedNanos = environment.clock().getMonotonicNanos();
+    link.propose(slot, new Command.CommitInput(descriptor, chunk.batches));
+  }
+
+  void onBatchesSequenced(long chunkId, List<AppendResult> verdicts) {
+    PendingChunk chunk = Objects.requireNonNull(pendingChunks.remove(chunkId));
+    pendingBytes -= chunk.byteCount;
+    pendingBatchCount -= chunk.batches.size();
+    stages.record(
+        Stage.INPUT_COMMIT, environment.clock().getMonotonicNanos() - chunk.proposedNanos);
+    for (int index = 0; index < verdicts.size(); index++) {
+      AppendResult verdict = verdicts.get(index);
+      boolean lacksReason = verdict.status() == Status.REFUSED && verdict.message().isEmpty();
+      chunk
+          .results
+          .get(index)
+          .complete(
+              lacksReason ? AppendResult.reject(Status.REFUSED, chunk.refusalReason) : verdict);
+    }
+  }
+
+  /** Tells the waiting producers that the outcome is unknown. Their chunks may still commit. */
+  void failPending(String cause) {
+    AppendResult unknown = AppendResult.reject(Status.UNAVAILABLE, cause);
+    pendingChunks
+        .values()
+        .forEach(chunk -> chunk.results.forEach(result -> result.complete(unknown)));
+  }
+
+  void reset(String cause) {
+    failPending(cause);
+    pendingChunks.clear();
+    pendingBytes = 0;
+    pendingBatchCount = 0;
+  }
+}

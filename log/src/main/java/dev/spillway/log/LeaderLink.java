@@ -1,0 +1,203 @@
+package dev.spillway.log;
+
+import dev.spillway.log.consensus.ConsensusMessage.Heartbeat;
+import dev.spillway.log.consensus.ConsensusMessage.Registration;
+import dev.spillway.log.consensus.PeerDirectory;
+import dev.spillway.log.consensus.VoterStatus;
+import dev.spillway.log.state.Command;
+import dev.spillway.log.state.Member;
+import dev.spillway.log.state.NodeReport;
+import dev.spillway.log.state.Proposal;
+import dev.spillway.log.state.ProposalKind;
+import dev.spillway.log.state.SequencerState;
+import dev.spillway.transport.PeerChannel;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Sends this node's heartbeats and proposals to the leader, and to everyone while it knows none.
+ */
+final class LeaderLink {
+  private static final long RESEND_MILLIS = 100;
+  private static final long CATCH_UP_REQUEST_MILLIS = 20;
+
+  private final LogConfig config;
+  private final LogEnvironment environment;
+  private final PeerDirectory peers;
+  private final Supplier<SequencerState> state;
+  private final Supplier<VoterStatus> voterStatus;
+  private final BooleanSupplier isDiskFull;
+  private Supplier<NodeReport> report = () -> NodeReport.IDLE;
+  private NodeReport lastReport = NodeReport.IDLE;
+  private List<ProposalQueue> queues = List.of();
+  private long token;
+  private int term;
+  private volatile int leaderId = -1;
+  private volatile long lastFeedMillis;
+  private long lastSendMillis;
+  private long lastCatchUpRequestMillis;
+  private boolean needsResend;
+  private boolean isFlushScheduled;
+
+  LeaderLink(
+      LogConfig config,
+      LogEnvironment environment,
+      PeerDirectory peers,
+      Supplier<SequencerState> state,
+      Supplier<VoterStatus> voterStatus,
+      BooleanSupplier isDiskFull) {
+    this.config = config;
+    this.environment = environment;
+    this.peers = peers;
+    this.state = state;
+    this.voterStatus = voterStatus;
+    this.isDiskFull = isDiskFull;
+    token = environment.random().nextLong();
+    lastSendMillis = environment.clock().getMonotonicMillis();
+    lastCatchUpRequestMillis = lastSendMillis;
+  }
+
+  long getToken() {
+    return token;
+  }
+
+  /** Returns the node whose feed arrived last, or -1. */
+  int getLeaderId() {
+    return leaderId;
+  }
+
+  /** May be called from any thread. */
+  boolean hasHeardLeaderWithin(long millis) {
+    return leaderId >= 0 && environment.clock().getMonotonicMillis() - lastFeedMillis <= millis;
+  }
+
+  /** May be called from any thread. */
+  boolean hasLeader() {
+    return hasHeardLeaderWithin(config.timing().electionTimeoutMillis());
+  }
+
+  void setReport(Supplier<NodeReport> report) {
+    this.report = report;
+  }
+
+  void openQueues(int incarnation) {
+    queues =
+        Arrays.stream(ProposalKind.values())
+            .map(kind -> new ProposalQueue(incarnation, kind))
+            .toList();
+  }
+
+  /** Gives up the incarnation. The heartbeats now ask for a new one. */
+  void closeQueues(UnavailableException cause) {
+    List<ProposalQueue> closed = queues;
+    queues = List.of();
+    token = environment.random().nextLong();
+    closed.forEach(queue -> queue.failAll(cause));
+  }
+
+  ProposalQueue getQueue(ProposalKind kind) {
+    return queues.get(kind.getIndex());
+  }
+
+  /** Gives {@code slot} its command. All that one main loop task proposes goes in one message. */
+  void propose(ProposalQueue.Slot slot, Command command) {
+    slot.proposal = Proposal.create(slot.id, command);
+    if (!isFlushScheduled) {
+      isFlushScheduled = true;
+      environment
+          .mainLoop()
+          .execute(
+              () -> {
+                isFlushScheduled = false;
+                if (queues.stream().anyMatch(ProposalQueue::hasSendable)) {
+                  send();
+                }
+              });
+    }
+  }
+
+  /** Notes a feed message that has been applied as far as it could be. */
+  void onFeed(int senderId, int senderTerm, boolean isBehind) {
+    boolean hadLeader = hasLeader();
+    if (senderTerm < term && hadLeader) {
+      return;
+    }
+    boolean isNewLeader = senderTerm != term || !hadLeader;
+    long nowMillis = environment.clock().getMonotonicMillis();
+    term = senderTerm;
+    lastFeedMillis = nowMillis;
+    leaderId = senderId;
+    needsResend = isBehind;
+    if (isNewLeader) {
+      queues.forEach(ProposalQueue::rewind);
+      send();
+    } else if (isBehind && nowMillis - lastCatchUpRequestMillis >= CATCH_UP_REQUEST_MILLIS) {
+      send();
+    }
+  }
+
+  /** Called at least twice per heartbeat interval. */
+  void tick() {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    lastReport = report.get();
+    for (ProposalQueue queue : queues) {
+      if (queue.isStalledSince(nowMillis - RESEND_MILLIS)) {
+        queue.rewind();
+      }
+    }
+    if (nowMillis - lastSendMillis >= config.timing().getHeartbeatMillis() * 3 / 4) {
+      send();
+    }
+  }
+
+  private void send() {
+    lastSendMillis = environment.clock().getMonotonicMillis();
+    boolean hasLeader = hasLeader();
+    List<Proposal> proposals = new ArrayList<>();
+    if (hasLeader) {
+      queues.forEach(queue -> queue.takeSendable(proposals, lastSendMillis));
+    }
+    ByteBuffer heartbeat =
+        new Heartbeat(
+                token,
+                environment.clock().getWallMillis(),
+                hasLeader,
+                state.get().getEntryCount(),
+                needsResend,
+                voterStatus.get(),
+                lastReport,
+                isDiskFull.getAsBoolean(),
+                getRegistration(),
+                proposals)
+            .encode();
+    if (needsResend) {
+      // The next feed message shows whether the request was lost.
+      needsResend = false;
+      lastCatchUpRequestMillis = lastSendMillis;
+    }
+    if (hasLeader) {
+      environment.network().send(leaderId, PeerChannel.CONSENSUS, heartbeat);
+    } else {
+      peers.broadcast(PeerChannel.CONSENSUS, heartbeat);
+    }
+  }
+
+  private Optional<Registration> getRegistration() {
+    if (!queues.isEmpty()) {
+      return Optional.empty();
+    }
+    int previous =
+        state
+            .get()
+            .getMembership()
+            .findByNodeId(config.nodeId())
+            .map(Member::incarnation)
+            .orElse(0);
+    return Optional.of(new Registration(previous, config.addresses()));
+  }
+}

@@ -1,0 +1,433 @@
+package dev.spillway.log;
+
+import dev.spillway.log.StageMetrics.Stage;
+import dev.spillway.log.consensus.Consensus;
+import dev.spillway.log.consensus.FeedMessage;
+import dev.spillway.log.consensus.PeerDirectory;
+import dev.spillway.log.consensus.VoterStatus;
+import dev.spillway.log.replication.ChunkFetcher;
+import dev.spillway.log.replication.ChunkProtocol;
+import dev.spillway.log.replication.ChunkRepair;
+import dev.spillway.log.replication.ChunkReplicator;
+import dev.spillway.log.state.AppendResult;
+import dev.spillway.log.state.Command;
+import dev.spillway.log.state.Member;
+import dev.spillway.log.state.Membership;
+import dev.spillway.log.state.NodeReport;
+import dev.spillway.log.state.ProposalId;
+import dev.spillway.log.state.ProposalKind;
+import dev.spillway.log.state.ResultHeader;
+import dev.spillway.log.state.SequencerEntry;
+import dev.spillway.log.state.SequencerState;
+import dev.spillway.log.storage.ChunkStore;
+import dev.spillway.log.storage.DiskRecord;
+import dev.spillway.transport.PeerChannel;
+import dev.spillway.transport.Scheduler;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One node's access to the log: it appends input, commits results, reads chunks, and keeps a copy
+ * of the {@link SequencerState}. Methods and futures run on the main loop unless stated otherwise.
+ */
+public final class ReplicatedLog {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicatedLog.class);
+  private static final long REPAIR_INTERVAL_MILLIS = 250;
+
+  /**
+   * Clients wait out an election. After this many election timeouts they are told to go elsewhere.
+   */
+  private static final int SERVING_TIMEOUT_FACTOR = 5;
+
+  private static final int MAX_PENDING_COMMANDS = 10_000;
+
+  private final LogConfig config;
+  private final LogEnvironment environment;
+  private final StageMetrics stages;
+  private final PeerDirectory peers;
+  private final Consensus consensus;
+  private final ChunkStore store;
+  private final ChunkProtocol chunkProtocol;
+  private final ChunkReplicator replicator;
+  private final ChunkFetcher fetcher;
+  private final ChunkRepair repair;
+  private final LeaderLink link;
+  private final InputAppender appender;
+  private final List<LogListener> listeners = new CopyOnWriteArrayList<>();
+  private final CompletableFuture<Void> removal = new CompletableFuture<>();
+  private final AtomicInteger producerCount = new AtomicInteger();
+  private SequencerState state = new SequencerState();
+  private Membership membership = Membership.EMPTY;
+  private List<Integer> voterIds = List.of();
+  private boolean areVotersSettled;
+  private long diskClusterId;
+  private long clockOffsetMillis;
+  private boolean wasServing;
+  private boolean hasRegistered;
+  private volatile int incarnation;
+  private volatile Optional<String> startUpObstacle = Optional.of("the node is starting");
+
+  public ReplicatedLog(LogConfig config, LogEnvironment environment) {
+    this.config = config;
+    this.environment = environment;
+    int nodeId = config.nodeId();
+    stages = new StageMetrics(environment.registry());
+    peers = new PeerDirectory(environment.network());
+    consensus = new Consensus(config, environment, peers, this::hasLeader);
+    store = new ChunkStore(config, environment);
+    chunkProtocol = new ChunkProtocol(nodeId, environment.network(), store, new ChunkReplies());
+    replicator = new ChunkReplicator(nodeId, environment.clock(), chunkProtocol, this::getState);
+    fetcher = new ChunkFetcher(nodeId, environment.clock(), chunkProtocol, this::getState);
+    repair =
+        new ChunkRepair(
+            nodeId,
+            environment,
+            store,
+            fetcher,
+            this::getState,
+            command -> {
+              var _ = submit(command);
+            });
+    link =
+        new LeaderLink(
+            config, environment, peers, this::getState, consensus::getStatus, store::isFull);
+    appender =
+        new InputAppender(config, environment, link, store, replicator, stages, this::isServing);
+  }
+
+  /** Reads the disks on the calling thread, which may be any, and then joins the cluster. */
+  public void start() throws IOException {
+    config.seeds().forEach(peers::put);
+    peers.put(config.nodeId(), config.addresses().internal());
+    store.start();
+    diskClusterId = consensus.start();
+    Scheduler mainLoop = environment.mainLoop();
+    environment.network().listen(PeerChannel.CHUNKS, mainLoop, chunkProtocol);
+    environment.network().listen(PeerChannel.SEQUENCER, mainLoop, this::onFeed);
+    mainLoop.repeat(Math.max(1, config.timing().getHeartbeatMillis() / 2), this::tick);
+    mainLoop.repeat(REPAIR_INTERVAL_MILLIS, this::stepRepair);
+  }
+
+  public int getNodeId() {
+    return config.nodeId();
+  }
+
+  /** Returns the current state. A reset may replace the object. */
+  public SequencerState getState() {
+    return state;
+  }
+
+  public StageMetrics getStages() {
+    return stages;
+  }
+
+  /** Returns 0 while this node has none. May be called from any thread. */
+  public int getIncarnation() {
+    return incarnation;
+  }
+
+  /** Returns whether this node has an incarnation and hears a leader. Any thread may call. */
+  public boolean isServing() {
+    return incarnation != 0
+        && link.hasHeardLeaderWithin(
+            SERVING_TIMEOUT_FACTOR * config.timing().electionTimeoutMillis());
+  }
+
+  /**
+   * Returns why this node is not ready. After a start it is ready once the cluster has its voters
+   * and the node its replicas again, so that the next node may be stopped. Any thread may call.
+   */
+  public Optional<String> getUnreadyReason() {
+    return isServing()
+        ? startUpObstacle
+        : Optional.of("the node is not in contact with the sequencer");
+  }
+
+  /** Returns the leader's node id, or -1. */
+  public int getLeaderId() {
+    return hasLeader() ? link.getLeaderId() : -1;
+  }
+
+  public List<Integer> getVoterIds() {
+    return voterIds;
+  }
+
+  /** Estimates the sequencer's present time. It is low by the time that a commit takes. */
+  public long getClusterTimeMillis() {
+    return Math.max(
+        state.getTimeMillis(), environment.clock().getMonotonicMillis() + clockOffsetMillis);
+  }
+
+  /** Returns a future that completes when this node has been drained and removed. */
+  public CompletableFuture<Void> getRemoval() {
+    return removal;
+  }
+
+  /** Returns the records admitted so far, committed or not. May be called from any thread. */
+  public long getQueuedRecordCount() {
+    return appender.getQueuedRecordCount();
+  }
+
+  /** Returns a number that no node has returned before. May be called from any thread. */
+  public OptionalLong allocateProducerId() {
+    long current = incarnation;
+    return current == 0
+        ? OptionalLong.empty()
+        : OptionalLong.of(current << 32 | Integer.toUnsignedLong(producerCount.incrementAndGet()));
+  }
+
+  public void addListener(LogListener listener) {
+    listeners.add(listener);
+  }
+
+  /** Sets the source of the reason for refusing new batches, which is asked once per chunk. */
+  public void setAdmission(Supplier<Optional<String>> refusalReason) {
+    appender.setAdmission(refusalReason);
+  }
+
+  public void setReport(Supplier<NodeReport> report) {
+    link.setReport(report);
+  }
+
+  /** Appends in call order. The future never fails. May be called from any thread. */
+  public CompletableFuture<AppendResult> append(ProducerBatch batch) {
+    return appender.append(batch);
+  }
+
+  /**
+   * Has {@code command} applied once, and returns whether the sequencer accepted it. Fails with
+   * {@link UnavailableException} if this node loses its incarnation or its leader first.
+   */
+  public CompletableFuture<Boolean> submit(Command command) {
+    if (!isServing() || link.getQueue(ProposalKind.COMMAND).size() >= MAX_PENDING_COMMANDS) {
+      return CompletableFuture.failedFuture(
+          new UnavailableException("the node cannot reach the sequencer"));
+    }
+    return propose(command);
+  }
+
+  /** Replicates and commits a result, retrying until that is done or the node is reset. */
+  public void commitResult(WindowResult result) {
+    if (incarnation == 0) {
+      return;
+    }
+    ResultHeader header =
+        new ResultHeader(
+            result.outputId(),
+            result.windowStartMillis(),
+            result.group(),
+            result.rowCount(),
+            result.recordCount(),
+            result.deadLetterCount());
+    if (result.rowCount() == 0) {
+      var _ = propose(new Command.CommitResult(header, Optional.empty()));
+      return;
+    }
+    ProposalQueue.Slot slot = link.getQueue(ProposalKind.RESULT).reserve();
+    DiskRecord chunk = DiskRecord.create(slot.id, List.of(result.batches()));
+    store.cache(chunk);
+    long startNanos = getNanos();
+    replicator.replicate(
+        chunk,
+        descriptor -> {
+          long durableNanos = getNanos();
+          stages.record(Stage.RESULT_REPLICATION, durableNanos - startNanos);
+          var _ =
+              slot.outcome.thenRun(
+                  () -> stages.record(Stage.RESULT_COMMIT, getNanos() - durableNanos));
+          link.propose(slot, new Command.CommitResult(header, Optional.of(descriptor)));
+        });
+  }
+
+  /**
+   * Returns a committed chunk's content, possibly at once. Fails with {@link
+   * java.util.NoSuchElementException} if the chunk is deleted first.
+   */
+  public CompletableFuture<ByteBuffer> readChunk(long chunkId) {
+    return fetcher
+        .fetch(chunkId)
+        .thenApply(
+            chunk -> {
+              if (ProposalId.getKind(chunkId) == ProposalKind.RESULT) {
+                store.cache(chunk);
+              }
+              return chunk.getContent();
+            });
+  }
+
+  private CompletableFuture<Boolean> propose(Command command) {
+    ProposalQueue.Slot slot = link.getQueue(ProposalKind.COMMAND).reserve();
+    link.propose(slot, command);
+    return slot.outcome;
+  }
+
+  private boolean hasLeader() {
+    return link.hasLeader();
+  }
+
+  private long getNanos() {
+    return environment.clock().getMonotonicNanos();
+  }
+
+  private void onFeed(int senderId, ByteBuffer bytes) {
+    if (removal.isDone()) {
+      return;
+    }
+    FeedMessage message = FeedMessage.decode(bytes);
+    if (message.entryCount() > state.getEntryCount()) {
+      message.snapshot().ifPresent(this::installSnapshot);
+    }
+    long number = message.entryCount() - message.entries().size();
+    for (ByteBuffer entry : message.entries()) {
+      if (number++ == state.getEntryCount() && !removal.isDone()) {
+        apply(SequencerEntry.decode(entry));
+      }
+    }
+    if (message.entryCount() >= state.getEntryCount()) {
+      voterIds = message.voterIds();
+      areVotersSettled = message.areVotersSettled();
+    }
+    link.onFeed(senderId, message.term(), message.entryCount() > state.getEntryCount());
+  }
+
+  private void installSnapshot(ByteBuffer snapshot) {
+    state = SequencerState.decodeSnapshot(snapshot);
+    reset("the node fell too far behind the sequencer");
+    finishUpdate();
+  }
+
+  private void apply(SequencerEntry entry) {
+    EntryEffects effects =
+        new EntryEffects(incarnation, appender, link, environment.clock().getMonotonicMillis());
+    state.apply(entry, effects);
+    effects.completeProposals();
+    if (incarnation != 0 && state.getNodes().findLive(incarnation).isEmpty()) {
+      reset("the node was suspected of failure");
+    }
+    effects.notifyInput(listeners);
+    finishUpdate();
+    effects.notifyPublications(listeners);
+  }
+
+  private void finishUpdate() {
+    clockOffsetMillis = state.getTimeMillis() - environment.clock().getMonotonicMillis();
+    checkClusterId();
+    if (state.getMembership().getEpoch() != membership.getEpoch()) {
+      updateMembership();
+      listeners.forEach(LogListener::onMembershipChanged);
+    }
+    listeners.forEach(LogListener::onEntryApplied);
+  }
+
+  private void checkClusterId() {
+    long clusterId = state.getClusterId();
+    if (clusterId != 0 && clusterId != diskClusterId) {
+      if (diskClusterId != 0) {
+        throw new IllegalStateException(
+            "the data directory belongs to cluster %016x, but the seeds form cluster %016x"
+                .formatted(diskClusterId, clusterId));
+      }
+      diskClusterId = clusterId;
+      consensus.recordCluster(clusterId);
+    }
+  }
+
+  private void updateMembership() {
+    boolean wasOwnMember = findOwnMember().isPresent();
+    membership = state.getMembership();
+    for (Member member : membership.getLiveMembers()) {
+      if (member.nodeId() != config.nodeId()) {
+        peers.put(member.nodeId(), member.addresses().internal());
+      }
+    }
+    Member own = findOwnMember().orElse(null);
+    if (own == null && wasOwnMember && hasRegistered) {
+      LOGGER.info("node {} has left the cluster", config.nodeId());
+      removal.complete(null);
+    } else if (own != null && own.token() == link.getToken() && incarnation == 0) {
+      if (own.isLive()) {
+        LOGGER.info("node {} has incarnation {}", config.nodeId(), own.incarnation());
+        link.openQueues(own.incarnation());
+        incarnation = own.incarnation();
+        hasRegistered = true;
+      } else {
+        reset("the node was suspected of failure while it registered");
+      }
+    }
+  }
+
+  private Optional<Member> findOwnMember() {
+    return membership.findByNodeId(config.nodeId());
+  }
+
+  private void reset(String cause) {
+    if (incarnation != 0) {
+      LOGGER.warn("node {} gives up incarnation {}: {}", config.nodeId(), incarnation, cause);
+    }
+    incarnation = 0;
+    replicator.cancelAll();
+    appender.reset(cause);
+    link.closeQueues(new UnavailableException(cause));
+    listeners.forEach(LogListener::onReset);
+  }
+
+  private void tick() {
+    if (removal.isDone()) {
+      return;
+    }
+    link.tick();
+    replicator.retryOverdue();
+    fetcher.retryOverdue();
+    boolean isServing = isServing();
+    if (wasServing && !isServing && incarnation != 0) {
+      String cause = "the node lost contact with the sequencer";
+      appender.failPending(cause);
+      link.getQueue(ProposalKind.COMMAND).failAll(new UnavailableException(cause));
+    }
+    wasServing = isServing;
+    if (isServing && startUpObstacle.isPresent()) {
+      if (!repair.isRestored()) {
+        stepRepair();
+      }
+      startUpObstacle = findStartUpObstacle();
+    }
+  }
+
+  private Optional<String> findStartUpObstacle() {
+    VoterStatus voter = consensus.getStatus();
+    boolean isVoter = voterIds.contains(config.nodeId());
+    if (!areVotersSettled || isVoter != voter.isRunning() || isVoter != voter.id().isPresent()) {
+      return Optional.of("the Raft group is replacing a voter");
+    }
+    return repair.isRestored()
+        ? Optional.empty()
+        : Optional.of("the node is fetching its missing replicas");
+  }
+
+  private void stepRepair() {
+    if (isServing()) {
+      repair.step();
+    }
+  }
+
+  private final class ChunkReplies implements ChunkProtocol.Replies {
+    @Override
+    public void onStored(int nodeId, long chunkId) {
+      replicator.onStored(nodeId, chunkId);
+    }
+
+    @Override
+    public void onFetched(int nodeId, long chunkId, Optional<DiskRecord> chunk) {
+      fetcher.onFetched(nodeId, chunkId, chunk);
+    }
+  }
+}

@@ -1,0 +1,267 @@
+package dev.spillway.log.consensus;
+
+import dev.spillway.log.LogConfig;
+import dev.spillway.log.LogEnvironment;
+import dev.spillway.log.consensus.ConsensusMessage.Dismissal;
+import dev.spillway.log.consensus.ConsensusMessage.Heartbeat;
+import dev.spillway.log.consensus.ConsensusMessage.Invitation;
+import dev.spillway.log.consensus.ConsensusMessage.LogQuery;
+import dev.spillway.log.consensus.ConsensusMessage.LogReply;
+import dev.spillway.log.storage.DiskRecord;
+import dev.spillway.transport.Disk;
+import dev.spillway.transport.DiskFile;
+import dev.spillway.transport.PeerChannel;
+import dev.spillway.transport.PeerListener;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's part in the Raft group: none, a stored id that must not vote yet, a running replica, or
+ * the leader. It runs on the consensus loop, except where a method says otherwise.
+ */
+public final class Consensus implements PeerListener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Consensus.class);
+  private static final String CLUSTER_FILE = "cluster";
+  private static final long TICK_MILLIS = 50;
+
+  private final LogConfig config;
+  private final LogEnvironment environment;
+  private final RandomGenerator random;
+  private final PeerDirectory peers;
+  private final BooleanSupplier hasLeader;
+  private final LogComparison comparison;
+  private Optional<RaftImage> image = Optional.empty();
+  private @Nullable RaftReplica replica;
+  private @Nullable SequencerLeader leader;
+  private long joinedClusterId;
+  private volatile VoterStatus status = VoterStatus.NONE;
+
+  /**
+   * @param hasLeader thread-safe; whether this node is receiving a leader's feed
+   */
+  public Consensus(
+      LogConfig config,
+      LogEnvironment environment,
+      PeerDirectory peers,
+      BooleanSupplier hasLeader) {
+    this.config = config;
+    this.environment = environment;
+    this.peers = peers;
+    this.hasLeader = hasLeader;
+    random = new SplittableRandom(environment.random().nextLong());
+    comparison = new LogComparison(config, random);
+  }
+
+  /** Reads the disk on the calling thread. Returns the cluster that it belongs to, or 0. */
+  public long start() throws IOException {
+    Disk disk = environment.consensusDisk();
+    if (disk.listFiles().contains(CLUSTER_FILE)) {
+      try (DiskFile file = disk.open(CLUSTER_FILE)) {
+        joinedClusterId =
+            DiskRecord.readAll(file).stream().findFirst().map(DiskRecord::getKey).orElse(0L);
+      }
+    }
+    setStored(RaftFileStore.load(disk));
+    if (config.isRecoveryForced()) {
+      RaftImage forced =
+          image.orElseThrow(
+              () ->
+                  new IOException(
+                      "cannot force recovery: node " + config.nodeId() + " has no Raft log"));
+      forced.forceSoleVoter();
+      environment.consensusLoop().execute(() -> run(forced, LogPosition.EMPTY));
+    }
+    long clusterId = joinedClusterId;
+    environment.network().listen(PeerChannel.CONSENSUS, environment.consensusLoop(), this);
+    environment.consensusLoop().repeat(TICK_MILLIS, this::tick);
+    return clusterId;
+  }
+
+  /** May be called from any thread. */
+  public VoterStatus getStatus() {
+    return status;
+  }
+
+  /** Marks the disk as used, so that it is never taken for a new cluster's. Any thread may call. */
+  public void recordCluster(long clusterId) {
+    environment
+        .consensusLoop()
+        .execute(
+            () -> {
+              if (joinedClusterId != clusterId) {
+                joinedClusterId = clusterId;
+                try (DiskFile file = environment.consensusDisk().open(CLUSTER_FILE)) {
+                  file.write(0, DiskRecord.create(clusterId, List.of()).bytes());
+                  file.sync();
+                } catch (IOException e) {
+                  LOGGER.warn("cannot write the cluster id: {}", e.toString());
+                }
+              }
+            });
+  }
+
+  @Override
+  public void onMessage(int senderId, ByteBuffer bytes) {
+    switch (ConsensusMessage.decode(bytes)) {
+      case ConsensusMessage.Raft raft -> {
+        if (replica != null && status.isRunningAs(raft.target())) {
+          replica.receive(raft.message());
+        }
+      }
+      case Heartbeat heartbeat -> {
+        heartbeat
+            .registration()
+            .ifPresent(request -> peers.put(senderId, request.addresses().internal()));
+        if (leader != null) {
+          leader.onHeartbeat(senderId, heartbeat);
+        }
+      }
+      case Invitation(VoterId id, VoterId founder) -> {
+        if (status.id().filter(own -> own.generation() >= id.generation()).isEmpty()) {
+          run(new RaftImage(id, founder), LogPosition.EMPTY);
+        }
+      }
+      case Dismissal(VoterId id) -> dismiss(id);
+      case LogQuery query -> answer(senderId, query);
+      case LogReply reply -> compare(senderId, reply);
+    }
+  }
+
+  @Override
+  public void onDisconnect(int nodeId) {
+    if (replica != null) {
+      replica.suspect(nodeId);
+    }
+    if (leader != null) {
+      leader.onDisconnect(nodeId);
+    }
+  }
+
+  private void tick() {
+    if (replica != null && replica.isTerminated()) {
+      stopReplica();
+      reloadImage();
+    }
+    if (replica != null || hasLeader.getAsBoolean()) {
+      comparison.reset();
+    } else {
+      LogQuery query = comparison.getQuery(environment.clock().getMonotonicMillis());
+      peers.broadcast(PeerChannel.CONSENSUS, query.encode());
+    }
+  }
+
+  private void answer(int senderId, LogQuery query) {
+    peers.put(senderId, query.sender());
+    if (replica != null && !replica.hasLeader()) {
+      replica.raiseTerm(query.minTerm());
+    }
+    // Queued behind the change of term.
+    environment
+        .consensusLoop()
+        .execute(
+            () -> {
+              LogReply reply =
+                  new LogReply(
+                      query.nonce(),
+                      replica != null && !replica.isTerminated() && replica.hasLeader(),
+                      joinedClusterId != 0,
+                      replica != null,
+                      image.map(LogSummary::of),
+                      peers.getAddresses());
+              environment.network().send(senderId, PeerChannel.CONSENSUS, reply.encode());
+            });
+  }
+
+  private void compare(int senderId, LogReply reply) {
+    reply.peers().forEach(peers::putIfAbsent);
+    if (replica == null) {
+      comparison.accept(senderId, reply).ifPresent(this::leaveRecovery);
+    }
+  }
+
+  private void leaveRecovery(LogComparison.Outcome outcome) {
+    switch (outcome) {
+      case LogComparison.Create() -> {
+        LOGGER.info("node {} creates the cluster", config.nodeId());
+        VoterId founder = VoterId.create(config.nodeId(), 0, 0);
+        run(new RaftImage(founder, founder), LogPosition.EMPTY);
+      }
+      case LogComparison.Resume(VoterId id, VoterId founder, int term, LogPosition floor) -> {
+        LOGGER.info("{} resumes in term {}; the best log ends at {}", id.getId(), term, floor);
+        RaftImage resumed =
+            image
+                .filter(stored -> stored.getId().equals(id))
+                .orElseGet(() -> new RaftImage(id, founder));
+        resumed.setTerm(term, Optional.of(id));
+        run(resumed, floor);
+      }
+    }
+  }
+
+  private void run(RaftImage newImage, LogPosition floor) {
+    stopReplica();
+    comparison.reset();
+    try {
+      replica = new RaftReplica(config, environment, random, newImage, floor, this::lead);
+      image = Optional.of(newImage);
+      status = new VoterStatus(Optional.of(newImage.getId()), true);
+    } catch (IOException e) {
+      LOGGER.warn("cannot start Raft: {}", e.toString());
+      reloadImage();
+    }
+  }
+
+  private void lead(RaftReplica elected) {
+    if (elected.equals(replica)) {
+      leader = new SequencerLeader(config, environment, random, peers, elected);
+      leader.start();
+    }
+  }
+
+  private void dismiss(VoterId id) {
+    if (status.id().equals(Optional.of(id))) {
+      stopReplica();
+      try {
+        RaftFileStore.deleteAll(environment.consensusDisk());
+      } catch (IOException e) {
+        LOGGER.warn("cannot delete the Raft log of {}: {}", id.getId(), e.toString());
+      }
+      setStored(Optional.empty());
+    }
+  }
+
+  private void stopReplica() {
+    try {
+      if (replica != null) {
+        replica.stop();
+      }
+    } catch (IOException e) {
+      LOGGER.warn("cannot close the Raft log: {}", e.toString());
+    }
+    replica = null;
+    leader = null;
+  }
+
+  /** After a failed write the image in memory is ahead of the disk. */
+  private void reloadImage() {
+    try {
+      setStored(RaftFileStore.load(environment.consensusDisk()));
+    } catch (IOException e) {
+      LOGGER.warn("cannot read the Raft log: {}", e.toString());
+      setStored(Optional.empty());
+    }
+  }
+
+  private void setStored(Optional<RaftImage> stored) {
+    image = stored;
+    status = new VoterStatus(stored.map(RaftImage::getId), false);
+  }
+}

@@ -1,0 +1,177 @@
+package dev.spillway.log.consensus;
+
+import dev.spillway.codec.FormatException;
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import dev.spillway.log.state.NodeAddresses;
+import dev.spillway.log.state.NodeReport;
+import dev.spillway.log.state.Proposal;
+import dev.spillway.transport.Address;
+import io.microraft.model.message.RaftMessage;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** A message on {@link PeerChannel#CONSENSUS}. */
+public sealed interface ConsensusMessage {
+  int FORMAT_VERSION = 1;
+
+  void writeTo(WireWriter writer);
+
+  default ByteBuffer encode() {
+    WireWriter writer = new WireWriter(256).writeByte(FORMAT_VERSION);
+    writeTo(writer);
+    return writer.toBuffer();
+  }
+
+  static ConsensusMessage decode(ByteBuffer bytes) {
+    WireReader reader = new WireReader(bytes);
+    reader.readVersion("consensus message", FORMAT_VERSION);
+    int tag = reader.readByte();
+    return switch (tag) {
+      case 1 -> new Raft(VoterId.readFrom(reader), RaftMessageCodec.read(reader));
+      case 2 -> Heartbeat.readFrom(reader);
+      case 3 -> new Invitation(VoterId.readFrom(reader), VoterId.readFrom(reader));
+      case 4 -> new Dismissal(VoterId.readFrom(reader));
+      case 5 -> new LogQuery(reader.readLong(), reader.readVarInt(), Address.readFrom(reader));
+      case 6 -> LogReply.readFrom(reader);
+      default -> throw new FormatException("unknown consensus message " + tag);
+    };
+  }
+
+  /** A message of MicroRaft, for one id of the receiving node. */
+  record Raft(VoterId target, RaftMessage message) implements ConsensusMessage {
+    @Override
+    public void writeTo(WireWriter writer) {
+      target.writeTo(writer.writeByte(1));
+      RaftMessageCodec.write(message, writer);
+    }
+  }
+
+  /**
+   * From every node to the leader, with the node's new proposals.
+   *
+   * @param token identifies the node's current or requested incarnation
+   * @param hasLeader whether the node is receiving the feed
+   * @param entryCount the number of entries that the node has applied
+   * @param needsResend whether the node has missed entries
+   * @param registration the node's request for an incarnation, with the addresses to answer to
+   */
+  record Heartbeat(
+      long token,
+      long wallMillis,
+      boolean hasLeader,
+      long entryCount,
+      boolean needsResend,
+      VoterStatus voter,
+      NodeReport report,
+      boolean isDiskFull,
+      Optional<Registration> registration,
+      List<Proposal> proposals)
+      implements ConsensusMessage {
+
+    private static Heartbeat readFrom(WireReader reader) {
+      return new Heartbeat(
+          reader.readLong(),
+          reader.readSignedVarLong(),
+          reader.readBoolean(),
+          reader.readVarLong(),
+          reader.readBoolean(),
+          VoterStatus.readFrom(reader),
+          NodeReport.readFrom(reader),
+          reader.readBoolean(),
+          reader.readOptional(
+              source -> new Registration(source.readVarInt(), NodeAddresses.readFrom(source))),
+          reader.readList(Proposal::readFrom));
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeByte(2).writeLong(token).writeSignedVarLong(wallMillis).writeBoolean(hasLeader);
+      voter.writeTo(writer.writeVarLong(entryCount).writeBoolean(needsResend));
+      report.writeTo(writer);
+      writer
+          .writeBoolean(isDiskFull)
+          .writeOptional(
+              registration,
+              (value, target) ->
+                  value.addresses().writeTo(target.writeVarInt(value.previousIncarnation())));
+      writer.writeList(proposals, Proposal::writeTo);
+    }
+  }
+
+  /** Part of the heartbeats of a node that has no incarnation. */
+  record Registration(int previousIncarnation, NodeAddresses addresses) {}
+
+  /** From the leader: discard any older id and run Raft as a learner under {@code id}. */
+  record Invitation(VoterId id, VoterId founder) implements ConsensusMessage {
+    @Override
+    public void writeTo(WireWriter writer) {
+      id.writeTo(writer.writeByte(3));
+      founder.writeTo(writer);
+    }
+  }
+
+  /** From the leader: {@code id} is not a member and never will be, so its log can be deleted. */
+  record Dismissal(VoterId id) implements ConsensusMessage {
+    @Override
+    public void writeTo(WireWriter writer) {
+      id.writeTo(writer.writeByte(4));
+    }
+  }
+
+  /** From a node that has no leader. A running voter without one first raises its term. */
+  record LogQuery(long nonce, int minTerm, Address sender) implements ConsensusMessage {
+    @Override
+    public void writeTo(WireWriter writer) {
+      sender.writeTo(writer.writeByte(5).writeLong(nonce).writeVarInt(minTerm));
+    }
+  }
+
+  /**
+   * The answer to a {@link LogQuery}.
+   *
+   * @param hasJoined whether the disk has ever belonged to a cluster
+   * @param peers the addresses that the answering node knows
+   */
+  record LogReply(
+      long nonce,
+      boolean hasLeader,
+      boolean hasJoined,
+      boolean isRunning,
+      Optional<LogSummary> log,
+      Map<Integer, Address> peers)
+      implements ConsensusMessage {
+
+    private static LogReply readFrom(WireReader reader) {
+      Map<Integer, Address> peers = new TreeMap<>();
+      for (int count = reader.readCount(); count > 0; count--) {
+        peers.put(reader.readVarInt(), Address.readFrom(reader));
+      }
+      return new LogReply(
+          reader.readLong(),
+          reader.readBoolean(),
+          reader.readBoolean(),
+          reader.readBoolean(),
+          reader.readOptional(LogSummary::readFrom),
+          peers);
+    }
+
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer
+          .writeByte(6)
+          .writeList(
+              peers.entrySet(),
+              (peer, target) -> peer.getValue().writeTo(target.writeVarInt(peer.getKey())));
+      writer
+          .writeLong(nonce)
+          .writeBoolean(hasLeader)
+          .writeBoolean(hasJoined)
+          .writeBoolean(isRunning);
+      writer.writeOptional(log, LogSummary::writeTo);
+    }
+  }
+}

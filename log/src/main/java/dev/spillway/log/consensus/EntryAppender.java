@@ -1,0 +1,135 @@
+package dev.spillway.log.consensus;
+
+import dev.spillway.log.LogConfig;
+import dev.spillway.log.LogEnvironment;
+import dev.spillway.log.state.Command;
+import dev.spillway.log.state.Proposal;
+import dev.spillway.log.state.ProposalId;
+import dev.spillway.log.state.ProposalKind;
+import dev.spillway.log.state.SequencerEntry;
+import dev.spillway.log.state.SequencerState;
+import dev.spillway.transport.Cancellable;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Packs proposals into timestamped Raft entries. One entry is in flight at a time, so the batches
+ * grow with the commit latency; an entry is also appended at each window boundary.
+ */
+final class EntryAppender {
+  private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MIN_TIMER_NANOS = 200_000;
+  private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final int MAX_ENTRY_BYTES = 512 << 10;
+
+  private final LogEnvironment environment;
+  private final RaftReplica replica;
+  private final NodeSessions sessions;
+  private final int term;
+  private final long intervalNanos;
+  private final ArrayDeque<Proposal> queue = new ArrayDeque<>();
+  private boolean hasUrgentProposal;
+  private boolean isInFlight;
+  private long lastAppendNanos;
+  private long earliestAppendNanos;
+  private @Nullable Cancellable timer;
+  private long timerNanos;
+
+  EntryAppender(
+      LogConfig config, LogEnvironment environment, RaftReplica replica, NodeSessions sessions) {
+    this.environment = environment;
+    this.replica = replica;
+    this.sessions = sessions;
+    term = replica.getNode().getTerm().getTerm();
+    intervalNanos = TimeUnit.MILLISECONDS.toNanos(config.timing().entryIntervalMillis());
+    earliestAppendNanos = environment.clock().getMonotonicNanos();
+    lastAppendNanos = earliestAppendNanos - MAX_IDLE_NANOS;
+  }
+
+  /** Queues a proposal. {@link #appendIfDue} must follow. */
+  void add(Proposal proposal) {
+    queue.add(proposal);
+    hasUrgentProposal |= ProposalId.getKind(proposal.id()) != ProposalKind.INPUT;
+  }
+
+  void add(Command command) {
+    add(Proposal.create(ProposalId.LEADER, command));
+  }
+
+  void appendIfDue() {
+    if (isInFlight || !replica.isLeader(term)) {
+      return;
+    }
+    int majority = replica.getNode().getCommittedMembers().getMajorityQuorumSize();
+    OptionalLong offsetMillis =
+        sessions.getClockOffsetMillis(majority, replica.getClockOffsetMillis());
+    if (offsetMillis.isEmpty()) {
+      return;
+    }
+    long nowNanos = environment.clock().getMonotonicNanos();
+    long timeMillis = Math.floorDiv(nowNanos, 1_000_000) + offsetMillis.getAsLong();
+    long waitNanos = Math.max(getWaitNanos(nowNanos, timeMillis), earliestAppendNanos - nowNanos);
+    if (waitNanos <= 0) {
+      append(nowNanos, timeMillis);
+    } else if (timer == null || nowNanos + waitNanos + MIN_TIMER_NANOS < timerNanos) {
+      setTimer(nowNanos, Math.max(waitNanos, MIN_TIMER_NANOS));
+    }
+  }
+
+  private long getWaitNanos(long nowNanos, long timeMillis) {
+    SequencerState state = replica.getState();
+    long boundaryMillis = state.getWindows().getNextBoundary(state.getTimeMillis());
+    long boundaryNanos =
+        TimeUnit.MILLISECONDS.toNanos(Math.min(boundaryMillis, timeMillis + 1_000) - timeMillis);
+    long gapNanos = queue.isEmpty() ? MAX_IDLE_NANOS : hasUrgentProposal ? 0 : intervalNanos;
+    return Math.min(boundaryNanos, lastAppendNanos + gapNanos - nowNanos);
+  }
+
+  private void setTimer(long nowNanos, long waitNanos) {
+    if (timer != null) {
+      timer.cancel();
+    }
+    timerNanos = nowNanos + waitNanos;
+    timer =
+        environment
+            .consensusLoop()
+            .schedule(
+                waitNanos,
+                () -> {
+                  timer = null;
+                  appendIfDue();
+                });
+  }
+
+  private void append(long nowNanos, long timeMillis) {
+    List<Proposal> proposals = new ArrayList<>();
+    for (int byteCount = 0; !queue.isEmpty() && byteCount < MAX_ENTRY_BYTES; ) {
+      proposals.add(queue.removeFirst());
+      byteCount += proposals.getLast().command().remaining();
+    }
+    hasUrgentProposal = !queue.isEmpty();
+    isInFlight = true;
+    lastAppendNanos = nowNanos;
+    ByteBuffer entry = new SequencerEntry(Math.max(0, timeMillis), proposals).encode();
+    var _ =
+        replica
+            .getNode()
+            .replicate(entry)
+            .whenCompleteAsync((_, failure) -> finish(failure), environment.consensusLoop());
+  }
+
+  private void finish(@Nullable Throwable failure) {
+    isInFlight = false;
+    if (failure != null) {
+      queue.clear();
+      sessions.getAll().forEach(NodeSession::forgetQueued);
+      earliestAppendNanos = environment.clock().getMonotonicNanos() + RETRY_NANOS;
+    }
+    appendIfDue();
+  }
+}

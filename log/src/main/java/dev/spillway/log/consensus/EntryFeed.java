@@ -1,0 +1,90 @@
+package dev.spillway.log.consensus;
+
+import dev.spillway.log.LogEnvironment;
+import dev.spillway.transport.PeerChannel;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Sends the leader's committed entries to the main loop of every node that is sending heartbeats.
+ */
+final class EntryFeed {
+  private static final long SNAPSHOT_INTERVAL_MILLIS = 1_000;
+  private static final long SUBSCRIPTION_TIMEOUT_MILLIS = 1_000;
+
+  private final LogEnvironment environment;
+  private final RaftReplica replica;
+  private final NodeSessions sessions;
+  private final VoterManager voters;
+  private final Map<Integer, Long> nextSnapshotMillis = new HashMap<>();
+  private final int term;
+  private long lastSendMillis;
+
+  EntryFeed(
+      LogEnvironment environment, RaftReplica replica, NodeSessions sessions, VoterManager voters) {
+    this.environment = environment;
+    this.replica = replica;
+    this.sessions = sessions;
+    this.voters = voters;
+    term = replica.getNode().getTerm().getTerm();
+  }
+
+  ByteBuffer encodeStatus() {
+    return encode(List.of(), Optional.empty());
+  }
+
+  void sendLatestEntry() {
+    long previousCount = replica.getState().getEntryCount() - 1;
+    sendToAll(
+        encode(replica.getHistory().findAfter(previousCount).orElse(List.of()), Optional.empty()));
+  }
+
+  void sendStatusIfIdle(long idleMillis) {
+    if (environment.clock().getMonotonicMillis() - lastSendMillis >= idleMillis) {
+      sendToAll(encodeStatus());
+    }
+  }
+
+  /** Sends {@code nodeId} what it lacks, given that it has applied {@code entryCount} entries. */
+  void catchUp(int nodeId, long entryCount) {
+    if (entryCount >= replica.getState().getEntryCount()) {
+      send(nodeId, encodeStatus());
+      return;
+    }
+    Optional<List<ByteBuffer>> entries = replica.getHistory().findAfter(entryCount);
+    long nowMillis = environment.clock().getMonotonicMillis();
+    if (entries.isPresent()) {
+      send(nodeId, encode(entries.get(), Optional.empty()));
+    } else if (nowMillis >= nextSnapshotMillis.getOrDefault(nodeId, nowMillis)) {
+      nextSnapshotMillis.put(nodeId, nowMillis + SNAPSHOT_INTERVAL_MILLIS);
+      send(nodeId, encode(List.of(), Optional.of(replica.getState().encodeSnapshot())));
+    }
+  }
+
+  private ByteBuffer encode(List<ByteBuffer> entries, Optional<ByteBuffer> snapshot) {
+    return new FeedMessage(
+            term,
+            voters.getVoterNodeIds(),
+            voters.isSettled(),
+            replica.getState().getEntryCount(),
+            entries,
+            snapshot)
+        .encode();
+  }
+
+  private void sendToAll(ByteBuffer message) {
+    lastSendMillis = environment.clock().getMonotonicMillis();
+    for (NodeSession session : sessions.getAll()) {
+      if (session.getSilenceMillis() <= SUBSCRIPTION_TIMEOUT_MILLIS) {
+        send(session.getNodeId(), message);
+      }
+    }
+  }
+
+  private void send(int nodeId, ByteBuffer message) {
+    environment.network().send(nodeId, PeerChannel.SEQUENCER, message);
+  }
+}

@@ -1,0 +1,46 @@
+package dev.spillway.log.consensus;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * From the leader to every node, on {@link PeerChannel#SEQUENCER}: committed entries, a snapshot,
+ * or only a sign of life.
+ *
+ * @param areVotersSettled whether no voter is waiting to be replaced or promoted
+ * @param entryCount the number of entries applied once this message is
+ */
+public record FeedMessage(
+    int term,
+    List<Integer> voterIds,
+    boolean areVotersSettled,
+    long entryCount,
+    List<ByteBuffer> entries,
+    Optional<ByteBuffer> snapshot) {
+  private static final int FORMAT_VERSION = 1;
+
+  public static FeedMessage decode(ByteBuffer bytes) {
+    WireReader reader = new WireReader(bytes);
+    reader.readVersion("feed message", FORMAT_VERSION);
+    return new FeedMessage(
+        reader.readVarInt(),
+        reader.readList(WireReader::readVarInt),
+        reader.readBoolean(),
+        reader.readVarLong(),
+        reader.readList(WireReader::readBuffer),
+        reader.readOptional(WireReader::readBuffer));
+  }
+
+  ByteBuffer encode() {
+    WireWriter writer =
+        new WireWriter(64 + (entries.isEmpty() ? 0 : entries.getFirst().remaining()));
+    writer.writeByte(FORMAT_VERSION).writeVarInt(term);
+    writer.writeList(voterIds, (nodeId, target) -> target.writeVarInt(nodeId));
+    writer.writeBoolean(areVotersSettled).writeVarLong(entryCount);
+    writer.writeList(entries, (entry, target) -> target.writeBytes(entry));
+    return writer.writeOptional(snapshot, (bytes, target) -> target.writeBytes(bytes)).toBuffer();
+  }
+}

@@ -1,0 +1,133 @@
+package dev.spillway.log.consensus;
+
+import dev.spillway.log.LogConfig;
+import dev.spillway.log.consensus.ConsensusMessage.LogQuery;
+import dev.spillway.log.consensus.ConsensusMessage.LogReply;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/**
+ * Decides when a restarted voter may resume its id while no leader exists.
+ *
+ * <p>Any one disk may be old, empty or damaged without anyone being able to tell. So the node asks
+ * enough voters that every commit is on an intact disk among them, twice. The first round finds the
+ * highest term. The second raises the running voters above it, so that no earlier leader can commit
+ * anything more, and finds the best log. The node resumes with that log as its floor.
+ */
+final class LogComparison {
+  /** What the node may do. */
+  sealed interface Outcome {}
+
+  /** All seeds have blank disks, and this node is the one to create the cluster. */
+  record Create() implements Outcome {}
+
+  /**
+   * Run as {@code id}, in {@code term} with no vote left, and support no log below {@code floor}.
+   */
+  record Resume(VoterId id, VoterId founder, int term, LogPosition floor) implements Outcome {}
+
+  private static final long ROUND_TIMEOUT_MILLIS = 3_000;
+
+  private final LogConfig config;
+  private final RandomGenerator random;
+  private final Map<Integer, LogReply> replies = new TreeMap<>();
+  private long nonce;
+  private long roundEndMillis = Long.MIN_VALUE;
+
+  /** 0 in the first round. */
+  private int minTerm;
+
+  LogComparison(LogConfig config, RandomGenerator random) {
+    this.config = config;
+    this.random = random;
+  }
+
+  /** Returns the query to send, or to send again, to every node. */
+  LogQuery getQuery(long nowMillis) {
+    if (nowMillis >= roundEndMillis) {
+      startRound(0);
+      roundEndMillis = nowMillis + ROUND_TIMEOUT_MILLIS;
+    }
+    return new LogQuery(nonce, minTerm, config.addresses().internal());
+  }
+
+  void reset() {
+    startRound(0);
+  }
+
+  Optional<Outcome> accept(int senderId, LogReply reply) {
+    if (reply.nonce() != nonce) {
+      return Optional.empty();
+    }
+    if (reply.hasLeader()) {
+      reset();
+      return Optional.empty();
+    }
+    if (!reply.isRunning() || reply.log().orElseThrow().term() >= minTerm) {
+      replies.put(senderId, reply);
+    }
+    List<LogSummary> logs =
+        replies.values().stream().flatMap(other -> other.log().stream()).toList();
+    if (logs.isEmpty()) {
+      return isFounder() ? Optional.of(new Create()) : Optional.empty();
+    }
+    LogSummary best = Collections.max(logs, Comparator.comparing(LogSummary::position));
+    Optional<VoterId> ownId =
+        best.voters().stream().filter(id -> id.nodeId() == config.nodeId()).findFirst();
+    if (ownId.isEmpty() || !replies.containsKey(config.nodeId()) || !isSufficient(best.voters())) {
+      return Optional.empty();
+    }
+    int highestTerm = logs.stream().mapToInt(LogSummary::term).max().orElseThrow();
+    if (minTerm == 0) {
+      startRound(highestTerm + 1);
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Resume(ownId.get(), best.founder(), Math.max(minTerm, highestTerm), best.position()));
+  }
+
+  private void startRound(int minTerm) {
+    this.minTerm = minTerm;
+    nonce = random.nextLong();
+    replies.clear();
+  }
+
+  private boolean isFounder() {
+    return config.nodeId() == Collections.min(config.seeds().keySet())
+        && haveAllSeedsReplied()
+        && replies.values().stream().noneMatch(LogReply::hasJoined);
+  }
+
+  private boolean haveAllSeedsReplied() {
+    return replies.keySet().containsAll(config.seeds().keySet());
+  }
+
+  /**
+   * Returns whether every set of voters that can have committed includes an intact, answering one.
+   */
+  private boolean isSufficient(List<VoterId> voters) {
+    int silentCount = 0;
+    int lostCount = 0;
+    for (VoterId voter : voters) {
+      LogReply reply = replies.get(voter.nodeId());
+      if (reply == null) {
+        silentCount++;
+      } else if (!reply.log().map(LogSummary::id).equals(Optional.of(voter))) {
+        lostCount++;
+      }
+    }
+    int voterCount = voters.size();
+    if (voterCount < 3) {
+      // So small a configuration may be an old disk's memory of the cluster's first moments.
+      return haveAllSeedsReplied() && silentCount == 0 && lostCount < voterCount;
+    }
+    // MicroRaft commits on half of an even number of voters.
+    int commitQuorum = (voterCount + 1) / 2;
+    return silentCount + Math.max(1, lostCount) < commitQuorum;
+  }
+}

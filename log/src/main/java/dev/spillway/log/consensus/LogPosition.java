@@ -1,0 +1,13 @@
+package dev.spillway.log.consensus;
+
+/** The last entry of a Raft log. Positions are ordered as Raft orders logs in an election. */
+record LogPosition(int term, long index) implements Comparable<LogPosition> {
+  static final LogPosition EMPTY = new LogPosition(0, 0);
+
+  @Override
+  public int compareTo(LogPosition other) {
+    return term != other.term
+        ? Integer.compare(term, other.term)
+        : Long.compare(index, other.index);
+  }
+}

@@ -1,0 +1,34 @@
+package dev.spillway.log.consensus;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import java.util.List;
+
+/** What restarted voters compare: a log's end, and the newest configuration in it. */
+record LogSummary(
+    VoterId id, VoterId founder, int term, LogPosition position, List<VoterId> voters) {
+  static LogSummary of(RaftImage image) {
+    return new LogSummary(
+        image.getId(),
+        image.getFounder(),
+        image.getTerm(),
+        image.getLastPosition(),
+        image.getVoters());
+  }
+
+  static LogSummary readFrom(WireReader reader) {
+    return new LogSummary(
+        VoterId.readFrom(reader),
+        VoterId.readFrom(reader),
+        reader.readVarInt(),
+        new LogPosition(reader.readVarInt(), reader.readVarLong()),
+        reader.readList(VoterId::readFrom));
+  }
+
+  void writeTo(WireWriter writer) {
+    id.writeTo(writer);
+    founder.writeTo(writer);
+    writer.writeVarInt(term).writeVarInt(position.term()).writeVarLong(position.index());
+    writer.writeList(voters, VoterId::writeTo);
+  }
+}

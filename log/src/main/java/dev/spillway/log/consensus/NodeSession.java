@@ -1,0 +1,99 @@
+package dev.spillway.log.consensus;
+
+import dev.spillway.log.consensus.ConsensusMessage.Heartbeat;
+import dev.spillway.log.state.Incarnation;
+import dev.spillway.log.state.ProposalId;
+import dev.spillway.log.state.ProposalKind;
+import java.util.Arrays;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** What the leader knows about one node during its term. */
+final class NodeSession {
+  private static final int CLOCK_SAMPLE_COUNT = 8;
+
+  private final int nodeId;
+  private final long[] clockOffsets = new long[CLOCK_SAMPLE_COUNT];
+  private final long[] queuedIds = new long[ProposalKind.COUNT];
+  private @Nullable Heartbeat heartbeat;
+  private int nextSample;
+
+  /** Silence counts only time in which the leader itself ran, so its own pause accuses nobody. */
+  private long silenceMillis;
+
+  /** The time since the node last showed that its incarnation both sends and receives. */
+  private long incarnationSilenceMillis;
+
+  NodeSession(int nodeId) {
+    this.nodeId = nodeId;
+    Arrays.fill(clockOffsets, Long.MIN_VALUE);
+  }
+
+  int getNodeId() {
+    return nodeId;
+  }
+
+  /** Returns the latest heartbeat, if it is at most {@code maxAgeMillis} old. */
+  Optional<Heartbeat> findHeartbeat(long maxAgeMillis) {
+    return silenceMillis <= maxAgeMillis ? Optional.ofNullable(heartbeat) : Optional.empty();
+  }
+
+  long getSilenceMillis() {
+    return silenceMillis;
+  }
+
+  long getIncarnationSilenceMillis() {
+    return incarnationSilenceMillis;
+  }
+
+  /**
+   * Returns the node's wall clock less the leader's monotonic one, from the fastest recent sample.
+   */
+  long getClockOffsetMillis() {
+    long highest = Long.MIN_VALUE;
+    for (long offset : clockOffsets) {
+      highest = Math.max(highest, offset);
+    }
+    return highest;
+  }
+
+  void record(Heartbeat received, long monotonicMillis) {
+    heartbeat = received;
+    silenceMillis = 0;
+    clockOffsets[nextSample] = received.wallMillis() - monotonicMillis;
+    nextSample = (nextSample + 1) % CLOCK_SAMPLE_COUNT;
+  }
+
+  void confirmIncarnation() {
+    incarnationSilenceMillis = 0;
+  }
+
+  void addSilence(long millis) {
+    silenceMillis += millis;
+    incarnationSilenceMillis += millis;
+  }
+
+  void raiseIncarnationSilence(long millis) {
+    incarnationSilenceMillis = Math.max(incarnationSilenceMillis, millis);
+  }
+
+  /**
+   * Returns whether {@code proposalId} follows the last one queued or applied, and if so notes it.
+   */
+  boolean enqueue(long proposalId, Incarnation incarnation) {
+    ProposalKind kind = ProposalId.getKind(proposalId);
+    long appliedId =
+        ProposalId.create(
+            ProposalId.getIncarnation(proposalId), kind, incarnation.getLastCounter(kind));
+    if (proposalId != Math.max(appliedId, queuedIds[kind.getIndex()]) + 1) {
+      return false;
+    }
+    queuedIds[kind.getIndex()] = proposalId;
+    return true;
+  }
+
+  /** Accepts again what was queued but did not reach the Raft log. */
+  void forgetQueued() {
+    Arrays.fill(queuedIds, 0);
+  }
+}

@@ -1,0 +1,46 @@
+package dev.spillway.log.consensus;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+
+/** The leader's sessions, and the cluster time that it derives from their clocks. */
+final class NodeSessions {
+  private static final long CLOCK_SAMPLE_TIMEOUT_MILLIS = 60_000;
+
+  private final Map<Integer, NodeSession> sessions = new TreeMap<>();
+
+  NodeSession get(int nodeId) {
+    return sessions.computeIfAbsent(nodeId, NodeSession::new);
+  }
+
+  Collection<NodeSession> getAll() {
+    return sessions.values();
+  }
+
+  /**
+   * Returns the median of the nodes' clocks as an offset from the leader's monotonic clock, or
+   * nothing until {@code minClockCount} are known. Of two middle values it takes the one nearer to
+   * {@code previousOffset}, or else the earlier, so one wrong clock does not move time even among
+   * two.
+   */
+  OptionalLong getClockOffsetMillis(int minClockCount, OptionalLong previousOffset) {
+    long[] offsets = new long[sessions.size()];
+    int count = 0;
+    for (NodeSession session : sessions.values()) {
+      if (session.findHeartbeat(CLOCK_SAMPLE_TIMEOUT_MILLIS).isPresent()) {
+        offsets[count++] = session.getClockOffsetMillis();
+      }
+    }
+    if (count < minClockCount) {
+      return OptionalLong.empty();
+    }
+    Arrays.sort(offsets, 0, count);
+    long lower = offsets[(count - 1) / 2];
+    long upper = offsets[count / 2];
+    long previous = previousOffset.orElse(lower);
+    return OptionalLong.of(Math.abs(upper - previous) < Math.abs(lower - previous) ? upper : lower);
+  }
+}

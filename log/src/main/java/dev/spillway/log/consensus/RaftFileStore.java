@@ -1,0 +1,190 @@
+package dev.spillway.log.consensus;
+
+import dev.spillway.codec.FormatException;
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import dev.spillway.log.storage.DiskRecord;
+import dev.spillway.transport.Disk;
+import dev.spillway.transport.DiskFile;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.log.RaftGroupMembersView;
+import io.microraft.model.log.SnapshotChunk;
+import io.microraft.model.persistence.RaftEndpointPersistentState;
+import io.microraft.model.persistence.RaftTermPersistentState;
+import io.microraft.persistence.RaftStore;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a {@link RaftImage} in one file: a checkpoint of the whole image, then the changes since.
+ * Each snapshot starts a new file, and the old one is deleted once the new one is synced.
+ */
+final class RaftFileStore implements RaftStore {
+  private static final String FILE_PREFIX = "raft-";
+  private static final int CHECKPOINT = 1;
+  private static final int ROLE = 2;
+  private static final int ENTRIES = 3;
+  private static final int TRUNCATION = 4;
+
+  /** A sync that does not grow the file needs no file system journal commit. */
+  private static final int MAX_PREALLOCATION_BYTES = 256 << 10;
+
+  private final Disk disk;
+  private final RaftImage image;
+  private @Nullable DiskFile file;
+  private long position;
+  private long allocatedBytes;
+
+  /** Replaces whatever Raft state {@code disk} holds by {@code image}. */
+  RaftFileStore(Disk disk, RaftImage image) throws IOException {
+    this.disk = disk;
+    this.image = image;
+    writeCheckpoint();
+  }
+
+  /** Returns the newest image whose checkpoint is intact, up to its first damaged change. */
+  static Optional<RaftImage> load(Disk disk) throws IOException {
+    for (String name : listFiles(disk).reversed()) {
+      List<DiskRecord> records;
+      try (DiskFile candidate = disk.open(name)) {
+        records = DiskRecord.readAll(candidate);
+      }
+      if (!records.isEmpty()) {
+        RaftImage image = RaftImage.readFrom(new WireReader(records.getFirst().getContent()));
+        records.subList(1, records.size()).forEach(record -> replay(record, image));
+        return Optional.of(image);
+      }
+    }
+    return Optional.empty();
+  }
+
+  static void deleteAll(Disk disk) throws IOException {
+    for (String name : listFiles(disk)) {
+      disk.delete(name);
+    }
+  }
+
+  private static List<String> listFiles(Disk disk) throws IOException {
+    return disk.listFiles().stream().filter(name -> name.startsWith(FILE_PREFIX)).toList();
+  }
+
+  private static void replay(DiskRecord record, RaftImage image) {
+    WireReader reader = new WireReader(record.getContent());
+    switch ((int) record.getKey()) {
+      case ROLE -> image.readRole(reader);
+      case ENTRIES -> reader.readList(RaftLogCodec::readEntry).forEach(image::append);
+      case TRUNCATION -> image.truncateFrom(reader.readVarLong());
+      default -> throw new FormatException("unknown Raft file record " + record.getKey());
+    }
+  }
+
+  private void writeCheckpoint() throws IOException {
+    List<String> oldNames = listFiles(disk);
+    String prefix = FILE_PREFIX + "%016x-".formatted(image.getId().generation());
+    long number = 0;
+    for (String name : oldNames) {
+      if (name.startsWith(prefix)) {
+        number = Long.parseLong(name.substring(prefix.length()), 16) + 1;
+      }
+    }
+    String name = prefix + "%012x".formatted(number);
+    close();
+    file = disk.open(name);
+    position = 0;
+    allocatedBytes = 0;
+    try {
+      write(CHECKPOINT, image::writeTo);
+      flush();
+    } catch (IOException e) {
+      close();
+      disk.delete(name);
+      throw e;
+    }
+    for (String oldName : oldNames) {
+      disk.delete(oldName);
+    }
+  }
+
+  private void write(int type, Consumer<WireWriter> encoder) throws IOException {
+    WireWriter writer = new WireWriter();
+    encoder.accept(writer);
+    DiskRecord record = DiskRecord.create(type, List.of(writer.toBuffer()));
+    getFile().write(position, record.bytes());
+    position += record.getSize();
+    if (position > allocatedBytes) {
+      int extraBytes = (int) Math.min(position, MAX_PREALLOCATION_BYTES);
+      getFile().write(position, ByteBuffer.allocate(extraBytes));
+      allocatedBytes = position + extraBytes;
+    }
+  }
+
+  private DiskFile getFile() throws IOException {
+    if (file == null) {
+      throw new IOException("the Raft file of " + image.getId().getId() + " is closed");
+    }
+    return file;
+  }
+
+  void close() throws IOException {
+    if (file != null) {
+      file.close();
+      file = null;
+    }
+  }
+
+  @Override
+  public void persistAndFlushLocalEndpoint(RaftEndpointPersistentState state) throws IOException {
+    image.setVoting(state.isVoting());
+    write(ROLE, image::writeRole);
+    flush();
+  }
+
+  @Override
+  public void persistAndFlushInitialGroupMembers(RaftGroupMembersView members) {
+    // The checkpoint already names the founder.
+  }
+
+  @Override
+  public void persistAndFlushTerm(RaftTermPersistentState state) throws IOException {
+    image.setTerm(state.getTerm(), Optional.ofNullable((VoterId) state.getVotedFor()));
+    write(ROLE, image::writeRole);
+    flush();
+  }
+
+  @Override
+  public void persistLogEntries(List<LogEntry> entries) throws IOException {
+    entries.forEach(image::append);
+    write(ENTRIES, writer -> writer.writeList(entries, RaftLogCodec::writeEntry));
+  }
+
+  @Override
+  public void persistSnapshotChunk(SnapshotChunk snapshot) throws IOException {
+    image.setSnapshot(snapshot);
+    writeCheckpoint();
+  }
+
+  @Override
+  public void truncateLogEntriesFrom(long index) throws IOException {
+    image.truncateFrom(index);
+    write(TRUNCATION, writer -> writer.writeVarLong(index));
+  }
+
+  @Override
+  public void truncateLogEntriesUntil(long index) {
+    // The snapshot's checkpoint has already left them out.
+  }
+
+  @Override
+  public void deleteSnapshotChunks(long index, int chunkCount) {
+    // A snapshot has one chunk, so none is ever incomplete.
+  }
+
+  @Override
+  public void flush() throws IOException {
+    getFile().sync();
+  }
+}

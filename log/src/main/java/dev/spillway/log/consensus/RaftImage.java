@@ -1,0 +1,179 @@
+package dev.spillway.log.consensus;
+
+import static dev.spillway.log.consensus.RaftLogCodec.MODELS;
+
+import dev.spillway.codec.FormatException;
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import io.microraft.MembershipChangeMode;
+import io.microraft.model.groupop.UpdateRaftGroupMembersOp;
+import io.microraft.model.log.BaseLogEntry;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.log.SnapshotChunk;
+import io.microraft.persistence.RestoredRaftState;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
+
+/** The persistent Raft state of one {@link VoterId}, in memory. */
+final class RaftImage {
+  private final VoterId id;
+
+  /** The only member of the group at index 0. */
+  private final VoterId founder;
+
+  private final ArrayDeque<LogEntry> entries = new ArrayDeque<>();
+  private boolean isVoting;
+  private int term;
+  private Optional<VoterId> vote = Optional.empty();
+  private Optional<SnapshotChunk> snapshot = Optional.empty();
+
+  RaftImage(VoterId id, VoterId founder) {
+    this.id = id;
+    this.founder = founder;
+    isVoting = id.equals(founder);
+  }
+
+  VoterId getId() {
+    return id;
+  }
+
+  VoterId getFounder() {
+    return founder;
+  }
+
+  int getTerm() {
+    return term;
+  }
+
+  LogPosition getLastPosition() {
+    BaseLogEntry last = entries.isEmpty() ? snapshot.orElse(null) : entries.getLast();
+    return last == null ? LogPosition.EMPTY : new LogPosition(last.getTerm(), last.getIndex());
+  }
+
+  /** Returns the voters of the newest configuration in the log, committed or not. */
+  List<VoterId> getVoters() {
+    for (LogEntry entry : entries.reversed()) {
+      if (entry.getOperation() instanceof UpdateRaftGroupMembersOp change) {
+        return VoterId.castAll(change.getVotingMembers());
+      }
+    }
+    return snapshot
+        .map(chunk -> VoterId.castAll(chunk.getGroupMembersView().getVotingMembers()))
+        .orElse(List.of(founder));
+  }
+
+  void setVoting(boolean isVoting) {
+    this.isVoting = isVoting;
+  }
+
+  void setTerm(int term, Optional<VoterId> vote) {
+    this.term = term;
+    this.vote = vote;
+  }
+
+  void append(LogEntry entry) {
+    if (entry.getIndex() != getLastPosition().index() + 1) {
+      throw new FormatException(
+          "Raft entry " + entry.getIndex() + " does not follow " + getLastPosition());
+    }
+    entries.add(entry);
+  }
+
+  void truncateFrom(long index) {
+    while (!entries.isEmpty() && entries.getLast().getIndex() >= index) {
+      entries.removeLast();
+    }
+  }
+
+  /** Keeps the entries after the snapshot only if they continue it. */
+  void setSnapshot(SnapshotChunk chunk) {
+    boolean isContinued = false;
+    while (!entries.isEmpty() && entries.getFirst().getIndex() <= chunk.getIndex()) {
+      LogEntry removed = entries.removeFirst();
+      isContinued = removed.getIndex() == chunk.getIndex() && removed.getTerm() == chunk.getTerm();
+    }
+    if (!isContinued) {
+      entries.clear();
+    }
+    snapshot = Optional.of(chunk);
+  }
+
+  /** Appends a configuration in which this id is the only voter, in a term far above any in use. */
+  void forceSoleVoter() {
+    setTerm(term + 1_000, Optional.of(id));
+    isVoting = true;
+    UpdateRaftGroupMembersOp change =
+        MODELS
+            .createUpdateRaftGroupMembersOpBuilder()
+            .setMembers(List.of(id))
+            .setVotingMembers(List.of(id))
+            .setEndpoint(id)
+            .setMode(MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER)
+            .build();
+    append(
+        MODELS
+            .createLogEntryBuilder()
+            .setIndex(getLastPosition().index() + 1)
+            .setTerm(term)
+            .setOperation(change)
+            .build());
+  }
+
+  RestoredRaftState toRestoredState() {
+    return new RestoredRaftState(
+        MODELS
+            .createRaftEndpointPersistentStateBuilder()
+            .setLocalEndpoint(id)
+            .setVoting(isVoting)
+            .build(),
+        MODELS
+            .createRaftGroupMembersViewBuilder()
+            .setMembers(List.of(founder))
+            .setVotingMembers(List.of(founder))
+            .build(),
+        MODELS
+            .createRaftTermPersistentStateBuilder()
+            .setTerm(term)
+            .setVotedFor(vote.orElse(null))
+            .build(),
+        snapshot
+            .map(
+                chunk ->
+                    MODELS
+                        .createSnapshotEntryBuilder()
+                        .setIndex(chunk.getIndex())
+                        .setTerm(chunk.getTerm())
+                        .setGroupMembersView(chunk.getGroupMembersView())
+                        .setSnapshotChunks(List.of(chunk))
+                        .build())
+            .orElse(null),
+        List.copyOf(entries));
+  }
+
+  void readRole(WireReader reader) {
+    isVoting = reader.readBoolean();
+    setTerm(reader.readVarInt(), reader.readOptional(VoterId::readFrom));
+  }
+
+  void writeRole(WireWriter writer) {
+    writer.writeBoolean(isVoting).writeVarInt(term).writeOptional(vote, VoterId::writeTo);
+  }
+
+  static RaftImage readFrom(WireReader reader) {
+    RaftImage image = new RaftImage(VoterId.readFrom(reader), VoterId.readFrom(reader));
+    image.readRole(reader);
+    image.snapshot = reader.readOptional(RaftLogCodec::readSnapshot);
+    reader.readList(RaftLogCodec::readEntry).forEach(image::append);
+    return image;
+  }
+
+  void writeTo(WireWriter writer) {
+    id.writeTo(writer);
+    founder.writeTo(writer);
+    writeRole(writer);
+    writer
+        .writeOptional(snapshot, RaftLogCodec::writeSnapshot)
+        .writeList(entries, RaftLogCodec::writeEntry);
+  }
+}

@@ -1,0 +1,251 @@
+package dev.spillway.log.consensus;
+
+import dev.spillway.log.LogConfig;
+import dev.spillway.log.LogEnvironment;
+import dev.spillway.log.state.SequencerEntry;
+import dev.spillway.log.state.SequencerState;
+import dev.spillway.log.state.StateListener;
+import dev.spillway.transport.PeerChannel;
+import io.microraft.RaftConfig;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.PreVoteRequest;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.VoteRequest;
+import io.microraft.statemachine.StateMachine;
+import io.microraft.transport.Transport;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One running MicroRaft node under one {@link VoterId}, with its own copy of the state. */
+final class RaftReplica implements StateMachine, Transport {
+  private static final VoterId NOBODY = new VoterId(-1, 0);
+  private static final int MAX_PENDING_ENTRIES = 256;
+  private static final int ENTRIES_PER_REQUEST = 128;
+
+  private final LogEnvironment environment;
+  private final RaftImage image;
+  private final RaftFileStore store;
+  private final ScaledTime time;
+  private final RaftNode node;
+  private final LogPosition floor;
+  private final long heartbeatGapMillis;
+  private final Consumer<RaftReplica> onLeadership;
+  private final Map<Integer, Long> lastAppendMillis = new HashMap<>();
+  private final EntryHistory history = new EntryHistory();
+  private SequencerState state = new SequencerState();
+  private OptionalLong clockOffsetMillis = OptionalLong.empty();
+  private Runnable onApplied = () -> {};
+
+  /**
+   * @param floor a log at least as good as any that this id can have acknowledged before a restart.
+   *     The replica neither votes for a worse log nor campaigns with one
+   * @param onLeadership called once this replica leads and has applied all earlier terms
+   */
+  RaftReplica(
+      LogConfig config,
+      LogEnvironment environment,
+      RandomGenerator random,
+      RaftImage image,
+      LogPosition floor,
+      Consumer<RaftReplica> onLeadership)
+      throws IOException {
+    this.environment = environment;
+    this.image = image;
+    this.floor = floor;
+    this.onLeadership = onLeadership;
+    long timeoutMillis = config.timing().electionTimeoutMillis();
+    heartbeatGapMillis = timeoutMillis / ScaledTime.TIMEOUT_SECONDS * 3 / 4;
+    store = new RaftFileStore(environment.consensusDisk(), image);
+    time = new ScaledTime(environment.clock(), environment.consensusLoop(), timeoutMillis);
+    RaftConfig raftConfig =
+        RaftConfig.newBuilder()
+            .setLeaderHeartbeatPeriodSecs(1)
+            .setLeaderHeartbeatTimeoutSecs(ScaledTime.TIMEOUT_SECONDS)
+            .setLeaderElectionTimeoutMillis(ScaledTime.TIMEOUT_SECONDS * 1_000L / 4)
+            .setCommitCountToTakeSnapshot(config.snapshotInterval())
+            .setMaxPendingLogEntryCount(MAX_PENDING_ENTRIES)
+            .setAppendEntriesRequestBatchSize(ENTRIES_PER_REQUEST)
+            .setTransferSnapshotsFromFollowersEnabled(false)
+            .setRaftNodeReportPublishPeriodSecs(Integer.MAX_VALUE / 1_000)
+            .build();
+    node =
+        RaftNode.newBuilder()
+            .setGroupId(RaftMessageCodec.GROUP_ID)
+            .setRestoredState(image.toRestoredState())
+            .setConfig(raftConfig)
+            .setExecutor(time)
+            .setClock(time.createClock())
+            .setRandom(time.createJitter(random))
+            .setTransport(this)
+            .setStateMachine(this)
+            .setStore(store)
+            .build();
+    var _ = node.start();
+  }
+
+  RaftNode getNode() {
+    return node;
+  }
+
+  RaftImage getImage() {
+    return image;
+  }
+
+  SequencerState getState() {
+    return state;
+  }
+
+  EntryHistory getHistory() {
+    return history;
+  }
+
+  /** Returns the latest entry's time less the monotonic time at which it was applied. */
+  OptionalLong getClockOffsetMillis() {
+    return clockOffsetMillis;
+  }
+
+  void setOnApplied(Runnable onApplied) {
+    this.onApplied = onApplied;
+  }
+
+  boolean isTerminated() {
+    return node.getStatus() == RaftNodeStatus.TERMINATED;
+  }
+
+  boolean hasLeader() {
+    return node.getTerm().getLeaderEndpoint() != null;
+  }
+
+  boolean isLeader(int term) {
+    return !isTerminated()
+        && node.getTerm().getTerm() == term
+        && image.getId().equals(node.getTerm().getLeaderEndpoint());
+  }
+
+  void receive(RaftMessage message) {
+    if (isAllowed(message)) {
+      node.handle(message);
+    }
+  }
+
+  /** Refuses every leader below {@code term} from now on. */
+  void raiseTerm(int term) {
+    if (node.getTerm().getTerm() < term) {
+      node.handle(RaftMessageCodec.createVoteRequest(NOBODY, term, LogPosition.EMPTY, false));
+    }
+  }
+
+  /** Starts an election without the usual wait if {@code nodeId} is the leader. */
+  void suspect(int nodeId) {
+    if (node.getTerm().getLeaderEndpoint() instanceof VoterId leader
+        && leader.nodeId() == nodeId
+        && !leader.equals(image.getId())) {
+      time.skipTimeout();
+    }
+  }
+
+  void stop() throws IOException {
+    var _ = node.terminate();
+    store.close();
+  }
+
+  private boolean isAllowed(RaftMessage message) {
+    LogPosition candidate =
+        switch (message) {
+          case PreVoteRequest request ->
+              new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
+          case VoteRequest request ->
+              new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
+          default -> floor;
+        };
+    return candidate.compareTo(floor) >= 0;
+  }
+
+  @Override
+  public void send(RaftEndpoint endpoint, RaftMessage message) {
+    VoterId target = (VoterId) endpoint;
+    if (!target.equals(NOBODY) && isAllowed(message) && !isRedundant(target, message)) {
+      environment
+          .network()
+          .send(
+              target.nodeId(),
+              PeerChannel.CONSENSUS,
+              new ConsensusMessage.Raft(target, message).encode());
+    }
+  }
+
+  /**
+   * MicroRaft follows each commit with an empty request to each follower. Nodes learn commits from
+   * the leader's feed instead, so such a request is needed only as a heartbeat.
+   */
+  private boolean isRedundant(VoterId target, RaftMessage message) {
+    if (!(message instanceof AppendEntriesRequest request)) {
+      return false;
+    }
+    long nowMillis = environment.clock().getMonotonicMillis();
+    Long lastMillis = lastAppendMillis.get(target.nodeId());
+    if (request.getFlowControlSequenceNumber() == 0
+        && lastMillis != null
+        && nowMillis - lastMillis < heartbeatGapMillis) {
+      return true;
+    }
+    lastAppendMillis.put(target.nodeId(), nowMillis);
+    return false;
+  }
+
+  @Override
+  public boolean isReachable(RaftEndpoint endpoint) {
+    return true;
+  }
+
+  @Override
+  public @Nullable Object runOperation(long commitIndex, Object operation) {
+    try {
+      time.recordLeaderSeen();
+      if (operation instanceof ByteBuffer bytes) {
+        state.apply(SequencerEntry.decode(bytes), StateListener.NONE);
+        history.add(state.getEntryCount(), bytes);
+        clockOffsetMillis =
+            OptionalLong.of(state.getTimeMillis() - environment.clock().getMonotonicMillis());
+        onApplied.run();
+      } else if (operation instanceof RaftLogCodec.NewTerm(int term) && isLeader(term)) {
+        onLeadership.accept(this);
+      }
+    } catch (RuntimeException | AssertionError e) {
+      // MicroRaft would log the failure and continue on a state that has diverged.
+      environment
+          .consensusLoop()
+          .execute(
+              () -> {
+                throw new IllegalStateException("failed to apply Raft entry " + commitIndex, e);
+              });
+    }
+    return null;
+  }
+
+  @Override
+  public void takeSnapshot(long commitIndex, Consumer<Object> chunkConsumer) {
+    chunkConsumer.accept(state.encodeSnapshot());
+  }
+
+  @Override
+  public void installSnapshot(long commitIndex, List<Object> chunks) {
+    state = SequencerState.decodeSnapshot((ByteBuffer) chunks.getFirst());
+    history.clear();
+  }
+
+  @Override
+  public Object getNewTermOperation() {
+    return new RaftLogCodec.NewTerm(node.getTerm().getTerm());
+  }
+}

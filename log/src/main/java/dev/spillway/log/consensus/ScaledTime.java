@@ -1,0 +1,110 @@
+package dev.spillway.log.consensus;
+
+import dev.spillway.transport.Clock;
+import dev.spillway.transport.Scheduler;
+import io.microraft.exception.RaftNodeFatalException;
+import io.microraft.executor.RaftNodeExecutor;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.ZoneOffset;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * MicroRaft's executor, clock and jitter. Its timeouts are whole seconds, so its time runs faster
+ * than real time: the election timeout spans {@link #TIMEOUT_SECONDS} of its seconds.
+ */
+final class ScaledTime implements RaftNodeExecutor {
+  static final int TIMEOUT_SECONDS = 8;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(ScaledTime.class);
+  private static final long TIMEOUT_MILLIS = TIMEOUT_SECONDS * 1_000L;
+  private static final int MAX_JITTER_TIMEOUTS = 16;
+
+  private final Clock clock;
+  private final Scheduler scheduler;
+  private final long realNanosPerMilli;
+  private final long originNanos;
+
+  /** Starts past the timeout, because MicroRaft takes time 0 for the last heartbeat of a leader. */
+  private long skippedMillis = TIMEOUT_MILLIS;
+
+  private long lastLeaderMillis;
+
+  ScaledTime(Clock clock, Scheduler scheduler, long electionTimeoutMillis) {
+    this.clock = clock;
+    this.scheduler = scheduler;
+    realNanosPerMilli = TimeUnit.MILLISECONDS.toNanos(electionTimeoutMillis) / TIMEOUT_MILLIS;
+    originNanos = clock.getMonotonicNanos();
+  }
+
+  java.time.Clock createClock() {
+    InstantSource source = () -> Instant.ofEpochMilli(getMillis());
+    return source.withZone(ZoneOffset.UTC);
+  }
+
+  /**
+   * Returns the source of MicroRaft's election jitter, which it would otherwise keep below 100 of
+   * its milliseconds. The range grows while no leader exists, so that an election also ends on slow
+   * disks.
+   */
+  Random createJitter(RandomGenerator random) {
+    return Random.from(
+        new RandomGenerator() {
+          @Override
+          public long nextLong() {
+            return random.nextLong();
+          }
+
+          @Override
+          public int nextInt(int ignoredBound) {
+            long rangeMillis = (getMillis() - lastLeaderMillis) / 4;
+            return random.nextInt(
+                Math.clamp(
+                    rangeMillis,
+                    (int) TIMEOUT_MILLIS / 4,
+                    (int) TIMEOUT_MILLIS * MAX_JITTER_TIMEOUTS));
+          }
+        });
+  }
+
+  void recordLeaderSeen() {
+    lastLeaderMillis = getMillis();
+  }
+
+  /** Makes the leader's last heartbeat count as timed out. */
+  void skipTimeout() {
+    skippedMillis += TIMEOUT_MILLIS;
+  }
+
+  private long getMillis() {
+    return (clock.getMonotonicNanos() - originNanos) / realNanosPerMilli + skippedMillis;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    scheduler.execute(() -> run(task));
+  }
+
+  @Override
+  public void submit(Runnable task) {
+    execute(task);
+  }
+
+  @Override
+  public void schedule(Runnable task, long delay, TimeUnit unit) {
+    scheduler.schedule(unit.toMillis(delay) * realNanosPerMilli, () -> run(task));
+  }
+
+  private static void run(Runnable task) {
+    try {
+      task.run();
+    } catch (RaftNodeFatalException e) {
+      // MicroRaft has terminated itself. The node carries on without a vote.
+      LOGGER.warn("Raft stopped: {}", String.valueOf(e.getCause()));
+    }
+  }
+}

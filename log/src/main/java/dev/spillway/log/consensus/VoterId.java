@@ -1,0 +1,41 @@
+package dev.spillway.log.consensus;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import io.microraft.RaftEndpoint;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * One membership of one node in the Raft group. A node that restarts while a leader exists rejoins
+ * under a new id, because its disk may have forgotten what the old id promised.
+ *
+ * @param generation the inviting leader's term in the high 32 bits and its invitation count in the
+ *     low ones, so a later invitation has a higher generation
+ */
+public record VoterId(int nodeId, long generation) implements RaftEndpoint {
+  static VoterId create(int nodeId, int term, int invitationCount) {
+    return new VoterId(nodeId, (long) term << 32 | invitationCount);
+  }
+
+  static List<VoterId> castAll(Collection<RaftEndpoint> endpoints) {
+    return endpoints.stream().map(VoterId.class::cast).toList();
+  }
+
+  int getTerm() {
+    return (int) (generation >>> 32);
+  }
+
+  @Override
+  public Object getId() {
+    return "node " + nodeId + " (" + getTerm() + "." + (int) generation + ")";
+  }
+
+  static VoterId readFrom(WireReader reader) {
+    return new VoterId(reader.readVarInt(), reader.readVarLong());
+  }
+
+  void writeTo(WireWriter writer) {
+    writer.writeVarInt(nodeId).writeVarLong(generation);
+  }
+}

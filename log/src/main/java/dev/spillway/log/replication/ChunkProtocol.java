@@ -1,0 +1,107 @@
+package dev.spillway.log.replication;
+
+import dev.spillway.codec.FormatException;
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import dev.spillway.log.state.ChunkDescriptor;
+import dev.spillway.log.storage.ChunkStore;
+import dev.spillway.log.storage.DiskRecord;
+import dev.spillway.transport.PeerChannel;
+import dev.spillway.transport.PeerListener;
+import dev.spillway.transport.PeerNetwork;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+
+/**
+ * Serves this node's store to its peers, and sends requests to theirs, on {@link
+ * PeerChannel#CHUNKS}.
+ */
+public final class ChunkProtocol implements PeerListener {
+  /** Receives the answers to this node's requests. */
+  public interface Replies {
+    void onStored(int nodeId, long chunkId);
+
+    /** {@code chunk} is empty if the node has no intact copy. */
+    void onFetched(int nodeId, long chunkId, Optional<DiskRecord> chunk);
+  }
+
+  private static final int FORMAT_VERSION = 1;
+  private static final int STORE = 1;
+  private static final int STORED = 2;
+  private static final int FETCH = 3;
+  private static final int FETCHED = 4;
+
+  private final int localId;
+  private final PeerNetwork network;
+  private final ChunkStore store;
+  private final Replies replies;
+
+  public ChunkProtocol(int localId, PeerNetwork network, ChunkStore store, Replies replies) {
+    this.localId = localId;
+    this.network = network;
+    this.store = store;
+    this.replies = replies;
+  }
+
+  void requestStore(int nodeId, DiskRecord chunk) {
+    if (nodeId == localId) {
+      store.write(chunk, () -> replies.onStored(localId, chunk.getKey()));
+    } else {
+      network.send(
+          nodeId, PeerChannel.CHUNKS, begin(STORE, chunk.getKey()).toBuffer(), chunk.bytes());
+    }
+  }
+
+  void requestFetch(int nodeId, ChunkDescriptor chunk) {
+    if (nodeId == localId) {
+      store.read(
+          chunk.chunkId(),
+          chunk.checksum(),
+          found -> replies.onFetched(localId, chunk.chunkId(), found));
+    } else {
+      network.send(
+          nodeId,
+          PeerChannel.CHUNKS,
+          begin(FETCH, chunk.chunkId()).writeInt(chunk.checksum()).toBuffer());
+    }
+  }
+
+  @Override
+  public void onMessage(int senderId, ByteBuffer message) {
+    WireReader reader = new WireReader(message);
+    reader.readVersion("chunk message", FORMAT_VERSION);
+    int type = reader.readByte();
+    long chunkId = reader.readVarLong();
+    switch (type) {
+      case STORE ->
+          readChunk(reader)
+              .ifPresent(
+                  chunk ->
+                      store.write(
+                          chunk,
+                          () ->
+                              network.send(
+                                  senderId,
+                                  PeerChannel.CHUNKS,
+                                  begin(STORED, chunkId).toBuffer())));
+      case STORED -> replies.onStored(senderId, chunkId);
+      case FETCH ->
+          store.read(chunkId, reader.readInt(), chunk -> sendFetched(senderId, chunkId, chunk));
+      case FETCHED -> replies.onFetched(senderId, chunkId, readChunk(reader));
+      default -> throw new FormatException("unknown chunk message " + type);
+    }
+  }
+
+  private void sendFetched(int nodeId, long chunkId, Optional<DiskRecord> chunk) {
+    ByteBuffer bytes = chunk.map(DiskRecord::bytes).orElse(ByteBuffer.allocate(0));
+    network.send(nodeId, PeerChannel.CHUNKS, begin(FETCHED, chunkId).toBuffer(), bytes);
+  }
+
+  private static Optional<DiskRecord> readChunk(WireReader reader) {
+    return DiskRecord.parse(reader.readRaw(reader.remaining()), 0);
+  }
+
+  private static WireWriter begin(int type, long chunkId) {
+    return new WireWriter(24).writeByte(FORMAT_VERSION).writeByte(type).writeVarLong(chunkId);
+  }
+}

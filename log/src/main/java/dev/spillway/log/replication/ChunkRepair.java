@@ -1,0 +1,176 @@
+package dev.spillway.log.replication;
+
+import dev.spillway.log.LogEnvironment;
+import dev.spillway.log.state.ChunkDescriptor;
+import dev.spillway.log.state.ChunkTable;
+import dev.spillway.log.state.Command;
+import dev.spillway.log.state.Member;
+import dev.spillway.log.state.Membership;
+import dev.spillway.log.state.ProposalId;
+import dev.spillway.log.state.SequencerState;
+import dev.spillway.log.storage.ChunkStore;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Brings this node's store in line with the sequencer's state: deletes garbage, fetches the chunks
+ * that it should hold and lacks, and takes over its share of the replicas of lost or leaving nodes.
+ */
+public final class ChunkRepair {
+  /** A restart takes less, so it causes no copying. */
+  private static final long REPLACEMENT_TIMEOUT_MILLIS = 10_000;
+
+  private static final long SCAN_INTERVAL_MILLIS = 1_000;
+  private static final int MAX_ACTIVE_COPIES = 16;
+  private static final long COPY_TIMEOUT_MILLIS = 5_000;
+
+  private final int localId;
+  private final LogEnvironment environment;
+  private final ChunkStore store;
+  private final ChunkFetcher fetcher;
+  private final Supplier<SequencerState> state;
+  private final Consumer<Command> submitter;
+  private final ArrayDeque<Long> queue = new ArrayDeque<>();
+  private final Map<Long, Long> copyDeadlines = new HashMap<>();
+
+  /** The chunks that the previous scan missed. One seen for the first time may be on its way. */
+  private Set<Long> missing = Set.of();
+
+  private long nextScanMillis = Long.MIN_VALUE;
+  private boolean hasScanned;
+  private boolean isRestored;
+
+  public ChunkRepair(
+      int localId,
+      LogEnvironment environment,
+      ChunkStore store,
+      ChunkFetcher fetcher,
+      Supplier<SequencerState> state,
+      Consumer<Command> submitter) {
+    this.localId = localId;
+    this.environment = environment;
+    this.store = store;
+    this.fetcher = fetcher;
+    this.state = state;
+    this.submitter = submitter;
+  }
+
+  /** Returns whether this node has got back every chunk that it lacked when it started. */
+  public boolean isRestored() {
+    return isRestored;
+  }
+
+  /** Called a few times a second while the node is registered. */
+  public void step() {
+    SequencerState current = state.get();
+    store.removeInputIf(current::isGarbage);
+    long nowMillis = environment.clock().getMonotonicMillis();
+    copyDeadlines.values().removeIf(deadline -> deadline <= nowMillis);
+    if (nowMillis >= nextScanMillis) {
+      nextScanMillis = nowMillis + SCAN_INTERVAL_MILLIS;
+      store.removeResultsIf(current::isGarbage);
+      scan(current);
+    }
+    startCopies();
+  }
+
+  private void scan(SequencerState current) {
+    Membership membership = current.getMembership();
+    Set<Integer> keptNodeIds = new HashSet<>();
+    for (Member member : membership.getMembers()) {
+      boolean isLost =
+          !member.isLive()
+              && current.getTimeMillis() - member.sinceMillis() > REPLACEMENT_TIMEOUT_MILLIS;
+      if (!member.isDraining() && !isLost) {
+        keptNodeIds.add(member.nodeId());
+      }
+    }
+    Set<Long> nowMissing = new HashSet<>();
+    queue.clear();
+    current.getChunks().stream()
+        .forEach(
+            chunk -> {
+              boolean isListed = chunk.replicas().contains(localId);
+              if (isListed && keptNodeIds.contains(localId) && !store.contains(chunk.chunkId())) {
+                nowMissing.add(chunk.chunkId());
+                if (!hasScanned || missing.contains(chunk.chunkId())) {
+                  queue.add(chunk.chunkId());
+                }
+              } else if (isReplacement(chunk, membership, keptNodeIds)) {
+                queue.add(chunk.chunkId());
+              }
+            });
+    isRestored |= nowMissing.isEmpty() || (hasScanned && Collections.disjoint(nowMissing, missing));
+    missing = nowMissing;
+    hasScanned = true;
+  }
+
+  /**
+   * Returns whether this node is the one to add a replica, or to drop a leaving node from the list.
+   */
+  private boolean isReplacement(
+      ChunkDescriptor chunk, Membership membership, Set<Integer> keptNodeIds) {
+    int keptCount = 0;
+    for (int nodeId : chunk.replicas()) {
+      keptCount += keptNodeIds.contains(nodeId) ? 1 : 0;
+    }
+    if (keptCount >= Math.min(ChunkTable.REPLICA_COUNT, membership.getPermanentCount())) {
+      return keptCount < chunk.replicas().size()
+          && chunk.replicas().contains(localId)
+          && keptNodeIds.contains(localId);
+    }
+    List<Member> candidates =
+        membership.getActiveMembers().stream()
+            .filter(member -> !chunk.replicas().contains(member.nodeId()))
+            .toList();
+    return !candidates.isEmpty()
+        && candidates
+                .get(Math.floorMod(ProposalId.getCounter(chunk.chunkId()), candidates.size()))
+                .nodeId()
+            == localId;
+  }
+
+  private void startCopies() {
+    while (copyDeadlines.size() < MAX_ACTIVE_COPIES && !queue.isEmpty()) {
+      long chunkId = queue.removeFirst();
+      if (copyDeadlines.putIfAbsent(
+              chunkId, environment.clock().getMonotonicMillis() + COPY_TIMEOUT_MILLIS)
+          == null) {
+        var _ =
+            fetcher
+                .fetch(chunkId)
+                .whenCompleteAsync(
+                    (chunk, failure) -> {
+                      if (failure == null) {
+                        store.write(chunk, () -> finishCopy(chunkId));
+                      } else {
+                        finishCopy(chunkId);
+                      }
+                    },
+                    environment.mainLoop());
+      }
+    }
+  }
+
+  private void finishCopy(long chunkId) {
+    copyDeadlines.remove(chunkId);
+    SequencerState current = state.get();
+    boolean isListOutdated =
+        current
+            .getChunks()
+            .find(chunkId)
+            .filter(chunk -> !chunk.replicas().contains(localId) || !missing.contains(chunkId))
+            .isPresent();
+    if (isListOutdated) {
+      submitter.accept(new Command.AddReplica(chunkId, localId));
+    }
+    startCopies();
+  }
+}

@@ -1,0 +1,130 @@
+package dev.spillway.log.storage;
+
+import dev.spillway.log.LogConfig;
+import dev.spillway.log.LogEnvironment;
+import dev.spillway.log.state.ProposalId;
+import dev.spillway.log.state.ProposalKind;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The chunks on this node's disk, with its own latest ones also in memory. Input and results have
+ * separate files and writers, because they live for seconds and for hours. Runs on the main loop.
+ */
+public final class ChunkStore {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ChunkStore.class);
+  private static final long FREE_SPACE_INTERVAL_MILLIS = 200;
+  private static final long FAILURE_MEMORY_MILLIS = 1_000;
+
+  private final LogConfig config;
+  private final LogEnvironment environment;
+  private final SegmentLog input;
+  private final SegmentLog results;
+  private final ChunkCache inputCache = new ChunkCache(64 << 20);
+  private final ChunkCache resultCache = new ChunkCache(8 << 20);
+  private boolean isFull;
+  private boolean isMeasuring;
+
+  public ChunkStore(LogConfig config, LogEnvironment environment) {
+    this.config = config;
+    this.environment = environment;
+    input = new SegmentLog(environment, environment.inputWriter(), "input-", config.segmentBytes());
+    results =
+        new SegmentLog(environment, environment.resultWriter(), "result-", config.segmentBytes());
+  }
+
+  /** Reads the disk on the calling thread. */
+  public void start() throws IOException {
+    input.load();
+    results.load();
+    environment.mainLoop().repeat(FREE_SPACE_INTERVAL_MILLIS, this::measureFreeSpace);
+  }
+
+  /** Returns whether only the reserved space is left, or a write has just failed. */
+  public boolean isFull() {
+    return isFull;
+  }
+
+  /** Returns whether the chunk is durable here, or on its way to the disk. */
+  public boolean contains(long chunkId) {
+    return getLog(chunkId).contains(chunkId) || getLog(chunkId).isWriting(chunkId);
+  }
+
+  /** Calls {@code onDurable} once the chunk is synced, or never if the write fails. */
+  public void write(DiskRecord chunk, Runnable onDurable) {
+    getLog(chunk.getKey()).write(chunk, onDurable);
+  }
+
+  public void cache(DiskRecord chunk) {
+    (isInput(chunk.getKey()) ? inputCache : resultCache).put(chunk);
+  }
+
+  /** Gives {@code callback} the chunk, or nothing if this node has no intact copy. */
+  public void read(long chunkId, int checksum, Consumer<Optional<DiskRecord>> callback) {
+    // Input is read once, by the router. A result is read by each subscriber.
+    DiskRecord cached = isInput(chunkId) ? inputCache.remove(chunkId) : resultCache.get(chunkId);
+    if (cached != null) {
+      callback.accept(Optional.of(cached));
+    } else {
+      getLog(chunkId).read(chunkId, checksum, callback);
+    }
+  }
+
+  public void removeInputIf(LongPredicate isGarbage) {
+    input.removeIf(isGarbage);
+    inputCache.removeIf(isGarbage);
+  }
+
+  public void removeResultsIf(LongPredicate isGarbage) {
+    results.removeIf(isGarbage);
+  }
+
+  private SegmentLog getLog(long chunkId) {
+    return isInput(chunkId) ? input : results;
+  }
+
+  private static boolean isInput(long chunkId) {
+    return ProposalId.getKind(chunkId) == ProposalKind.INPUT;
+  }
+
+  private void measureFreeSpace() {
+    if (!isMeasuring) {
+      isMeasuring = true;
+      environment
+          .chunkReader()
+          .execute(
+              () -> {
+                long freeBytes = readFreeBytes();
+                environment.mainLoop().execute(() -> updateFullness(freeBytes));
+              });
+    }
+  }
+
+  private long readFreeBytes() {
+    try {
+      return environment.chunkDisk().getFreeBytes();
+    } catch (IOException e) {
+      return 0;
+    }
+  }
+
+  private void updateFullness(long freeBytes) {
+    isMeasuring = false;
+    long sinceMillis = environment.clock().getMonotonicMillis() - FAILURE_MEMORY_MILLIS;
+    boolean wasFull = isFull;
+    isFull =
+        freeBytes + input.getSpareBytes() < config.reservedDiskBytes()
+            || input.hasFailedSince(sinceMillis)
+            || results.hasFailedSince(sinceMillis);
+    if (isFull && !wasFull) {
+      LOGGER.warn(
+          "the disk takes no more input: {} bytes are free and {} reserved, or a write failed",
+          freeBytes,
+          config.reservedDiskBytes());
+    }
+  }
+}
