@@ -1,0 +1,43 @@
+package dev.spillway.server.http;
+
+import dev.spillway.transport.netty.EventLoops;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The endpoint's threads; none is shared with the rest of the node. A connection has at most one
+ * task in any pool, so the connection limit bounds every queue.
+ */
+final class HttpThreads implements AutoCloseable {
+  final EventLoopGroup eventLoops;
+  final ExecutorService ingestEncoders;
+  final ExecutorService recentWindowEncoders;
+  final ExecutorService backgroundEncoder;
+
+  /** Never rejects, because the node's publish listener outlives the endpoint. */
+  final Executor virtualThreads = task -> Thread.ofVirtual().name("http-request").start(task);
+
+  HttpThreads(int threadCount) {
+    eventLoops = EventLoops.createGroup("http-io", threadCount);
+    ingestEncoders = createPool("http-ingest", threadCount);
+    recentWindowEncoders = createPool("http-windows", threadCount);
+    backgroundEncoder = createPool("http-background", 1);
+  }
+
+  private static ExecutorService createPool(String name, int threadCount) {
+    return Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory(name, true));
+  }
+
+  /** Closes every connection, which also ends the virtual thread that writes to it. */
+  @Override
+  public void close() {
+    eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    List.of(ingestEncoders, recentWindowEncoders, backgroundEncoder)
+        .forEach(ExecutorService::shutdownNow);
+  }
+}

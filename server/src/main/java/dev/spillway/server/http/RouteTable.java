@@ -1,0 +1,116 @@
+package dev.spillway.server.http;
+
+import static dev.spillway.server.api.ClientSecurity.Right.ADMIN;
+import static dev.spillway.server.api.ClientSecurity.Right.PRODUCE;
+import static dev.spillway.server.api.ClientSecurity.Right.READ;
+import static dev.spillway.server.http.protocol.Route.forGet;
+import static dev.spillway.server.http.protocol.Route.forPost;
+
+import dev.spillway.server.api.NodeService;
+import dev.spillway.server.http.cluster.ActivityHistory;
+import dev.spillway.server.http.cluster.CatalogApi;
+import dev.spillway.server.http.cluster.MetricsApi;
+import dev.spillway.server.http.cluster.StatusApi;
+import dev.spillway.server.http.ingest.IngestApi;
+import dev.spillway.server.http.protocol.Request;
+import dev.spillway.server.http.protocol.Response;
+import dev.spillway.server.http.protocol.Route;
+import dev.spillway.server.http.protocol.ServerContext;
+import dev.spillway.server.http.results.ResultsApi;
+import dev.spillway.server.http.results.WindowCache;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Every operation, with the right that it requires. A test compares it with openapi.yaml. */
+final class RouteTable {
+  private static final int MAX_IGNORED_BODY_BYTES = 1024;
+
+  private final HttpThreads threads;
+  private final IngestApi ingest;
+  private final ResultsApi results;
+  private final CatalogApi catalog;
+  private final StatusApi status;
+  private final ActivityHistory activity;
+  private final MetricsApi metrics;
+
+  RouteTable(
+      HttpSettings settings, NodeService node, HttpThreads threads, PrometheusRegistry registry) {
+    this.threads = threads;
+    WindowCache cache =
+        new WindowCache(
+            node.getResults(),
+            settings.windowCacheBytes(),
+            threads.recentWindowEncoders,
+            threads.backgroundEncoder);
+    ingest = new IngestApi(node, threads.ingestEncoders);
+    results = new ResultsApi(node, cache, threads.virtualThreads);
+    catalog = new CatalogApi(node);
+    status = new StatusApi(node);
+    activity = new ActivityHistory(node);
+    activity.start(threads.eventLoops.next());
+    metrics = new MetricsApi(node, activity, registry);
+    ServerContext.registerGauge(
+        registry, "spillway_http_subscribers", "Open event streams.", results::getSubscriberCount);
+    ServerContext.registerGauge(
+        registry,
+        "spillway_http_window_cache_bytes",
+        "Cached encoded windows.",
+        cache::getMemoryBytes);
+  }
+
+  List<Route> listRoutes() {
+    return List.of(
+        forPost(
+            "/v1/tables/{name}/events", PRODUCE, IngestApi.MAX_BODY_BYTES, ingest::appendEvents),
+        forGet("/v1/tables/{name}", PRODUCE, runBlocking(catalog::getTable)),
+        forGet(
+            "/v1/views/{name}/stream",
+            READ,
+            runBlocking(results::openStream),
+            "from",
+            "key.",
+            "order_by",
+            "limit"),
+        forGet(
+            "/v1/views/{name}/windows/latest",
+            READ,
+            runBlocking(results::getLatestWindow),
+            "key.",
+            "order_by",
+            "limit"),
+        forGet(
+            "/v1/views/{name}/windows",
+            READ,
+            runBlocking(results::getWindows),
+            "from",
+            "to",
+            "max_windows",
+            "key.",
+            "order_by",
+            "limit"),
+        forGet("/v1/dead-letters", READ, runBlocking(results::getRecentDeadLetters), "limit"),
+        forGet("/v1/receipts", READ, runBlocking(results::getRecentReceipts), "limit"),
+        forGet("/v1/catalog", READ, runBlocking(_ -> catalog.getCatalog())),
+        forPost("/v1/explain", READ, CatalogApi.MAX_SQL_BYTES, catalog::explain),
+        forPost("/v1/sql", ADMIN, CatalogApi.MAX_SQL_BYTES, catalog::executeSql),
+        forGet("/v1/status", READ, status::getStatus),
+        forGet("/v1/activity", READ, runBlocking(_ -> activity.getActivity())),
+        forPost("/v1/nodes/{id}/drain", ADMIN, MAX_IGNORED_BODY_BYTES, status::drainNode),
+        forGet("/metrics", READ, runBlocking(_ -> metrics.getMetrics())),
+        forGet("/healthz", null, _ -> status.checkLiveness()),
+        forGet("/readyz", null, _ -> CompletableFuture.completedFuture(status.checkReadiness())),
+        forGet("/openapi.yaml", null, runBlocking(_ -> StaticFiles.getOpenApi())),
+        forGet("/", null, runBlocking(_ -> StaticFiles.getDashboard())),
+        forGet(
+            "/assets/{name}",
+            null,
+            runBlocking(request -> StaticFiles.getAsset(request.getPathParameter()))));
+  }
+
+  private Route.Handler runBlocking(Function<Request, Response> handler) {
+    return request ->
+        CompletableFuture.supplyAsync(() -> handler.apply(request), threads.virtualThreads);
+  }
+}

@@ -1,0 +1,56 @@
+package dev.spillway.server.http.cluster;
+
+import dev.spillway.engine.plan.TableDefinition;
+import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.server.api.ClusterView;
+import dev.spillway.server.http.protocol.ApiException;
+import java.util.List;
+
+/** Resolves names in request paths. A node with a possibly stale catalog answers 503, not 404. */
+public final class CatalogLookup {
+  private CatalogLookup() {}
+
+  /** A known table is returned even while the node is not serving: the append decides. */
+  public static TableDefinition getTable(ClusterView cluster, String name) {
+    return cluster
+        .catalog()
+        .findTable(name)
+        .orElseThrow(
+            () -> {
+              checkServing(cluster);
+              return createNotFound(
+                  "table",
+                  name,
+                  cluster.catalog().tables().stream().map(TableDefinition::name).toList());
+            });
+  }
+
+  public static ViewDefinition getView(ClusterView cluster, String name) {
+    checkServing(cluster);
+    return cluster
+        .catalog()
+        .findView(name)
+        .orElseThrow(
+            () ->
+                createNotFound(
+                    "view",
+                    name,
+                    cluster.catalog().views().stream().map(ViewDefinition::name).toList()));
+  }
+
+  public static void checkServing(ClusterView cluster) {
+    if (!cluster.isServing()) {
+      throw ApiException.forUnavailableNode(
+          "node "
+              + cluster.nodeId()
+              + " is not in contact with the cluster; retry on another node");
+    }
+  }
+
+  private static ApiException createNotFound(String kind, String name, List<String> knownNames) {
+    String known =
+        knownNames.isEmpty() ? "none is defined" : "defined: " + String.join(", ", knownNames);
+    return new ApiException(
+        404, "unknown_" + kind, "no " + kind + " is named '" + name + "'; " + known);
+  }
+}

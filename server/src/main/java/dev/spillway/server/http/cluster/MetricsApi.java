@@ -1,0 +1,95 @@
+package dev.spillway.server.http.cluster;
+
+import dev.spillway.server.api.ClusterStatus;
+import dev.spillway.server.api.ClusterStatus.NodeStatus;
+import dev.spillway.server.api.NodeService;
+import dev.spillway.server.http.protocol.Response;
+import dev.spillway.server.http.protocol.ServerContext;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * {@code GET /metrics}. Adds the cluster-wide figures to what the node's components register; those
+ * are absent while the node is not serving.
+ */
+public final class MetricsApi {
+  private final PrometheusRegistry registry;
+  private final ActivityHistory history;
+  private final PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
+
+  public MetricsApi(NodeService node, ActivityHistory history, PrometheusRegistry registry) {
+    this.registry = registry;
+    this.history = history;
+    ServerContext.registerGauge(
+        registry,
+        "spillway_ready",
+        "1 if /readyz succeeds.",
+        () -> node.getUnreadyReason().isEmpty() ? 1 : 0);
+    addCounter("events_total", "Acknowledged events.", status -> (double) status.eventCount());
+    addCounter(
+        "dead_letters_total",
+        "Published dead letters.",
+        status -> (double) status.deadLetterCount());
+    addGauge(
+        "result_delay_seconds",
+        "Time from a window's end to its publication, in the slowest view.",
+        status -> status.delayMillis() / 1e3);
+    addGauge("workers", "Short-lived workers.", ClusterStatus::workerCount);
+    addGauge("burst_plan", "1 while the plan is reshaped.", status -> status.isReshaped() ? 1 : 0);
+    addGauge("plan_epoch", "Number of plan changes.", status -> (double) status.planEpoch());
+    addGauge("sequencer_leader", "The leader's node index, or -1.", ClusterStatus::sequencerLeader);
+    addNodeGauge("live_nodes", "Live nodes.", member -> member.member().isLive());
+    addNodeGauge("down_nodes", "Nodes that are fenced.", member -> !member.member().isLive());
+    addNodeGauge("full_disks", "Nodes whose disk takes no more input.", NodeStatus::isDiskFull);
+    addNodeGauge(
+        "overloaded_nodes",
+        "Nodes that make the cluster refuse input.",
+        member -> !member.report().overloadReason().isEmpty());
+  }
+
+  public Response getMetrics() {
+    ByteArrayOutputStream text = new ByteArrayOutputStream();
+    try {
+      writer.write(text, registry.scrape());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return Response.ofBytes(writer.getContentType(), text.toByteArray());
+  }
+
+  private void addNodeGauge(String name, String help, Predicate<NodeStatus> isCounted) {
+    addGauge(name, help, status -> (double) status.nodes().stream().filter(isCounted).count());
+  }
+
+  private void addGauge(String name, String help, ToDoubleFunction<ClusterStatus> value) {
+    GaugeWithCallback.builder()
+        .name("spillway_cluster_" + name)
+        .help(help)
+        .callback(
+            callback ->
+                findStatus().ifPresent(status -> callback.call(value.applyAsDouble(status))))
+        .register(registry);
+  }
+
+  private void addCounter(String name, String help, ToDoubleFunction<ClusterStatus> value) {
+    CounterWithCallback.builder()
+        .name("spillway_cluster_" + name)
+        .help(help)
+        .callback(
+            callback ->
+                findStatus().ifPresent(status -> callback.call(value.applyAsDouble(status))))
+        .register(registry);
+  }
+
+  private Optional<ClusterStatus> findStatus() {
+    return Optional.ofNullable(history.getLatestStatus());
+  }
+}

@@ -1,0 +1,113 @@
+package dev.spillway.server.http.cluster;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.spillway.log.state.Member;
+import dev.spillway.log.state.NodeReport;
+import dev.spillway.server.api.ClusterStatus;
+import dev.spillway.server.api.ClusterStatus.NodeStatus;
+import dev.spillway.server.api.ClusterView;
+import dev.spillway.server.api.NodeService;
+import dev.spillway.server.http.protocol.ApiException;
+import dev.spillway.server.http.protocol.Json;
+import dev.spillway.server.http.protocol.Request;
+import dev.spillway.server.http.protocol.Response;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Cluster state, probes and draining. */
+public final class StatusApi {
+  private static final long STATUS_TIMEOUT_SECONDS = 5;
+
+  private final NodeService node;
+
+  public StatusApi(NodeService node) {
+    this.node = node;
+  }
+
+  /** Answers also while the node is not serving, when an operator needs it most. */
+  public CompletableFuture<Response> getStatus(Request request) {
+    return requestStatus()
+        .thenApplyAsync(
+            status -> Response.ofJson(200, describeStatus(status)), request.getEventLoop());
+  }
+
+  /** The round trip through the main loop shows that the process is not stuck. */
+  public CompletableFuture<Response> checkLiveness() {
+    return requestStatus().thenApply(_ -> Response.ofText(200, "ok"));
+  }
+
+  public Response checkReadiness() {
+    return node.getUnreadyReason()
+        .map(reason -> Response.ofText(503, reason))
+        .orElseGet(() -> Response.ofText(200, "ok"));
+  }
+
+  public CompletableFuture<Response> drainNode(Request request) {
+    int nodeId =
+        Request.parseInt("the node id", request.getPathParameter(), 0, Integer.MAX_VALUE);
+    ClusterView cluster = node.getCluster();
+    CatalogLookup.checkServing(cluster);
+    if (cluster.membership().findByNodeId(nodeId).isEmpty()) {
+      throw new ApiException(404, "unknown_node", "the cluster has no node " + nodeId);
+    }
+    return node.drainNode(nodeId)
+        .thenApply(
+            isDraining -> {
+              if (!isDraining) {
+                throw new ApiException(409, "last_node", "node " + nodeId + " is the last node");
+              }
+              return Response.ofJson(
+                  202, Json.createObject().put("id", nodeId).put("state", "draining"));
+            });
+  }
+
+  private CompletableFuture<ClusterStatus> requestStatus() {
+    return node.getStatus().orTimeout(STATUS_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  private ObjectNode describeStatus(ClusterStatus status) {
+    ClusterView cluster = node.getCluster();
+    ObjectNode json =
+        Json.createObject()
+            .put("node", status.nodeId())
+            .put("serving", cluster.isServing())
+            .put("time", Json.formatTime(status.timeMillis()))
+            .put(
+                "sequencer_leader",
+                status.sequencerLeader() < 0 ? null : Integer.valueOf(status.sequencerLeader()))
+            .put("plan", status.isReshaped() ? "burst" : "steady")
+            .put("plan_epoch", status.planEpoch())
+            .put("worker_count", status.workerCount())
+            .put("key_group_count", cluster.settings().keyGroupCount())
+            .put("event_count", status.eventCount())
+            .put("dead_letter_count", status.deadLetterCount())
+            .put("delay_ms", status.delayMillis());
+    json.putArray("nodes").addAll(status.nodes().stream().map(StatusApi::describeNode).toList());
+    return json;
+  }
+
+  private static ObjectNode describeNode(NodeStatus status) {
+    Member member = status.member();
+    NodeReport report = status.report();
+    return Json.createObject()
+        .put("id", member.nodeId())
+        .put("state", getStateName(member))
+        .put("since", Json.formatTime(member.sinceMillis()))
+        .put("voter", status.isVoter())
+        .put("http_address", member.addresses().http().toString())
+        .put("kafka_address", member.addresses().kafka().toString())
+        .put("plan", report.isReshaped() ? "burst" : "steady")
+        .put("worker_count", report.workerCount())
+        .put("backlog_ms", report.backlogMillis())
+        .put("event_count", status.eventCount())
+        .put("disk_full", status.isDiskFull())
+        .put("overload_reason", report.overloadReason().isEmpty() ? null : report.overloadReason());
+  }
+
+  static String getStateName(Member member) {
+    if (!member.isLive()) {
+      return "down";
+    }
+    return member.isDraining() ? "draining" : "live";
+  }
+}

@@ -1,0 +1,2 @@
+/** Status, catalog, DDL and metrics. */
+package dev.spillway.server.http.cluster;

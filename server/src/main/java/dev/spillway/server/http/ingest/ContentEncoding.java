@@ -1,0 +1,83 @@
+package dev.spillway.server.http.ingest;
+
+import com.github.luben.zstd.RecyclingBufferPool;
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import dev.spillway.server.http.protocol.ApiException;
+import java.io.ByteArrayInputStream;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Locale;
+import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
+
+/** The compression of a request body. */
+enum ContentEncoding {
+  IDENTITY,
+  GZIP,
+  ZSTD;
+
+  private static final int GZIP_BUFFER_BYTES = 8192;
+
+  /** A zstd frame declares how much memory its decoder allocates; this caps that at 16 MiB. */
+  private static final int MAX_ZSTD_WINDOW_LOG = 24;
+
+  static ContentEncoding parse(@Nullable String header) {
+    return switch (header == null ? "" : header.toLowerCase(Locale.ROOT)) {
+      case "", "identity" -> IDENTITY;
+      case "gzip", "x-gzip" -> GZIP;
+      case "zstd" -> ZSTD;
+      default ->
+          throw new ApiException(
+              415,
+              "unsupported_encoding",
+              "Content-Encoding must be gzip or zstd, but is '" + header + "'");
+    };
+  }
+
+  /** Returns the decompressed body. Reading fails once it has produced {@code maxBytes}. */
+  InputStream open(byte[] body, int maxBytes) throws IOException {
+    InputStream raw = new ByteArrayInputStream(body);
+    return switch (this) {
+      case IDENTITY -> raw;
+      case GZIP -> new BoundedInputStream(new GZIPInputStream(raw, GZIP_BUFFER_BYTES), maxBytes);
+      case ZSTD ->
+          new BoundedInputStream(
+              new ZstdInputStreamNoFinalizer(raw, RecyclingBufferPool.INSTANCE)
+                  .setLongMax(MAX_ZSTD_WINDOW_LOG),
+              maxBytes);
+    };
+  }
+
+  private static final class BoundedInputStream extends FilterInputStream {
+    private final int maxBytes;
+    private long byteCount;
+
+    BoundedInputStream(InputStream input, int maxBytes) {
+      super(input);
+      this.maxBytes = maxBytes;
+    }
+
+    @Override
+    public int read() throws IOException {
+      int value = in.read();
+      countBytes(value < 0 ? 0 : 1);
+      return value;
+    }
+
+    @Override
+    public int read(byte[] buffer, int offset, int length) throws IOException {
+      int readCount = in.read(buffer, offset, length);
+      countBytes(Math.max(0, readCount));
+      return readCount;
+    }
+
+    private void countBytes(int count) throws IOException {
+      byteCount += count;
+      if (byteCount > maxBytes) {
+        throw new EventReader.SizeLimitException(
+            "the decompressed body exceeds the limit of " + maxBytes + " bytes");
+      }
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package dev.spillway.server.http.ingest;
+
+import dev.spillway.engine.plan.TableDefinition;
+import dev.spillway.log.ProducerBatch;
+import dev.spillway.log.state.AppendResult;
+import dev.spillway.log.state.ProducerKey;
+import dev.spillway.server.api.NodeService;
+import dev.spillway.server.http.cluster.CatalogLookup;
+import dev.spillway.server.http.protocol.ApiException;
+import dev.spillway.server.http.protocol.Json;
+import dev.spillway.server.http.protocol.Quota;
+import dev.spillway.server.http.protocol.Request;
+import dev.spillway.server.http.protocol.Response;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** {@code POST /v1/tables/{name}/events}. */
+public final class IngestApi {
+  /** The limit of a body, both as sent and decompressed. */
+  public static final int MAX_BODY_BYTES = 16 << 20;
+
+  /** A larger or compressed body could hold up the other connections of its event loop. */
+  private static final int MAX_EVENT_LOOP_BODY_BYTES = 32 * 1024;
+
+  private static final int MAX_QUEUED_ENCODINGS = 2048;
+  private static final int MAX_IDENTIFIER_LENGTH = 256;
+  private static final int PARTITION = 0;
+
+  private final NodeService node;
+  private final Executor encoders;
+  private final Quota queuedEncodings = new Quota(MAX_QUEUED_ENCODINGS);
+
+  public IngestApi(NodeService node, Executor encoders) {
+    this.node = node;
+    this.encoders = encoders;
+  }
+
+  public CompletableFuture<Response> appendEvents(Request request) {
+    TableDefinition table = CatalogLookup.getTable(node.getCluster(), request.getPathParameter());
+    ProducerKey key = parseProducerKey(request, table);
+    ContentEncoding encoding =
+        ContentEncoding.parse(request.getHeader(HttpHeaderNames.CONTENT_ENCODING));
+    if (encoding == ContentEncoding.IDENTITY
+        && request.getBody().length <= MAX_EVENT_LOOP_BODY_BYTES) {
+      return appendBatch(request, table, key, encodeEvents(request, encoding));
+    }
+    if (!queuedEncodings.tryAcquire(1)) {
+      throw ApiException.forOverload(MAX_QUEUED_ENCODINGS + " requests are waiting to be decoded");
+    }
+    return CompletableFuture.supplyAsync(() -> encodeEvents(request, encoding), encoders)
+        .whenComplete((_, _) -> queuedEncodings.release(1))
+        .thenCompose(events -> appendBatch(request, table, key, events));
+  }
+
+  private CompletableFuture<Response> appendBatch(
+      Request request, TableDefinition table, ProducerKey key, EventBatch events) {
+    int eventCount = events.eventCount();
+    ProducerBatch batch =
+        new ProducerBatch(table.id(), PARTITION, key, eventCount, events.digest(), events.batch());
+    // The verdict arrives on the main loop, which must not spend time on JSON.
+    return node.append(batch)
+        .thenApplyAsync(result -> createResponse(result, eventCount), request.getEventLoop());
+  }
+
+  private static EventBatch encodeEvents(Request request, ContentEncoding encoding) {
+    String contentType =
+        Objects.requireNonNullElse(request.getHeader(HttpHeaderNames.CONTENT_TYPE), "")
+            .toLowerCase(Locale.ROOT);
+    boolean isDeclaredLines = contentType.contains("ndjson") || contentType.contains("jsonl");
+    try (InputStream input = encoding.open(request.getBody(), MAX_BODY_BYTES)) {
+      EventBatch events =
+          EventBatch.encode(
+              isDeclaredLines ? EventReader.forLines(input) : EventReader.detectFormat(input));
+      if (events.eventCount() == 0) {
+        throw ApiException.forInvalidRequest("the body holds no events");
+      }
+      return events;
+    } catch (EventReader.SizeLimitException e) {
+      throw ApiException.forOversizedRequest(e.getMessage() + "; nothing was stored");
+    } catch (IOException e) {
+      String cause = Objects.requireNonNullElse(e.getMessage(), "it is truncated");
+      throw new ApiException(
+          400, "invalid_body", "cannot read the body: " + cause + "; nothing was stored");
+    }
+  }
+
+  private static ProducerKey parseProducerKey(Request request, TableDefinition table) {
+    String idempotencyKey = getIdentifier(request, "Idempotency-Key");
+    String producerId = getIdentifier(request, "Producer-Id");
+    String sequence = request.getHeader("Producer-Sequence");
+    if ((producerId == null) != (sequence == null)) {
+      throw ApiException.forInvalidRequest(
+          "Producer-Id and Producer-Sequence must be sent together");
+    }
+    if (producerId != null && sequence != null) {
+      if (idempotencyKey != null) {
+        throw ApiException.forInvalidRequest(
+            "send either Idempotency-Key or Producer-Id, not both");
+      }
+      return ProducerKey.forSequence(
+          producerId, Request.parseInt("Producer-Sequence", sequence, 0, Integer.MAX_VALUE));
+    }
+    if (idempotencyKey != null) {
+      return ProducerKey.forIdempotencyKey(idempotencyKey);
+    }
+    if (table.atLeastOnce()) {
+      return ProducerKey.ANONYMOUS;
+    }
+    throw new ApiException(
+        400,
+        "idempotency_required",
+        "a retry of this request could be counted twice: send Idempotency-Key, or Producer-Id with"
+            + " Producer-Sequence, or create the table with 'delivery' = 'at-least-once'");
+  }
+
+  private static @Nullable String getIdentifier(Request request, String header) {
+    String value = request.getHeader(header);
+    if (value != null && (value.isEmpty() || value.length() > MAX_IDENTIFIER_LENGTH)) {
+      throw ApiException.forInvalidRequest(
+          "%s must have 1 to %s characters, but has %s"
+              .formatted(header, MAX_IDENTIFIER_LENGTH, value.length()));
+    }
+    return value;
+  }
+
+  private static Response createResponse(AppendResult result, int eventCount) {
+    String message = result.message();
+    return switch (result.status()) {
+      case COMMITTED, DUPLICATE ->
+          Response.ofJson(
+              200,
+              Json.createObject()
+                  .put("event_count", eventCount)
+                  .put("arrival_time", Json.formatTime(result.arrivalMillis()))
+                  .put("base_offset", result.baseOffset())
+                  .put("duplicate", result.status() == AppendResult.Status.DUPLICATE));
+      case REFUSED -> ApiException.forOverload(message).toResponse();
+      case UNAVAILABLE -> ApiException.forUnavailableNode(message).toResponse();
+      case UNKNOWN_TABLE -> new ApiException(404, "unknown_table", message).toResponse();
+      case CONFLICT -> new ApiException(409, "content_mismatch", message).toResponse();
+      case SEQUENCE_GAP, OUT_OF_ORDER ->
+          new ApiException(409, "sequence_gap", message).toResponse();
+      case OLD_DUPLICATE, STALE_EPOCH ->
+          new ApiException(409, "sequence_too_old", message).toResponse();
+      case UNKNOWN_PRODUCER -> new ApiException(409, "unknown_producer", message).toResponse();
+    };
+  }
+}

@@ -1,0 +1,140 @@
+package dev.spillway.server.http.ingest;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Returns the non-blank lines of the input, trimmed, without decoding them. A byte order mark is
+ * skipped on any line, because concatenated files have one each.
+ */
+final class LineReader implements EventReader {
+  private static final int MIN_BUFFER_BYTES = 512;
+  private static final int STREAMING_BUFFER_BYTES = 64 * 1024;
+  private static final int MAX_PEEK_BYTES = STREAMING_BUFFER_BYTES;
+  private static final byte[] BYTE_ORDER_MARK = HexFormat.of().parseHex("efbbbf");
+
+  /** UTF-16 and UTF-32 byte order marks, and the gzip and zstd magic numbers. */
+  private static final List<byte[]> BINARY_PREFIXES =
+      List.of("fffe", "feff", "1f8b", "28b5").stream().map(HexFormat.of()::parseHex).toList();
+
+  private final InputStream input;
+  private byte[] buffer;
+  private int position;
+  private int limit;
+  private long lineNumber = 1;
+
+  LineReader(InputStream input) throws IOException {
+    this.input = input;
+    boolean isInMemory = input instanceof ByteArrayInputStream;
+    buffer =
+        new byte
+            [isInMemory
+                ? Math.clamp(input.available() + 1L, MIN_BUFFER_BYTES, STREAMING_BUFFER_BYTES)
+                : STREAMING_BUFFER_BYTES];
+    boolean hasNulByte = ensureBuffered(2) && (buffer[0] == 0 || buffer[1] == 0);
+    if (hasNulByte || BINARY_PREFIXES.stream().anyMatch(this::startsWith)) {
+      throw new IOException("the input is not UTF-8 text; it looks like UTF-16 or compressed data");
+    }
+  }
+
+  @Override
+  public @Nullable ByteBuffer readEvent() throws IOException {
+    skipWhitespace();
+    int length = findLineLength(MAX_EVENT_BYTES);
+    if (length > MAX_EVENT_BYTES) {
+      throw new SizeLimitException(
+          "line " + lineNumber + " exceeds the limit of " + MAX_EVENT_BYTES + " bytes per event");
+    }
+    ByteBuffer line = wrapTrimmed(length);
+    position += length;
+    return length == 0 ? null : line;
+  }
+
+  @Override
+  public long getLineNumber() {
+    return lineNumber;
+  }
+
+  /** Returns the next non-blank line, or a long prefix of it, without consuming it. */
+  ByteBuffer peekLine() throws IOException {
+    skipWhitespace();
+    return wrapTrimmed(findLineLength(MAX_PEEK_BYTES));
+  }
+
+  InputStream getRemainingInput() {
+    return new SequenceInputStream(
+        new ByteArrayInputStream(buffer, position, limit - position), input);
+  }
+
+  private ByteBuffer wrapTrimmed(int length) {
+    int end = position + length;
+    while (end > position && isWhitespace(buffer[end - 1])) {
+      end--;
+    }
+    return ByteBuffer.wrap(buffer, position, end - position);
+  }
+
+  private void skipWhitespace() throws IOException {
+    while (ensureBuffered(1)) {
+      if (isWhitespace(buffer[position])) {
+        lineNumber += buffer[position++] == '\n' ? 1 : 0;
+      } else if (buffer[position] == BYTE_ORDER_MARK[0]
+          && ensureBuffered(BYTE_ORDER_MARK.length)
+          && startsWith(BYTE_ORDER_MARK)) {
+        position += BYTE_ORDER_MARK.length;
+      } else {
+        return;
+      }
+    }
+  }
+
+  /** Stops reading as soon as the line is longer than {@code maxLength}. */
+  private int findLineLength(int maxLength) throws IOException {
+    int length = 0;
+    while (length <= maxLength && ensureBuffered(length + 1)) {
+      for (int i = position + length; i < limit; i++) {
+        if (buffer[i] == '\n' || buffer[i] == '\r') {
+          return i - position;
+        }
+      }
+      length = limit - position;
+    }
+    return length;
+  }
+
+  /** Returns false if the input ends before {@code count} unconsumed bytes are buffered. */
+  private boolean ensureBuffered(int count) throws IOException {
+    while (limit - position < count) {
+      if (limit == buffer.length) {
+        int capacity = position == 0 ? 2 * buffer.length : buffer.length;
+        byte[] target = capacity == buffer.length ? buffer : new byte[capacity];
+        System.arraycopy(buffer, position, target, 0, limit - position);
+        buffer = target;
+        limit -= position;
+        position = 0;
+      }
+      int readCount = input.read(buffer, limit, buffer.length - limit);
+      if (readCount < 0) {
+        return false;
+      }
+      limit += readCount;
+    }
+    return true;
+  }
+
+  private boolean startsWith(byte[] prefix) {
+    int end = position + prefix.length;
+    return end <= limit && Arrays.equals(buffer, position, end, prefix, 0, prefix.length);
+  }
+
+  private static boolean isWhitespace(byte value) {
+    return value == ' ' || value == '\t' || value == '\r' || value == '\n';
+  }
+}

@@ -1,0 +1,254 @@
+package dev.spillway.server.http.protocol;
+
+import dev.spillway.server.api.ClientSecurity.Right;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
+import io.netty.util.concurrent.Future;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves the requests of one connection, one at a time, on its event loop. Pipelined requests wait
+ * with reading suspended, so responses keep their order and at most one socket read is queued.
+ */
+public final class HttpConnection extends ChannelInboundHandlerAdapter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
+  private static final Duration LINGER_TIMEOUT = Duration.ofSeconds(2);
+  private static final String UNMATCHED_ROUTE = "unmatched";
+  private static final int MAX_QUEUED_MESSAGES = 4096;
+
+  private enum State {
+    READING,
+    RESPONDING,
+    /** Rejected early. Closing with unread input would reset the socket and lose the response. */
+    DISCARDING
+  }
+
+  private record Exchange(HttpRequest head, Router.Match match, RequestBody body) {}
+
+  private final ServerContext server;
+  private final Queue<HttpObject> queuedMessages = new ArrayDeque<>();
+  private State state = State.READING;
+  private boolean isAdmitted;
+  private @Nullable Exchange receiving;
+  private @Nullable Future<?> closeTimer;
+  private String routePath = UNMATCHED_ROUTE;
+  private long requestStartNanos;
+
+  public HttpConnection(ServerContext server) {
+    this.server = server;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    isAdmitted = server.connections.tryAcquire(1);
+    scheduleClose(context, isAdmitted ? server.limits.idleTimeout() : LINGER_TIMEOUT);
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (isAdmitted) {
+      server.connections.release(1);
+    }
+    state = State.DISCARDING;
+    cancelClose();
+    releaseBody();
+    queuedMessages.forEach(ReferenceCountUtil::release);
+    queuedMessages.clear();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (state != State.RESPONDING) {
+      processMessage(context, (HttpObject) message);
+      return;
+    }
+    queuedMessages.add((HttpObject) message);
+    context.channel().config().setAutoRead(false);
+    if (queuedMessages.size() > MAX_QUEUED_MESSAGES) {
+      var _ = context.close();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!(cause instanceof IOException || cause instanceof DecoderException)) {
+      LOGGER.warn("Closing the HTTP connection from {}", context.channel().remoteAddress(), cause);
+    }
+    var _ = context.close();
+  }
+
+  private void processMessage(ChannelHandlerContext context, HttpObject message) {
+    try {
+      if (state == State.DISCARDING) {
+        return;
+      }
+      if (message instanceof HttpRequest head) {
+        beginRequest(context, head);
+      }
+      if (message instanceof HttpContent content && receiving != null) {
+        checkDecoded(content);
+        receiving.body().append(content.content());
+        if (content instanceof LastHttpContent) {
+          dispatchRequest(context, receiving);
+        }
+      }
+    } catch (ApiException e) {
+      rejectRequest(context, e);
+    } finally {
+      ReferenceCountUtil.release(message);
+    }
+  }
+
+  private void beginRequest(ChannelHandlerContext context, HttpRequest head) {
+    requestStartNanos = System.nanoTime();
+    routePath = UNMATCHED_ROUTE;
+    checkDecoded(head);
+    if (!isAdmitted) {
+      throw ApiException.forUnavailableNode(
+          "the node is at its limit of " + server.limits.maxConnections() + " HTTP connections");
+    }
+    Router.Match match = server.router.match(head);
+    routePath = match.route().path();
+    Right right = match.route().right();
+    if (right != null) {
+      server.accessControl.authorize(head.headers(), right);
+    }
+    long declaredLength = HttpUtil.getContentLength(head, -1L);
+    RequestBody body =
+        new RequestBody(server.bodyBytes, match.route().maxBodyBytes(), declaredLength);
+    receiving = new Exchange(head, match, body);
+    scheduleClose(context, server.limits.idleTimeout());
+    if (HttpUtil.is100ContinueExpected(head)) {
+      var _ =
+          context.writeAndFlush(
+              new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+  }
+
+  private static void checkDecoded(HttpObject message) {
+    Throwable cause = message.decoderResult().cause();
+    if (cause instanceof TooLongFrameException) {
+      throw new ApiException(431, "too_large", String.valueOf(cause.getMessage()));
+    }
+    if (cause != null) {
+      throw ApiException.forInvalidRequest("malformed HTTP request: " + cause.getMessage());
+    }
+  }
+
+  private void dispatchRequest(ChannelHandlerContext context, Exchange exchange) {
+    receiving = null;
+    state = State.RESPONDING;
+    cancelClose();
+    server.pendingRequestCount.incrementAndGet();
+    var _ =
+        callHandler(context, exchange)
+            .exceptionally(failure -> ApiException.from(failure).toResponse())
+            .thenAcceptAsync(response -> respond(context, exchange, response), context.executor());
+  }
+
+  private static CompletableFuture<Response> callHandler(
+      ChannelHandlerContext context, Exchange exchange) {
+    Router.Match match = exchange.match();
+    byte[] body = exchange.body().toArray();
+    try {
+      return match
+          .route()
+          .handler()
+          .handle(
+              new Request(
+                  match.pathParameter(),
+                  match.query(),
+                  exchange.head().headers(),
+                  body,
+                  context.executor()));
+    } catch (RuntimeException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private void respond(ChannelHandlerContext context, Exchange exchange, Response response) {
+    exchange.body().release();
+    server.pendingRequestCount.decrementAndGet();
+    server.recordResponse(routePath, response.status, System.nanoTime() - requestStartNanos);
+    if (state != State.RESPONDING) {
+      return;
+    }
+    HttpRequest head = exchange.head();
+    boolean isChunkable = head.protocolVersion().equals(HttpVersion.HTTP_1_1);
+    boolean isStreamed = response.bodyWriter != null && !head.method().equals(HttpMethod.HEAD);
+    boolean keepAlive = HttpUtil.isKeepAlive(head) && (isChunkable || !isStreamed);
+    Future<?> sent;
+    if (isStreamed) {
+      sent =
+          ResponseSender.sendStreamed(context.channel(), server, response, isChunkable, keepAlive);
+    } else {
+      scheduleClose(context, server.limits.idleTimeout());
+      sent = ResponseSender.sendComplete(context.channel(), response, keepAlive);
+    }
+    sent.addListener(result -> finishResponse(context, keepAlive && result.isSuccess()));
+  }
+
+  private void finishResponse(ChannelHandlerContext context, boolean isReusable) {
+    if (!isReusable || state != State.RESPONDING) {
+      var _ = context.close();
+      return;
+    }
+    state = State.READING;
+    if (closeTimer == null) {
+      scheduleClose(context, server.limits.idleTimeout());
+    }
+    while (state != State.RESPONDING && !queuedMessages.isEmpty()) {
+      processMessage(context, queuedMessages.remove());
+    }
+    context.channel().config().setAutoRead(queuedMessages.isEmpty());
+  }
+
+  private void rejectRequest(ChannelHandlerContext context, ApiException error) {
+    releaseBody();
+    state = State.DISCARDING;
+    Response response = error.toResponse();
+    server.recordResponse(routePath, response.status, System.nanoTime() - requestStartNanos);
+    var _ = ResponseSender.sendComplete(context.channel(), response, false);
+    scheduleClose(context, LINGER_TIMEOUT);
+  }
+
+  private void releaseBody() {
+    if (receiving != null) {
+      receiving.body().release();
+      receiving = null;
+    }
+  }
+
+  private void scheduleClose(ChannelHandlerContext context, Duration timeout) {
+    cancelClose();
+    closeTimer =
+        context.executor().schedule(() -> context.close(), timeout.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  private void cancelClose() {
+    if (closeTimer != null) {
+      closeTimer.cancel(false);
+      closeTimer = null;
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package dev.spillway.server.http.protocol;
+
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+
+/** Collects one request's body, charging the endpoint's quota only as bytes really arrive. */
+final class RequestBody {
+  private final Quota quota;
+  private final int maxBytes;
+  private byte[] bytes = new byte[0];
+  private int length;
+
+  /** Rejects a body whose {@code declaredLength}, or -1 if chunked, exceeds {@code maxBytes}. */
+  RequestBody(Quota quota, int maxBytes, long declaredLength) {
+    this.quota = quota;
+    checkLength(declaredLength, maxBytes);
+    this.maxBytes = declaredLength < 0 ? maxBytes : (int) declaredLength;
+  }
+
+  void append(ByteBuf content) {
+    int contentLength = content.readableBytes();
+    checkLength((long) length + contentLength, maxBytes);
+    if (length + contentLength > bytes.length) {
+      int capacity = Math.clamp(4L * bytes.length, length + contentLength, maxBytes);
+      if (!quota.tryAcquire(capacity - bytes.length)) {
+        throw ApiException.forOverload("the node's memory for request bodies is exhausted");
+      }
+      bytes = Arrays.copyOf(bytes, capacity);
+    }
+    content.readBytes(bytes, length, contentLength);
+    length += contentLength;
+  }
+
+  byte[] toArray() {
+    return length == bytes.length ? bytes : Arrays.copyOf(bytes, length);
+  }
+
+  void release() {
+    quota.release(bytes.length);
+    bytes = new byte[0];
+    length = 0;
+  }
+
+  private static void checkLength(long length, int maxBytes) {
+    if (length > maxBytes) {
+      throw ApiException.forOversizedRequest(
+          "the body exceeds the limit of " + maxBytes + " bytes");
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package dev.spillway.server.http.protocol;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPromise;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.io.IOException;
+import java.util.Objects;
+
+/** Writes responses to a channel. Each future completes when the whole response is written. */
+final class ResponseSender {
+  /** Without a cap, the kernel grows the buffer of each stalled subscriber to several megabytes. */
+  private static final int STREAM_SEND_BUFFER_BYTES = 256 * 1024;
+
+  private ResponseSender() {}
+
+  static ChannelFuture sendComplete(Channel channel, Response response, boolean keepAlive) {
+    setConnectionHeader(response, keepAlive);
+    response.headers.setInt(HttpHeaderNames.CONTENT_LENGTH, response.content.length);
+    return channel.writeAndFlush(
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.valueOf(response.status),
+            Unpooled.wrappedBuffer(response.content),
+            response.headers,
+            EmptyHttpHeaders.INSTANCE));
+  }
+
+  static ChannelFuture sendStreamed(
+      Channel channel,
+      ServerContext server,
+      Response response,
+      boolean isChunked,
+      boolean keepAlive) {
+    setConnectionHeader(response, keepAlive);
+    if (isChunked) {
+      response.headers.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+    }
+    channel.config().setOption(ChannelOption.SO_SNDBUF, STREAM_SEND_BUFFER_BYTES);
+    HttpResponseStatus status = HttpResponseStatus.valueOf(response.status);
+    var _ =
+        channel.writeAndFlush(
+            new DefaultHttpResponse(HttpVersion.HTTP_1_1, status, response.headers));
+    Response.BodyWriter writer = Objects.requireNonNull(response.bodyWriter);
+    ChannelPromise sent = channel.newPromise();
+    server.virtualThreads.execute(() -> runWriter(channel, server, writer, sent));
+    return sent;
+  }
+
+  private static void runWriter(
+      Channel channel, ServerContext server, Response.BodyWriter writer, ChannelPromise sent) {
+    BodyOutput output = new BodyOutput(channel, server.limits.idleTimeout());
+    try {
+      writer.writeBody(output);
+      output.flush();
+      output.send(LastHttpContent.EMPTY_LAST_CONTENT);
+      output.flush();
+      sent.trySuccess();
+    } catch (BodyOutput.StalledClientException e) {
+      server.stalledClients.inc();
+      sent.tryFailure(e);
+    } catch (IOException | InterruptedException e) {
+      sent.tryFailure(e);
+    } catch (RuntimeException | Error e) {
+      sent.tryFailure(ApiException.from(e));
+    } finally {
+      output.releaseBuffer();
+    }
+  }
+
+  private static void setConnectionHeader(Response response, boolean keepAlive) {
+    response.headers.set(
+        HttpHeaderNames.CONNECTION,
+        keepAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
+  }
+}

@@ -1,0 +1,44 @@
+package dev.spillway.server.http.results;
+
+import dev.spillway.server.http.protocol.ApiException;
+import dev.spillway.server.http.protocol.Request;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Where a subscription continues; valid on every node. The stream id tells a view from an earlier
+ * one of the same name.
+ *
+ * @param position the next window's start in a view, or the next row's offset in a system stream
+ */
+record EventId(int streamId, long position) {
+  private static final Pattern SYNTAX = Pattern.compile("(-?[0-9]{1,9}):([0-9]{1,18})");
+
+  /** Returns the position in the request's {@code Last-Event-ID}, if it has one. */
+  static Optional<Long> findResumePosition(Request request, int streamId) {
+    String header = request.getHeader("Last-Event-ID");
+    if (header == null || header.isEmpty()) {
+      return Optional.empty();
+    }
+    Matcher matcher = SYNTAX.matcher(header);
+    if (!matcher.matches()) {
+      throw ApiException.forInvalidRequest(
+          "Last-Event-ID '" + header + "' is not the id of an event");
+    }
+    if (Integer.parseInt(matcher.group(1)) != streamId) {
+      throw new ApiException(
+          410,
+          "view_dropped",
+          "Last-Event-ID '"
+              + header
+              + "' belongs to another view, or to a dropped one of this name");
+    }
+    return Optional.of(Long.parseLong(matcher.group(2)));
+  }
+
+  /** Returns the event's {@code id} line. */
+  String formatField() {
+    return "id: " + streamId + ":" + position + "\n";
+  }
+}

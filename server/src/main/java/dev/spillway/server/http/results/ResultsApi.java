@@ -1,0 +1,202 @@
+package dev.spillway.server.http.results;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.server.api.NodeService;
+import dev.spillway.server.api.ResultStreams;
+import dev.spillway.server.api.ResultStreams.OffsetRange;
+import dev.spillway.server.api.ResultStreams.TimedOffset;
+import dev.spillway.server.api.ResultStreams.Window;
+import dev.spillway.server.api.ResultStreams.WindowPage;
+import dev.spillway.server.api.ResultStreams.WindowRange;
+import dev.spillway.server.http.cluster.CatalogLookup;
+import dev.spillway.server.http.protocol.ApiException;
+import dev.spillway.server.http.protocol.Json;
+import dev.spillway.server.http.protocol.Request;
+import dev.spillway.server.http.protocol.Response;
+import java.util.List;
+import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** The read operations on views and system streams. Every handler blocks. */
+public final class ResultsApi {
+  private static final String DEAD_LETTERS = "dead_letters";
+  private static final String WINDOW_RECEIPTS = "window_receipts";
+  private static final Map<String, Integer> SYSTEM_STREAM_IDS =
+      Map.of(
+          DEAD_LETTERS, ResultStreams.DEAD_LETTERS, WINDOW_RECEIPTS, ResultStreams.WINDOW_RECEIPTS);
+  private static final int MAX_WINDOWS_PER_PAGE = 1000;
+  private static final int DEFAULT_RECENT_ROWS = 100;
+  private static final int MAX_RECENT_ROWS = 10_000;
+
+  private final NodeService node;
+  private final ResultStreams results;
+  private final WindowCache cache;
+  private final PublicationFeed feed;
+  private final AtomicInteger subscriberCount = new AtomicInteger();
+
+  public ResultsApi(NodeService node, WindowCache cache, Executor virtualThreads) {
+    this.node = node;
+    this.results = node.getResults();
+    this.cache = cache;
+    this.feed = new PublicationFeed(results, virtualThreads);
+  }
+
+  public int getSubscriberCount() {
+    return subscriberCount.get();
+  }
+
+  public Response openStream(Request request) {
+    Integer systemStreamId = SYSTEM_STREAM_IDS.get(request.getPathParameter());
+    Subscription.Cursor cursor =
+        systemStreamId == null ? openWindowCursor(request) : openRowCursor(request, systemStreamId);
+    Response.BodyWriter writer =
+        output -> {
+          subscriberCount.incrementAndGet();
+          try {
+            new Subscription(node, feed, cursor).writeBody(output);
+          } finally {
+            subscriberCount.decrementAndGet();
+          }
+        };
+    return Response.ofStream("text/event-stream", writer).withHeader("x-accel-buffering", "no");
+  }
+
+  public Response getLatestWindow(Request request) {
+    ViewDefinition view = getView(request);
+    WindowWriter writer = new WindowWriter(cache, view, RowQuery.parse(request, view));
+    WindowPage page = listWindows(view, getRange(view).endMillis() - view.windowMillis(), 1);
+    if (page.windows().isEmpty()) {
+      throw new ApiException(
+          404, "no_window", "view " + view.name() + " has no complete window yet");
+    }
+    WindowWriter.PreparedWindow window =
+        writer.prepareWindow(page.windows().getFirst(), page.range());
+    return Response.ofStream(
+        Response.JSON_TYPE,
+        output -> {
+          window.writeTo(output);
+          output.write("\n");
+        });
+  }
+
+  public Response getWindows(Request request) {
+    ViewDefinition view = getView(request);
+    WindowWriter writer = new WindowWriter(cache, view, RowQuery.parse(request, view));
+    long fromMillis = request.findTimeParameter("from").orElse(0L);
+    long toMillis = request.findTimeParameter("to").orElse(Long.MAX_VALUE);
+    if (toMillis < fromMillis) {
+      throw ApiException.forInvalidRequest("parameter to is earlier than parameter from");
+    }
+    int maxWindowCount =
+        request
+            .findIntParameter("max_windows", 1, MAX_WINDOWS_PER_PAGE)
+            .orElse(MAX_WINDOWS_PER_PAGE);
+    WindowPage page = listWindows(view, alignToWindow(view, fromMillis), maxWindowCount + 1);
+    List<Window> windows =
+        page.windows().stream().filter(window -> window.startMillis() < toMillis).toList();
+    boolean hasMore = windows.size() > maxWindowCount;
+    ObjectNode header =
+        Json.createObject()
+            .put("view", view.name())
+            .put("retained_from", Json.formatTime(page.range().startMillis()))
+            .put("published_to", Json.formatTime(page.range().endMillis()))
+            .put("next_from", hasMore ? Json.formatTime(windows.getLast().startMillis()) : null);
+    return Response.ofStream(
+        Response.JSON_TYPE,
+        output -> {
+          output.write(Json.encodeWithOpenArray(header, "windows"));
+          for (int i = 0; i < Math.min(windows.size(), maxWindowCount); i++) {
+            output.write(i == 0 ? "" : ",");
+            writer.prepareWindow(windows.get(i), page.range()).writeTo(output);
+          }
+          output.write("]}\n");
+        });
+  }
+
+  public Response getRecentDeadLetters(Request request) {
+    return getRecentRows(request, DEAD_LETTERS, ResultStreams.DEAD_LETTERS);
+  }
+
+  public Response getRecentReceipts(Request request) {
+    return getRecentRows(request, WINDOW_RECEIPTS, ResultStreams.WINDOW_RECEIPTS);
+  }
+
+  private Response getRecentRows(Request request, String name, int streamId) {
+    CatalogLookup.checkServing(node.getCluster());
+    int limit = request.findIntParameter("limit", 1, MAX_RECENT_ROWS).orElse(DEFAULT_RECENT_ROWS);
+    OffsetRange range = Futures.await(results.getOffsetRange(streamId, 0));
+    long startOffset = Math.max(range.startOffset(), range.endOffset() - limit);
+    RowCursor cursor = new RowCursor(results, name, streamId, startOffset, range);
+    return Response.ofStream(
+        Response.JSON_TYPE,
+        output -> cursor.writeRows((int) (range.endOffset() - startOffset), output));
+  }
+
+  private WindowCursor openWindowCursor(Request request) {
+    ViewDefinition view = getView(request);
+    WindowWriter writer = new WindowWriter(cache, view, RowQuery.parse(request, view));
+    WindowRange range = getRange(view);
+    Optional<Long> position = EventId.findResumePosition(request, view.id());
+    if (position.isEmpty()) {
+      position =
+          isFromEarliest(request)
+              ? Optional.of(range.startMillis())
+              : request.findTimeParameter("from");
+    }
+    return new WindowCursor(
+        view.id(), writer, alignToWindow(view, position.orElse(range.endMillis())), range);
+  }
+
+  private RowCursor openRowCursor(Request request, int streamId) {
+    CatalogLookup.checkServing(node.getCluster());
+    if (request.getQuery().keySet().stream().anyMatch(name -> !name.equals("from"))) {
+      throw ApiException.forInvalidRequest(
+          request.getPathParameter() + " accepts only the parameter from");
+    }
+    OffsetRange range = Futures.await(results.getOffsetRange(streamId, 0));
+    Optional<Long> position = EventId.findResumePosition(request, streamId);
+    if (position.isEmpty()) {
+      position =
+          isFromEarliest(request)
+              ? Optional.of(range.startOffset())
+              : request
+                  .findTimeParameter("from")
+                  .flatMap(millis -> Futures.await(results.findOffset(streamId, 0, millis)))
+                  .map(TimedOffset::offset);
+    }
+    return new RowCursor(
+        results, request.getPathParameter(), streamId, position.orElse(range.endOffset()), range);
+  }
+
+  private static boolean isFromEarliest(Request request) {
+    return request.findParameter("from").equals(Optional.of("earliest"));
+  }
+
+  private ViewDefinition getView(Request request) {
+    if (SYSTEM_STREAM_IDS.containsKey(request.getPathParameter())) {
+      throw ApiException.forInvalidRequest(
+          "a system stream is not listed by window; use /stream, /v1/dead-letters or /v1/receipts");
+    }
+    return CatalogLookup.getView(node.getCluster(), request.getPathParameter());
+  }
+
+  private WindowRange getRange(ViewDefinition view) {
+    return listWindows(view, 0, 1).range();
+  }
+
+  private WindowPage listWindows(ViewDefinition view, long fromMillis, int limit) {
+    try {
+      return Futures.await(results.listWindows(view.id(), fromMillis, limit));
+    } catch (NoSuchElementException e) {
+      throw new ApiException(404, "unknown_view", "view " + view.name() + " was dropped");
+    }
+  }
+
+  private static long alignToWindow(ViewDefinition view, long timeMillis) {
+    return timeMillis - Math.floorMod(timeMillis, view.windowMillis());
+  }
+}

@@ -1,0 +1,104 @@
+package dev.spillway.server.http.results;
+
+import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.server.http.protocol.ApiException;
+import dev.spillway.server.http.protocol.Request;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a window that a client asks for. Equal queries share one cached result.
+ *
+ * @param filters a row must have one of the values in each column
+ * @param orderColumn null for the stored order
+ */
+record RowQuery(
+    Map<String, Set<ColumnValue>> filters,
+    @Nullable String orderColumn,
+    boolean isDescending,
+    int limit) {
+  static final RowQuery ALL = new RowQuery(Map.of(), null, false, Integer.MAX_VALUE);
+  static final String FILTER_PREFIX = "key.";
+
+  private record Candidate(ColumnValue value, int row) {}
+
+  static RowQuery parse(Request request, ViewDefinition view) {
+    Map<String, Set<ColumnValue>> filters = new HashMap<>();
+    request
+        .getQuery()
+        .forEach(
+            (parameter, texts) -> {
+              if (parameter.startsWith(FILTER_PREFIX)) {
+                String column = parameter.substring(FILTER_PREFIX.length());
+                DataType type = getColumnType(view, column);
+                filters.put(
+                    column,
+                    texts.stream()
+                        .flatMap(text -> ColumnValue.parse(column, type, text).stream())
+                        .collect(Collectors.toUnmodifiableSet()));
+              }
+            });
+    String orderBy = request.findParameter("order_by").orElse(null);
+    boolean isDescending = orderBy != null && orderBy.startsWith("-");
+    String orderColumn = orderBy != null && isDescending ? orderBy.substring(1) : orderBy;
+    if (orderColumn != null) {
+      getColumnType(view, orderColumn);
+    }
+    int limit = request.findIntParameter("limit", 0, Integer.MAX_VALUE).orElse(Integer.MAX_VALUE);
+    return new RowQuery(Map.copyOf(filters), orderColumn, isDescending, limit);
+  }
+
+  RowSet apply(RowSet rows) {
+    BitSet matches = new BitSet();
+    matches.set(0, rows.getRowCount());
+    filters.forEach(
+        (column, values) -> {
+          BitSet columnMatches = new BitSet();
+          values.forEach(value -> rows.findRows(column, value).forEach(columnMatches::set));
+          matches.and(columnMatches);
+        });
+    int[] selected =
+        orderColumn == null
+            ? matches.stream().limit(limit).toArray()
+            : selectFirst(rows, matches, orderColumn);
+    return rows.copyRows(selected, matches.cardinality());
+  }
+
+  /** Ties keep the stored order, so that every node, and every evaluation, gives the same bytes. */
+  private int[] selectFirst(RowSet rows, BitSet matches, String column) {
+    Comparator<Candidate> order =
+        Comparator.comparing(
+                Candidate::value, isDescending ? ColumnValue.ORDER.reversed() : ColumnValue.ORDER)
+            .thenComparingInt(Candidate::row);
+    PriorityQueue<Candidate> best = new PriorityQueue<>(order.reversed());
+    for (int row = matches.nextSetBit(0); row >= 0; row = matches.nextSetBit(row + 1)) {
+      best.add(new Candidate(rows.readValue(row, column), row));
+      if (best.size() > limit) {
+        best.remove();
+      }
+    }
+    return best.stream().sorted(order).mapToInt(Candidate::row).toArray();
+  }
+
+  private static DataType getColumnType(ViewDefinition view, String column) {
+    return view.outputs().stream()
+        .filter(output -> output.name().equals(column))
+        .map(output -> output.expression().type())
+        .findFirst()
+        .orElseThrow(
+            () ->
+                ApiException.forInvalidRequest(
+                    "view %s has no column '%s'; its columns are %s"
+                        .formatted(
+                            view.name(),
+                            column,
+                            view.outputs().stream().map(output -> output.name()).toList())));
+  }
+}

@@ -1,0 +1,59 @@
+/**
+ * @typedef {{id: number, state: string, voter: boolean, http_address: string, worker_count: number,
+ *   backlog_ms: number}} NodeStatus
+ * @typedef {{node: number, sequencer_leader: number | null, plan: string, plan_epoch: number,
+ *   worker_count: number, key_group_count: number, nodes: NodeStatus[]}} Status
+ * @typedef {{time: string, input_rate: number, delay_ms: number | null, worker_count: number}} Sample
+ * @typedef {{name: string, type: string}} Column
+ * @typedef {{name: string, table: string, sql: string, window_ms: number, columns: Column[],
+ *   key_columns: string[], rank_column: string | null}} View
+ * @typedef {{tables: {name: string}[], views: View[]}} Catalog
+ * @typedef {Record<string, unknown>} Row
+ * @typedef {{window_start: string, window_end: string, row_count: string, rows: Row[]}} ResultWindow
+ */
+
+const TOKEN_STORAGE_KEY = "spillway.token";
+const REQUEST_TIMEOUT_MILLIS = 5000;
+
+export class ApiError extends Error {
+  /** @param {number} status @param {string} message */
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
+}
+
+/** @param {string} token */
+export function storeToken(token) {
+  sessionStorage.setItem(TOKEN_STORAGE_KEY, token);
+}
+
+/** @param {string} path */
+async function fetchText(path) {
+  const token = sessionStorage.getItem(TOKEN_STORAGE_KEY);
+  const response = await fetch(path, {
+    headers: token ? { Authorization: `Bearer ${token}` } : {},
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
+  });
+  if (!response.ok) {
+    throw new ApiError(response.status, (await response.json()).message);
+  }
+  return response.text();
+}
+
+/** @param {string} path @returns {Promise<any>} */
+export async function fetchJson(path) {
+  return JSON.parse(await fetchText(path));
+}
+
+/**
+ * Like fetchJson, but returns each number as its source text: a double cannot hold every BIGINT or DECIMAL.
+ * @param {string} path
+ * @returns {Promise<any>}
+ */
+export async function fetchExactJson(path) {
+  /** @type {(key: string, value: unknown, context?: {source?: string}) => unknown} */
+  const reviveNumber = (_key, value, context) =>
+    typeof value === "number" ? (context?.source ?? String(value)) : value;
+  return JSON.parse(await fetchText(path), reviveNumber);
+}

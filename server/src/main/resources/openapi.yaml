@@ -1,0 +1,470 @@
+openapi: 3.1.0
+info:
+  title: Spillway
+  version: "1"
+  description: >-
+    Every node serves this interface, and any request may go to any node. `x-right` names the right
+    that a bearer token needs. A cluster on loopback without users needs no token.
+servers:
+  - url: /
+security:
+  - bearerToken: []
+  - {}
+paths:
+  /v1/tables/{name}/events:
+    post:
+      operationId: appendEvents
+      summary: Append events, all or none
+      description: >-
+        Send either Idempotency-Key, or Producer-Id with Producer-Sequence, unless the table is
+        at-least-once. A retry on any node is then counted once. The body is at most 16 MiB, as sent and
+        decompressed. A malformed NDJSON line is stored and becomes a dead letter; a malformed array is
+        rejected.
+      x-right: produce
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - {name: Idempotency-Key, in: header, schema: {type: string, minLength: 1, maxLength: 256}}
+        - {name: Producer-Id, in: header, schema: {type: string, minLength: 1, maxLength: 256}}
+        - name: Producer-Sequence
+          in: header
+          description: 0 for a producer's first request to a table, then one more for each request.
+          schema: {type: integer, format: int32, minimum: 0}
+        - {name: Content-Encoding, in: header, schema: {type: string, enum: [gzip, zstd, identity]}}
+      requestBody:
+        required: true
+        content:
+          application/x-ndjson:
+            schema: {type: string}
+            example: '{"event_type": "click", "product_id": 42}'
+          application/json:
+            schema: {type: array, items: {type: object}}
+      responses:
+        "200":
+          description: The events are durable, and their window is fixed.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Acknowledgement"}
+        "409":
+          description: Not stored (content_mismatch, sequence_gap, sequence_too_old or unknown_producer).
+          content: &errorContent
+            application/json:
+              schema: {$ref: "#/components/schemas/Error"}
+        "429":
+          description: Not stored, because capacity is exhausted. Repeat the same request.
+          headers: &retryHeaders
+            Retry-After: {description: Seconds., schema: {type: integer}}
+          content: *errorContent
+        "503":
+          description: The outcome is unknown. Repeat the same request, preferably on another node.
+          headers: *retryHeaders
+          content: *errorContent
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{name}:
+    get:
+      operationId: getTable
+      summary: Describe a table
+      x-right: produce
+      parameters:
+        - $ref: "#/components/parameters/name"
+      responses:
+        "200":
+          description: The table.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Table"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/views/{name}/stream:
+    get:
+      operationId: openStream
+      summary: Follow a view as server-sent events
+      description: >-
+        One event per window, whole and in order, empty windows included; its data is a Window. An event
+        of type `error` carries an Error and ends the stream. The system streams `dead_letters` and
+        `window_receipts` send Rows instead, and accept only `from`.
+      x-right: read
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - name: Last-Event-ID
+          in: header
+          description: The last id received, from any node. Takes precedence over `from`.
+          schema: {type: string}
+        - name: from
+          in: query
+          description: ISO-8601, epoch milliseconds or `earliest`. By default, the next window.
+          schema: {type: string}
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/orderBy"
+        - $ref: "#/components/parameters/rowLimit"
+      responses:
+        "200":
+          description: The event stream.
+          content:
+            text/event-stream:
+              schema: {type: string}
+        "410":
+          description: The position is past retention (expired) or in a dropped view (view_dropped).
+          content: *errorContent
+        default: {$ref: "#/components/responses/Error"}
+  /v1/views/{name}/windows/latest:
+    get:
+      operationId: getLatestWindow
+      summary: Read the newest published window
+      x-right: read
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/orderBy"
+        - $ref: "#/components/parameters/rowLimit"
+      responses:
+        "200":
+          description: The window, which may have no rows.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Window"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/views/{name}/windows:
+    get:
+      operationId: getWindows
+      summary: Read the published windows that overlap a time range
+      x-right: read
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - {name: from, in: query, description: Inclusive; ISO-8601 or epoch milliseconds., schema: {type: string}}
+        - {name: to, in: query, description: Exclusive; ISO-8601 or epoch milliseconds., schema: {type: string}}
+        - {name: max_windows, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/orderBy"
+        - $ref: "#/components/parameters/rowLimit"
+      responses:
+        "200":
+          description: Consecutive windows, oldest first.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/WindowPage"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/dead-letters:
+    get:
+      operationId: getRecentDeadLetters
+      summary: Read the newest rows of dead_letters
+      x-right: read
+      parameters:
+        - $ref: "#/components/parameters/recentLimit"
+      responses: &recentRowsResponses
+        "200":
+          description: The rows, oldest first.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Rows"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/receipts:
+    get:
+      operationId: getRecentReceipts
+      summary: Read the newest rows of window_receipts
+      x-right: read
+      parameters:
+        - $ref: "#/components/parameters/recentLimit"
+      responses: *recentRowsResponses
+  /v1/catalog:
+    get:
+      operationId: getCatalog
+      summary: List tables, views and functions
+      x-right: read
+      responses:
+        "200":
+          description: The catalog.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Catalog"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/explain:
+    post:
+      operationId: explain
+      summary: Describe both plan shapes of a view, given by name or as SQL
+      x-right: read
+      requestBody: {$ref: "#/components/requestBodies/Sql"}
+      responses:
+        "200":
+          description: The plans, as text.
+          content:
+            application/json:
+              schema: {type: object, required: [plan], properties: {plan: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sql:
+    post:
+      operationId: executeSql
+      summary: Apply a DDL script, entirely or not at all
+      x-right: admin
+      requestBody: {$ref: "#/components/requestBodies/Sql"}
+      responses:
+        "200":
+          description: The script is committed.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/SqlResult"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Read the state of the whole cluster
+      x-right: read
+      responses:
+        "200":
+          description: The state as this node knows it.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Status"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/activity:
+    get:
+      operationId: getActivity
+      summary: Read input rate, delay and worker count for each second of the last five minutes
+      x-right: read
+      responses:
+        "200":
+          description: The samples, oldest first.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Activity"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{id}/drain:
+    post:
+      operationId: drainNode
+      summary: Make a node hand over its work and leave the cluster
+      x-right: admin
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: integer, minimum: 0}}
+      responses:
+        "202":
+          description: Draining has started. It is finished when /v1/status no longer lists the node.
+          content:
+            application/json:
+              schema: {type: object, properties: {id: {type: integer}, state: {const: draining}}}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Read this node's Prometheus metrics
+      x-right: read
+      responses:
+        "200":
+          description: The Prometheus text format.
+          content: &textContent
+            text/plain:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /healthz:
+    get:
+      operationId: checkLiveness
+      summary: Liveness probe
+      security: []
+      responses:
+        "200": {description: The node's main loop responds., content: *textContent}
+        default: {$ref: "#/components/responses/Error"}
+  /readyz:
+    get:
+      operationId: checkReadiness
+      summary: Readiness probe
+      security: []
+      responses:
+        "200": {description: The node has caught up and serves clients., content: *textContent}
+        "503": {description: The body gives the reason., content: *textContent}
+  /openapi.yaml:
+    get:
+      operationId: getOpenApi
+      summary: This file
+      security: []
+      responses:
+        "200": {description: The OpenAPI description.}
+  /:
+    get:
+      operationId: getDashboard
+      summary: The dashboard
+      security: []
+      responses:
+        "200": {description: An HTML page.}
+  /assets/{name}:
+    get:
+      operationId: getAsset
+      summary: A script, style sheet or image of the dashboard
+      security: []
+      parameters:
+        - $ref: "#/components/parameters/name"
+      responses:
+        "200": {description: The file.}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    bearerToken: {type: http, scheme: bearer}
+  parameters:
+    name: {name: name, in: path, required: true, schema: {type: string}}
+    key:
+      name: key.
+      in: query
+      description: >-
+        Parameters of the form `key.COLUMN=VALUE`. A row must have one of the given values in each
+        given column. `null` matches NULL.
+      style: form
+      explode: true
+      schema: {type: object, additionalProperties: {type: string}}
+      example: {key.product_id: "42"}
+    orderBy:
+      name: order_by
+      in: query
+      description: A column to sort each window by; descending with a leading minus sign.
+      schema: {type: string}
+    rowLimit:
+      name: limit
+      in: query
+      description: The maximum number of rows per window. `row_count` still counts every matching row.
+      schema: {type: integer, minimum: 0}
+    recentLimit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
+  requestBodies:
+    Sql:
+      required: true
+      description: At most 1 MiB.
+      content:
+        text/plain:
+          schema: {type: string}
+        application/json:
+          schema: {type: object, required: [sql], properties: {sql: {type: string}}}
+  responses:
+    Error: {description: The request failed., content: *errorContent}
+  schemas:
+    Time: {type: string, format: date-time}
+    Count: {type: integer, format: int64, minimum: 0}
+    Plan: {type: string, enum: [steady, burst]}
+    Error:
+      type: object
+      required: [error, message]
+      properties:
+        error: {type: string, description: A stable code.}
+        message: {type: string}
+        line: {type: integer, description: "With invalid_sql, from 1."}
+        column: {type: integer, description: "With invalid_sql, from 1."}
+    Acknowledgement:
+      type: object
+      required: [event_count, arrival_time, base_offset, duplicate]
+      properties:
+        event_count: {$ref: "#/components/schemas/Count"}
+        arrival_time: {$ref: "#/components/schemas/Time"}
+        base_offset: {type: integer, format: int64, description: The first event's offset in partition 0.}
+        duplicate: {type: boolean, description: Whether an earlier attempt had already committed.}
+    Window:
+      type: object
+      required: [view, window_start, window_end, acknowledged_count, dead_letter_count, row_count, rows]
+      properties:
+        view: {type: string}
+        window_start: {$ref: "#/components/schemas/Time"}
+        window_end: {$ref: "#/components/schemas/Time"}
+        acknowledged_count: {$ref: "#/components/schemas/Count"}
+        dead_letter_count: {$ref: "#/components/schemas/Count"}
+        row_count: {$ref: "#/components/schemas/Count"}
+        rows: {type: array, items: {type: object}}
+    WindowPage:
+      type: object
+      required: [view, retained_from, published_to, next_from, windows]
+      properties:
+        view: {type: string}
+        retained_from: {$ref: "#/components/schemas/Time"}
+        published_to: {$ref: "#/components/schemas/Time"}
+        next_from: {type: [string, "null"], description: The `from` of the next page; null on the last.}
+        windows: {type: array, items: {$ref: "#/components/schemas/Window"}}
+    Rows:
+      type: object
+      required: [view, row_count, rows]
+      properties:
+        view: {type: string}
+        row_count: {$ref: "#/components/schemas/Count"}
+        rows: {type: array, items: {type: object}}
+    Columns:
+      type: array
+      items: {type: object, required: [name, type], properties: {name: {type: string}, type: {type: string}}}
+    Table:
+      type: object
+      required: [name, delivery, sql, columns]
+      properties:
+        name: {type: string}
+        delivery: {type: string, enum: [exactly-once, at-least-once]}
+        sql: {type: string}
+        columns: {$ref: "#/components/schemas/Columns"}
+    View:
+      type: object
+      required: [name, table, window_ms, sql, rank_column, key_columns, columns]
+      properties:
+        name: {type: string}
+        table: {type: string}
+        window_ms: {$ref: "#/components/schemas/Count"}
+        sql: {type: string}
+        rank_column: {type: [string, "null"]}
+        key_columns: {type: array, items: {type: string}}
+        columns: {$ref: "#/components/schemas/Columns"}
+    Catalog:
+      type: object
+      required: [tables, views, functions]
+      properties:
+        tables: {type: array, items: {$ref: "#/components/schemas/Table"}}
+        views: {type: array, items: {$ref: "#/components/schemas/View"}}
+        functions:
+          type: array
+          items: {type: object, properties: {name: {type: string}, method: {type: string}}}
+    SqlResult:
+      type: object
+      required: [effective_time, changes]
+      properties:
+        effective_time: {type: string, format: date-time, description: Every new view counts events from here on.}
+        changes:
+          type: array
+          description: The difference between the catalog before and after the request.
+          items:
+            type: object
+            properties:
+              action: {type: string, enum: [created, dropped]}
+              type: {type: string, enum: [table, view, function]}
+              name: {type: string}
+    Status:
+      type: object
+      required: [node, serving, time, sequencer_leader, plan, plan_epoch, worker_count, key_group_count,
+                 event_count, dead_letter_count, delay_ms, nodes]
+      properties:
+        node: {type: integer, description: The node that answered.}
+        serving: {type: boolean, description: "False if that node has lost the cluster, so that the rest is stale."}
+        time: {$ref: "#/components/schemas/Time"}
+        sequencer_leader: {type: [integer, "null"]}
+        plan: {$ref: "#/components/schemas/Plan"}
+        plan_epoch: {$ref: "#/components/schemas/Count"}
+        worker_count: {$ref: "#/components/schemas/Count"}
+        key_group_count: {$ref: "#/components/schemas/Count"}
+        event_count: {$ref: "#/components/schemas/Count"}
+        dead_letter_count: {$ref: "#/components/schemas/Count"}
+        delay_ms: {type: integer, description: From a window's end to its publication in the slowest view.}
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+    Node:
+      type: object
+      required: [id, state, since, voter, http_address, kafka_address, plan, worker_count, backlog_ms,
+                 event_count, disk_full, overload_reason]
+      properties:
+        id: {type: integer}
+        state: {type: string, enum: [live, draining, down]}
+        since: {$ref: "#/components/schemas/Time"}
+        voter: {type: boolean}
+        http_address: {type: string}
+        kafka_address: {type: string}
+        plan: {$ref: "#/components/schemas/Plan"}
+        worker_count: {$ref: "#/components/schemas/Count"}
+        backlog_ms: {$ref: "#/components/schemas/Count"}
+        event_count: {type: integer, format: int64, description: Ingested since the node last joined.}
+        disk_full: {type: boolean}
+        overload_reason: {type: [string, "null"]}
+    Activity:
+      type: object
+      required: [samples]
+      properties:
+        samples:
+          type: array
+          items:
+            type: object
+            properties:
+              time: {$ref: "#/components/schemas/Time"}
+              input_rate: {type: integer, description: Acknowledged events per second.}
+              delay_ms: {type: integer}
+              worker_count: {type: integer}
