@@ -1,5 +1,10 @@
 package dev.spillway.cli;
 
+import dev.spillway.cli.client.ExplainCommand;
+import dev.spillway.cli.client.ProduceCommand;
+import dev.spillway.cli.client.SqlCommand;
+import dev.spillway.cli.client.StatusCommand;
+import dev.spillway.cli.client.TailCommand;
 import dev.spillway.cli.load.LoadCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,6 +25,11 @@ import picocli.CommandLine.UnmatchedArgumentException;
     versionProvider = SpillwayCommand.VersionProvider.class,
     subcommands = {
       LoadCommand.class,
+      SqlCommand.class,
+      ExplainCommand.class,
+      StatusCommand.class,
+      ProduceCommand.class,
+      TailCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class SpillwayCommand {

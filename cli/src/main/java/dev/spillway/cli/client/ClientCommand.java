@@ -1,0 +1,73 @@
+package dev.spillway.cli.client;
+
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** The connection options, error reporting and exit codes that all client commands share. */
+@Command(
+    mixinStandardHelpOptions = true,
+    sortOptions = false,
+    sortSynopsis = false,
+    abbreviateSynopsis = true,
+    usageHelpAutoWidth = true,
+    exitCodeListHeading = "%nExit codes:%n",
+    exitCodeList = {
+      "0:Success.",
+      "1:The cluster rejected the request.",
+      "2:Invalid arguments or unreadable input.",
+      "3:No node answered, or the cluster stayed overloaded, until the timeout."
+    })
+@SuppressWarnings("NullAway.Init") // picocli injects the fields
+abstract class ClientCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+  @Mixin private ConnectionOptions connectionOptions;
+
+  /** UTF-8 in any locale, and not System.out, which would hide a closed pipe. */
+  private final PrintWriter output =
+      new PrintWriter(new FileOutputStream(FileDescriptor.out), true, StandardCharsets.UTF_8);
+
+  abstract void execute(ApiClient client) throws CommandException, InterruptedException;
+
+  @Override
+  public final Integer call() throws InterruptedException {
+    try (ApiClient client = connectionOptions.createClient(this::printDiagnostic)) {
+      checkArgumentsDecoded();
+      execute(client);
+      return 0;
+    } catch (CommandException e) {
+      printDiagnostic("error: " + e.getMessage());
+      return e.getExitCode();
+    } finally {
+      getOutput().flush();
+    }
+  }
+
+  /** The JVM replaces what the locale cannot decode, which would change a key or a literal. */
+  private void checkArgumentsDecoded() throws CommandException {
+    for (String argument : spec.commandLine().getParseResult().originalArgs()) {
+      if (argument.contains("\uFFFD")) {
+        throw new CommandException(
+            CommandException.EXIT_INVALID_INPUT,
+            "argument '" + argument + "' is not valid in this locale; set LC_ALL=C.UTF-8");
+      }
+    }
+  }
+
+  final PrintWriter getOutput() {
+    return output;
+  }
+
+  /** Prints one line to standard error, so that standard output holds only results. */
+  final void printDiagnostic(String message) {
+    PrintWriter errorOutput = spec.commandLine().getErr();
+    errorOutput.println(message);
+    errorOutput.flush();
+  }
+}

@@ -1,0 +1,147 @@
+package dev.spillway.cli.client;
+
+import com.github.luben.zstd.Zstd;
+import dev.spillway.cli.client.ApiClient.Idempotency;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.http.HttpRequest;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Batches events into requests. Each of a few threads is one producer with one request in flight,
+ * and takes whatever has accumulated when it becomes idle: a lone event leaves at once, and a large
+ * file leaves in full requests.
+ */
+final class EventSender {
+  private static final int PRODUCER_COUNT = 4;
+  private static final int TARGET_REQUEST_BYTES = 1 << 20;
+  private static final int ZSTD_LEVEL = 1;
+
+  /** The cluster forgets idle producers, so one that waited longer continues under a new id. */
+  private static final Duration MAX_PRODUCER_IDLE_TIME = Duration.ofMinutes(1);
+
+  private record Batch(byte[] lines, int eventCount) {}
+
+  private final ApiClient client;
+  private final String path;
+  private final List<Thread> producers = new ArrayList<>();
+  private final AtomicLong acknowledgedCount = new AtomicLong();
+
+  // Guarded by this.
+  private final ByteArrayOutputStream pendingLines = new ByteArrayOutputStream();
+  private int pendingCount;
+  private boolean isFinished;
+  private @Nullable CommandException failure;
+
+  EventSender(ApiClient client, String table) {
+    this.client = client;
+    this.path = "/v1/tables/" + ApiClient.encodeComponent(table) + "/events";
+    for (int i = 0; i < PRODUCER_COUNT; i++) {
+      producers.add(Thread.ofPlatform().daemon().name("producer-" + i).start(this::runProducer));
+    }
+  }
+
+  long getAcknowledgedCount() {
+    return acknowledgedCount.get();
+  }
+
+  /** Blocks while a full request is waiting for an idle producer. */
+  synchronized void add(ByteBuffer event) throws CommandException, InterruptedException {
+    while (failure == null && pendingLines.size() >= TARGET_REQUEST_BYTES) {
+      wait();
+    }
+    throwIfFailed();
+    byte[] line = new byte[event.remaining()];
+    event.get(line);
+    pendingLines.writeBytes(line);
+    pendingLines.write('\n');
+    if (++pendingCount == 1) {
+      notifyAll();
+    }
+  }
+
+  /** Waits until every added event is acknowledged. */
+  void finish() throws CommandException, InterruptedException {
+    synchronized (this) {
+      isFinished = true;
+      notifyAll();
+    }
+    for (Thread producer : producers) {
+      producer.join();
+    }
+    throwIfFailed();
+  }
+
+  private synchronized void throwIfFailed() throws CommandException {
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  private void runProducer() {
+    String producerId = UUID.randomUUID().toString();
+    try {
+      int sequence = 0;
+      long lastUseNanos = System.nanoTime();
+      for (Batch batch = takeBatch(); batch != null; batch = takeBatch()) {
+        if (System.nanoTime() - lastUseNanos > MAX_PRODUCER_IDLE_TIME.toNanos()) {
+          producerId = UUID.randomUUID().toString();
+          sequence = 0;
+        }
+        sendBatch(batch, producerId, sequence++);
+        acknowledgedCount.addAndGet(batch.eventCount());
+        lastUseNanos = System.nanoTime();
+      }
+    } catch (CommandException e) {
+      recordFailure(e);
+    } catch (InterruptedException | RuntimeException e) {
+      recordFailure(
+          new CommandException(CommandException.EXIT_UNAVAILABLE, "sending failed: " + e));
+    }
+  }
+
+  private synchronized void recordFailure(CommandException cause) {
+    if (failure == null) {
+      failure = cause;
+    }
+    notifyAll();
+  }
+
+  private synchronized @Nullable Batch takeBatch() throws InterruptedException {
+    while (failure == null && pendingCount == 0 && !isFinished) {
+      wait();
+    }
+    if (failure != null || pendingCount == 0) {
+      return null;
+    }
+    Batch batch = new Batch(pendingLines.toByteArray(), pendingCount);
+    pendingLines.reset();
+    pendingCount = 0;
+    notifyAll();
+    return batch;
+  }
+
+  private void sendBatch(Batch batch, String producerId, int sequence)
+      throws CommandException, InterruptedException {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder()
+            .header("Content-Type", "application/x-ndjson")
+            .header("Content-Encoding", "zstd")
+            .header("Producer-Id", producerId)
+            .header("Producer-Sequence", Integer.toString(sequence))
+            .POST(HttpRequest.BodyPublishers.ofByteArray(Zstd.compress(batch.lines(), ZSTD_LEVEL)));
+    try (InputStream body = client.send(path, request, Idempotency.IDEMPOTENT)) {
+      body.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException ignored) {
+      // The status line was the acknowledgement; the body is read only to reuse the connection.
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package dev.spillway.cli.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code spillway status}: prints the cluster's state and catalog. */
+@Command(name = "status", header = "Show the plan, nodes, workers, tables and views.")
+public final class StatusCommand extends ClientCommand {
+  @Option(names = "--json", description = "Print the response of GET /v1/status.")
+  private boolean printJson;
+
+  @Override
+  void execute(ApiClient client) throws CommandException, InterruptedException {
+    JsonNode status = client.getJson("/v1/status");
+    if (printJson) {
+      getOutput().println(status.toPrettyString());
+      return;
+    }
+    JsonNode leader = status.path("sequencer_leader");
+    getOutput()
+        .printf(
+            "plan %s (epoch %s), %s workers, sequencer leader %s%n",
+            status.path("plan").asText(),
+            status.path("plan_epoch"),
+            status.path("worker_count"),
+            leader.isNull() ? "unknown" : "node " + leader);
+    printTable(
+        List.of("NODE", "STATE", "VOTER", "WORKERS", "BACKLOG_MS", "HTTP", "KAFKA"),
+        status.path("nodes"),
+        selectFields(
+            "id", "state", "voter", "worker_count", "backlog_ms", "http_address", "kafka_address"));
+    JsonNode catalog = client.getJson("/v1/catalog");
+    printTable(
+        List.of("TABLE", "DELIVERY"), catalog.path("tables"), selectFields("name", "delivery"));
+    printTable(
+        List.of("VIEW", "TABLE", "WINDOW_MS"),
+        catalog.path("views"),
+        selectFields("name", "table", "window_ms"));
+    printTable(
+        List.of("FUNCTION", "METHOD"), catalog.path("functions"), selectFields("name", "method"));
+  }
+
+  private static Function<JsonNode, List<String>> selectFields(String... fields) {
+    return item -> List.of(fields).stream().map(field -> item.path(field).asText()).toList();
+  }
+
+  private void printTable(
+      List<String> header, JsonNode items, Function<JsonNode, List<String>> toRow) {
+    if (items.isEmpty()) {
+      return;
+    }
+    List<List<String>> rows = new ArrayList<>(List.of(header));
+    items.forEach(item -> rows.add(toRow.apply(item)));
+    StringBuilder format = new StringBuilder();
+    for (int column = 0; column < header.size(); column++) {
+      int index = column;
+      int width = rows.stream().mapToInt(row -> row.get(index).length()).max().orElseThrow();
+      format.append("%-").append(width + 2).append('s');
+    }
+    getOutput().println();
+    rows.forEach(
+        row ->
+            getOutput().println(String.format(format.toString(), row.toArray()).stripTrailing()));
+  }
+}

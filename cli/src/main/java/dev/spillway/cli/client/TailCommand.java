@@ -1,0 +1,161 @@
+package dev.spillway.cli.client;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import dev.spillway.cli.client.ApiClient.Idempotency;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.http.HttpRequest;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code spillway tail}: follows a view's event stream, across node failures. */
+@Command(
+    name = "tail",
+    header = "Follow a view, printing one JSON object per row.",
+    description = {
+      "Windows are printed whole and in order. After a node failure the command resumes on the next"
+          + " --url with no gap and no repeat.",
+      ""
+    },
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  spillway tail top_products",
+      "  spillway tail product_stats --key product_id=42 --windows 10",
+      "  spillway tail dead_letters --from earliest"
+    })
+public final class TailCommand extends ClientCommand {
+  private static final long RECONNECT_DELAY_MILLIS = 100;
+
+  @Parameters(paramLabel = "VIEW", description = "A view, dead_letters or window_receipts.")
+  private String view = "";
+
+  @Option(
+      names = "--key",
+      paramLabel = "COLUMN=VALUE",
+      description = "Print only rows with this value. Repeatable.")
+  private List<String> keys = new ArrayList<>();
+
+  @Option(
+      names = "--from",
+      paramLabel = "TIME",
+      description =
+          "Start at the window that contains this ISO-8601 time, or 'earliest' for the oldest"
+              + " retained one. Default: the next window.")
+  private @Nullable String from;
+
+  @Option(
+      names = {"-n", "--windows"},
+      paramLabel = "COUNT",
+      description = "Exit after this many windows, empty ones included.")
+  private long maxWindowCount = Long.MAX_VALUE;
+
+  @Option(names = "--whole-windows", description = "Print one JSON object per window, not per row.")
+  private boolean printWholeWindows;
+
+  private @Nullable String lastEventId;
+  private long windowCount;
+
+  @Override
+  void execute(ApiClient client) throws CommandException, InterruptedException {
+    String path = buildPath();
+    while (!isFinished()) {
+      HttpRequest.Builder request = HttpRequest.newBuilder();
+      if (lastEventId != null) {
+        request.header("Last-Event-ID", lastEventId);
+      }
+      try (BufferedReader reader =
+          new BufferedReader(
+              new InputStreamReader(
+                  client.send(path, request, Idempotency.IDEMPOTENT), StandardCharsets.UTF_8))) {
+        readEvents(reader);
+      } catch (IOException e) {
+        printDiagnostic("reconnecting: the stream was interrupted: " + e.getMessage());
+      }
+      client.switchNode();
+      Thread.sleep(RECONNECT_DELAY_MILLIS);
+    }
+  }
+
+  private String buildPath() throws CommandException {
+    StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
+    for (String key : keys) {
+      int separator = key.indexOf('=');
+      if (separator < 1) {
+        throw new CommandException(
+            CommandException.EXIT_INVALID_INPUT,
+            "--key must be COLUMN=VALUE, but is '" + key + "'");
+      }
+      query.add(
+          ApiClient.encodeComponent("key." + key.substring(0, separator))
+              + "="
+              + ApiClient.encodeComponent(key.substring(separator + 1)));
+    }
+    if (from != null) {
+      query.add("from=" + ApiClient.encodeComponent(from));
+    }
+    return "/v1/views/" + ApiClient.encodeComponent(view) + "/stream" + query;
+  }
+
+  /** An output error means that the reader of a pipe has exited, as with {@code | head}. */
+  private boolean isFinished() {
+    return windowCount >= maxWindowCount || getOutput().checkError();
+  }
+
+  /**
+   * An event takes effect only at its terminating blank line, so a truncated one is received again.
+   * Error events are skipped: the reconnection that follows reports the same error with its status.
+   */
+  private void readEvents(BufferedReader reader) throws IOException {
+    String id = lastEventId;
+    String data = null;
+    boolean isWindow = true;
+    for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+      if (line.startsWith("id: ")) {
+        id = line.substring("id: ".length());
+      } else if (line.startsWith("data: ")) {
+        data = line.substring("data: ".length());
+      } else if (line.startsWith("event: ")) {
+        isWindow = false;
+      } else if (line.isEmpty()) {
+        if (data != null && isWindow) {
+          printWindow(data);
+          windowCount++;
+        }
+        lastEventId = id;
+        data = null;
+        isWindow = true;
+        if (isFinished()) {
+          return;
+        }
+      }
+    }
+  }
+
+  /** Prints rows as their original text, so that decimals keep their scale. */
+  private void printWindow(String window) throws IOException {
+    if (printWholeWindows) {
+      getOutput().println(window);
+      return;
+    }
+    StringBuilder rows = new StringBuilder(window.length());
+    try (JsonParser parser = ApiClient.JSON.createParser(window)) {
+      parser.nextToken();
+      for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+        if (token == JsonToken.START_OBJECT) {
+          int start = (int) parser.currentTokenLocation().getCharOffset();
+          int end = (int) parser.skipChildren().currentTokenLocation().getCharOffset() + 1;
+          rows.append(window, start, end).append('\n');
+        }
+      }
+    }
+    getOutput().append(rows);
+  }
+}
