@@ -1,0 +1,75 @@
+package dev.spillway.engine;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.aggregate.OutputState;
+import dev.spillway.engine.batch.RecordBatchWriter;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * A table's dead letters, as blocks of finished, compressed rows. Nodes reorder and renumber the
+ * blocks but never open them, so invalid input costs a node per compressed byte, as valid input
+ * does.
+ */
+final class DeadLetterBlocks implements OutputState {
+  private static final int BLOCK_OVERHEAD_BYTES = 112;
+
+  private final List<Block> blocks = new ArrayList<>();
+  private long memoryBytes;
+
+  /** Adds a copy of the rows of one {@link BatchRange}, which starts at {@code firstOffset}. */
+  void addBlock(int partition, long firstOffset, ByteBuffer batches) {
+    ByteBuffer copy = ByteBuffer.allocate(batches.remaining()).put(batches.duplicate()).flip();
+    blocks.add(new Block(partition, firstOffset, copy));
+    memoryBytes += BLOCK_OVERHEAD_BYTES + copy.remaining();
+  }
+
+  @Override
+  public void merge(ByteBuffer encoded) {
+    WireReader reader = new WireReader(encoded);
+    for (int count = reader.readCount(); count > 0; count--) {
+      addBlock(reader.readVarInt(), reader.readVarLong(), reader.readBuffer());
+    }
+  }
+
+  /** Puts every block into key group 0. */
+  @Override
+  public ByteBuffer[] split(int keyGroupCount) {
+    ByteBuffer[] encoded = new ByteBuffer[keyGroupCount];
+    for (int keyGroup = 0; keyGroup < keyGroupCount; keyGroup++) {
+      List<Block> members = keyGroup == 0 ? blocks : List.of();
+      WireWriter writer = new WireWriter().writeVarInt(members.size());
+      for (Block block : members) {
+        writer
+            .writeVarInt(block.partition)
+            .writeVarLong(block.firstOffset)
+            .writeBytes(block.batches);
+      }
+      encoded[keyGroup] = writer.toBuffer();
+    }
+    return encoded;
+  }
+
+  @Override
+  public long getKeyCount() {
+    return 0;
+  }
+
+  @Override
+  public long getMemoryBytes() {
+    return memoryBytes;
+  }
+
+  /** Writes the rows in order of partition, offset and view. */
+  void writeRows(RecordBatchWriter writer) {
+    blocks.sort(Comparator.comparingInt(Block::partition).thenComparingLong(Block::firstOffset));
+    for (Block block : blocks) {
+      writer.appendBatches(block.batches);
+    }
+  }
+
+  private record Block(int partition, long firstOffset, ByteBuffer batches) {}
+}

@@ -1,0 +1,152 @@
+package dev.spillway.engine;
+
+import dev.spillway.engine.aggregate.ViewAggregator;
+import dev.spillway.engine.batch.RecordBatchReader;
+import dev.spillway.engine.expression.ExpressionCompiler;
+import dev.spillway.engine.json.JsonDecoder;
+import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.engine.vector.ByteArena;
+import dev.spillway.engine.vector.DataException;
+import dev.spillway.engine.vector.RowFailures;
+import dev.spillway.engine.vector.Selection;
+import dev.spillway.engine.vector.ValueVector;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes everything before the cut for all views of a table, with one scan: decompression, JSON,
+ * expressions and partial aggregation. Invalid input becomes dead letters, never an exception.
+ *
+ * <p>Records of several Kafka batches are decoded into one set of vectors, which stays in the CPU
+ * cache with the text that it points to. Tasks share buffers but no results. Not thread-safe.
+ */
+public final class TaskExecutor {
+  private static final int VECTOR_CAPACITY = 512;
+  private static final int MAX_PENDING_TEXT_BYTES = 256 << 10;
+  private static final int MAX_IDLE_ARENA_BYTES = 4 << 20;
+
+  private final TablePlan plan;
+  private final ByteArena arena = new ByteArena(64 << 10);
+  private final RecordBatchReader reader = new RecordBatchReader(arena);
+  private final JsonDecoder decoder = new JsonDecoder(arena);
+  private final ValueVector arrivalTimes =
+      new ValueVector(DataType.TIMESTAMP, arena, VECTOR_CAPACITY);
+  private final Selection rows = new Selection(VECTOR_CAPACITY);
+  private final ExpressionCompiler compiler;
+  private final ViewAggregator[] views;
+  private final int literalBytes;
+
+  // The origin of each decoded row, for its dead letters.
+  private final int[] rangeIndexByRow = new int[VECTOR_CAPACITY];
+  private final int[] recordIndexByRow = new int[VECTOR_CAPACITY];
+  private final long[] textByRow = new long[VECTOR_CAPACITY];
+  private int rowCount;
+
+  /** Throws {@link IllegalStateException} if {@code udfs} lacks a function that a view calls. */
+  public TaskExecutor(TablePlan plan, ClassLoader udfs) {
+    this.plan = plan;
+    compiler = new ExpressionCompiler(arena, VECTOR_CAPACITY, udfs, this::bindInput);
+    views = new ViewAggregator[plan.views().size()];
+    for (int index = 0; index < views.length; index++) {
+      views[index] = new ViewAggregator(plan.views().get(index), compiler, VECTOR_CAPACITY);
+    }
+    literalBytes = arena.getSize();
+  }
+
+  /** Returns the partial of {@code ranges}, for {@link Combiner#add}. */
+  public ByteBuffer execute(List<BatchRange> ranges) {
+    TaskOutput output = new TaskOutput(plan);
+    long recordCount = 0;
+    rowCount = 0;
+    arena.setSize(literalBytes);
+    for (int rangeIndex = 0; rangeIndex < ranges.size(); rangeIndex++) {
+      decodeRange(ranges, rangeIndex, output);
+      recordCount += ranges.get(rangeIndex).recordCount();
+      if (arena.getSize() - literalBytes > MAX_PENDING_TEXT_BYTES) {
+        aggregateRows(ranges, output, literalBytes);
+      }
+    }
+    aggregateRows(ranges, output, literalBytes);
+    arena.shrink(literalBytes + MAX_IDLE_ARENA_BYTES);
+    return output.encodePartial(recordCount);
+  }
+
+  private void decodeRange(List<BatchRange> ranges, int rangeIndex, TaskOutput output) {
+    BatchRange range = ranges.get(rangeIndex);
+    try {
+      reader.read(range.batch(), range.declaredCount(), range.firstRecord(), range.recordCount());
+    } catch (DataException e) {
+      output.rejectBatch(range, e.getReason());
+      return;
+    }
+    int batchEnd = arena.getSize();
+    for (int index = 0; index < range.recordCount(); index++) {
+      long text = reader.getValue(index);
+      String reason = range.poisonReason() != null ? range.poisonReason() : decodeRecord(text);
+      int recordIndex = range.firstRecord() + index;
+      if (reason != null) {
+        output.rejectRecord(range, recordIndex, TaskOutput.ALL_VIEWS, reason, getPayload(text));
+      } else {
+        arrivalTimes.values[rowCount] = range.arrivalMillis();
+        rangeIndexByRow[rowCount] = rangeIndex;
+        recordIndexByRow[rowCount] = recordIndex;
+        textByRow[rowCount++] = text;
+      }
+      if (rowCount + output.getPendingDeadLetterCount() >= VECTOR_CAPACITY) {
+        aggregateRows(ranges, output, batchEnd);
+      }
+    }
+  }
+
+  /** Decodes into the next row. Returns null, or the reason why the record is invalid. */
+  private @Nullable String decodeRecord(long text) {
+    if (text == RecordBatchReader.NULL_VALUE) {
+      return "record value is null";
+    }
+    try {
+      decoder.decode(text, rowCount);
+      return null;
+    } catch (DataException e) {
+      return e.getReason();
+    }
+  }
+
+  /** Runs every view over the decoded rows, then truncates the arena to {@code retainedBytes}. */
+  private void aggregateRows(List<BatchRange> ranges, TaskOutput output, int retainedBytes) {
+    rows.selectAll(rowCount);
+    compiler.startBatch();
+    for (int viewIndex = 0; viewIndex < views.length; viewIndex++) {
+      RowFailures failures = views[viewIndex].aggregate(rows, output.getTable(viewIndex));
+      for (int row = 0; row < rowCount && !failures.isEmpty(); row++) {
+        String reason = failures.getReason(row);
+        if (reason != null) {
+          BatchRange range = ranges.get(rangeIndexByRow[row]);
+          output.rejectRecord(
+              range, recordIndexByRow[row], viewIndex, reason, getPayload(textByRow[row]));
+        }
+      }
+    }
+    output.encodeDeadLetters();
+    rowCount = 0;
+    arena.setSize(retainedBytes);
+  }
+
+  private @Nullable ByteBuffer getPayload(long text) {
+    return text == RecordBatchReader.NULL_VALUE
+        ? null
+        : ByteBuffer.wrap(arena.getArray(), ByteArena.getOffset(text), ByteArena.getLength(text));
+  }
+
+  private ValueVector bindInput(Expression reference) {
+    if (reference instanceof Expression.ColumnReference column) {
+      return decoder.bindColumn(plan.table().columns().get(column.index()), VECTOR_CAPACITY);
+    }
+    if (reference != Expression.Variable.ARRIVAL_TIME) {
+      throw new IllegalArgumentException(reference + " is not valid in a record expression");
+    }
+    return arrivalTimes;
+  }
+}

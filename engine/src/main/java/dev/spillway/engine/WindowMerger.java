@@ -1,0 +1,120 @@
+package dev.spillway.engine;
+
+import dev.spillway.codec.FormatException;
+import dev.spillway.codec.WireReader;
+import dev.spillway.engine.aggregate.GroupTable;
+import dev.spillway.engine.aggregate.OutputState;
+import dev.spillway.engine.batch.RecordBatchWriter;
+import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.result.ViewFinalizer;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges the contributions to one output, window and key group, and produces its rows. An overall
+ * top-k has two stages: a merger per key group calls {@link #selectCandidates}, and a separate
+ * merger receives those through {@link #addCandidates}. No method fails on users' data. Not
+ * thread-safe.
+ */
+public final class WindowMerger {
+  private final int outputId;
+  private final ClassLoader udfs;
+
+  /** Null for the dead letters. */
+  private final @Nullable ViewDefinition view;
+
+  private final OutputState state;
+  private long recordCount;
+  private long deadLetterCount;
+  private long omittedGroupCount;
+  private boolean hasCandidates;
+
+  public WindowMerger(TablePlan plan, int outputId, ClassLoader udfs) {
+    this.outputId = outputId;
+    this.udfs = udfs;
+    view = plan.views().stream().filter(other -> other.id() == outputId).findAny().orElse(null);
+    if (view == null && outputId != -plan.table().id()) {
+      throw new IllegalArgumentException(
+          "table " + plan.table().name() + " has no outputId " + outputId);
+    }
+    state = view == null ? new DeadLetterBlocks() : new GroupTable(view);
+  }
+
+  /** Adds an element of {@link Combiner#split}, and keeps no reference to it. */
+  public void add(ByteBuffer encodedContribution) {
+    Contribution contribution = readContribution(encodedContribution);
+    if (hasCandidates) {
+      throw new IllegalStateException("a merger takes contributions or candidates, not both");
+    }
+    state.merge(contribution.state());
+    recordCount += contribution.recordCount();
+    deadLetterCount += contribution.deadLetterCount();
+  }
+
+  /** Returns how many of the window's records the added contributions or candidates cover. */
+  public long getRecordCount() {
+    return recordCount;
+  }
+
+  public long getKeyCount() {
+    return state.getKeyCount();
+  }
+
+  /** Returns an estimate of the retained heap. */
+  public long getMemoryBytes() {
+    return state.getMemoryBytes();
+  }
+
+  /** Returns this key group's best groups, with their complete aggregates. */
+  public ByteBuffer selectCandidates(long windowStart, long windowEnd) {
+    if (view == null) {
+      throw new IllegalStateException("the dead letters have no top-k");
+    }
+    GroupTable table = (GroupTable) state;
+    ViewFinalizer finalizer = new ViewFinalizer(view, table, udfs, windowStart, windowEnd);
+    ByteBuffer groups = table.encodeGroups(finalizer.selectCandidates());
+    long omittedCount = finalizer.getUnlistedOmissionCount();
+    return new Contribution(outputId, recordCount, deadLetterCount, omittedCount, groups).encode();
+  }
+
+  /**
+   * Adds one key group's candidates. Each states the whole window's counts, which are not summed.
+   */
+  public void addCandidates(ByteBuffer encodedCandidates) {
+    Contribution candidates = readContribution(encodedCandidates);
+    long expectedCount = hasCandidates ? candidates.recordCount() : 0;
+    if (recordCount != expectedCount) {
+      throw new IllegalStateException(
+          "candidates cover %d records, but the merger already covers %d"
+              .formatted(candidates.recordCount(), recordCount));
+    }
+    state.merge(candidates.state());
+    hasCandidates = true;
+    recordCount = candidates.recordCount();
+    deadLetterCount = candidates.deadLetterCount();
+    omittedGroupCount += candidates.omittedGroupCount();
+  }
+
+  /** Encodes the rows, which are the same however the records were split and merged. */
+  public EncodedResult finish(long windowStart, long windowEnd) {
+    RecordBatchWriter writer = new RecordBatchWriter(windowEnd - 1);
+    if (view == null) {
+      ((DeadLetterBlocks) state).writeRows(writer);
+    } else if (state.getKeyCount() > 0) {
+      new ViewFinalizer(view, (GroupTable) state, udfs, windowStart, windowEnd)
+          .writeRows(writer, omittedGroupCount);
+    }
+    return new EncodedResult(
+        writer.finish(), writer.getRecordCount(), recordCount, deadLetterCount);
+  }
+
+  private Contribution readContribution(ByteBuffer encoded) {
+    Contribution contribution = Contribution.readFrom(new WireReader(encoded));
+    if (contribution.outputId() != outputId) {
+      throw new FormatException(
+          "contribution is for output " + contribution.outputId() + ", expected " + outputId);
+    }
+    return contribution;
+  }
+}

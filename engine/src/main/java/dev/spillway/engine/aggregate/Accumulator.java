@@ -1,0 +1,47 @@
+package dev.spillway.engine.aggregate;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.plan.Aggregate;
+import dev.spillway.engine.plan.AggregateFunction;
+import dev.spillway.engine.plan.TypeKind;
+import dev.spillway.engine.vector.KeyEncoding;
+import dev.spillway.engine.vector.Selection;
+import dev.spillway.engine.vector.ValueVector;
+
+/**
+ * The state of one aggregate for all groups. Adding and merging are commutative and associative,
+ * bit for bit, so a result does not depend on how its input was split.
+ */
+interface Accumulator {
+  static Accumulator create(Aggregate aggregate) {
+    boolean isMaximum = aggregate.function() == AggregateFunction.MAX;
+    return switch (aggregate.function()) {
+      case COUNT -> new CountAccumulator();
+      case SUM ->
+          aggregate.type().kind() == TypeKind.DOUBLE
+              ? new DoubleSumAccumulator()
+              : new ExactSumAccumulator();
+      case MIN, MAX ->
+          KeyEncoding.isFixedWidth(aggregate.type())
+              ? new LongExtremeAccumulator(isMaximum)
+              : new BytesExtremeAccumulator(isMaximum);
+    };
+  }
+
+  /** Extends the state to {@code capacity} groups; new ones have had no input. */
+  void grow(int capacity);
+
+  long getMemoryBytes();
+
+  /** Adds the selected rows, none of which has failed. */
+  void addRows(ValueVector input, Selection selection, int[] groupByRow);
+
+  void write(WireWriter writer, int[] groups);
+
+  /** Reads one state for each of {@code groups} and merges it into that group. */
+  void merge(WireReader reader, int[] groups);
+
+  /** Sets the group's result; throws {@code DataException} if it is outside the type's range. */
+  void load(int group, ValueVector result, int row);
+}

@@ -1,0 +1,88 @@
+package dev.spillway.engine.aggregate;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.vector.ByteArena;
+import dev.spillway.engine.vector.KeyEncoding;
+import dev.spillway.engine.vector.Selection;
+import dev.spillway.engine.vector.ValueVector;
+import java.util.Arrays;
+
+/** MIN or MAX of strings or wide decimals, which it keeps in {@link KeyEncoding}. */
+final class BytesExtremeAccumulator implements Accumulator {
+  private static final int ARRAY_HEADER_BYTES = 20;
+  private static final byte[] NO_VALUE = new byte[0];
+
+  private final int direction;
+  private final ByteArena scratch = new ByteArena(64);
+  private byte[][] extremes = new byte[0][];
+  private long valueBytes;
+
+  BytesExtremeAccumulator(boolean isMaximum) {
+    direction = isMaximum ? 1 : -1;
+  }
+
+  @Override
+  public void grow(int capacity) {
+    int oldCapacity = extremes.length;
+    extremes = Arrays.copyOf(extremes, capacity);
+    Arrays.fill(extremes, oldCapacity, capacity, NO_VALUE);
+  }
+
+  @Override
+  public long getMemoryBytes() {
+    return (4L + ARRAY_HEADER_BYTES) * extremes.length + valueBytes;
+  }
+
+  @Override
+  public void addRows(ValueVector input, Selection selection, int[] groupByRow) {
+    for (int index = 0; index < selection.count; index++) {
+      int row = selection.rows[index];
+      if (!input.isAbsent(row)) {
+        scratch.setSize(0);
+        KeyEncoding.append(scratch, input, row);
+        addScratchValue(groupByRow[row]);
+      }
+    }
+  }
+
+  @Override
+  public void write(WireWriter writer, int[] groups) {
+    for (int group : groups) {
+      writer.writeBytes(extremes[group]);
+    }
+  }
+
+  @Override
+  public void merge(WireReader reader, int[] groups) {
+    for (int group : groups) {
+      scratch.setSize(0);
+      scratch.append(reader.readBuffer());
+      if (scratch.getSize() > 0) {
+        addScratchValue(group);
+      }
+    }
+  }
+
+  @Override
+  public void load(int group, ValueVector result, int row) {
+    if (extremes[group].length == 0) {
+      result.setNull(row);
+      return;
+    }
+    scratch.setSize(0);
+    scratch.append(extremes[group]);
+    KeyEncoding.decode(scratch.getArray(), 0, result, row);
+  }
+
+  private void addScratchValue(int group) {
+    byte[] current = extremes[group];
+    int comparison =
+        Arrays.compareUnsigned(
+            scratch.getArray(), 0, scratch.getSize(), current, 0, current.length);
+    if (current.length == 0 || Integer.signum(comparison) == direction) {
+      extremes[group] = scratch.toArray();
+      valueBytes += scratch.getSize() - current.length;
+    }
+  }
+}

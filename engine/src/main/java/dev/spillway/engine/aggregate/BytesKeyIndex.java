@@ -1,0 +1,220 @@
+package dev.spillway.engine.aggregate;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.vector.ByteArena;
+import dev.spillway.engine.vector.Bytes;
+import dev.spillway.engine.vector.KeyEncoding;
+import dev.spillway.engine.vector.Selection;
+import dev.spillway.engine.vector.ValueVector;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The index for string, wide decimal and composite keys, which it stores in {@link KeyEncoding}.
+ */
+final class BytesKeyIndex implements KeyIndex {
+  private static final int INITIAL_CAPACITY = 16;
+
+  private final boolean[] isDistributionKey;
+  private final ByteArena keyBytes = new ByteArena(256);
+
+  /** The keys being looked up. */
+  private final ByteArena probeBytes = new ByteArena(256);
+
+  /** Linear probing, at most half full. A slot is a hash and a group plus 1, or 0 if free. */
+  private long[] slots = new long[2 * INITIAL_CAPACITY];
+
+  /** A group's key ends where the next one starts. */
+  private int[] keyOffsets = new int[INITIAL_CAPACITY + 1];
+
+  private int size;
+
+  BytesKeyIndex(int keyCount, List<Integer> distributionKeys) {
+    isDistributionKey = new boolean[keyCount];
+    for (int keyIndex : distributionKeys) {
+      isDistributionKey[keyIndex] = true;
+    }
+  }
+
+  @Override
+  public int getSize() {
+    return size;
+  }
+
+  @Override
+  public long getMemoryBytes() {
+    long byteCount = (long) keyBytes.getArray().length + probeBytes.getArray().length;
+    return byteCount + 8L * slots.length + 4L * keyOffsets.length;
+  }
+
+  @Override
+  public void addRows(ValueVector[] keys, Selection selection, int[] groupByRow) {
+    probeBytes.setSize(0);
+    // Encoding all keys first lets the stores retire before the probes read them as words.
+    for (int index = 0; index < selection.count; index++) {
+      int row = selection.rows[index];
+      for (ValueVector key : keys) {
+        KeyEncoding.append(probeBytes, key, row);
+      }
+      groupByRow[row] = probeBytes.getSize();
+    }
+    int offset = 0;
+    for (int index = 0; index < selection.count; index++) {
+      int row = selection.rows[index];
+      int end = groupByRow[row];
+      groupByRow[row] = findOrAdd(offset, end - offset);
+      offset = end;
+    }
+  }
+
+  /** Writes all lengths, then all bytes. */
+  @Override
+  public void write(WireWriter writer, int[] groups) {
+    probeBytes.setSize(0);
+    for (int group : groups) {
+      writer.writeVarInt(getKeyLength(group));
+      probeBytes.append(keyBytes.getArray(), keyOffsets[group], getKeyLength(group));
+    }
+    writer.writeBytes(probeBytes.toBuffer());
+  }
+
+  @Override
+  public void merge(WireReader reader, int[] groups) {
+    for (int index = 0; index < groups.length; index++) {
+      groups[index] = reader.readVarInt();
+    }
+    ByteBuffer encodedKeys = reader.readBuffer();
+    probeBytes.setSize(0);
+    probeBytes.append(encodedKeys);
+    int offset = 0;
+    for (int index = 0; index < groups.length; index++) {
+      int length = groups[index];
+      groups[index] = findOrAdd(offset, length);
+      offset += length;
+    }
+  }
+
+  @Override
+  public void load(int group, ValueVector[] keys, int row) {
+    int position = keyOffsets[group];
+    for (ValueVector key : keys) {
+      position = KeyEncoding.decode(keyBytes.getArray(), position, key, row);
+    }
+  }
+
+  @Override
+  public long computeDistributionHash(int group) {
+    byte[] bytes = keyBytes.getArray();
+    long hash = 0;
+    int position = keyOffsets[group];
+    for (boolean isHashed : isDistributionKey) {
+      int end = KeyEncoding.skip(bytes, position);
+      if (isHashed) {
+        hash = Bytes.computeHash(bytes, position, end - position, hash);
+      }
+      position = end;
+    }
+    return hash;
+  }
+
+  @Override
+  public int compareGroups(int left, int right) {
+    byte[] bytes = keyBytes.getArray();
+    return Arrays.compareUnsigned(
+        bytes,
+        keyOffsets[left],
+        keyOffsets[left + 1],
+        bytes,
+        keyOffsets[right],
+        keyOffsets[right + 1]);
+  }
+
+  /**
+   * Sorts by the first 8 bytes, then each run of equal prefixes by the next 8, and so on. It ends
+   * because the keys are distinct and none is a prefix of another.
+   */
+  @Override
+  public int[] sortGroups() {
+    int[] groups = new int[size];
+    Arrays.setAll(groups, group -> group);
+    long[] words = new long[size];
+    RadixSorter sorter = new RadixSorter(words, groups);
+    ArrayDeque<Run> runs = new ArrayDeque<>(List.of(new Run(0, size, 0)));
+    while (!runs.isEmpty()) {
+      Run run = runs.pop();
+      for (int index = run.start; index < run.end; index++) {
+        words[index] = getSortWord(groups[index], run.depth);
+      }
+      sorter.sort(run.start, run.end);
+      int runStart = run.start;
+      for (int index = run.start + 1; index <= run.end; index++) {
+        if (index == run.end || words[index] != words[runStart]) {
+          if (index - runStart > 1 && getKeyLength(groups[runStart]) > run.depth + Long.BYTES) {
+            runs.push(new Run(runStart, index, run.depth + Long.BYTES));
+          }
+          runStart = index;
+        }
+      }
+    }
+    return groups;
+  }
+
+  private long getSortWord(int group, int depth) {
+    long word = Bytes.getWord(keyBytes.getArray(), keyOffsets[group] + depth);
+    return Long.reverseBytes(word & Bytes.getMask(getKeyLength(group) - depth));
+  }
+
+  private int getKeyLength(int group) {
+    return keyOffsets[group + 1] - keyOffsets[group];
+  }
+
+  private int findOrAdd(int offset, int length) {
+    byte[] probe = probeBytes.getArray();
+    int hash = (int) Bytes.computeHash(probe, offset, length, SLOT_SEED);
+    int mask = slots.length - 1;
+    for (int slot = hash & mask; ; slot = (slot + 1) & mask) {
+      long entry = slots[slot];
+      if (entry == 0) {
+        slots[slot] = (long) hash << 32 | (size + 1L);
+        return appendKey(offset, length);
+      }
+      int group = (int) entry - 1;
+      if ((int) (entry >>> 32) == hash
+          && getKeyLength(group) == length
+          && Bytes.isEqual(keyBytes.getArray(), keyOffsets[group], probe, offset, length)) {
+        return group;
+      }
+    }
+  }
+
+  private int appendKey(int offset, int length) {
+    keyBytes.append(probeBytes.getArray(), offset, length);
+    keyOffsets[++size] = keyBytes.getSize();
+    if (size == keyOffsets.length - 1) {
+      grow();
+    }
+    return size - 1;
+  }
+
+  private void grow() {
+    long[] oldSlots = slots;
+    slots = new long[Math.multiplyExact(4, size)];
+    keyOffsets = Arrays.copyOf(keyOffsets, 2 * size + 1);
+    int mask = slots.length - 1;
+    for (long entry : oldSlots) {
+      if (entry != 0) {
+        int slot = (int) (entry >>> 32) & mask;
+        while (slots[slot] != 0) {
+          slot = (slot + 1) & mask;
+        }
+        slots[slot] = entry;
+      }
+    }
+  }
+
+  /** Groups that share their first {@code depth} bytes. */
+  private record Run(int start, int end, int depth) {}
+}

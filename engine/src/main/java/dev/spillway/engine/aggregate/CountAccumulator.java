@@ -1,0 +1,49 @@
+package dev.spillway.engine.aggregate;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.vector.Selection;
+import dev.spillway.engine.vector.ValueVector;
+import java.util.Arrays;
+
+/** COUNT. */
+final class CountAccumulator implements Accumulator {
+  private long[] counts = new long[0];
+
+  @Override
+  public void grow(int capacity) {
+    counts = Arrays.copyOf(counts, capacity);
+  }
+
+  @Override
+  public long getMemoryBytes() {
+    return 8L * counts.length;
+  }
+
+  @Override
+  public void addRows(ValueVector input, Selection selection, int[] groupByRow) {
+    for (int index = 0; index < selection.count; index++) {
+      int row = selection.rows[index];
+      counts[groupByRow[row]] += ~input.states[row] & ValueVector.NULL;
+    }
+  }
+
+  @Override
+  public void write(WireWriter writer, int[] groups) {
+    for (int group : groups) {
+      writer.writeVarLong(counts[group]);
+    }
+  }
+
+  @Override
+  public void merge(WireReader reader, int[] groups) {
+    for (int group : groups) {
+      counts[group] += reader.readVarLong();
+    }
+  }
+
+  @Override
+  public void load(int group, ValueVector result, int row) {
+    result.setRaw(row, counts[group]);
+  }
+}

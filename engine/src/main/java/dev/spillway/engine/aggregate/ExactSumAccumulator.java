@@ -1,0 +1,102 @@
+package dev.spillway.engine.aggregate;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.vector.Decimals;
+import dev.spillway.engine.vector.Selection;
+import dev.spillway.engine.vector.ValueVector;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * SUM of integers and unscaled decimals. A group's sum is a long plus, once that has overflowed, a
+ * BigInteger. Only the final total must fit the result type.
+ */
+final class ExactSumAccumulator implements Accumulator {
+  private static final byte EMPTY = 0;
+  private static final byte COMPACT = 1;
+  private static final byte OVERFLOWED = 3;
+  private static final int OVERFLOW_ENTRY_BYTES = 128;
+
+  private final Map<Integer, BigInteger> overflowByGroup = new HashMap<>();
+  private long[] sums = new long[0];
+  private byte[] states = new byte[0];
+
+  @Override
+  public void grow(int capacity) {
+    sums = Arrays.copyOf(sums, capacity);
+    states = Arrays.copyOf(states, capacity);
+  }
+
+  @Override
+  public long getMemoryBytes() {
+    return 9L * sums.length + (long) OVERFLOW_ENTRY_BYTES * overflowByGroup.size();
+  }
+
+  @Override
+  public void addRows(ValueVector input, Selection selection, int[] groupByRow) {
+    for (int index = 0; index < selection.count; index++) {
+      int row = selection.rows[index];
+      if (input.states[row] == ValueVector.PRESENT) {
+        addLong(groupByRow[row], input.values[row]);
+      } else if (input.states[row] == ValueVector.WIDE) {
+        addOverflow(groupByRow[row], input.getUnscaled(row));
+      }
+    }
+  }
+
+  @Override
+  public void write(WireWriter writer, int[] groups) {
+    for (int group : groups) {
+      writer.writeByte(states[group]);
+      if (states[group] == COMPACT) {
+        writer.writeSignedVarLong(sums[group]);
+      } else if (states[group] == OVERFLOWED) {
+        writer.writeBytes(getWideSum(group).toByteArray());
+      }
+    }
+  }
+
+  @Override
+  public void merge(WireReader reader, int[] groups) {
+    for (int group : groups) {
+      int state = reader.readByte();
+      if (state == COMPACT) {
+        addLong(group, reader.readSignedVarLong());
+      } else if (state == OVERFLOWED) {
+        addOverflow(group, new BigInteger(reader.readBytes()));
+      }
+    }
+  }
+
+  @Override
+  public void load(int group, ValueVector result, int row) {
+    switch (states[group]) {
+      case EMPTY -> result.setNull(row);
+      case COMPACT -> result.setLong(row, sums[group]);
+      default -> result.setUnscaled(row, getWideSum(group));
+    }
+  }
+
+  private void addLong(int group, long value) {
+    if (Decimals.isSumOverflow(sums[group], value)) {
+      addOverflow(group, BigInteger.valueOf(sums[group]));
+      sums[group] = 0;
+    }
+    sums[group] += value;
+    states[group] |= COMPACT;
+  }
+
+  private void addOverflow(int group, BigInteger value) {
+    overflowByGroup.merge(group, value, BigInteger::add);
+    states[group] = OVERFLOWED;
+  }
+
+  private BigInteger getWideSum(int group) {
+    return overflowByGroup
+        .getOrDefault(group, BigInteger.ZERO)
+        .add(BigInteger.valueOf(sums[group]));
+  }
+}

@@ -1,0 +1,142 @@
+package dev.spillway.engine.aggregate;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.vector.DataException;
+import dev.spillway.engine.vector.Selection;
+import dev.spillway.engine.vector.ValueVector;
+import java.nio.ByteBuffer;
+
+/**
+ * The groups of one view with their partial aggregates. Executors, combiners and mergers all use
+ * it. Its encoding is columnar: the group count, all keys, then all states of each aggregate.
+ */
+public final class GroupTable implements OutputState {
+  private final KeyIndex keys;
+  private final Accumulator[] accumulators;
+  private int capacity;
+
+  public GroupTable(ViewDefinition view) {
+    keys =
+        KeyIndex.create(
+            view.groupKeys().stream().map(Expression::type).toList(), view.getDistributionKeys());
+    accumulators = new Accumulator[view.aggregates().size()];
+    for (int index = 0; index < accumulators.length; index++) {
+      accumulators[index] = Accumulator.create(view.aggregates().get(index));
+    }
+  }
+
+  public int getGroupCount() {
+    return keys.getSize();
+  }
+
+  @Override
+  public long getKeyCount() {
+    return keys.getSize();
+  }
+
+  @Override
+  public long getMemoryBytes() {
+    long byteCount = keys.getMemoryBytes();
+    for (Accumulator accumulator : accumulators) {
+      byteCount += accumulator.getMemoryBytes();
+    }
+    return byteCount;
+  }
+
+  /** Sets {@code groupByRow} for each selected row, creating the groups that are new. */
+  void addKeys(ValueVector[] keyVectors, Selection selection, int[] groupByRow) {
+    keys.addRows(keyVectors, selection, groupByRow);
+    growAccumulators();
+  }
+
+  void addValues(int aggregateIndex, ValueVector input, Selection selection, int[] groupByRow) {
+    accumulators[aggregateIndex].addRows(input, selection, groupByRow);
+  }
+
+  @Override
+  public void merge(ByteBuffer encoded) {
+    WireReader reader = new WireReader(encoded);
+    int[] groups = new int[reader.readCount()];
+    keys.merge(reader, groups);
+    growAccumulators();
+    for (Accumulator accumulator : accumulators) {
+      accumulator.merge(reader, groups);
+    }
+  }
+
+  @Override
+  public ByteBuffer[] split(int keyGroupCount) {
+    int[] keyGroupByGroup = new int[keys.getSize()];
+    int[] sizes = new int[keyGroupCount];
+    for (int group = 0; group < keyGroupByGroup.length; group++) {
+      long hash = keyGroupCount == 1 ? 0 : keys.computeDistributionHash(group) >>> 32;
+      keyGroupByGroup[group] = (int) (hash * keyGroupCount >>> 32);
+      sizes[keyGroupByGroup[group]]++;
+    }
+    int[][] members = new int[keyGroupCount][];
+    for (int keyGroup = 0; keyGroup < keyGroupCount; keyGroup++) {
+      members[keyGroup] = new int[sizes[keyGroup]];
+      sizes[keyGroup] = 0;
+    }
+    for (int group = 0; group < keyGroupByGroup.length; group++) {
+      int keyGroup = keyGroupByGroup[group];
+      members[keyGroup][sizes[keyGroup]++] = group;
+    }
+    ByteBuffer[] encoded = new ByteBuffer[keyGroupCount];
+    for (int keyGroup = 0; keyGroup < keyGroupCount; keyGroup++) {
+      encoded[keyGroup] = encodeGroups(members[keyGroup]);
+    }
+    return encoded;
+  }
+
+  /** Encodes {@code groups} for {@link #merge}. */
+  public ByteBuffer encodeGroups(int[] groups) {
+    WireWriter writer = new WireWriter(32 + groups.length * (4 + 2 * accumulators.length));
+    writer.writeVarInt(groups.length);
+    keys.write(writer, groups);
+    for (Accumulator accumulator : accumulators) {
+      accumulator.write(writer, groups);
+    }
+    return writer.toBuffer();
+  }
+
+  /** Returns all groups in key order. */
+  public int[] sortGroups() {
+    return keys.sortGroups();
+  }
+
+  public int compareGroups(int left, int right) {
+    return keys.compareGroups(left, right);
+  }
+
+  /**
+   * Loads the keys and results of {@code count} groups from index {@code start} into rows from 0.
+   */
+  public void load(
+      int[] groups, int start, int count, ValueVector[] keyVectors, ValueVector[] resultVectors) {
+    for (int row = 0; row < count; row++) {
+      keys.load(groups[start + row], keyVectors, row);
+    }
+    for (int index = 0; index < accumulators.length; index++) {
+      for (int row = 0; row < count; row++) {
+        try {
+          accumulators[index].load(groups[start + row], resultVectors[index], row);
+        } catch (DataException e) {
+          resultVectors[index].setFailure(row, e.getReason());
+        }
+      }
+    }
+  }
+
+  private void growAccumulators() {
+    if (keys.getSize() > capacity) {
+      capacity = Math.max(keys.getSize(), 2 * capacity);
+      for (Accumulator accumulator : accumulators) {
+        accumulator.grow(capacity);
+      }
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package dev.spillway.engine.aggregate;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.vector.Bytes;
+import dev.spillway.engine.vector.KeyEncoding;
+import dev.spillway.engine.vector.Selection;
+import dev.spillway.engine.vector.ValueVector;
+import java.util.List;
+
+/**
+ * Numbers the distinct group keys from 0, in order of first appearance.
+ *
+ * <p>Nothing is ever read in slot order, so slot hashes affect no output and can have a per-process
+ * seed. That defeats crafted collisions, and the quadratic probing that arises when one hash table
+ * is inserted into another in hash order.
+ */
+public interface KeyIndex {
+  long SLOT_SEED = Bytes.mixBits(System.nanoTime());
+
+  /** {@code distributionKeys} are the indexes of the keys that select a group's key group. */
+  static KeyIndex create(List<DataType> types, List<Integer> distributionKeys) {
+    boolean fitsLong =
+        types.isEmpty() || (types.size() == 1 && KeyEncoding.isFixedWidth(types.getFirst()));
+    return fitsLong ? new LongKeyIndex() : new BytesKeyIndex(types.size(), distributionKeys);
+  }
+
+  int getSize();
+
+  long getMemoryBytes();
+
+  /** Sets {@code groupByRow} for each selected row, adding the keys that are new. */
+  void addRows(ValueVector[] keys, Selection selection, int[] groupByRow);
+
+  void write(WireWriter writer, int[] groups);
+
+  /** Reads {@code groups.length} keys, adds those that are new, and fills {@code groups}. */
+  void merge(WireReader reader, int[] groups);
+
+  /** Sets {@code row} of each key vector to the key of {@code group}. */
+  void load(int group, ValueVector[] keys, int row);
+
+  /** Hashes the distribution keys. The result is the same in every process and release. */
+  long computeDistributionHash(int group);
+
+  /** Compares two groups by key, with NULL lowest. */
+  int compareGroups(int left, int right);
+
+  /** Returns all groups in the order of {@link #compareGroups}. */
+  int[] sortGroups();
+}

@@ -1,0 +1,156 @@
+package dev.spillway.engine.aggregate;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.vector.Bytes;
+import dev.spillway.engine.vector.KeyEncoding;
+import dev.spillway.engine.vector.Selection;
+import dev.spillway.engine.vector.ValueVector;
+import java.util.Arrays;
+
+/** The index for one fixed-width key. Without any key, all rows are in the NULL group. */
+final class LongKeyIndex implements KeyIndex {
+  private static final int INITIAL_CAPACITY = 16;
+
+  /** Linear probing, at most half full. A slot is a group plus 1, or 0 if free. */
+  private int[] slots = new int[2 * INITIAL_CAPACITY];
+
+  private long[] keyByGroup = new long[INITIAL_CAPACITY];
+  private int size;
+  private int nullGroup = -1;
+
+  @Override
+  public int getSize() {
+    return size;
+  }
+
+  @Override
+  public long getMemoryBytes() {
+    return 4L * slots.length + 8L * keyByGroup.length;
+  }
+
+  @Override
+  public void addRows(ValueVector[] keys, Selection selection, int[] groupByRow) {
+    ValueVector key = keys.length == 0 ? null : keys[0];
+    for (int index = 0; index < selection.count; index++) {
+      int row = selection.rows[index];
+      groupByRow[row] =
+          key == null || key.isAbsent(row)
+              ? findOrAddNull()
+              : findOrAdd(KeyEncoding.toSortable(key.type, key.values[row]));
+    }
+  }
+
+  /** Writes the keys, with 0 for NULL, after the index of the NULL key plus 1. */
+  @Override
+  public void write(WireWriter writer, int[] groups) {
+    int nullIndex = nullGroup < 0 ? -1 : groups.length - 1;
+    while (nullIndex >= 0 && groups[nullIndex] != nullGroup) {
+      nullIndex--;
+    }
+    writer.writeVarInt(nullIndex + 1);
+    for (int group : groups) {
+      writer.writeSignedVarLong(keyByGroup[group]);
+    }
+  }
+
+  @Override
+  public void merge(WireReader reader, int[] groups) {
+    int nullIndex = reader.readVarInt() - 1;
+    // Decoding first keeps its branch misses from serializing the cache misses of the probes.
+    long[] keys = new long[groups.length];
+    for (int index = 0; index < keys.length; index++) {
+      keys[index] = reader.readSignedVarLong();
+    }
+    for (int index = 0; index < keys.length; index++) {
+      groups[index] = index == nullIndex ? findOrAddNull() : findOrAdd(keys[index]);
+    }
+  }
+
+  @Override
+  public void load(int group, ValueVector[] keys, int row) {
+    for (ValueVector key : keys) {
+      if (group == nullGroup) {
+        key.setNull(row);
+      } else {
+        key.setRaw(row, KeyEncoding.fromSortable(key.type, keyByGroup[group]));
+      }
+    }
+  }
+
+  @Override
+  public long computeDistributionHash(int group) {
+    return Bytes.mixBits(Bytes.mixBits(keyByGroup[group]));
+  }
+
+  @Override
+  public int compareGroups(int left, int right) {
+    return left == nullGroup || right == nullGroup
+        ? Boolean.compare(right == nullGroup, left == nullGroup)
+        : Long.compare(keyByGroup[left], keyByGroup[right]);
+  }
+
+  @Override
+  public int[] sortGroups() {
+    int[] groups = new int[size];
+    long[] keys = new long[size];
+    int start = nullGroup < 0 ? 0 : 1;
+    int count = start;
+    for (int group = 0; group < size; group++) {
+      int index = group == nullGroup ? 0 : count++;
+      groups[index] = group;
+      keys[index] = keyByGroup[group] ^ Long.MIN_VALUE;
+    }
+    new RadixSorter(keys, groups).sort(start, size);
+    return groups;
+  }
+
+  private int findOrAddNull() {
+    if (nullGroup < 0) {
+      nullGroup = size;
+      appendKey(0);
+    }
+    return nullGroup;
+  }
+
+  private int findOrAdd(long key) {
+    int mask = slots.length - 1;
+    for (int slot = computeSlotHash(key) & mask; ; slot = (slot + 1) & mask) {
+      int group = slots[slot] - 1;
+      if (group < 0) {
+        slots[slot] = size + 1;
+        return appendKey(key);
+      }
+      if (keyByGroup[group] == key) {
+        return group;
+      }
+    }
+  }
+
+  private int appendKey(long key) {
+    keyByGroup[size++] = key;
+    if (size == keyByGroup.length) {
+      grow();
+    }
+    return size - 1;
+  }
+
+  private void grow() {
+    keyByGroup = Arrays.copyOf(keyByGroup, Math.multiplyExact(2, size));
+    slots = new int[Math.multiplyExact(4, size)];
+    int mask = slots.length - 1;
+    for (int group = 0; group < size; group++) {
+      if (group != nullGroup) {
+        int slot = computeSlotHash(keyByGroup[group]) & mask;
+        while (slots[slot] != 0) {
+          slot = (slot + 1) & mask;
+        }
+        slots[slot] = group + 1;
+      }
+    }
+  }
+
+  private static int computeSlotHash(long key) {
+    return (int) Bytes.mixBits(Bytes.mixBits(key ^ SLOT_SEED));
+  }
+}

@@ -1,0 +1,71 @@
+package dev.spillway.engine.aggregate;
+
+import dev.spillway.engine.expression.Evaluator;
+import dev.spillway.engine.expression.ExpressionCompiler;
+import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.vector.RowFailures;
+import dev.spillway.engine.vector.Selection;
+import dev.spillway.engine.vector.ValueVector;
+
+/** The part of a view before the cut: filter, keys, aggregate arguments and partial aggregation. */
+public final class ViewAggregator {
+  private final Evaluator filter;
+  private final Evaluator[] keys;
+  private final ValueVector[] keyVectors;
+  private final Evaluator[] aggregateFilters;
+  private final Evaluator[] aggregateArguments;
+  private final Selection[] aggregateRows;
+  private final Selection passingRows;
+  private final RowFailures failures;
+  private final int[] groupByRow;
+
+  public ViewAggregator(ViewDefinition view, ExpressionCompiler compiler, int capacity) {
+    filter = compiler.compile(view.filter());
+    keys = compiler.compileAll(view.groupKeys());
+    keyVectors = new ValueVector[keys.length];
+    int aggregateCount = view.aggregates().size();
+    aggregateFilters = new Evaluator[aggregateCount];
+    aggregateArguments = new Evaluator[aggregateCount];
+    aggregateRows = new Selection[aggregateCount];
+    for (int index = 0; index < aggregateCount; index++) {
+      aggregateFilters[index] = compiler.compile(view.aggregates().get(index).filter());
+      aggregateArguments[index] = compiler.compile(view.aggregates().get(index).argument());
+      aggregateRows[index] = new Selection(capacity);
+    }
+    passingRows = new Selection(capacity);
+    failures = new RowFailures(capacity);
+    groupByRow = new int[capacity];
+  }
+
+  /**
+   * Adds {@code rows} to {@code table}. A row for which any expression fails changes no group.
+   *
+   * @return those rows, valid until the next call
+   */
+  public RowFailures aggregate(Selection rows, GroupTable table) {
+    failures.clear();
+    passingRows.selectTrue(rows, evaluate(filter, rows, "WHERE"));
+    for (int index = 0; index < keys.length; index++) {
+      keyVectors[index] = evaluate(keys[index], passingRows, "GROUP BY");
+    }
+    for (int index = 0; index < aggregateRows.length; index++) {
+      ValueVector condition = evaluate(aggregateFilters[index], passingRows, "FILTER");
+      aggregateRows[index].selectTrue(passingRows, condition);
+      evaluate(aggregateArguments[index], aggregateRows[index], "aggregate argument");
+    }
+    failures.removeFailedRows(passingRows);
+    table.addKeys(keyVectors, passingRows, groupByRow);
+    for (int index = 0; index < aggregateRows.length; index++) {
+      failures.removeFailedRows(aggregateRows[index]);
+      table.addValues(
+          index, aggregateArguments[index].getResult(), aggregateRows[index], groupByRow);
+    }
+    return failures;
+  }
+
+  private ValueVector evaluate(Evaluator evaluator, Selection selection, String clause) {
+    ValueVector result = evaluator.evaluate(selection);
+    failures.collect(result, selection, clause);
+    return result;
+  }
+}

@@ -1,0 +1,126 @@
+package dev.spillway.engine.batch;
+
+import dev.spillway.engine.vector.ByteArena;
+import dev.spillway.engine.vector.DataException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * Decompresses a Kafka record batch into an arena and locates its record values. The framing of
+ * every record is checked before any is returned, so all ranges of a batch reach the same verdict.
+ * Record keys, timestamps, offset deltas and headers are ignored.
+ */
+public final class RecordBatchReader {
+  /** The result of {@link #getValue} for a record whose value is null. */
+  public static final long NULL_VALUE = -1;
+
+  private static final int MAX_VARINT_BYTES = 10;
+
+  private final ByteArena arena;
+  private long[] values = new long[256];
+  private int position;
+
+  public RecordBatchReader(ByteArena arena) {
+    this.arena = arena;
+  }
+
+  /**
+   * Appends the batch's records to the arena and locates {@code recordCount} of them, starting at
+   * index {@code firstRecord}.
+   *
+   * @throws DataException if the batch is corrupt, is too large, or does not hold exactly {@code
+   *     declaredCount} records; the arena's size is then unchanged
+   */
+  public void read(ByteBuffer batch, int declaredCount, int firstRecord, int recordCount) {
+    ByteBuffer input =
+        batch.hasArray()
+            ? batch.slice()
+            : ByteBuffer.allocate(batch.remaining()).put(batch.duplicate()).flip();
+    checkHeader(input);
+    int start = arena.getSize();
+    try {
+      int codec = input.getShort(BatchFormat.ATTRIBUTES) & BatchFormat.CODEC_MASK;
+      Decompressor.decompress(codec, input.position(BatchFormat.HEADER_BYTES), arena);
+      int actualCount = locateValues(start, firstRecord, recordCount);
+      if (actualCount != declaredCount) {
+        throw new DataException(
+            "batch declares " + declaredCount + " records but holds " + actualCount);
+      }
+    } catch (DataException e) {
+      arena.setSize(start);
+      throw e;
+    }
+  }
+
+  /** Returns the arena slice of record {@code firstRecord + index}, or {@link #NULL_VALUE}. */
+  public long getValue(int index) {
+    return values[index];
+  }
+
+  private static void checkHeader(ByteBuffer batch) {
+    if (batch.limit() < BatchFormat.HEADER_BYTES
+        || batch.get(BatchFormat.MAGIC) != BatchFormat.MAGIC_VALUE
+        || batch.getInt(BatchFormat.LENGTH) != batch.limit() - BatchFormat.LEADER_EPOCH) {
+      throw new DataException("batch is not one Kafka record batch with magic 2");
+    }
+    if (batch.getInt(BatchFormat.CHECKSUM) != BatchFormat.computeChecksum(batch)) {
+      throw new DataException("batch fails its CRC-32C check");
+    }
+    if ((batch.getShort(BatchFormat.ATTRIBUTES) & BatchFormat.CONTROL_FLAG) != 0) {
+      throw new DataException("batch is a transaction control batch");
+    }
+  }
+
+  /** Returns the number of records. Reads past the end stay within the arena's padding. */
+  private int locateValues(int start, int firstRecord, int recordCount) {
+    byte[] bytes = arena.getArray();
+    int end = arena.getSize();
+    int index = 0;
+    for (position = start; position < end; index++) {
+      int recordEnd = readLength(bytes, end, 0, index) + position;
+      position++; // attributes
+      readVarLong(bytes, index); // timestamp delta
+      readVarLong(bytes, index); // offset delta
+      int keyLength = readLength(bytes, recordEnd, -1, index);
+      position += Math.max(keyLength, 0);
+      int valueLength = readLength(bytes, recordEnd - 1, -1, index); // A header count follows.
+      int rangeIndex = index - firstRecord;
+      if (rangeIndex >= 0 && rangeIndex < recordCount) {
+        if (rangeIndex == values.length) {
+          values = Arrays.copyOf(values, 2 * rangeIndex);
+        }
+        values[rangeIndex] =
+            valueLength < 0 ? NULL_VALUE : ByteArena.createSlice(position, valueLength);
+      }
+      position = recordEnd;
+    }
+    return index;
+  }
+
+  /** Reads a length of at least {@code minimum} whose bytes end at or before {@code end}. */
+  private int readLength(byte[] bytes, int end, int minimum, int recordIndex) {
+    long encoded = readVarLong(bytes, recordIndex);
+    long length = (encoded >>> 1) ^ -(encoded & 1);
+    if (length < minimum || Math.max(length, 0) > end - position) {
+      throw createFramingException(recordIndex);
+    }
+    return (int) length;
+  }
+
+  private long readVarLong(byte[] bytes, int recordIndex) {
+    byte next = bytes[position++];
+    long value = next & 0x7F;
+    for (int shift = 7; next < 0; shift += 7) {
+      if (shift == 7 * MAX_VARINT_BYTES) {
+        throw createFramingException(recordIndex);
+      }
+      next = bytes[position++];
+      value |= (long) (next & 0x7F) << shift;
+    }
+    return value;
+  }
+
+  private static DataException createFramingException(int recordIndex) {
+    return new DataException("batch has invalid lengths in record " + recordIndex);
+  }
+}

@@ -1,0 +1,121 @@
+package dev.spillway.engine.batch;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import dev.spillway.engine.vector.ByteArena;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** Packs record values into consecutive zstd Kafka record batches, with offsets from 0. */
+public final class RecordBatchWriter {
+  /** A batch ends with the record that takes it past this uncompressed size. */
+  private static final int TARGET_BATCH_BYTES = 512 << 10;
+
+  private static final int MAX_RECORD_OVERHEAD = 20;
+  private static final int COMPRESSION_LEVEL = 1;
+
+  private static final ThreadLocal<ZstdCompressCtx> ZSTD_CONTEXT =
+      ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL));
+
+  private final long timestampMillis;
+  private final ByteArena records = new ByteArena(256);
+  private final ByteArena batches = new ByteArena(256);
+  private int pendingCount;
+  private int flushedCount;
+
+  public RecordBatchWriter(long timestampMillis) {
+    this.timestampMillis = timestampMillis;
+  }
+
+  /** Appends a record without key or headers, whose value is the content of {@code value}. */
+  public void appendRecord(ByteArena value) {
+    int length = value.getSize();
+    byte[] bytes = records.reserve(length + MAX_RECORD_OVERHEAD);
+    int bodyLength = 4 + getVarIntSize(pendingCount) + getVarIntSize(length) + length;
+    int position = writeVarInt(bytes, records.getSize(), bodyLength);
+    bytes[position++] = 0; // attributes
+    bytes[position++] = 0; // timestamp delta
+    position = writeVarInt(bytes, position, pendingCount++);
+    bytes[position++] = 1; // key length -1
+    position = writeVarInt(bytes, position, length);
+    System.arraycopy(value.getArray(), 0, bytes, position, length);
+    bytes[position + length] = 0; // header count
+    records.setSize(position + length + 1);
+    if (records.getSize() >= TARGET_BATCH_BYTES) {
+      flush();
+    }
+  }
+
+  /**
+   * Appends another writer's batches, with new offsets and timestamps but without recompression.
+   */
+  public void appendBatches(ByteBuffer source) {
+    flush();
+    int start = batches.getSize();
+    batches.append(source);
+    while (start < batches.getSize()) {
+      ByteBuffer batch = batches.toBuffer().position(start).slice();
+      batch.limit(BatchFormat.LEADER_EPOCH + batch.getInt(BatchFormat.LENGTH));
+      sealBatch(batch);
+      start += batch.limit();
+    }
+  }
+
+  public int getRecordCount() {
+    return flushedCount + pendingCount;
+  }
+
+  /** Ends the current batch and returns a view of all batches. */
+  public ByteBuffer finish() {
+    flush();
+    return batches.toBuffer();
+  }
+
+  private void flush() {
+    if (pendingCount == 0) {
+      return;
+    }
+    int capacity = (int) Zstd.compressBound(records.getSize());
+    byte[] bytes = batches.reserve(BatchFormat.HEADER_BYTES + capacity);
+    int start = batches.getSize();
+    int payload = start + BatchFormat.HEADER_BYTES;
+    int payloadLength =
+        ZSTD_CONTEXT
+            .get()
+            .compressByteArray(bytes, payload, capacity, records.getArray(), 0, records.getSize());
+    // The leader epoch, producer id, producer epoch and base sequence stay at -1.
+    Arrays.fill(bytes, start, payload, (byte) -1);
+    ByteBuffer batch = ByteBuffer.wrap(bytes, start, payload - start + payloadLength).slice();
+    batch.putInt(BatchFormat.LENGTH, batch.limit() - BatchFormat.LEADER_EPOCH);
+    batch.put(BatchFormat.MAGIC, BatchFormat.MAGIC_VALUE);
+    batch.putShort(BatchFormat.ATTRIBUTES, (short) BatchFormat.CODEC_ZSTD);
+    batch.putInt(BatchFormat.LAST_OFFSET_DELTA, pendingCount - 1);
+    batch.putInt(BatchFormat.RECORD_COUNT, pendingCount);
+    sealBatch(batch);
+    batches.setSize(payload + payloadLength);
+    records.setSize(0);
+    pendingCount = 0;
+  }
+
+  private void sealBatch(ByteBuffer batch) {
+    batch.putLong(BatchFormat.BASE_OFFSET, flushedCount);
+    batch.putLong(BatchFormat.BASE_TIMESTAMP, timestampMillis);
+    batch.putLong(BatchFormat.MAX_TIMESTAMP, timestampMillis);
+    batch.putInt(BatchFormat.CHECKSUM, BatchFormat.computeChecksum(batch));
+    flushedCount = Math.addExact(flushedCount, batch.getInt(BatchFormat.RECORD_COUNT));
+  }
+
+  private static int getVarIntSize(int nonNegativeValue) {
+    return (Integer.SIZE + 6 - Integer.numberOfLeadingZeros(nonNegativeValue << 1 | 1)) / 7;
+  }
+
+  private static int writeVarInt(byte[] bytes, int start, int nonNegativeValue) {
+    int position = start;
+    int rest = nonNegativeValue << 1;
+    for (; (rest & ~0x7F) != 0; rest >>>= 7) {
+      bytes[position++] = (byte) (rest | 0x80);
+    }
+    bytes[position] = (byte) rest;
+    return position + 1;
+  }
+}

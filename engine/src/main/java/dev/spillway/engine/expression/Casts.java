@@ -1,0 +1,122 @@
+package dev.spillway.engine.expression;
+
+import dev.spillway.engine.plan.TypeKind;
+import dev.spillway.engine.vector.DataException;
+import dev.spillway.engine.vector.Decimals;
+import dev.spillway.engine.vector.Timestamps;
+import dev.spillway.engine.vector.ValueVector;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoField;
+import java.util.Locale;
+
+/** Conversions between types. */
+final class Casts {
+  private Casts() {}
+
+  static RowFunction bindCast(ValueVector source, ValueVector result) {
+    TypeKind from = source.type.kind();
+    TypeKind to = result.type.kind();
+    if (from == to && from != TypeKind.DECIMAL) {
+      return row -> result.copyRow(row, source);
+    } else if (to == TypeKind.STRING) {
+      return bindFormat(source, result);
+    } else if (from == TypeKind.STRING) {
+      return row -> parseText(source.getString(row).trim(), result, row);
+    } else if (from == TypeKind.DOUBLE) {
+      return row -> convertDouble(source.getDouble(row), result, row);
+    } else if (from == TypeKind.DECIMAL) {
+      return row -> {
+        if (to == TypeKind.DECIMAL && source.states[row] == ValueVector.PRESENT) {
+          result.setDecimal(row, source.values[row], source.type.scale());
+        } else {
+          convertDecimal(source.getDecimal(row), result, row);
+        }
+      };
+    }
+    return row -> convertLong(source.values[row], result, row);
+  }
+
+  static RowFunction bindTryCast(ValueVector source, ValueVector result) {
+    RowFunction cast = bindCast(source, result);
+    return row -> {
+      try {
+        cast.apply(row);
+      } catch (DataException e) {
+        result.setNull(row);
+      }
+    };
+  }
+
+  static RowFunction bindExtract(String fieldName, ValueVector timestamp, ValueVector result) {
+    ChronoField field = ChronoField.valueOf(fieldName);
+    return row ->
+        result.setLong(
+            row,
+            Instant.ofEpochMilli(timestamp.values[row]).atOffset(ZoneOffset.UTC).getLong(field));
+  }
+
+  private static RowFunction bindFormat(ValueVector source, ValueVector result) {
+    return switch (source.type.kind()) {
+      case BOOLEAN -> row -> result.setString(row, source.isTrue(row) ? "TRUE" : "FALSE");
+      case DOUBLE -> row -> result.setString(row, Double.toString(source.getDouble(row)));
+      case DECIMAL -> row -> result.setString(row, source.getDecimal(row).toPlainString());
+      case TIMESTAMP -> {
+        DateTimeFormatter format =
+            DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss.SSS", Locale.ROOT)
+                .withZone(ZoneOffset.UTC);
+        yield row -> result.setString(row, format.format(Instant.ofEpochMilli(source.values[row])));
+      }
+      default -> row -> result.setString(row, Long.toString(source.values[row]));
+    };
+  }
+
+  private static void convertLong(long value, ValueVector result, int row) {
+    switch (result.type.kind()) {
+      case BOOLEAN -> result.setBoolean(row, value != 0);
+      case DOUBLE -> result.setDouble(row, (double) value);
+      default -> result.setDecimal(row, value, 0);
+    }
+  }
+
+  private static void convertDouble(double value, ValueVector result, int row) {
+    TypeKind kind = result.type.kind();
+    if (kind == TypeKind.DECIMAL || kind == TypeKind.BOOLEAN) {
+      convertDecimal(BigDecimal.valueOf(value), result, row);
+    } else if (Math.abs(value) < 0x1p63) {
+      result.setLong(row, (long) value);
+    } else {
+      convertDecimal(new BigDecimal(value), result, row);
+    }
+  }
+
+  private static void convertDecimal(BigDecimal value, ValueVector result, int row) {
+    switch (result.type.kind()) {
+      case BOOLEAN -> result.setBoolean(row, value.signum() != 0);
+      case DOUBLE -> result.setDouble(row, value.doubleValue());
+      case DECIMAL -> result.setDecimal(row, value);
+      default -> result.setDecimal(row, Decimals.rescale(value, 0, RoundingMode.DOWN));
+    }
+  }
+
+  private static void parseText(String text, ValueVector result, int row) {
+    switch (result.type.kind()) {
+      case BOOLEAN -> {
+        boolean isTrue = text.equalsIgnoreCase("true");
+        if (!isTrue && !text.equalsIgnoreCase("false")) {
+          throw new DataException("'" + text + "' is not a boolean");
+        }
+        result.setBoolean(row, isTrue);
+      }
+      case TIMESTAMP -> {
+        byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+        result.setRaw(row, Timestamps.parse(bytes, 0, bytes.length));
+      }
+      default -> convertDecimal(Decimals.parse(text), result, row);
+    }
+  }
+}

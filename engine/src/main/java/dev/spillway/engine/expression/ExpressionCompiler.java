@@ -1,0 +1,190 @@
+package dev.spillway.engine.expression;
+
+import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.ScalarFunction;
+import dev.spillway.engine.vector.ByteArena;
+import dev.spillway.engine.vector.Selection;
+import dev.spillway.engine.vector.ValueVector;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/**
+ * Compiles the expressions that run over the same batches of rows. A call that occurs more than
+ * once, even in different views, is computed at most once per row.
+ *
+ * <p>Compiling appends literals to the arena, so the owner must never truncate below them.
+ */
+public final class ExpressionCompiler {
+  private final ByteArena arena;
+  private final int capacity;
+  private final ClassLoader udfs;
+  private final Function<Expression, ValueVector> inputs;
+
+  /** Keyed by encoding, because the first hashCode of a record class costs a new JVM tens of ms. */
+  private final Map<ByteBuffer, CachingEvaluator> calls = new HashMap<>();
+
+  private long batchNumber = 1;
+
+  /**
+   * Creates a compiler for batches of up to {@code capacity} rows.
+   *
+   * @param inputs returns the vector of a reference or a variable
+   */
+  public ExpressionCompiler(
+      ByteArena arena, int capacity, ClassLoader udfs, Function<Expression, ValueVector> inputs) {
+    this.arena = arena;
+    this.capacity = capacity;
+    this.udfs = udfs;
+    this.inputs = inputs;
+  }
+
+  /** Discards cached results. Call it whenever the input vectors change. */
+  public void startBatch() {
+    batchNumber++;
+  }
+
+  public Evaluator[] compileAll(List<Expression> expressions) {
+    Evaluator[] evaluators = new Evaluator[expressions.size()];
+    for (int index = 0; index < evaluators.length; index++) {
+      evaluators[index] = compile(expressions.get(index));
+    }
+    return evaluators;
+  }
+
+  public Evaluator compile(Expression expression) {
+    if (expression instanceof Expression.Literal literal) {
+      ValueVector vector = createVector(literal.type());
+      vector.setObject(0, literal.value());
+      vector.repeatFirstRow();
+      return new LeafEvaluator(vector);
+    }
+    if (!(expression instanceof Expression.Call || expression instanceof Expression.UdfCall)) {
+      return new LeafEvaluator(inputs.apply(expression));
+    }
+    WireWriter encoding = new WireWriter();
+    expression.writeTo(encoding);
+    CachingEvaluator evaluator = calls.get(encoding.toBuffer());
+    if (evaluator == null) {
+      evaluator = new CachingEvaluator(compileCall(expression));
+      calls.put(encoding.toBuffer(), evaluator);
+    } else {
+      evaluator.enableCache();
+    }
+    return evaluator;
+  }
+
+  private Evaluator compileCall(Expression expression) {
+    ValueVector result = createVector(expression.type());
+    if (expression instanceof Expression.UdfCall call) {
+      Evaluator[] arguments = compileAll(call.arguments());
+      var udf = new UdfInvoker(call.function(), udfs, CallEvaluator.getResults(arguments), result);
+      return new CallEvaluator(arguments, result, udf, false);
+    }
+    Expression.Call call = (Expression.Call) expression;
+    ScalarFunction function = call.function();
+    Evaluator[] arguments =
+        compileAll(
+            function == ScalarFunction.IN ? call.arguments().subList(0, 1) : call.arguments());
+    return switch (function) {
+      case AND, OR, CASE, COALESCE -> new ConditionalEvaluator(function, arguments, result);
+      default ->
+          new CallEvaluator(
+              arguments,
+              result,
+              bindFunction(call, CallEvaluator.getResults(arguments), result),
+              function != ScalarFunction.IS_NULL && function != ScalarFunction.CONCAT_WS);
+    };
+  }
+
+  private static RowFunction bindFunction(
+      Expression.Call call, ValueVector[] arguments, ValueVector result) {
+    ScalarFunction function = call.function();
+    ValueVector first = arguments[0];
+    return switch (function) {
+      case NOT -> row -> result.setRaw(row, first.values[row] ^ 1);
+      case IS_NULL -> row -> result.setBoolean(row, first.isAbsent(row));
+      case EQUAL, NOT_EQUAL, LESS_THAN, LESS_THAN_OR_EQUAL, GREATER_THAN, GREATER_THAN_OR_EQUAL ->
+          Comparisons.bindOperator(function, first, arguments[1], result);
+      case IN -> Comparisons.bindIn(call, first, result);
+      case GREATEST -> Comparisons.bindExtreme(1, arguments, result);
+      case LEAST -> Comparisons.bindExtreme(-1, arguments, result);
+      case CAST -> Casts.bindCast(first, result);
+      case TRY_CAST -> Casts.bindTryCast(first, result);
+      case EXTRACT -> Casts.bindExtract(first.getString(0), arguments[1], result);
+      case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO, NEGATE, ABS ->
+          NumericFunctions.bindArithmetic(function, first, arguments[arguments.length - 1], result);
+      case FLOOR, CEIL, ROUND, TRUNCATE ->
+          NumericFunctions.bindRounding(function, arguments, result);
+      case POWER, SQRT, EXP, LN, LOG10 ->
+          NumericFunctions.bindDouble(function, first, arguments[arguments.length - 1], result);
+      case REGEXP, REGEXP_EXTRACT, REGEXP_REPLACE ->
+          RegexFunctions.bind(function, arguments, result);
+      default -> StringFunctions.bind(function, arguments, result);
+    };
+  }
+
+  private ValueVector createVector(DataType type) {
+    return new ValueVector(type, arena, capacity);
+  }
+
+  private static final class LeafEvaluator implements Evaluator {
+    private final ValueVector vector;
+
+    LeafEvaluator(ValueVector vector) {
+      this.vector = vector;
+    }
+
+    @Override
+    public ValueVector getResult() {
+      return vector;
+    }
+
+    @Override
+    public ValueVector evaluate(Selection selection) {
+      return vector;
+    }
+  }
+
+  /** Once it has a second user, passes on only the rows not yet computed in this batch. */
+  private final class CachingEvaluator implements Evaluator {
+    private final Evaluator delegate;
+    private long[] batchNumberByRow = new long[0];
+    private Selection missingRows = new Selection(0);
+
+    CachingEvaluator(Evaluator delegate) {
+      this.delegate = delegate;
+    }
+
+    void enableCache() {
+      batchNumberByRow = new long[capacity];
+      missingRows = new Selection(capacity);
+    }
+
+    @Override
+    public ValueVector getResult() {
+      return delegate.getResult();
+    }
+
+    @Override
+    public ValueVector evaluate(Selection selection) {
+      if (batchNumberByRow.length == 0) {
+        return delegate.evaluate(selection);
+      }
+      int missingCount = 0;
+      for (int index = 0; index < selection.count; index++) {
+        int row = selection.rows[index];
+        if (batchNumberByRow[row] != batchNumber) {
+          batchNumberByRow[row] = batchNumber;
+          missingRows.rows[missingCount++] = row;
+        }
+      }
+      missingRows.count = missingCount;
+      return delegate.evaluate(missingRows);
+    }
+  }
+}

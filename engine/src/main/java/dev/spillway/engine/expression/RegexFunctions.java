@@ -1,0 +1,49 @@
+package dev.spillway.engine.expression;
+
+import com.google.re2j.Matcher;
+import com.google.re2j.Pattern;
+import dev.spillway.engine.plan.ScalarFunction;
+import dev.spillway.engine.vector.DataException;
+import dev.spillway.engine.vector.ValueVector;
+import org.jspecify.annotations.Nullable;
+
+/** Regular expressions on RE2/J, whose matching time is linear in the input. */
+final class RegexFunctions {
+  private RegexFunctions() {}
+
+  static RowFunction bind(ScalarFunction function, ValueVector[] arguments, ValueVector result) {
+    ValueVector input = arguments[0];
+    Matcher matcher = Pattern.compile(arguments[1].getString(0)).matcher("");
+    return switch (function) {
+      case REGEXP -> row -> result.setBoolean(row, matcher.reset(input.getString(row)).find());
+      case REGEXP_EXTRACT ->
+          row ->
+              result.setString(
+                  row, extractGroup(matcher.reset(input.getString(row)), arguments[2].values[row]));
+      default ->
+          row ->
+              result.setString(
+                  row, replaceAll(matcher, input.getString(row), arguments[2].getString(row)));
+    };
+  }
+
+  private static @Nullable String extractGroup(Matcher matcher, long group) {
+    return group >= 0 && group <= matcher.groupCount() && matcher.find()
+        ? matcher.group((int) group)
+        : null;
+  }
+
+  private static String replaceAll(Matcher matcher, String input, String replacement) {
+    StringBuilder output = new StringBuilder();
+    matcher.reset(input);
+    try {
+      while (matcher.find()) {
+        matcher.appendReplacement(output, replacement);
+        StringFunctions.checkResultLength(output.length() - input.length());
+      }
+    } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
+      throw new DataException("invalid replacement '" + replacement + "': " + e.getMessage());
+    }
+    return matcher.appendTail(output).toString();
+  }
+}

@@ -1,0 +1,102 @@
+package dev.spillway.engine.expression;
+
+import dev.spillway.engine.plan.FunctionDefinition;
+import dev.spillway.engine.vector.DataException;
+import dev.spillway.engine.vector.ValueVector;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls a user-defined function. Whatever it throws fails the row, except an OutOfMemoryError: that
+ * depends on the process, not on the record, so it ends the task.
+ */
+final class UdfInvoker implements RowFunction {
+  private final String name;
+  private final Method method;
+  private final Class<?>[] parameterTypes;
+  private final ValueVector[] arguments;
+  private final @Nullable Object[] argumentValues;
+  private final ValueVector result;
+
+  UdfInvoker(
+      FunctionDefinition function, ClassLoader udfs, ValueVector[] arguments, ValueVector result) {
+    this.arguments = arguments;
+    this.result = result;
+    name = function.name();
+    method = findMethod(function, udfs, arguments.length);
+    parameterTypes = method.getParameterTypes();
+    argumentValues = new Object[arguments.length];
+  }
+
+  private static Method findMethod(FunctionDefinition function, ClassLoader udfs, int arity) {
+    try {
+      for (Method method : Class.forName(function.className(), false, udfs).getMethods()) {
+        if (method.getName().equals(function.methodName())
+            && Modifier.isStatic(method.getModifiers())
+            && method.getParameterCount() == arity) {
+          return method;
+        }
+      }
+      throw new NoSuchMethodException(function.methodName());
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException(
+          "function %s: no UDF jar of this process has the method %s.%s"
+              .formatted(function.name(), function.className(), function.methodName()),
+          e);
+    }
+  }
+
+  @Override
+  public void apply(int row) {
+    for (int index = 0; index < arguments.length; index++) {
+      boolean isNull = arguments[index].isAbsent(row);
+      if (isNull && parameterTypes[index].isPrimitive()) {
+        result.setNull(row);
+        return;
+      }
+      argumentValues[index] = isNull ? null : getJavaValue(arguments[index], row);
+    }
+    Object value = invokeMethod();
+    if (value instanceof Instant instant) {
+      value = getEpochMillis(instant);
+    }
+    result.setObject(row, value);
+  }
+
+  private @Nullable Object invokeMethod() {
+    try {
+      return method.invoke(null, argumentValues);
+    } catch (InvocationTargetException | LinkageError e) {
+      Throwable cause = e.getCause() == null ? e : e.getCause();
+      if (cause instanceof OutOfMemoryError error) {
+        throw error;
+      }
+      throw new DataException("function " + name + " threw " + cause);
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException("function " + name + " is not public", e);
+    }
+  }
+
+  private long getEpochMillis(Instant instant) {
+    try {
+      return instant.toEpochMilli();
+    } catch (ArithmeticException e) {
+      throw new DataException("function " + name + " returned the out-of-range time " + instant);
+    }
+  }
+
+  private static Object getJavaValue(ValueVector vector, int row) {
+    return switch (vector.type.kind()) {
+      case BOOLEAN, ROW -> vector.isTrue(row);
+      case INT -> (int) vector.values[row];
+      case BIGINT -> vector.values[row];
+      case DOUBLE -> vector.getDouble(row);
+      case DECIMAL -> vector.getDecimal(row);
+      case STRING -> vector.getString(row);
+      case TIMESTAMP -> Instant.ofEpochMilli(vector.values[row]);
+    };
+  }
+}

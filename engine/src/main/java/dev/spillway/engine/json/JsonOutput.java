@@ -1,0 +1,138 @@
+package dev.spillway.engine.json;
+
+import dev.spillway.engine.vector.ByteArena;
+import dev.spillway.engine.vector.Bytes;
+import dev.spillway.engine.vector.Decimals;
+import dev.spillway.engine.vector.ValueVector;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+
+/** Appends JSON values to an arena. */
+public final class JsonOutput {
+  private static final int MAX_NUMBER_LENGTH = 48;
+  private static final byte[] NULL = "null".getBytes(StandardCharsets.UTF_8);
+  private static final byte[] TRUE = "true".getBytes(StandardCharsets.UTF_8);
+  private static final byte[] FALSE = "false".getBytes(StandardCharsets.UTF_8);
+
+  private JsonOutput() {}
+
+  /** Appends text that is already JSON syntax. */
+  public static void appendSyntax(ByteArena output, String text) {
+    output.append(text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Appends a row's value; {@code null} for NULL or a failure. */
+  public static void appendValue(ByteArena output, ValueVector vector, int row) {
+    long value = vector.values[row];
+    if (vector.isAbsent(row)) {
+      output.append(NULL);
+    } else if (vector.states[row] == ValueVector.WIDE || value == Long.MIN_VALUE) {
+      appendRareValue(output, vector, row);
+    } else {
+      switch (vector.type.kind()) {
+        case BOOLEAN, ROW -> output.append(value != 0 ? TRUE : FALSE);
+        case INT, BIGINT, DECIMAL -> appendNumber(output, value, vector.type.scale());
+        case DOUBLE, TIMESTAMP -> appendRareValue(output, vector, row);
+        case STRING ->
+            appendString(
+                output,
+                vector.arena.getArray(),
+                ByteArena.getOffset(value),
+                ByteArena.getLength(value));
+      }
+    }
+  }
+
+  private static void appendRareValue(ByteArena output, ValueVector vector, int row) {
+    switch (vector.type.kind()) {
+      case DOUBLE -> appendSyntax(output, Double.toString(vector.getDouble(row)));
+      case TIMESTAMP -> appendTimestamp(output, vector.values[row]);
+      default -> appendSyntax(output, vector.getDecimal(row).toPlainString());
+    }
+  }
+
+  /** Appends ISO-8601 in UTC, with milliseconds unless they are zero. */
+  public static void appendTimestamp(ByteArena output, long epochMillis) {
+    appendString(output, Instant.ofEpochMilli(epochMillis).toString());
+  }
+
+  /** Appends a number with {@code scale} fraction digits; {@code unscaled} is not the minimum. */
+  public static void appendNumber(ByteArena output, long unscaled, int scale) {
+    byte[] bytes = output.reserve(MAX_NUMBER_LENGTH);
+    int start = output.getSize();
+    if (unscaled < 0) {
+      bytes[start++] = '-';
+    }
+    long rest = Math.abs(unscaled);
+    int end = start + Math.max(countDigits(rest), scale + 1) + (scale > 0 ? 1 : 0);
+    int point = scale > 0 ? end - scale - 1 : -1;
+    for (int position = end - 1; position >= start; position--) {
+      if (position == point) {
+        bytes[position] = '.';
+      } else {
+        bytes[position] = (byte) ('0' + rest % 10);
+        rest /= 10;
+      }
+    }
+    output.setSize(end);
+  }
+
+  private static int countDigits(long magnitude) {
+    // 1233 / 4096 approximates log10(2) from below.
+    int estimate = (Long.SIZE - Long.numberOfLeadingZeros(magnitude)) * 1233 >> 12;
+    return magnitude >= Decimals.getPowerOfTen(estimate) ? estimate + 1 : estimate;
+  }
+
+  public static void appendString(ByteArena output, String value) {
+    byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
+    appendString(output, bytes, 0, bytes.length);
+  }
+
+  /** Appends valid UTF-8 as a string. */
+  public static void appendString(ByteArena output, byte[] text, int offset, int length) {
+    output.appendByte('"');
+    int end = offset + length;
+    int pendingStart = offset;
+    int position = offset;
+    while (position < end) {
+      if (position + Long.BYTES <= end
+          && JsonScanner.findSpecialBytes(Bytes.getWord(text, position)) == 0) {
+        position += Long.BYTES;
+        continue;
+      }
+      byte character = text[position++];
+      if (character == '"' || character == '\\' || (character >= 0 && character < ' ')) {
+        output.append(text, pendingStart, position - 1 - pendingStart);
+        appendEscape(output, character);
+        pendingStart = position;
+      }
+    }
+    output.append(text, pendingStart, end - pendingStart);
+    output.appendByte('"');
+  }
+
+  private static void appendEscape(ByteArena output, byte character) {
+    output.appendByte('\\');
+    if (character < ' ') {
+      output.appendByte('u');
+      for (int shift = 12; shift >= 0; shift -= 4) {
+        output.appendByte(Character.forDigit(character >> shift & 0xF, 16));
+      }
+    } else {
+      output.appendByte(character);
+    }
+  }
+
+  /** Returns whether a range of a padded array is valid UTF-8. */
+  public static boolean isUtf8(byte[] bytes, int offset, int length) {
+    int position = offset;
+    while (position < offset + length) {
+      int sequenceLength = bytes[position] >= 0 ? 1 : JsonScanner.getUtf8Length(bytes, position);
+      if (sequenceLength == 0) {
+        return false;
+      }
+      position += sequenceLength;
+    }
+    return position == offset + length;
+  }
+}

@@ -1,0 +1,83 @@
+package dev.spillway.engine.json;
+
+import dev.spillway.engine.plan.TypeKind;
+import dev.spillway.engine.vector.ByteArena;
+import dev.spillway.engine.vector.Bytes;
+import dev.spillway.engine.vector.DataException;
+import dev.spillway.engine.vector.Decimals;
+import dev.spillway.engine.vector.ValueVector;
+import java.math.BigDecimal;
+
+/** Converts JSON numbers to column values. No exact type passes through a double. */
+final class NumberDecoder {
+  private static final int MAX_EXACT_DOUBLE_DIGITS = 15;
+
+  private NumberDecoder() {}
+
+  /** Stores the number at {@code start} in a numeric vector and returns the position after it. */
+  static int decode(byte[] bytes, int start, ValueVector vector, int row) {
+    boolean isNegative = bytes[start] == '-';
+    int integerStart = isNegative ? start + 1 : start;
+    int integerEnd = JsonScanner.skipInteger(bytes, integerStart);
+    int fractionEnd = JsonScanner.skipFraction(bytes, integerEnd);
+    int end = JsonScanner.skipExponent(bytes, fractionEnd);
+    int scale = Math.max(fractionEnd - integerEnd - 1, 0);
+    int digitCount = integerEnd - integerStart + scale;
+    TypeKind kind = vector.type.kind();
+    int maxDigitCount =
+        kind == TypeKind.DOUBLE ? MAX_EXACT_DOUBLE_DIGITS : Decimals.MAX_LONG_DIGITS + 1;
+    if (end != fractionEnd || digitCount > maxDigitCount || scale > Decimals.MAX_LONG_DIGITS) {
+      decodeText(start, end, vector, row);
+      return end;
+    }
+    long magnitude = appendDigits(0, bytes, integerStart, integerEnd);
+    if (scale > 0) {
+      magnitude = appendDigits(magnitude, bytes, integerEnd + 1, fractionEnd);
+    }
+    if (kind == TypeKind.DOUBLE) {
+      // Both operands are exact doubles, so the quotient is correctly rounded.
+      double value = (double) magnitude / (double) Decimals.getPowerOfTen(scale);
+      vector.setDouble(row, isNegative ? -value : value);
+    } else if (magnitude < 0 || (scale > 0 && kind != TypeKind.DECIMAL)) {
+      // 19 digits fit in 64 unsigned bits, so a negative magnitude is the only sign of overflow.
+      decodeText(start, end, vector, row);
+    } else if (kind == TypeKind.DECIMAL) {
+      vector.setDecimal(row, isNegative ? -magnitude : magnitude, scale);
+    } else {
+      vector.setLong(row, isNegative ? -magnitude : magnitude);
+    }
+    return end;
+  }
+
+  private static long appendDigits(long prefix, byte[] bytes, int start, int end) {
+    long value = prefix;
+    int position = start;
+    for (; end - position > Long.BYTES; position += Long.BYTES) {
+      value = value * 100_000_000 + parseDigits(Bytes.getWord(bytes, position), Long.BYTES);
+    }
+    int count = end - position;
+    return value * Decimals.getPowerOfTen(count)
+        + parseDigits(Bytes.getWord(bytes, position), count);
+  }
+
+  /** Converts the first 1 to 8 digits of {@code word}, by combining pairs of 1, 2 and 4 digits. */
+  private static long parseDigits(long word, int count) {
+    long digits = (word & 0x0F0F0F0F0F0F0F0FL) << (Long.SIZE - Byte.SIZE * count);
+    long pairs = (digits * (1 + (10 << 8)) >>> 8) & 0x00FF00FF00FF00FFL;
+    long quadruples = (pairs * (1 + (100 << 16)) >>> 16) & 0x0000FFFF0000FFFFL;
+    return quadruples * (1 + (10_000L << 32)) >>> 32;
+  }
+
+  private static void decodeText(int start, int end, ValueVector vector, int row) {
+    String text = vector.arena.getString(ByteArena.createSlice(start, end - start));
+    if (vector.type.kind() == TypeKind.DOUBLE) {
+      vector.setDouble(row, Double.parseDouble(text));
+      return;
+    }
+    BigDecimal value = Decimals.parse(text);
+    vector.setDecimal(row, value);
+    if (vector.type.kind() != TypeKind.DECIMAL && vector.getDecimal(row).compareTo(value) != 0) {
+      throw new DataException("expected " + vector.type + ", found the fraction " + text);
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package dev.spillway.engine.result;
+
+import dev.spillway.engine.aggregate.GroupTable;
+import dev.spillway.engine.expression.ExpressionCompiler;
+import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.vector.ByteArena;
+import dev.spillway.engine.vector.Selection;
+import dev.spillway.engine.vector.ValueVector;
+
+/** Presents a window's groups to group expressions, one batch of rows at a time. */
+final class GroupCursor {
+  private static final int MAX_BATCH_ROWS = 512;
+
+  final int capacity;
+  final ExpressionCompiler compiler;
+  final ValueVector[] keys;
+  final ValueVector rowNumbers;
+
+  /** The loaded rows. Users may narrow it. */
+  final Selection rows;
+
+  private final GroupTable table;
+  private final ByteArena arena = new ByteArena(256);
+  private final ValueVector[] aggregates;
+  private final long windowStart;
+  private final long windowEnd;
+  private int literalBytes = -1;
+
+  GroupCursor(
+      ViewDefinition view, GroupTable table, ClassLoader udfs, long windowStart, long windowEnd) {
+    this.table = table;
+    this.windowStart = windowStart;
+    this.windowEnd = windowEnd;
+    capacity = Math.clamp(table.getGroupCount(), 1, MAX_BATCH_ROWS);
+    keys =
+        view.groupKeys().stream().map(key -> createVector(key.type())).toArray(ValueVector[]::new);
+    aggregates =
+        view.aggregates().stream()
+            .map(aggregate -> createVector(aggregate.type()))
+            .toArray(ValueVector[]::new);
+    rowNumbers = createVector(DataType.BIGINT);
+    rows = new Selection(capacity);
+    compiler = new ExpressionCompiler(arena, capacity, udfs, this::getInput);
+  }
+
+  /**
+   * Loads up to {@link #capacity} groups from index {@code start}, and returns their number. Every
+   * expression must be compiled before the first call.
+   */
+  int load(int[] groups, int start) {
+    if (literalBytes < 0) {
+      literalBytes = arena.getSize();
+    }
+    arena.setSize(literalBytes);
+    int count = Math.min(capacity, groups.length - start);
+    table.load(groups, start, count, keys, aggregates);
+    rows.selectAll(count);
+    compiler.startBatch();
+    return count;
+  }
+
+  private ValueVector getInput(Expression reference) {
+    if (reference instanceof Expression.GroupKeyReference key) {
+      return keys[key.index()];
+    } else if (reference instanceof Expression.AggregateReference aggregate) {
+      return aggregates[aggregate.index()];
+    } else if (reference == Expression.Variable.ROW_NUMBER) {
+      return rowNumbers;
+    }
+    boolean isStart = reference == Expression.Variable.WINDOW_START;
+    if (!isStart && reference != Expression.Variable.WINDOW_END) {
+      throw new IllegalArgumentException(reference + " is not valid in a group expression");
+    }
+    ValueVector bound = createVector(DataType.TIMESTAMP);
+    bound.setRaw(0, isStart ? windowStart : windowEnd);
+    bound.repeatFirstRow();
+    return bound;
+  }
+
+  private ValueVector createVector(DataType type) {
+    return new ValueVector(type, arena, capacity);
+  }
+}

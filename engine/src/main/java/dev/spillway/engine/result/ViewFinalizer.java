@@ -1,0 +1,142 @@
+package dev.spillway.engine.result;
+
+import dev.spillway.engine.aggregate.GroupTable;
+import dev.spillway.engine.batch.RecordBatchWriter;
+import dev.spillway.engine.expression.Evaluator;
+import dev.spillway.engine.json.JsonOutput;
+import dev.spillway.engine.plan.TopK;
+import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.vector.ByteArena;
+import dev.spillway.engine.vector.RowFailures;
+import dev.spillway.engine.vector.ValueVector;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/**
+ * The part of a view after the cut, for one window: HAVING, top-k and the output rows. An instance
+ * serves one call. Rows are in key order, or in partition and rank order.
+ *
+ * <p>A group whose HAVING, ORDER BY or rank filter fails cannot be classified. It is omitted, and
+ * one last row reports how many were, with the cause and the key of the first.
+ */
+public final class ViewFinalizer {
+  private final ViewDefinition view;
+  private final GroupTable table;
+  private final long windowStart;
+  private final long windowEnd;
+  private final GroupCursor cursor;
+  private final Evaluator having;
+  private final RowFailures failures;
+  private long omittedCount;
+  private int firstOmittedGroup = -1;
+  private String firstOmissionReason = "";
+
+  public ViewFinalizer(
+      ViewDefinition view, GroupTable table, ClassLoader udfs, long windowStart, long windowEnd) {
+    this.view = view;
+    this.table = table;
+    this.windowStart = windowStart;
+    this.windowEnd = windowEnd;
+    cursor = new GroupCursor(view, table, udfs, windowStart, windowEnd);
+    having = cursor.compiler.compile(view.having());
+    failures = new RowFailures(cursor.capacity);
+  }
+
+  /** Returns the groups that can affect an overall top-k, including the first omitted one. */
+  public int[] selectCandidates() {
+    int[] groups = rankGroups(view.topK().orElseThrow()).groups;
+    return firstOmittedGroup < 0
+        ? groups
+        : IntStream.concat(Arrays.stream(groups), IntStream.of(firstOmittedGroup)).toArray();
+  }
+
+  /** Returns how many omitted groups are not among the result of {@link #selectCandidates}. */
+  public long getUnlistedOmissionCount() {
+    return Math.max(omittedCount - 1, 0);
+  }
+
+  /**
+   * {@code unlistedOmissionCount} is the sum over the candidates that were merged into the table.
+   */
+  public void writeRows(RecordBatchWriter writer, long unlistedOmissionCount) {
+    RowEncoder encoder = new RowEncoder(view.outputs(), cursor);
+    if (view.topK().isPresent()) {
+      writeRankedRows(view.topK().get(), encoder, writer);
+    } else {
+      int[] groups = table.sortGroups();
+      for (int start = 0; start < groups.length; start += cursor.capacity) {
+        int count = cursor.load(groups, start);
+        filterRows(having, "HAVING");
+        recordOmissions(groups, start, count);
+        encoder.encodeRows(writer);
+      }
+    }
+    if (omittedCount > 0) {
+      writeOmissionRow(writer, omittedCount + unlistedOmissionCount);
+    }
+  }
+
+  private void writeRankedRows(TopK topK, RowEncoder encoder, RecordBatchWriter writer) {
+    Evaluator rankFilter = cursor.compiler.compile(topK.filter());
+    TopKSelector.Ranking ranking = rankGroups(topK);
+    for (int start = 0; start < ranking.groups.length; start += cursor.capacity) {
+      int count = cursor.load(ranking.groups, start);
+      for (int row = 0; row < count; row++) {
+        cursor.rowNumbers.setRaw(row, ranking.rowNumbers[start + row]);
+      }
+      filterRows(rankFilter, "WHERE");
+      recordOmissions(ranking.groups, start, count);
+      encoder.encodeRows(writer);
+    }
+  }
+
+  private TopKSelector.Ranking rankGroups(TopK topK) {
+    TopKSelector selector = new TopKSelector(topK, cursor);
+    int[] groups = IntStream.range(0, table.getGroupCount()).toArray();
+    for (int start = 0; start < groups.length; start += cursor.capacity) {
+      int count = cursor.load(groups, start);
+      filterRows(having, "HAVING");
+      selector.addRows(groups, start, failures);
+      recordOmissions(groups, start, count);
+    }
+    return selector.getRanking();
+  }
+
+  private void filterRows(Evaluator condition, String clause) {
+    failures.clear();
+    ValueVector result = condition.evaluate(cursor.rows);
+    failures.collect(result, cursor.rows, clause);
+    cursor.rows.selectTrue(cursor.rows, result);
+  }
+
+  private void recordOmissions(int[] groups, int start, int count) {
+    for (int row = 0; row < count && !failures.isEmpty(); row++) {
+      String reason = failures.getReason(row);
+      if (reason != null) {
+        int group = groups[start + row];
+        if (omittedCount++ == 0 || table.compareGroups(group, firstOmittedGroup) < 0) {
+          firstOmittedGroup = group;
+          firstOmissionReason = reason;
+        }
+      }
+    }
+  }
+
+  private void writeOmissionRow(RecordBatchWriter writer, long groupCount) {
+    ByteArena text = new ByteArena(256);
+    JsonOutput.appendSyntax(text, "{\"window_start\":");
+    JsonOutput.appendTimestamp(text, windowStart);
+    JsonOutput.appendSyntax(text, ",\"window_end\":");
+    JsonOutput.appendTimestamp(text, windowEnd);
+    JsonOutput.appendSyntax(text, ",\"_error\":");
+    JsonOutput.appendString(text, firstOmissionReason);
+    JsonOutput.appendSyntax(text, ",\"_omitted_group_count\":" + groupCount + ",\"_first_key\":[");
+    cursor.load(new int[] {firstOmittedGroup}, 0);
+    for (int index = 0; index < cursor.keys.length; index++) {
+      JsonOutput.appendSyntax(text, index == 0 ? "" : ",");
+      JsonOutput.appendValue(text, cursor.keys[index], 0);
+    }
+    JsonOutput.appendSyntax(text, "]}");
+    writer.appendRecord(text);
+  }
+}

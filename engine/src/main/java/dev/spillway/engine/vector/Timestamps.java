@@ -1,0 +1,84 @@
+package dev.spillway.engine.vector;
+
+import java.nio.charset.StandardCharsets;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+
+/**
+ * Parses {@code yyyy-MM-dd[(T| )HH:mm:ss[.fraction][Z|(+|-)HH[:]mm]]} without allocation. A missing
+ * offset means UTC, and digits below a millisecond are dropped.
+ */
+public final class Timestamps {
+  private static final int DATE_LENGTH = 10;
+  private static final int DATE_TIME_LENGTH = 19;
+  private static final int INVALID = -100_000;
+
+  private Timestamps() {}
+
+  /** Returns the epoch milliseconds of the text from {@code start} to {@code end}. */
+  public static long parse(byte[] text, int start, int end) {
+    boolean isDate = end - start == DATE_LENGTH;
+    if ((isDate || end - start >= DATE_TIME_LENGTH)
+        && text[start + 4] == '-'
+        && text[start + 7] == '-') {
+      try {
+        int year = parseTwoDigits(text, start, 99) * 100 + parseTwoDigits(text, start + 2, 99);
+        int month = parseTwoDigits(text, start + 5, 12);
+        long day = LocalDate.of(year, month, parseTwoDigits(text, start + 8, 31)).toEpochDay();
+        if (year >= 0) {
+          return day * 86_400_000 + (isDate ? 0 : parseTime(text, start, end));
+        }
+      } catch (DateTimeException e) {
+        throw createException(text, start, end);
+      }
+    }
+    throw createException(text, start, end);
+  }
+
+  private static long parseTime(byte[] text, int start, int end) {
+    int minutes = parseTwoDigits(text, start + 11, 23) * 60 + parseTwoDigits(text, start + 14, 59);
+    int seconds = minutes * 60 + parseTwoDigits(text, start + 17, 59);
+    boolean isValid =
+        seconds >= 0
+            && ((text[start + 10] | 0x20) == 't' || text[start + 10] == ' ')
+            && text[start + 13] == ':'
+            && text[start + 16] == ':';
+    long millis = seconds * 1000L;
+    int position = start + DATE_TIME_LENGTH;
+    if (position + 1 < end && text[position] == '.' && isDigit(text[position + 1])) {
+      int weight = 100;
+      for (position++; position < end && isDigit(text[position]); position++) {
+        millis += (long) weight * (text[position] - '0');
+        weight /= 10;
+      }
+    }
+    int suffixLength = end - position;
+    if (suffixLength == 5 || (suffixLength == 6 && text[position + 3] == ':')) {
+      int offset = parseTwoDigits(text, position + 1, 18) * 60 + parseTwoDigits(text, end - 2, 59);
+      isValid &= offset >= 0 && (text[position] == '+' || text[position] == '-');
+      millis += offset * (text[position] == '-' ? 60_000L : -60_000L);
+    } else {
+      isValid &= suffixLength == 0 || (suffixLength == 1 && (text[position] | 0x20) == 'z');
+    }
+    if (!isValid) {
+      throw createException(text, start, end);
+    }
+    return millis;
+  }
+
+  /** Returns a value up to {@code maximum}, or one so negative that any sum with it is too. */
+  private static int parseTwoDigits(byte[] text, int position, int maximum) {
+    int value = (text[position] - '0') * 10 + text[position + 1] - '0';
+    boolean isValid = isDigit(text[position]) && isDigit(text[position + 1]) && value <= maximum;
+    return isValid ? value : INVALID;
+  }
+
+  private static boolean isDigit(byte character) {
+    return character >= '0' && character <= '9';
+  }
+
+  private static DataException createException(byte[] text, int start, int end) {
+    String value = new String(text, start, Math.min(end - start, 64), StandardCharsets.UTF_8);
+    return new DataException("'" + value + "' is not a timestamp such as 2027-01-31T12:00:00Z");
+  }
+}
