@@ -1,0 +1,55 @@
+package dev.spillway.server.streams;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.spillway.log.state.PublishedWindows;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.List;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
+
+/** Builds the rows of {@code window_receipts}, which are not stored but follow from the index. */
+final class ReceiptEncoder {
+  private static final int MAX_ROW_COUNT = 2_000;
+
+  private ReceiptEncoder() {}
+
+  /**
+   * Returns one batch that starts at {@code offset}, which the first of {@code entries} contains.
+   */
+  static ByteBuffer encode(List<PublishedWindows> entries, long offset, int maxBytes) {
+    MemoryRecordsBuilder batch =
+        MemoryRecords.builder(
+            ByteBuffer.allocate(1_024), Compression.NONE, TimestampType.CREATE_TIME, offset);
+    long next = offset;
+    for (PublishedWindows entry : entries) {
+      for (; next < entry.receiptOffset() + entry.windowCount(); next++) {
+        if (next > offset
+            && (next - offset >= MAX_ROW_COUNT || batch.estimatedSizeInBytes() >= maxBytes)) {
+          return batch.build().buffer();
+        }
+        long startMillis =
+            entry.startMillis() + (next - entry.receiptOffset()) * entry.windowMillis();
+        batch.append(startMillis + entry.windowMillis() - 1, null, encodeRow(entry, startMillis));
+      }
+    }
+    return batch.build().buffer();
+  }
+
+  private static byte[] encodeRow(PublishedWindows entry, long startMillis) {
+    return JsonNodeFactory.instance
+        .objectNode()
+        .put("view", entry.outputName())
+        .put("window_start", Instant.ofEpochMilli(startMillis).toString())
+        .put("window_end", Instant.ofEpochMilli(startMillis + entry.windowMillis()).toString())
+        .put("acknowledged_count", entry.acknowledgedCount())
+        .put("processed_count", entry.acknowledgedCount() - entry.deadLetterCount())
+        .put("dead_letter_count", entry.deadLetterCount())
+        .put("row_count", entry.getRowCount())
+        .toString()
+        .getBytes(StandardCharsets.UTF_8);
+  }
+}
