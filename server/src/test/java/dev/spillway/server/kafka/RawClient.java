@@ -24,6 +24,7 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.utils.Utils;
 
 /** Sends chosen request versions and bytes, which the stock client cannot be made to do. */
 final class RawClient implements AutoCloseable {
@@ -90,7 +91,7 @@ final class RawClient implements AutoCloseable {
   }
 
   void sendBytes(ByteBuffer bytes) throws IOException {
-    socket.getOutputStream().write(bytes.array());
+    socket.getOutputStream().write(Utils.toArray(bytes.clear()));
   }
 
   ByteBuffer receiveFrame() throws IOException {

@@ -121,8 +121,8 @@ public final class GroupCoordinator implements AutoCloseable {
     if (!isCoordinator(groupId)) {
       return completedFuture(onError.apply(Errors.NOT_COORDINATOR));
     }
-    return CompletableFuture.supplyAsync(() -> loadAndRun(groupId, action), executor)
-        .thenCompose(Function.identity())
+    return completedFuture(groupId)
+        .thenComposeAsync(id -> loadAndRun(id, action), executor)
         .exceptionally(_ -> onError.apply(Errors.COORDINATOR_NOT_AVAILABLE));
   }
 

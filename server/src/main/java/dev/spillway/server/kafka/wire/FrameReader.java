@@ -63,7 +63,7 @@ final class FrameReader {
         return false;
       }
       int length = Math.min(source.readableBytes(), target.remaining());
-      source.readBytes(target.array(), target.position(), length);
+      source.readBytes(target.array(), target.arrayOffset() + target.position(), length);
       target.position(target.position() + length);
       if (!source.isReadable()) {
         input.remove().release();
