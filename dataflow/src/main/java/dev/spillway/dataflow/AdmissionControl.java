@@ -1,0 +1,61 @@
+package dev.spillway.dataflow;
+
+import dev.spillway.log.state.NodeReport;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Decides whether this node refuses input, and why. It keeps no state: a refusal ends as soon as
+ * its cause does, so the accepted rate settles at the cluster's capacity.
+ */
+record AdmissionControl(DataflowConfig config) {
+  /**
+   * The share of the delay limit that a router's backlog may take. The backlog responds at once to
+   * a refusal, whereas a window's age keeps rising until the backlog is gone, so sustained overload
+   * should meet this limit first.
+   */
+  private static final double BACKLOG_SHARE = 0.75;
+
+  /**
+   * Returns why every node should refuse input, or an empty string. All nodes feed this node's
+   * tables, so refusing here alone would not stop their growth.
+   */
+  String findOverloadReason(int nodeId, TableSize tables) {
+    if (tables.memoryBytes() > config.maxMemoryBytes()) {
+      return "unfinished windows exceed the memory limit of %d bytes on node %d"
+          .formatted(config.maxMemoryBytes(), nodeId);
+    }
+    if (tables.keyCount() > config.maxKeysPerWindow()) {
+      return "an open window exceeds the limit of %d keys on node %d"
+          .formatted(config.maxKeysPerWindow(), nodeId);
+    }
+    return "";
+  }
+
+  /**
+   * Returns why this node should refuse input.
+   *
+   * @param windowDelayMillis how long ago the oldest window without a result ended
+   * @param backlogMillis the time that this node's router needs for its queued input
+   * @param reports the latest report of every live node, this one included
+   */
+  Optional<String> findRefusalReason(
+      long windowDelayMillis, long backlogMillis, List<NodeReport> reports) {
+    for (NodeReport report : reports) {
+      if (!report.overloadReason().isEmpty()) {
+        return Optional.of(report.overloadReason());
+      }
+    }
+    if (windowDelayMillis > config.maxDelayMillis()) {
+      return Optional.of(
+          "results are delayed by %d ms, above the limit of %d ms"
+              .formatted(windowDelayMillis, config.maxDelayMillis()));
+    }
+    if (backlogMillis > BACKLOG_SHARE * config.maxDelayMillis()) {
+      return Optional.of(
+          "a backlog of %d ms would delay results past the limit of %d ms"
+              .formatted(backlogMillis, config.maxDelayMillis()));
+    }
+    return Optional.empty();
+  }
+}

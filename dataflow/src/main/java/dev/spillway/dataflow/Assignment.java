@@ -1,0 +1,92 @@
+package dev.spillway.dataflow;
+
+import dev.spillway.dataflow.Source.Candidates;
+import dev.spillway.dataflow.Source.UnitPart;
+import dev.spillway.log.state.CoverUnit;
+import dev.spillway.log.state.Member;
+import dev.spillway.log.state.PendingWindow;
+import dev.spillway.log.state.SequencerState;
+import dev.spillway.log.state.Slice;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says what work remains and which node does it. All nodes get the same answers from the same
+ * state. When a node fails, only its own key groups move.
+ */
+record Assignment(SequencerState state) {
+  int getKeyGroupCount() {
+    return state.getSettings().keyGroupCount();
+  }
+
+  /** Returns the window of {@code target}, unless the result that it feeds has committed. */
+  @Nullable PendingWindow findPendingWindow(MergeTarget target) {
+    return state
+        .getWindows()
+        .findPendingWindow(target.outputId(), target.windowStartMillis())
+        .filter(window -> !window.hasResult(getResultGroup(window, target)))
+        .orElse(null);
+  }
+
+  boolean isPending(MergeTarget target) {
+    return findPendingWindow(target) != null;
+  }
+
+  static int getResultGroup(PendingWindow window, MergeTarget target) {
+    return window.getResultGroupCount() == 1 ? 0 : target.group();
+  }
+
+  /** Each output starts on another node, so outputs with one group do not share an owner. */
+  Member getOwner(MergeTarget target) {
+    int firstIndex = Math.abs(target.outputId()) * (getKeyGroupCount() + 1);
+    return state.getMembership().getOwner(firstIndex + target.group());
+  }
+
+  /** Returns the node that computes {@code source}, which must come from {@link #listParts}. */
+  Member getProducer(MergeTarget target, Source source) {
+    return switch (source) {
+      case UnitPart part -> getProducer(part);
+      case Candidates candidates -> getOwner(target.withGroup(candidates.keyGroup()));
+    };
+  }
+
+  Member getProducer(UnitPart part) {
+    if (part.isWhole()) {
+      return state.getMembership().findByIncarnation(part.incarnation()).orElseThrow();
+    }
+    // Consecutive seconds use different nodes where the cluster has more nodes than lanes.
+    int second = Math.floorMod(part.sliceStartMillis() / 1000, 3600);
+    return state.getMembership().getOwner(second * CoverUnit.LANE_COUNT + part.lane());
+  }
+
+  /** Returns the whole unit while its incarnation is live, and its non-empty lanes afterwards. */
+  List<UnitPart> listParts(Slice slice, CoverUnit unit) {
+    UnitPart whole = UnitPart.forWholeUnit(slice, unit);
+    if (state.getMembership().findByIncarnation(unit.incarnation()).isPresent()) {
+      return List.of(whole);
+    }
+    List<UnitPart> lanes = new ArrayList<>();
+    for (int lane = 0; lane < CoverUnit.LANE_COUNT; lane++) {
+      if (unit.getRecordCount(lane) > 0) {
+        lanes.add(whole.withLane(lane));
+      }
+    }
+    return lanes;
+  }
+
+  /** Returns the outputs whose window still waits for the input of {@code slice}. */
+  List<Output> listPendingOutputs(Slice slice) {
+    List<Output> outputs = Output.listAll(slice.plan());
+    outputs.removeIf(
+        output -> {
+          long startMillis = output.getWindowStartMillis(slice.startMillis());
+          return state.getWindows().findPendingWindow(output.id(), startMillis).isEmpty();
+        });
+    return outputs;
+  }
+
+  static long getRecordCount(CoverUnit unit, UnitPart part) {
+    return part.isWhole() ? unit.getRecordCount() : unit.getRecordCount(part.lane());
+  }
+}

@@ -1,0 +1,91 @@
+package dev.spillway.dataflow;
+
+import dev.spillway.dataflow.Source.UnitPart;
+import dev.spillway.log.state.CoverUnit;
+import dev.spillway.log.state.Slice;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Keeps one {@link UnitJob} for each cover unit and lane that is assigned to this node. */
+final class CombineStage {
+  private final NodeContext context;
+  private final Outbox outbox;
+
+  /** A finished job stays until its slice is done, so that it is not opened again. */
+  private final Map<JobKey, UnitJob> jobs = new LinkedHashMap<>();
+
+  private final List<UnitJob> openJobs = new ArrayList<>();
+
+  private record JobKey(int tableId, UnitPart part) {}
+
+  CombineStage(NodeContext context, Outbox outbox) {
+    this.context = context;
+    this.outbox = outbox;
+  }
+
+  /** Starts work on this node's own input as soon as it commits. */
+  void addInput(Slice slice, CoverUnit unit) {
+    if (unit.incarnation() == context.incarnation()) {
+      openJob(slice, unit, UnitPart.forWholeUnit(slice, unit));
+    }
+  }
+
+  /**
+   * Opens a job for every part that this node should compute. A lane that has moved elsewhere keeps
+   * running here too: it is probably further along, and the owner takes the first copy.
+   */
+  void openAssignedJobs() {
+    Assignment assignment = context.getAssignment();
+    for (Slice slice : context.getState().getWindows().getSlices()) {
+      for (CoverUnit unit : slice.getUnits()) {
+        for (UnitPart part : assignment.listParts(slice, unit)) {
+          if (assignment.getProducer(part).incarnation() == context.incarnation()
+              && !assignment.listPendingOutputs(slice).isEmpty()) {
+            openJob(slice, unit, part);
+          }
+        }
+      }
+    }
+  }
+
+  void closeCompleteJobs() {
+    openJobs.forEach(UnitJob::closeIfComplete);
+    openJobs.removeIf(UnitJob::isClosed);
+  }
+
+  void removeCommitted() {
+    Assignment assignment = context.getAssignment();
+    for (var iterator = jobs.values().iterator(); iterator.hasNext(); ) {
+      UnitJob job = iterator.next();
+      if (job.isClosed() && assignment.listPendingOutputs(job.getSlice()).isEmpty()) {
+        job.cancel();
+        iterator.remove();
+      }
+    }
+  }
+
+  void cancelAll() {
+    jobs.values().forEach(UnitJob::cancel);
+  }
+
+  TableSize getTableSize() {
+    TableSize total = TableSize.EMPTY;
+    for (UnitJob job : jobs.values()) {
+      total = total.combine(job.isClosed() ? job.getTableSize().withoutKeys() : job.getTableSize());
+    }
+    return total;
+  }
+
+  private void openJob(Slice slice, CoverUnit unit, UnitPart part) {
+    JobKey key = new JobKey(slice.tableId(), part);
+    UnitJob job = jobs.get(key);
+    if (job == null) {
+      job = new UnitJob(context, outbox, slice, unit, part);
+      jobs.put(key, job);
+      openJobs.add(job);
+    }
+    job.addNewChunks();
+  }
+}

@@ -1,0 +1,33 @@
+package dev.spillway.dataflow;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import java.nio.ByteBuffer;
+
+/**
+ * The rows that one source adds to one merge.
+ *
+ * @param sliceEndMillis the end of the last slice that the source covers
+ * @param rows in the engine's encoding, which includes the source's record count
+ */
+record Contribution(ContributionId id, long sliceEndMillis, DelayTrace trace, ByteBuffer rows) {
+  static Contribution readFrom(WireReader reader) {
+    return new Contribution(
+        ContributionId.readFrom(reader),
+        reader.readVarLong(),
+        DelayTrace.readFrom(reader),
+        reader.readBuffer());
+  }
+
+  /** Returns the bytes that precede {@code rows} on the wire, so that the rows need no copy. */
+  ByteBuffer encodeHeader() {
+    WireWriter writer = new WireWriter(48);
+    id.writeTo(writer);
+    trace.writeTo(writer.writeVarLong(sliceEndMillis));
+    return writer.writeVarInt(rows.remaining()).toBuffer();
+  }
+
+  Contribution withTrace(DelayTrace otherTrace) {
+    return new Contribution(id, sliceEndMillis, otherTrace, rows);
+  }
+}

@@ -1,0 +1,167 @@
+package dev.spillway.dataflow;
+
+import dev.spillway.codec.FormatException;
+import dev.spillway.dataflow.routing.JobRunner;
+import dev.spillway.dataflow.routing.RouterStatus;
+import dev.spillway.log.LogListener;
+import dev.spillway.log.ReplicatedLog;
+import dev.spillway.log.state.CoverUnit;
+import dev.spillway.log.state.InputChunk;
+import dev.spillway.log.state.NodeReport;
+import dev.spillway.log.state.PendingWindow;
+import dev.spillway.log.state.Slice;
+import dev.spillway.transport.Clock;
+import dev.spillway.transport.PeerChannel;
+import dev.spillway.transport.PeerNetwork;
+import dev.spillway.transport.Scheduler;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One node's part in turning committed input into committed results, and its admission control.
+ *
+ * <p>An exception that escapes a task on either scheduler is a broken invariant. The process must
+ * stop, so that its work moves to other nodes.
+ */
+public final class Dataflow {
+  private static final Logger LOG = LoggerFactory.getLogger(Dataflow.class);
+  private static final long MAINTENANCE_INTERVAL_MILLIS = 50;
+
+  private final DataflowConfig config;
+  private final Environment environment;
+  private final ReplicatedLog log;
+  private final DataflowMetrics metrics;
+  private final AdmissionControl admission;
+  private final WarmUp warmUp;
+  private @Nullable Pipeline pipeline;
+  private volatile Optional<String> refusalReason = Optional.empty();
+  private volatile NodeReport report = NodeReport.IDLE;
+
+  /**
+   * The components that the dataflow runs on.
+   *
+   * @param mainLoop the scheduler of {@code log} and {@code jobRunner}
+   * @param compute combines, merges and encodes
+   * @param udfs loads the functions that views call after their aggregate
+   */
+  public record Environment(
+      ReplicatedLog log,
+      JobRunner jobRunner,
+      PeerNetwork network,
+      Clock clock,
+      Scheduler mainLoop,
+      Scheduler compute,
+      ClassLoader udfs) {}
+
+  public Dataflow(DataflowConfig config, Environment environment, PrometheusRegistry registry) {
+    this.config = config;
+    this.environment = environment;
+    log = environment.log();
+    metrics = new DataflowMetrics(registry);
+    admission = new AdmissionControl(config);
+    warmUp = new WarmUp(environment.compute(), config.warmUpRoundCount());
+  }
+
+  /** Attaches to the log and the network. Call once, on the main loop. */
+  public void start() {
+    log.addListener(new StateObserver());
+    log.setAdmission(() -> refusalReason);
+    log.setReport(() -> report);
+    environment.network().listen(PeerChannel.EXCHANGE, environment.mainLoop(), this::receive);
+    environment.mainLoop().repeat(MAINTENANCE_INTERVAL_MILLIS, this::runMaintenance);
+  }
+
+  /** Returns the pipeline of the current incarnation, or null while the node has none. */
+  private @Nullable Pipeline getOrCreatePipeline() {
+    int incarnation = log.getIncarnation();
+    if (pipeline != null && pipeline.getIncarnation() != incarnation) {
+      closePipeline();
+    }
+    if (pipeline == null && incarnation != 0) {
+      ComputeQueue queue = new ComputeQueue(environment.mainLoop(), environment.compute());
+      pipeline = new Pipeline(new NodeContext(environment, metrics, queue, incarnation), config);
+      pipeline.applyState();
+    }
+    return pipeline;
+  }
+
+  private void closePipeline() {
+    if (pipeline != null) {
+      pipeline.close();
+      pipeline = null;
+    }
+  }
+
+  private void receive(int senderId, ByteBuffer message) {
+    Pipeline current = getOrCreatePipeline();
+    try {
+      if (current != null) {
+        current.receive(senderId, message);
+      }
+    } catch (FormatException e) {
+      LOG.error("Dropped an exchange message from node {}: {}", senderId, e.getMessage());
+    }
+  }
+
+  private void runMaintenance() {
+    warmUp.includeCatalog(log.getState().getCatalog());
+    Pipeline current = getOrCreatePipeline();
+    if (current != null) {
+      current.runMaintenance();
+    }
+    updateAdmission(current == null ? TableSize.EMPTY : current.getTableSize());
+  }
+
+  private void updateAdmission(TableSize tables) {
+    RouterStatus router = environment.jobRunner().getStatus();
+    String overloadReason = admission.findOverloadReason(log.getNodeId(), tables);
+    report =
+        new NodeReport(
+            router.workerCount(), router.isReshaped(), router.backlogMillis(), overloadReason);
+    long windowDelayMillis = getOldestWindowDelayMillis();
+    refusalReason =
+        overloadReason.isEmpty()
+            ? admission.findRefusalReason(
+                windowDelayMillis, router.backlogMillis(), log.getState().getNodes().getReports())
+            : Optional.of(overloadReason);
+    metrics.memoryBytes.set((double) tables.memoryBytes());
+    metrics.windowDelaySeconds.set(windowDelayMillis / 1e3);
+    metrics.refusing.set(refusalReason.isPresent() ? 1 : 0);
+  }
+
+  private long getOldestWindowDelayMillis() {
+    long timeMillis = log.getState().getTimeMillis();
+    long delayMillis = 0;
+    for (PendingWindow window : log.getState().getWindows().getPendingWindows()) {
+      delayMillis = Math.max(delayMillis, timeMillis - window.endMillis());
+    }
+    return delayMillis;
+  }
+
+  private final class StateObserver implements LogListener {
+    @Override
+    public void onReset() {
+      closePipeline();
+    }
+
+    @Override
+    public void onInputCommitted(Slice slice, CoverUnit unit, InputChunk chunk) {
+      Pipeline current = getOrCreatePipeline();
+      if (current != null) {
+        current.addInput(slice, unit);
+      }
+    }
+
+    @Override
+    public void onEntryApplied() {
+      Pipeline current = getOrCreatePipeline();
+      if (current != null) {
+        current.applyState();
+      }
+    }
+  }
+}

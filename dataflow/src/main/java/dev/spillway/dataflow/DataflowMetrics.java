@@ -1,0 +1,59 @@
+package dev.spillway.dataflow;
+
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Gauge;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+
+/** The metrics of the merge and of admission control. */
+final class DataflowMetrics {
+  final CounterDataPoint acceptedContributions;
+  final CounterDataPoint duplicateContributions;
+  final CounterDataPoint resentContributions;
+  final Counter lateWindows;
+  final Gauge memoryBytes;
+  final Gauge windowDelaySeconds;
+  final Gauge refusing;
+
+  DataflowMetrics(PrometheusRegistry registry) {
+    Counter contributions =
+        createCounter(
+            registry,
+            "spillway_merge_contributions_total",
+            "Contributions that this node accepted, dropped as duplicates, or resent after a pull",
+            "outcome");
+    acceptedContributions = contributions.labelValues("accepted");
+    duplicateContributions = contributions.labelValues("duplicate");
+    resentContributions = contributions.labelValues("resent");
+    lateWindows =
+        createCounter(
+            registry,
+            "spillway_late_windows_total",
+            "Windows whose result this node committed late, by their longest stage",
+            "stage");
+    memoryBytes =
+        createGauge(
+            registry, "spillway_merge_memory_bytes", "Aggregate tables and queued contributions");
+    windowDelaySeconds =
+        createGauge(
+            registry,
+            "spillway_oldest_window_delay_seconds",
+            "Time since the end of the oldest window that has no result");
+    refusing =
+        createGauge(registry, "spillway_admission_refusing", "1 while this node refuses input");
+  }
+
+  private static Counter createCounter(
+      PrometheusRegistry registry, String name, String help, String label) {
+    return Counter.builder()
+        .name(name)
+        .help(help)
+        .labelNames(label)
+        .withoutExemplars()
+        .register(registry);
+  }
+
+  private static Gauge createGauge(PrometheusRegistry registry, String name, String help) {
+    return Gauge.builder().name(name).help(help).withoutExemplars().register(registry);
+  }
+}

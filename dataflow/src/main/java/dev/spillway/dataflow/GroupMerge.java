@@ -1,0 +1,187 @@
+package dev.spillway.dataflow;
+
+import dev.spillway.dataflow.DelayTrace.Step;
+import dev.spillway.engine.EncodedResult;
+import dev.spillway.engine.WindowMerger;
+import dev.spillway.engine.plan.Distribution;
+import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.log.StageMetrics.Stage;
+import dev.spillway.log.WindowResult;
+import dev.spillway.log.state.PendingWindow;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The owner's side of one {@link MergeTarget}. It merges contributions as they arrive and, once
+ * they cover the closed window exactly, commits the result or passes on the top-k candidates.
+ */
+final class GroupMerge {
+  /** Longer than a healthy window needs, so that a pull is sent only after a loss or a stall. */
+  private static final long FIRST_PULL_MILLIS = 100;
+
+  private final NodeContext context;
+  private final Outbox outbox;
+  private final MergeTarget target;
+  private final PendingWindow window;
+  private final TablePlan plan;
+  private final Output output;
+  private final CoverLedger ledger = new CoverLedger();
+  private DelayTrace trace;
+  private long closedAtMillis;
+  private boolean isCovered;
+
+  /** Null while the window is open. */
+  private @Nullable Backoff pullBackoff;
+
+  /** Used on the compute thread only. It exists from the first contribution until the result. */
+  private @Nullable WindowMerger merger;
+
+  private volatile TableSize tableSize = TableSize.EMPTY;
+
+  GroupMerge(NodeContext context, Outbox outbox, MergeTarget target, PendingWindow window) {
+    this.context = context;
+    this.outbox = outbox;
+    this.target = target;
+    this.window = window;
+    plan = window.getSlices().getFirst().plan();
+    output = Output.get(plan, target.outputId());
+    trace = DelayTrace.startAt(window.endMillis(), context.getNodeId());
+  }
+
+  /** Merges {@code contribution} unless it overlaps an earlier one. */
+  void add(int senderId, Contribution contribution) {
+    if (isCovered || !ledger.accept(contribution.id().source())) {
+      context.metrics().duplicateContributions.inc();
+      return;
+    }
+    context.metrics().acceptedContributions.inc();
+    context.computeQueue().submitRows(contribution.rows(), this::merge);
+    if (isClosed()) {
+      trace = context.endStep(contribution.trace(), Step.EXCHANGE, senderId);
+      finishIfCovered();
+    }
+  }
+
+  /** Notes that the window has closed. Idempotent. */
+  void close() {
+    if (!isClosed()) {
+      pullBackoff = new Backoff(context.getMonotonicMillis(), FIRST_PULL_MILLIS);
+      closedAtMillis = context.getTimeMillis();
+      trace = trace.append(Step.CLOSING_ENTRY, context.getLeaderId(), closedAtMillis);
+      finishIfCovered();
+    }
+  }
+
+  /** Returns the sources to request now: none until a timeout has passed. */
+  List<Source> pollOverdueSources() {
+    boolean isOverdue =
+        !isCovered && pullBackoff != null && pullBackoff.tryRetry(context.getMonotonicMillis());
+    return isOverdue ? listMissingSources() : List.of();
+  }
+
+  List<Source> listMissingSources() {
+    Assignment assignment = context.getAssignment();
+    return target.isRanking()
+        ? ledger.listMissingCandidates(assignment.getKeyGroupCount())
+        : ledger.listMissingParts(window, assignment);
+  }
+
+  boolean isClosed() {
+    return pullBackoff != null;
+  }
+
+  boolean isCovered() {
+    return isCovered;
+  }
+
+  /** Returns whether this merge ends in a result, and not in top-k candidates. */
+  boolean isFinalStage() {
+    return target.isRanking() || output.distribution() != Distribution.TOP_K;
+  }
+
+  Output getOutput() {
+    return output;
+  }
+
+  long getEndMillis() {
+    return window.endMillis();
+  }
+
+  DelayTrace getTrace() {
+    return trace;
+  }
+
+  TableSize getTableSize() {
+    return isClosed() ? tableSize.withoutKeys() : tableSize;
+  }
+
+  private void merge(ByteBuffer rows) {
+    if (merger == null) {
+      merger = new WindowMerger(plan, target.outputId(), context.environment().udfs());
+    }
+    if (target.isRanking()) {
+      merger.addCandidates(rows);
+    } else {
+      merger.add(rows);
+    }
+    tableSize = new TableSize(merger.getMemoryBytes(), merger.getKeyCount());
+  }
+
+  private void finishIfCovered() {
+    if (!listMissingSources().isEmpty()) {
+      return;
+    }
+    isCovered = true;
+    context.recordStage(Stage.EXCHANGE, context.getTimeMillis() - closedAtMillis);
+    long startMillis = target.windowStartMillis();
+    long endMillis = window.endMillis();
+    if (isFinalStage()) {
+      finish(table -> table.finish(startMillis, endMillis), this::commitResult);
+    } else {
+      finish(table -> table.selectCandidates(startMillis, endMillis), this::sendCandidates);
+    }
+  }
+
+  private <T> void finish(Function<WindowMerger, T> encoder, Consumer<T> consumer) {
+    long expectedCount = window.getRecordCount();
+    context
+        .computeQueue()
+        .submit(
+            () -> {
+              WindowMerger table = Objects.requireNonNull(merger, "a covered window has input");
+              CoverLedger.checkRecordCount(target, table.getRecordCount(), expectedCount);
+              merger = null;
+              tableSize = TableSize.EMPTY;
+              return encoder.apply(table);
+            },
+            encoded -> {
+              trace = context.endStep(trace, Step.MERGE, context.getNodeId());
+              consumer.accept(encoded);
+            });
+  }
+
+  private void commitResult(EncodedResult result) {
+    context
+        .environment()
+        .log()
+        .commitResult(
+            new WindowResult(
+                target.outputId(),
+                target.windowStartMillis(),
+                Assignment.getResultGroup(window, target),
+                result.batches(),
+                result.rowCount(),
+                result.recordCount(),
+                result.deadLetterCount()));
+  }
+
+  private void sendCandidates(ByteBuffer candidates) {
+    MergeTarget ranking = target.withGroup(MergeTarget.RANKING_GROUP);
+    ContributionId id = new ContributionId(ranking, new Source.Candidates(target.group()));
+    outbox.add(List.of(new Contribution(id, window.endMillis(), trace, candidates)));
+  }
+}

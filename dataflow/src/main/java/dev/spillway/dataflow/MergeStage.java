@@ -1,0 +1,119 @@
+package dev.spillway.dataflow;
+
+import dev.spillway.engine.plan.Distribution;
+import dev.spillway.log.state.PendingWindow;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one {@link GroupMerge} for each unfinished target that this node owns. */
+final class MergeStage {
+  private final NodeContext context;
+  private final Outbox outbox;
+  private final Exchange exchange;
+  private final LateWindowLog lateWindows;
+  private final Map<MergeTarget, GroupMerge> merges = new LinkedHashMap<>();
+
+  /** Windows that ended by this time have their merges, under the current membership. */
+  private long scannedUntilMillis;
+
+  MergeStage(NodeContext context, Outbox outbox, Exchange exchange) {
+    this.context = context;
+    this.outbox = outbox;
+    this.exchange = exchange;
+    lateWindows = new LateWindowLog(context);
+  }
+
+  /** Merges {@code contribution}, or drops it if its result has committed or has another owner. */
+  void add(int senderId, Contribution contribution) {
+    GroupMerge merge = openMerge(contribution.id().target());
+    if (merge != null) {
+      merge.add(senderId, contribution);
+    }
+  }
+
+  /** Closes the merges of the windows that have ended since the last call. */
+  void closeEndedWindows() {
+    long timeMillis = context.getState().getTimeMillis();
+    for (PendingWindow window : context.getState().getWindows().getPendingWindows()) {
+      long endMillis = window.endMillis();
+      if (endMillis > scannedUntilMillis && endMillis <= timeMillis) {
+        closeWindow(window);
+      }
+    }
+    scannedUntilMillis = timeMillis;
+  }
+
+  /** Drops the merges that have moved away, and opens those that have moved here. */
+  void applyOwnership() {
+    merges.entrySet().removeIf(entry -> !entry.getValue().isCovered() && !isOwner(entry.getKey()));
+    scannedUntilMillis = 0;
+    closeEndedWindows();
+  }
+
+  void removeCommitted() {
+    Assignment assignment = context.getAssignment();
+    for (var iterator = merges.entrySet().iterator(); iterator.hasNext(); ) {
+      Map.Entry<MergeTarget, GroupMerge> entry = iterator.next();
+      GroupMerge merge = entry.getValue();
+      if (!assignment.isPending(entry.getKey())) {
+        iterator.remove();
+        if (merge.isCovered() && merge.isFinalStage()) {
+          lateWindows.recordCommit(merge);
+        }
+      }
+    }
+  }
+
+  /** Requests what is overdue, in one message to each node that should have sent it. */
+  void pullOverdueSources() {
+    Assignment assignment = context.getAssignment();
+    Map<Integer, List<ContributionId>> idsByNode = new TreeMap<>();
+    merges.forEach(
+        (target, merge) -> {
+          for (Source source : merge.pollOverdueSources()) {
+            int nodeId = assignment.getProducer(target, source).nodeId();
+            ContributionId id = new ContributionId(target, source);
+            idsByNode.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(id);
+            lateWindows.recordWait(merge, source, nodeId);
+          }
+        });
+    idsByNode.forEach(exchange::pull);
+  }
+
+  TableSize getTableSize() {
+    return merges.values().stream()
+        .map(GroupMerge::getTableSize)
+        .reduce(TableSize.EMPTY, TableSize::combine);
+  }
+
+  private void closeWindow(PendingWindow window) {
+    if (window.getRecordCount() == 0) {
+      return;
+    }
+    Output output = Output.get(window.getSlices().getFirst().plan(), window.outputId());
+    int firstGroup = output.distribution() == Distribution.TOP_K ? MergeTarget.RANKING_GROUP : 0;
+    int groupCount = output.getKeyGroupCount(context.getAssignment().getKeyGroupCount());
+    for (int group = firstGroup; group < groupCount; group++) {
+      GroupMerge merge = openMerge(new MergeTarget(output.id(), window.startMillis(), group));
+      if (merge != null) {
+        merge.close();
+      }
+    }
+  }
+
+  private @Nullable GroupMerge openMerge(MergeTarget target) {
+    PendingWindow window =
+        isOwner(target) ? context.getAssignment().findPendingWindow(target) : null;
+    return window == null
+        ? null
+        : merges.computeIfAbsent(target, _ -> new GroupMerge(context, outbox, target, window));
+  }
+
+  private boolean isOwner(MergeTarget target) {
+    return context.getAssignment().getOwner(target).incarnation() == context.incarnation();
+  }
+}

@@ -1,0 +1,115 @@
+package dev.spillway.dataflow;
+
+import dev.spillway.dataflow.DelayTrace.Step;
+import dev.spillway.log.state.Member;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Keeps this node's contributions until their results commit, and delivers each to the current
+ * owner of its target: once when it is added, again when the owner changes, and on request.
+ */
+final class Outbox {
+  /** A pull that arrives sooner than this after a push has probably crossed it on the wire. */
+  private static final long FIRST_RESEND_MILLIS = 50;
+
+  private final NodeContext context;
+  private final Exchange exchange;
+  private final Map<ContributionId, Entry> entries = new LinkedHashMap<>();
+  private long retainedBytes;
+
+  private static final class Entry {
+    Contribution contribution;
+    Member owner;
+    Backoff resendBackoff;
+
+    Entry(Contribution contribution, Member owner, long nowMillis) {
+      this.contribution = contribution;
+      this.owner = owner;
+      this.resendBackoff = new Backoff(nowMillis, FIRST_RESEND_MILLIS);
+    }
+  }
+
+  Outbox(NodeContext context, Exchange exchange) {
+    this.context = context;
+    this.exchange = exchange;
+  }
+
+  /** Retains {@code contributions} and sends one message to each of their owners. */
+  void add(List<Contribution> contributions) {
+    Assignment assignment = context.getAssignment();
+    List<Entry> added = new ArrayList<>();
+    for (Contribution contribution : contributions) {
+      ContributionId id = contribution.id();
+      if (assignment.isPending(id.target()) && !entries.containsKey(id)) {
+        Member owner = assignment.getOwner(id.target());
+        Entry entry = new Entry(contribution, owner, context.getMonotonicMillis());
+        entries.put(id, entry);
+        retainedBytes += contribution.rows().remaining();
+        added.add(entry);
+      }
+    }
+    push(added);
+  }
+
+  /** Sends again whatever has a new owner, or an owner that has restarted. */
+  void pushToNewOwners() {
+    removeCommitted();
+    Assignment assignment = context.getAssignment();
+    List<Entry> moved = new ArrayList<>();
+    for (Entry entry : entries.values()) {
+      Member owner = assignment.getOwner(entry.contribution.id().target());
+      if (owner.incarnation() != entry.owner.incarnation()) {
+        DelayTrace trace = entry.contribution.trace();
+        trace = trace.append(Step.FAILOVER, entry.owner.nodeId(), context.getTimeMillis());
+        entry.contribution = entry.contribution.withTrace(trace);
+        entry.owner = owner;
+        entry.resendBackoff = new Backoff(context.getMonotonicMillis(), FIRST_RESEND_MILLIS);
+        moved.add(entry);
+      }
+    }
+    push(moved);
+  }
+
+  /** Answers a pull. What is not computed yet is pushed when it is. */
+  void resend(int requesterId, List<ContributionId> ids) {
+    List<Entry> requested = new ArrayList<>();
+    for (ContributionId id : ids) {
+      Entry entry = entries.get(id);
+      if (entry != null
+          && entry.owner.nodeId() == requesterId
+          && entry.resendBackoff.tryRetry(context.getMonotonicMillis())) {
+        requested.add(entry);
+      }
+    }
+    context.metrics().resentContributions.inc(requested.size());
+    push(requested);
+  }
+
+  void removeCommitted() {
+    Assignment assignment = context.getAssignment();
+    for (var iterator = entries.values().iterator(); iterator.hasNext(); ) {
+      Contribution contribution = iterator.next().contribution;
+      if (!assignment.isPending(contribution.id().target())) {
+        retainedBytes -= contribution.rows().remaining();
+        iterator.remove();
+      }
+    }
+  }
+
+  long getRetainedBytes() {
+    return retainedBytes;
+  }
+
+  private void push(List<Entry> batch) {
+    Map<Integer, List<Contribution>> byOwner = new TreeMap<>();
+    for (Entry entry : batch) {
+      byOwner.computeIfAbsent(entry.owner.nodeId(), _ -> new ArrayList<>()).add(entry.contribution);
+    }
+    int epoch = context.getState().getMembership().getEpoch();
+    byOwner.forEach((nodeId, contributions) -> exchange.push(nodeId, epoch, contributions));
+  }
+}

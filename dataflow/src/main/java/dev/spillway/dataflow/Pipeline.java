@@ -1,0 +1,120 @@
+package dev.spillway.dataflow;
+
+import dev.spillway.log.state.CoverUnit;
+import dev.spillway.log.state.Slice;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** All dataflow state of one incarnation. It is discarded whole when the incarnation ends. */
+final class Pipeline implements Exchange.Receiver {
+  /** Past this, early pushes are dropped, and pulled once this node has caught up. */
+  private static final long MAX_DEFERRED_BYTES = 64 << 20;
+
+  private final NodeContext context;
+  private final Exchange exchange;
+  private final Outbox outbox;
+  private final CombineStage combineStage;
+  private final MergeStage mergeStage;
+
+  /** Pushes from nodes that have applied more of the log than this node has. */
+  private final List<Push> deferredPushes = new ArrayList<>();
+
+  private long deferredBytes;
+  private int appliedEpoch = -1;
+
+  private record Push(int senderId, int epoch, List<Contribution> contributions) {
+    long getByteCount() {
+      return contributions.stream().mapToLong(entry -> entry.rows().remaining()).sum();
+    }
+  }
+
+  Pipeline(NodeContext context, DataflowConfig config) {
+    this.context = context;
+    exchange =
+        new Exchange(
+            context.environment().network(), context.incarnation(), config.maxMessageBytes());
+    outbox = new Outbox(context, exchange);
+    combineStage = new CombineStage(context, outbox);
+    mergeStage = new MergeStage(context, outbox, exchange);
+  }
+
+  int getIncarnation() {
+    return context.incarnation();
+  }
+
+  void addInput(Slice slice, CoverUnit unit) {
+    combineStage.addInput(slice, unit);
+  }
+
+  /** Brings every stage in line with the sequencer's state. */
+  void applyState() {
+    mergeStage.removeCommitted();
+    int epoch = context.getState().getMembership().getEpoch();
+    if (epoch != appliedEpoch) {
+      appliedEpoch = epoch;
+      outbox.pushToNewOwners();
+      combineStage.openAssignedJobs();
+      mergeStage.applyOwnership();
+    }
+    combineStage.closeCompleteJobs();
+    mergeStage.closeEndedWindows();
+    if (!deferredPushes.isEmpty()) {
+      List<Push> pushes = List.copyOf(deferredPushes);
+      deferredPushes.clear();
+      deferredBytes = 0;
+      pushes.forEach(this::receivePush);
+    }
+  }
+
+  /** Frees what has committed, and requests what is overdue. */
+  void runMaintenance() {
+    combineStage.removeCommitted();
+    outbox.removeCommitted();
+    mergeStage.pullOverdueSources();
+  }
+
+  void receive(int senderId, ByteBuffer message) {
+    exchange.receive(senderId, message, this);
+  }
+
+  @Override
+  public void onPush(int senderId, int epoch, List<Contribution> contributions) {
+    receivePush(new Push(senderId, epoch, contributions));
+  }
+
+  @Override
+  public void onPull(int senderId, List<ContributionId> ids) {
+    outbox.resend(senderId, ids);
+  }
+
+  /** Returns all memory that this incarnation holds, and its largest table of an open window. */
+  TableSize getTableSize() {
+    long bufferBytes =
+        outbox.getRetainedBytes() + deferredBytes + context.computeQueue().getQueuedBytes();
+    return new TableSize(bufferBytes, 0)
+        .combine(combineStage.getTableSize())
+        .combine(mergeStage.getTableSize());
+  }
+
+  void close() {
+    context.computeQueue().close();
+    combineStage.cancelAll();
+  }
+
+  private void receivePush(Push push) {
+    if (!isAhead(push)) {
+      push.contributions.forEach(contribution -> mergeStage.add(push.senderId, contribution));
+    } else if (deferredBytes < MAX_DEFERRED_BYTES) {
+      deferredPushes.add(push);
+      deferredBytes += push.getByteCount();
+    }
+  }
+
+  /** Returns whether the sender has seen a membership or a slice that this node has not. */
+  private boolean isAhead(Push push) {
+    long timeMillis = context.getState().getTimeMillis();
+    return push.epoch > appliedEpoch
+        || push.contributions.stream().anyMatch(entry -> entry.sliceEndMillis() > timeMillis);
+  }
+}

@@ -1,0 +1,164 @@
+package dev.spillway.dataflow;
+
+import dev.spillway.dataflow.DelayTrace.Step;
+import dev.spillway.dataflow.Source.UnitPart;
+import dev.spillway.dataflow.routing.Job;
+import dev.spillway.dataflow.routing.JobListener;
+import dev.spillway.engine.Combiner;
+import dev.spillway.log.state.CoverUnit;
+import dev.spillway.log.state.InputChunk;
+import dev.spillway.log.state.Slice;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Computes one cover unit or lane: feeds the router, combines its partials, splits the table. */
+final class UnitJob implements JobListener {
+  private final NodeContext context;
+  private final Outbox outbox;
+  private final Slice slice;
+  private final CoverUnit unit;
+  private final UnitPart part;
+  private final Job job;
+
+  /** Whether the job began after its slice had closed, which only a failure causes. */
+  private final boolean isRecovery;
+
+  private DelayTrace trace;
+  private int nextChunkIndex;
+  private boolean isClosed;
+
+  /** Used on the compute thread only. It exists from the first partial until the split. */
+  private @Nullable Combiner combiner;
+
+  private volatile TableSize tableSize = TableSize.EMPTY;
+
+  UnitJob(NodeContext context, Outbox outbox, Slice slice, CoverUnit unit, UnitPart part) {
+    this.context = context;
+    this.outbox = outbox;
+    this.slice = slice;
+    this.unit = unit;
+    this.part = part;
+    trace = DelayTrace.startAt(slice.endMillis(), context.getNodeId());
+    isRecovery = slice.isClosed();
+    if (isRecovery) {
+      trace = context.endStep(trace, Step.FAILOVER, findIngestNodeId());
+    }
+    job = context.environment().jobRunner().openJob(slice.plan(), getDeadlineMillis(), this);
+  }
+
+  /** Passes the unit's new chunks to the router. */
+  void addNewChunks() {
+    List<InputChunk> chunks = unit.getChunks();
+    while (nextChunkIndex < chunks.size()) {
+      InputChunk chunk = chunks.get(nextChunkIndex++);
+      if (part.isWhole() || chunk.getLane() == part.lane()) {
+        job.addChunk(chunk);
+      }
+    }
+  }
+
+  /** Closes the job once its slice has closed. */
+  void closeIfComplete() {
+    if (!isClosed && slice.isClosed()) {
+      isClosed = true;
+      if (!isRecovery) {
+        trace = context.endStep(trace, Step.CLOSING_ENTRY, context.getLeaderId());
+      }
+      addNewChunks();
+      job.close();
+    }
+  }
+
+  void cancel() {
+    job.cancel();
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  Slice getSlice() {
+    return slice;
+  }
+
+  TableSize getTableSize() {
+    return tableSize;
+  }
+
+  @Override
+  public void onPartial(ByteBuffer partial) {
+    context.computeQueue().submitRows(partial, this::combine);
+  }
+
+  @Override
+  public void onCovered() {
+    trace = context.endStep(trace, Step.LAST_TASKS, context.getNodeId());
+    Assignment assignment = context.getAssignment();
+    List<Output> outputs = assignment.listPendingOutputs(slice);
+    int keyGroupCount = assignment.getKeyGroupCount();
+    long recordCount = Assignment.getRecordCount(unit, part);
+    context
+        .computeQueue()
+        .submit(() -> split(outputs, keyGroupCount, recordCount), rows -> send(outputs, rows));
+  }
+
+  private void combine(ByteBuffer partial) {
+    if (combiner == null) {
+      combiner = new Combiner(slice.plan());
+    }
+    combiner.add(partial);
+    tableSize = new TableSize(combiner.getMemoryBytes(), combiner.getKeyCount());
+  }
+
+  /** Returns the rows of each key group of each output. */
+  private List<ByteBuffer[]> split(List<Output> outputs, int keyGroupCount, long expectedCount) {
+    Combiner table = Objects.requireNonNull(combiner, "a covered job has at least one partial");
+    CoverLedger.checkRecordCount(part, table.getRecordCount(), expectedCount);
+    List<ByteBuffer[]> rowsByOutput = new ArrayList<>();
+    for (Output output : outputs) {
+      rowsByOutput.add(table.split(output.id(), output.getKeyGroupCount(keyGroupCount)));
+    }
+    combiner = null;
+    tableSize = TableSize.EMPTY;
+    return rowsByOutput;
+  }
+
+  private void send(List<Output> outputs, List<ByteBuffer[]> rowsByOutput) {
+    trace = context.endStep(trace, Step.SPLIT, context.getNodeId());
+    List<Contribution> contributions = new ArrayList<>();
+    for (int index = 0; index < outputs.size(); index++) {
+      Output output = outputs.get(index);
+      long windowStartMillis = output.getWindowStartMillis(slice.startMillis());
+      ByteBuffer[] rowsByGroup = rowsByOutput.get(index);
+      for (int group = 0; group < rowsByGroup.length; group++) {
+        MergeTarget target = new MergeTarget(output.id(), windowStartMillis, group);
+        contributions.add(
+            new Contribution(
+                new ContributionId(target, part), slice.endMillis(), trace, rowsByGroup[group]));
+      }
+    }
+    outbox.add(contributions);
+  }
+
+  /**
+   * Returns the end of the first window that waits for this job. After a failure, old slices that
+   * only a long window still needs must not run ahead of the current short windows.
+   */
+  private long getDeadlineMillis() {
+    return context.getAssignment().listPendingOutputs(slice).stream()
+        .mapToLong(out -> out.getWindowStartMillis(slice.startMillis()) + out.windowMillis())
+        .min()
+        .orElse(slice.endMillis());
+  }
+
+  private int findIngestNodeId() {
+    return context.getState().getMembership().getMembers().stream()
+        .filter(member -> member.incarnation() == part.incarnation())
+        .map(member -> member.nodeId())
+        .findAny()
+        .orElse(DelayTrace.UNKNOWN_NODE_ID);
+  }
+}

@@ -1,0 +1,84 @@
+package dev.spillway.dataflow;
+
+import dev.spillway.engine.Combiner;
+import dev.spillway.engine.SyntheticInput;
+import dev.spillway.engine.TaskExecutor;
+import dev.spillway.engine.WindowMerger;
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.Distribution;
+import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.transport.Scheduler;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Combines, merges and encodes synthetic windows of each new table plan, so that the JIT has
+ * compiled this code before the first burst. Each step is a short task of its own, which lets real
+ * windows pass between steps.
+ */
+final class WarmUp {
+  private static final ClassLoader NO_UDFS = ClassLoader.getPlatformClassLoader();
+  private static final long STEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final int PARTIAL_COUNT = 8;
+  private static final int RECORDS_PER_PARTIAL = 500;
+  private static final int KEY_GROUP_COUNT = 2;
+
+  private final Scheduler compute;
+  private final int roundCount;
+  private Catalog catalog = Catalog.EMPTY;
+  private Set<TablePlan> warmPlans = Set.of();
+
+  WarmUp(Scheduler compute, int roundCount) {
+    this.compute = compute;
+    this.roundCount = roundCount;
+  }
+
+  /** Starts the warm-up of each plan that the previous catalog did not have. Main loop only. */
+  void includeCatalog(Catalog current) {
+    if (roundCount == 0 || current.equals(catalog)) {
+      return;
+    }
+    catalog = current;
+    List<TablePlan> plans = current.tables().stream().map(current::getTablePlan).toList();
+    for (TablePlan plan : plans) {
+      if (!warmPlans.contains(plan)) {
+        compute.execute(() -> runStep(UdfRemover.removeCalls(plan), new ArrayList<>(), 0));
+      }
+    }
+    warmPlans = new HashSet<>(plans);
+  }
+
+  private void runStep(TablePlan plan, List<ByteBuffer> partials, int step) {
+    if (step < PARTIAL_COUNT) {
+      TaskExecutor executor = new TaskExecutor(plan, NO_UDFS);
+      partials.add(executor.execute(SyntheticInput.generate(plan, RECORDS_PER_PARTIAL, step)));
+    } else {
+      runWindow(plan, partials);
+    }
+    if (step + 1 < PARTIAL_COUNT + roundCount) {
+      compute.schedule(STEP_INTERVAL_NANOS, () -> runStep(plan, partials, step + 1));
+    }
+  }
+
+  private static void runWindow(TablePlan plan, List<ByteBuffer> partials) {
+    Combiner combiner = new Combiner(plan);
+    partials.forEach(combiner::add);
+    for (Output output : Output.listAll(plan)) {
+      ByteBuffer rows = combiner.split(output.id(), output.getKeyGroupCount(KEY_GROUP_COUNT))[0];
+      WindowMerger merger = new WindowMerger(plan, output.id(), NO_UDFS);
+      // The first contribution inserts every key, and the second finds every key.
+      merger.add(rows);
+      merger.add(rows);
+      if (output.distribution() == Distribution.TOP_K) {
+        ByteBuffer candidates = merger.selectCandidates(0, output.windowMillis());
+        merger = new WindowMerger(plan, output.id(), NO_UDFS);
+        merger.addCandidates(candidates);
+      }
+      merger.finish(0, output.windowMillis());
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package dev.spillway.dataflow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.spillway.log.state.NodeReport;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class AdmissionControlTest {
+  private final AdmissionControl admission =
+      new AdmissionControl(
+          DataflowConfig.DEFAULT.withMaxMemoryBytes(1000).withMaxKeysPerWindow(50));
+
+  @Test
+  void acceptsUpToEveryLimit() {
+    assertThat(admission.findOverloadReason(3, new TableSize(1000, 50))).isEmpty();
+    assertThat(admission.findRefusalReason(30_000, 22_500, List.of(NodeReport.IDLE))).isEmpty();
+  }
+
+  @Test
+  void namesTheExceededLimitAndItsNode() {
+    assertThat(admission.findOverloadReason(3, new TableSize(1001, 0)))
+        .contains("memory limit of 1000 bytes", "node 3");
+    assertThat(admission.findOverloadReason(3, new TableSize(0, 51)))
+        .contains("limit of 50 keys", "node 3");
+  }
+
+  @Test
+  void refusesForAnotherNodesOverload() {
+    List<NodeReport> reports = List.of(NodeReport.IDLE, new NodeReport(0, false, 0, "no memory"));
+
+    assertThat(admission.findRefusalReason(0, 0, reports)).contains("no memory");
+  }
+
+  @Test
+  void refusesForALateWindowOrALongBacklog() {
+    assertThat(admission.findRefusalReason(30_001, 0, List.of()).orElseThrow())
+        .contains("delayed by 30001 ms");
+    assertThat(admission.findRefusalReason(0, 22_501, List.of()).orElseThrow())
+        .contains("backlog of 22501 ms");
+  }
+}

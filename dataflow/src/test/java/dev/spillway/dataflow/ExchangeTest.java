@@ -1,0 +1,130 @@
+package dev.spillway.dataflow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.spillway.codec.FormatException;
+import dev.spillway.codec.WireWriter;
+import dev.spillway.transport.Address;
+import dev.spillway.transport.PeerChannel;
+import dev.spillway.transport.PeerListener;
+import dev.spillway.transport.PeerNetwork;
+import dev.spillway.transport.Scheduler;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ExchangeTest implements PeerNetwork, Exchange.Receiver {
+  private static final int MAX_MESSAGE_BYTES = 1000;
+
+  private final List<ByteBuffer> messages = new ArrayList<>();
+  private final List<Contribution> pushed = new ArrayList<>();
+  private final List<ContributionId> pulled = new ArrayList<>();
+  private final Exchange exchange = new Exchange(this, 1, MAX_MESSAGE_BYTES);
+
+  @Test
+  void smallContributionsShareOneMessage() {
+    List<Contribution> contributions = createContributions(10, 50);
+
+    exchange.push(0, 1, contributions);
+    messages.forEach(this::receive);
+
+    assertThat(messages).hasSize(1);
+    assertThat(pushed).isEqualTo(contributions);
+  }
+
+  @Test
+  void pushIsSplitAtTheSizeLimit() {
+    List<Contribution> contributions = createContributions(10, 400);
+
+    exchange.push(0, 1, contributions);
+    messages.forEach(this::receive);
+
+    assertThat(messages).hasSize(5).allMatch(message -> message.remaining() <= MAX_MESSAGE_BYTES);
+    assertThat(pushed).isEqualTo(contributions);
+  }
+
+  @Test
+  void oversizedContributionIsReassembledFromFragmentsInAnyOrder() {
+    List<Contribution> contributions = createContributions(1, 3500);
+
+    exchange.push(0, 1, contributions);
+    messages.reversed().forEach(this::receive);
+
+    assertThat(messages).hasSize(4);
+    assertThat(pushed).isEqualTo(contributions);
+  }
+
+  @Test
+  void fragmentsOfDifferentMessagesAreNeverJoined() {
+    exchange.push(0, 1, createContributions(2, 1500));
+
+    receive(messages.get(0));
+    receive(messages.get(3));
+
+    assertThat(pushed).isEmpty();
+  }
+
+  @Test
+  void pullCarriesEveryKindOfId() {
+    List<ContributionId> ids =
+        List.of(
+            new ContributionId(new MergeTarget(-3, 5000, 0), new Source.UnitPart(5000, 9, -1)),
+            new ContributionId(new MergeTarget(4, 5000, -1), new Source.Candidates(6)));
+
+    exchange.pull(0, ids);
+    messages.forEach(this::receive);
+
+    assertThat(pulled).isEqualTo(ids);
+  }
+
+  @Test
+  void unknownVersionIsRefused() {
+    assertThatThrownBy(() -> receive(ByteBuffer.wrap(new byte[] {99, 0})))
+        .isInstanceOf(FormatException.class)
+        .hasMessageContaining("exchange message");
+  }
+
+  private void receive(ByteBuffer message) {
+    exchange.receive(0, message, this);
+  }
+
+  private static List<Contribution> createContributions(int count, int rowBytes) {
+    return IntStream.range(0, count)
+        .mapToObj(
+            group -> {
+              byte[] rows = new byte[rowBytes];
+              new Random(group).nextBytes(rows);
+              ContributionId id =
+                  new ContributionId(new MergeTarget(2, 0, group), new Source.UnitPart(0, 1, 3));
+              return new Contribution(id, 1000, DelayTrace.startAt(1000, 0), ByteBuffer.wrap(rows));
+            })
+        .toList();
+  }
+
+  @Override
+  public void onPush(int senderId, int epoch, List<Contribution> contributions) {
+    pushed.addAll(contributions);
+  }
+
+  @Override
+  public void onPull(int senderId, List<ContributionId> ids) {
+    pulled.addAll(ids);
+  }
+
+  @Override
+  public void send(int nodeId, PeerChannel channel, ByteBuffer... parts) {
+    WireWriter writer = new WireWriter();
+    List.of(parts).forEach(writer::writeRaw);
+    messages.add(writer.toBuffer());
+  }
+
+  @Override
+  public void setAddress(int nodeId, Address address) {}
+
+  @Override
+  public void listen(PeerChannel channel, Scheduler scheduler, PeerListener listener) {}
+}
