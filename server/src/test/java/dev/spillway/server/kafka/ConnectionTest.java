@@ -96,14 +96,16 @@ class ConnectionTest {
   }
 
   @Test
-  void releasesTheMemoryOfAClosedConnection() throws Exception {
+  void servesSmallRequestsAtTheMemoryLimitAndLargeOnesAfterADisconnect() throws Exception {
     try (var other = new RawClient(cluster.getPort(0))) {
       other.send(createProduce(createBatch(0, 0, 1, "a".repeat(6000))), 9);
       other.send(createProduce(createBatch(0, 1, 1, "a".repeat(6000))), 9);
       waitUntil(() -> verdicts.size() == 2);
       client.send(new MetadataRequestData(), 12);
+      assertThat(((MetadataResponseData) client.receive()).brokers()).hasSize(1);
+      client.send(createProduce(createBatch(0, 2, 1, "a".repeat(6000))), 9);
     }
-    assertThat(((MetadataResponseData) client.receive()).brokers()).hasSize(1);
+    waitUntil(() -> verdicts.size() == 3);
   }
 
   @ParameterizedTest

@@ -34,6 +34,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   private static final int MAX_UNAUTHENTICATED_FRAME_BYTES = 4096;
 
+  /** One such frame per connection needs no free memory, so producers cannot delay a Fetch. */
+  private static final int MAX_EXEMPT_FRAME_BYTES = 2048;
+
   private record Exchange(
       Request request, int frameLength, CompletableFuture<? extends ApiMessage> response) {}
 
@@ -158,11 +161,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       throw new InvalidRequestException(
           "request length %d is not between 1 and %d bytes".formatted(length, maxLength));
     }
-    if (!connections.tryReserveRequestBytes(length)) {
+    if (!connections.hasRequestMemory() && (last != null || length > MAX_EXEMPT_FRAME_BYTES)) {
       waitingForMemory = true;
       connections.awaitRequestBytes(this);
       return false;
     }
+    connections.reserveRequestBytes(length);
     frameStartNanos = System.nanoTime();
     return true;
   }

@@ -7,7 +7,8 @@ import java.time.Duration;
  *
  * @param maxConnections further connections are closed at once
  * @param maxFrameBytes a larger request closes its connection
- * @param maxRequestBytes total size of unanswered requests; at the limit no socket is read
+ * @param maxRequestBytes total size of unanswered requests; at the limit producers' sockets are not
+ *     read
  * @param maxResponseBytes total size of unsent responses; above it stalled readers are disconnected
  * @param stallTimeout time allowed to authenticate, to send one frame or to receive one response
  * @param idleTimeout time without a request after which a connection is closed

@@ -34,22 +34,22 @@ final class ConnectionSet {
   }
 
   /** The last reservation may exceed the limit, so that small frames cannot starve a large one. */
-  boolean tryReserveRequestBytes(int length) {
-    if (requestBytes >= maxRequestBytes) {
-      return false;
-    }
-    requestBytes += length;
-    return true;
+  boolean hasRequestMemory() {
+    return requestBytes < maxRequestBytes;
   }
 
-  /** Queues a connection whose reservation failed. Connections resume in arrival order. */
+  void reserveRequestBytes(int length) {
+    requestBytes += length;
+  }
+
+  /** Queues a connection that found no request memory. Connections resume in arrival order. */
   void awaitRequestBytes(ClientConnection connection) {
     waitingConnections.add(connection);
   }
 
   void releaseRequestBytes(long length) {
     requestBytes -= length;
-    while (requestBytes < maxRequestBytes && !waitingConnections.isEmpty()) {
+    while (hasRequestMemory() && !waitingConnections.isEmpty()) {
       waitingConnections.remove().resumeAfterMemoryWait();
     }
   }

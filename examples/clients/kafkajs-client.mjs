@@ -1,0 +1,65 @@
+// Sends the lines of standard input to a table, or prints the rows of a view.
+//
+//   npm ci
+//   node kafkajs-client.mjs produce localhost:9092 TABLE
+//   node kafkajs-client.mjs consume localhost:9092 VIEW GROUP
+import { createInterface } from 'node:readline';
+import kafkajs from 'kafkajs';
+
+const MESSAGES_PER_SEND = 100;
+
+async function produceLines(kafka, table) {
+  const admin = kafka.admin();
+  await admin.connect();
+  const { topics } = await admin.fetchTopicMetadata({ topics: [table] });
+  await admin.disconnect();
+
+  const producer = kafka.producer({
+    idempotent: true,
+    createPartitioner: kafkajs.Partitioners.DefaultPartitioner,
+    retry: { retries: Number.MAX_SAFE_INTEGER, initialRetryTime: 50, maxRetryTime: 500 },
+  });
+  await producer.connect();
+
+  // kafkajs partitions its messages again on a retry, so a retry is safe only if each send() names
+  // one partition and finishes before the next starts.
+  let sendCount = 0;
+  const sendValues = (values) => {
+    const partition = sendCount++ % topics[0].partitions.length;
+    return producer.send({
+      topic: table,
+      compression: kafkajs.CompressionTypes.GZIP,
+      messages: values.map((value) => ({ partition, value })),
+    });
+  };
+
+  const values = [];
+  for await (const line of createInterface({ input: process.stdin })) {
+    if (values.push(line) === MESSAGES_PER_SEND) await sendValues(values.splice(0));
+  }
+  if (values.length > 0) await sendValues(values);
+  await producer.disconnect();
+}
+
+async function printRows(kafka, view, groupId) {
+  const consumer = kafka.consumer({ groupId, maxWaitTimeInMs: 50 });
+  await consumer.connect();
+  await consumer.subscribe({ topic: view, fromBeginning: true });
+  await consumer.run({ eachMessage: async ({ message }) => console.log(String(message.value)) });
+}
+
+const [command, brokers, topic, group] = process.argv.slice(2);
+const createClient = () =>
+  new kafkajs.Kafka({
+    brokers: brokers.split(','),
+    requestTimeout: 5000,
+    logCreator: () => (entry) => console.error(entry.label, entry.log.message),
+  });
+if (command === 'produce' && topic) {
+  await produceLines(createClient(), topic);
+} else if (command === 'consume' && group) {
+  await printRows(createClient(), topic, group);
+} else {
+  console.error('usage: produce BROKERS TABLE | consume BROKERS VIEW GROUP');
+  process.exitCode = 2;
+}
