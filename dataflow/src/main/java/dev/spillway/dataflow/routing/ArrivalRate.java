@@ -1,0 +1,135 @@
+package dev.spillway.dataflow.routing;
+
+import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The last three seconds of arrivals at this node. Rates are in records per second. */
+final class ArrivalRate {
+  static final long SAMPLE_NANOS = 20 * MILLISECOND;
+
+  private static final double SAMPLE_SECONDS = Nanos.toSeconds(SAMPLE_NANOS);
+  private static final int SAMPLE_COUNT = 150;
+  private static final int SAMPLES_PER_BUCKET = 5;
+
+  /** The baseline ends this many samples ago, so that it excludes the onset of a burst. */
+  private static final int BASELINE_AGE = 25;
+
+  /** A rate below this share of the baseline is a stall of the producers or of this node. */
+  private static final double STALL_SHARE = 0.25;
+
+  private static final double DEFICIT_DECAY = 0.99;
+
+  private final double[] recordCounts = new double[SAMPLE_COUNT];
+  private int newestIndex;
+  private long sampleNanos;
+  private long sampledRecordCount;
+  private double baseline;
+  private double deviation;
+  private int samplesUntilBaseline;
+
+  /** Records that a stall has held back. Their arrival is no sign of a burst. */
+  private double deficit;
+
+  /**
+   * A significant rise above the baseline.
+   *
+   * @param slope in records per second squared, never negative
+   */
+  record Rise(double baseline, double rate, double slope) {}
+
+  ArrivalRate(long nowNanos, long recordCount) {
+    sampleNanos = nowNanos;
+    sampledRecordCount = recordCount;
+  }
+
+  /**
+   * Takes the cumulative {@code recordCount}, and spreads its increase over the elapsed time.
+   * Returns whether a sample was due.
+   */
+  boolean update(long nowNanos, long recordCount) {
+    long elapsedNanos = nowNanos - sampleNanos;
+    long dueCount = elapsedNanos / SAMPLE_NANOS;
+    if (dueCount == 0) {
+      return false;
+    }
+    long increase = Math.max(0, recordCount - sampledRecordCount);
+    long countPerSample = Math.round((double) increase * SAMPLE_NANOS / elapsedNanos);
+    for (long index = 0; index < Math.min(dueCount, SAMPLE_COUNT); index++) {
+      addSample((double) countPerSample);
+    }
+    sampleNanos += dueCount * SAMPLE_NANOS;
+    sampledRecordCount = recordCount - (increase - countPerSample * dueCount);
+    return true;
+  }
+
+  double getMeanRate(int millis) {
+    return getRate(0, (int) (millis * MILLISECOND / SAMPLE_NANOS));
+  }
+
+  /** Returns the median rate of the last 500 ms, which ignores a single large batch. */
+  double getSustainedRate() {
+    return getMedian(getRates(0, 5, SAMPLES_PER_BUCKET));
+  }
+
+  /** Returns the current rise, if it has lasted about 100 ms and exceeds the baseline's noise. */
+  @Nullable Rise detectRise() {
+    double[] rates = getRates(0, 3, 2);
+    double rate = getMedian(rates);
+    double lowestRate = rates[0];
+    if (baseline == 0 || rate < 1.4 * baseline + 3 * deviation || lowestRate < 1.1 * baseline) {
+      return null;
+    }
+    double slope = (rate - getMedian(getRates(6, 3, 2))) / (6 * SAMPLE_SECONDS);
+    return new Rise(baseline, rate, Math.max(0, slope));
+  }
+
+  private void addSample(double recordCount) {
+    double expectedCount = baseline * SAMPLE_SECONDS;
+    double repaidCount = Math.clamp(recordCount - expectedCount, 0, deficit);
+    deficit = (deficit - repaidCount) * DEFICIT_DECAY;
+    if (recordCount < STALL_SHARE * expectedCount) {
+      deficit += expectedCount - recordCount;
+    }
+    newestIndex = (newestIndex + 1) % SAMPLE_COUNT;
+    recordCounts[newestIndex] = recordCount - repaidCount;
+    if (--samplesUntilBaseline <= 0) {
+      samplesUntilBaseline = SAMPLES_PER_BUCKET;
+      updateBaseline();
+    }
+  }
+
+  /** Uses the median and the median absolute deviation, which a starting burst does not move. */
+  private void updateBaseline() {
+    int bucketCount = (SAMPLE_COUNT - BASELINE_AGE) / SAMPLES_PER_BUCKET;
+    double[] rates = getRates(BASELINE_AGE, bucketCount, SAMPLES_PER_BUCKET);
+    baseline = getMedian(rates);
+    for (int index = 0; index < rates.length; index++) {
+      rates[index] = Math.abs(rates[index] - baseline);
+    }
+    deviation = 1.48 * getMedian(rates);
+  }
+
+  private double[] getRates(int age, int bucketCount, int samplesPerBucket) {
+    double[] rates = new double[bucketCount];
+    for (int index = 0; index < bucketCount; index++) {
+      rates[index] = getRate(age + index * samplesPerBucket, samplesPerBucket);
+    }
+    return rates;
+  }
+
+  private double getRate(int age, int sampleCount) {
+    double recordCount = 0;
+    for (int index = age; index < age + sampleCount; index++) {
+      recordCount += recordCounts[Math.floorMod(newestIndex - index, SAMPLE_COUNT)];
+    }
+    return recordCount / (sampleCount * SAMPLE_SECONDS);
+  }
+
+  /** Sorts {@code values}, whose length is odd, and returns the middle one. */
+  private static double getMedian(double[] values) {
+    Arrays.sort(values);
+    return values[values.length / 2];
+  }
+}

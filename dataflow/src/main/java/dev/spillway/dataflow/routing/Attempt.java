@@ -1,0 +1,28 @@
+package dev.spillway.dataflow.routing;
+
+/** One execution of a task on one executor. */
+final class Attempt {
+  final Task task;
+  final boolean isHedge;
+  final boolean isIsolated;
+
+  /** The estimated CPU time when the attempt was sent. */
+  final long expectedNanos;
+
+  /** The run time after which the executor reports a hang. */
+  final int timeoutMillis;
+
+  /** Whether the executor has confirmed the start, which only isolated attempts ask for. */
+  boolean isStarted;
+
+  /** Whether another attempt has been queued because this one is late. */
+  boolean isReplaced;
+
+  Attempt(Task task, boolean isHedge) {
+    this.task = task;
+    this.isHedge = isHedge;
+    isIsolated = task.isIsolated;
+    expectedNanos = task.estimateNanos();
+    timeoutMillis = PoisonIsolator.getHangTimeoutMillis(task);
+  }
+}

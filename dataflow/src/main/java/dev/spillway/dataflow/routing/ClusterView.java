@@ -1,0 +1,35 @@
+package dev.spillway.dataflow.routing;
+
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.log.state.Command;
+import dev.spillway.log.state.Membership;
+import java.nio.ByteBuffer;
+import java.util.NavigableMap;
+import java.util.concurrent.CompletableFuture;
+
+/** What a router uses of the log and the engine. Futures complete on the main loop. */
+interface ClusterView {
+  /** Returns this node's incarnation, or 0 while it is not registered. */
+  int getIncarnation();
+
+  /** Returns the time of the latest sequencer entry. */
+  long getTimeMillis();
+
+  Catalog getCatalog();
+
+  Membership getMembership();
+
+  /** Returns the cumulative count of records that have arrived here, committed or not. */
+  long getQueuedRecordCount();
+
+  CompletableFuture<ByteBuffer> readChunk(long chunkId);
+
+  /** Returns the number of records that a partial covers, or throws a FormatException. */
+  long readRecordCount(ByteBuffer partial);
+
+  /** Returns the committed verdicts of a partition, by offset. */
+  NavigableMap<Long, String> getPoisonReasons(int tableId, int partition);
+
+  /** Proposes a verdict. It may be lost; only {@link #getPoisonReasons} shows that it stands. */
+  void proposeVerdict(Command.Condemn verdict);
+}

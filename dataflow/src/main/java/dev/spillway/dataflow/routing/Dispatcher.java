@@ -1,0 +1,284 @@
+package dev.spillway.dataflow.routing;
+
+import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
+import static dev.spillway.dataflow.routing.Nanos.SECOND;
+
+import dev.spillway.codec.FormatException;
+import dev.spillway.engine.BatchRange;
+import dev.spillway.transport.Clock;
+import dev.spillway.transport.Scheduler;
+import dev.spillway.worker.protocol.RouterMessage.RunTask;
+import dev.spillway.worker.protocol.WorkerMessage.TaskCompleted;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Moves tasks from jobs to executors, and their results back. */
+final class Dispatcher {
+  private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
+
+  /** After this overrun a task runs again, whatever the hedge budget says. */
+  private static final long RETRY_OVERRUN_NANOS = SECOND;
+
+  /** An executor is kept free this long for an older job whose input is being read. */
+  private static final long READ_RESERVATION_NANOS = 10 * MILLISECOND;
+
+  private static final long READ_RETRY_DELAY_NANOS = 500 * MILLISECOND;
+  private static final long LATE_JOB_NANOS = 150 * MILLISECOND;
+
+  final JobQueue jobs;
+
+  private final ClusterView cluster;
+  private final Clock clock;
+  private final Scheduler mainLoop;
+  private final ExecutorPool pool;
+  private final RouterMetrics metrics;
+  private final PoisonIsolator poison;
+  private final HedgePolicy hedges = new HedgePolicy();
+  private boolean isDispatchScheduled;
+
+  Dispatcher(
+      ClusterView cluster,
+      Clock clock,
+      Scheduler mainLoop,
+      ExecutorPool pool,
+      RouterMetrics metrics) {
+    this.cluster = cluster;
+    this.clock = clock;
+    this.mainLoop = mainLoop;
+    this.pool = pool;
+    this.metrics = metrics;
+    jobs = new JobQueue(clock, this::scheduleDispatch);
+    poison = new PoisonIsolator(cluster, metrics, task -> enqueue(task, false));
+  }
+
+  /** Dispatches after the current main loop task, so that one entry's chunks are cut together. */
+  void scheduleDispatch() {
+    if (!isDispatchScheduled) {
+      isDispatchScheduled = true;
+      mainLoop.execute(this::dispatch);
+    }
+  }
+
+  /** Hedges or retries late attempts, and follows up on poison verdicts. */
+  void checkDeadlines(boolean isHedgingAllowed) {
+    long nowNanos = clock.getMonotonicNanos();
+    for (RemoteExecutor executor : pool.getExecutors()) {
+      for (Attempt attempt : executor.attempts) {
+        if (!attempt.isReplaced && attempt.task.isOpen()) {
+          checkDeadline(executor, attempt, isHedgingAllowed, nowNanos);
+        }
+      }
+    }
+    poison.checkVerdicts(nowNanos);
+    scheduleDispatch();
+  }
+
+  /** Returns whether a result is waiting, or is about to wait, for a running task. */
+  boolean hasUrgentJob() {
+    List<Ledger> ledgers = jobs.getLedgers();
+    return !ledgers.isEmpty() && HedgePolicy.isUrgent(ledgers.getFirst(), cluster.getTimeMillis());
+  }
+
+  /** Throws {@link FormatException} unless {@code result} matches the executor's current task. */
+  void validateResult(RemoteExecutor executor, TaskCompleted result) {
+    Task task = executor.getCurrentAttempt(result.taskId()).task;
+    long recordCount = cluster.readRecordCount(result.partial());
+    if (recordCount != task.recordCount || result.cpuNanos() < 0) {
+      throw new FormatException(
+          "the result of task %d has %d records and %d ns of CPU time, expected %d records"
+              .formatted(task.id, recordCount, result.cpuNanos(), task.recordCount));
+    }
+  }
+
+  /** Accepts a validated result, unless its task is no longer open. */
+  void completeAttempt(RemoteExecutor executor, TaskCompleted result) {
+    long nowNanos = clock.getMonotonicNanos();
+    Attempt attempt = executor.getCurrentAttempt(result.taskId());
+    Task task = attempt.task;
+    long busyNanos = executor.getBusyNanos(nowNanos);
+    // A cold worker would inflate the estimate, and with it the number of launches.
+    if ((executor.isWarm() || executor.isResident) && !attempt.isIsolated) {
+      task.ledger.plan.recordTaskCost(result.cpuNanos(), task.recordCount);
+    }
+    pool.recordSlowdown(executor.finishAttempt(result.cpuNanos(), nowNanos));
+    task.runningAttemptCount--;
+    boolean isAccepted = task.ledger.cover(task);
+    metrics.recordAttempt(executor, attempt, isAccepted, result.cpuNanos(), busyNanos);
+    scheduleDispatch();
+    if (isAccepted) {
+      hedges.recordCompletedWork(attempt.expectedNanos);
+      reportIfLate(executor, task, busyNanos, nowNanos);
+      task.ledger.listener.onPartial(result.partial());
+    }
+  }
+
+  /**
+   * Reassigns the tasks of an executor that has left the pool.
+   *
+   * @param reason its report of what the current task did, or null
+   */
+  void abandonAttempts(RemoteExecutor executor, @Nullable String reason) {
+    boolean isCurrent = true;
+    for (Attempt attempt : executor.attempts) {
+      Task task = attempt.task;
+      task.runningAttemptCount--;
+      if (task.isOpen()) {
+        metrics.retries.inc();
+        if (isCurrent) {
+          poison.handleFailure(attempt, reason, clock.getMonotonicNanos());
+        } else {
+          enqueue(task, false);
+        }
+      }
+      isCurrent = false;
+    }
+    executor.attempts.clear();
+    scheduleDispatch();
+  }
+
+  private void checkDeadline(
+      RemoteExecutor executor, Attempt attempt, boolean isHedgingAllowed, long nowNanos) {
+    if (executor.getOverrunNanos(nowNanos) > RETRY_OVERRUN_NANOS) {
+      attempt.isReplaced = true;
+      metrics.retries.inc();
+      enqueue(attempt.task, false);
+    } else if (isHedgingAllowed
+        && !attempt.task.isQueued
+        && hedges.tryHedge(
+            attempt.task,
+            executor.getBusyNanos(nowNanos),
+            executor.attempts.getFirst().expectedNanos * pool.getTypicalSlowdown(),
+            cluster.getTimeMillis())) {
+      attempt.isReplaced = true;
+      enqueue(attempt.task, true);
+    }
+  }
+
+  private void enqueue(Task task, boolean isHedge) {
+    task.isHedge = isHedge;
+    if (task.isOpen() && !task.isQueued) {
+      task.isQueued = true;
+      task.ledger.queuedTasks.add(task);
+    }
+  }
+
+  private void dispatch() {
+    isDispatchScheduled = false;
+    jobs.finishCoveredJobs();
+    long nowNanos = clock.getMonotonicNanos();
+    int reservedCount = 0;
+    for (Ledger ledger : jobs.getLedgers()) {
+      if (reservedCount == 0 || pool.getAvailableCount(ledger.plan, nowNanos) > reservedCount) {
+        sendQueuedTasks(ledger, nowNanos);
+        cutTasks(ledger, reservedCount, nowNanos);
+      }
+      if (nowNanos - ledger.lastLoadNanos < READ_RESERVATION_NANOS) {
+        reservedCount += ledger.loadingTaskCount;
+      }
+    }
+  }
+
+  /** Cuts and reads input only for available executors, so a backlog stays on disk. */
+  private void cutTasks(Ledger ledger, int reservedCount, long nowNanos) {
+    while (ledger.getUncutRecordCount() > 0) {
+      int executorCount =
+          pool.getAvailableCount(ledger.plan, nowNanos) - reservedCount - ledger.loadingTaskCount;
+      if (executorCount <= 0) {
+        return;
+      }
+      long recordCount =
+          TaskSizing.getNextRecordCount(ledger, cluster.getTimeMillis(), executorCount);
+      if (recordCount == 0) {
+        return;
+      }
+      ledger.loadingTaskCount++;
+      ledger.lastLoadNanos = nowNanos;
+      loadInput(ledger.cutTask(recordCount));
+      sendQueuedTasks(ledger, nowNanos);
+    }
+  }
+
+  private void loadInput(Task task) {
+    if (!task.isOpen()) {
+      return;
+    }
+    CompletableFuture<?>[] reads =
+        task.ranges.stream()
+            .map(RecordRange::chunk)
+            .distinct()
+            .map(chunk -> chunk.load(cluster))
+            .toArray(CompletableFuture<?>[]::new);
+    var _ =
+        CompletableFuture.allOf(reads)
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure == null) {
+                    task.ledger.loadingTaskCount--;
+                    enqueue(task, false);
+                    scheduleDispatch();
+                  } else {
+                    // The chunk is gone because another node has finished its windows, and the
+                    // job is about to be cancelled.
+                    mainLoop.schedule(READ_RETRY_DELAY_NANOS, () -> loadInput(task));
+                  }
+                });
+  }
+
+  private void sendQueuedTasks(Ledger ledger, long nowNanos) {
+    for (var iterator = ledger.queuedTasks.iterator(); iterator.hasNext(); ) {
+      Task task = iterator.next();
+      if (task.isOpen()) {
+        RemoteExecutor executor = pool.pickExecutor(task, nowNanos);
+        if (executor == null && task.runningAttemptCount == 0) {
+          return;
+        } else if (executor == null) {
+          continue;
+        }
+        sendAttempt(executor, task, nowNanos);
+      }
+      task.isQueued = false;
+      iterator.remove();
+    }
+  }
+
+  private void sendAttempt(RemoteExecutor executor, Task task, long nowNanos) {
+    RoutedPlan plan = task.ledger.plan;
+    List<BatchRange> ranges = new ArrayList<>(task.ranges.size());
+    for (RecordRange range : task.ranges) {
+      range.resolve(
+          cluster.getPoisonReasons(plan.plan.table().id(), range.batch().partition()), ranges);
+    }
+    Attempt attempt = new Attempt(task, task.isHedge);
+    task.runningAttemptCount++;
+    task.totalAttemptCount++;
+    if (attempt.isHedge) {
+      metrics.hedges.inc();
+    }
+    RunTask message =
+        new RunTask(task.id, plan.id, attempt.timeoutMillis, attempt.isIsolated, ranges);
+    executor.sendAttempt(attempt, message, nowNanos);
+  }
+
+  private void reportIfLate(RemoteExecutor executor, Task task, long busyNanos, long nowNanos) {
+    Ledger ledger = task.ledger;
+    if (ledger.isCovered() && nowNanos - ledger.getCloseNanos() > LATE_JOB_NANOS) {
+      metrics.lateJobs.inc();
+      LOG.info(
+          "The slice of table {} that ends at {} was covered {} ms after its close. Last: task {}"
+              + " with {} records and {} attempts, which ran {} ms (expected {}) on {}",
+          ledger.plan.plan.table().name(),
+          ledger.endMillis,
+          (nowNanos - ledger.getCloseNanos()) / MILLISECOND,
+          task.id,
+          task.recordCount,
+          task.totalAttemptCount,
+          busyNanos / MILLISECOND,
+          task.estimateNanos() / MILLISECOND,
+          executor);
+    }
+  }
+}

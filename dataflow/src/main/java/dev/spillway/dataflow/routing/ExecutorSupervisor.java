@@ -1,0 +1,225 @@
+package dev.spillway.dataflow.routing;
+
+import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
+
+import dev.spillway.codec.FormatException;
+import dev.spillway.transport.Clock;
+import dev.spillway.transport.Connection;
+import dev.spillway.transport.ConnectionListener;
+import dev.spillway.worker.protocol.WorkerMessage;
+import dev.spillway.worker.protocol.WorkerMessage.Hello;
+import dev.spillway.worker.protocol.WorkerMessage.PlanFailed;
+import dev.spillway.worker.protocol.WorkerMessage.PlanReady;
+import dev.spillway.worker.protocol.WorkerMessage.TaskCompleted;
+import dev.spillway.worker.protocol.WorkerMessage.TaskFailed;
+import dev.spillway.worker.protocol.WorkerMessage.TaskStarted;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Speaks the worker protocol, and takes each executor from its first message to its removal. */
+final class ExecutorSupervisor {
+  private static final Logger LOG = LoggerFactory.getLogger(ExecutorSupervisor.class);
+
+  /** A longer gap between two checks is a pause of this node, not of its executors. */
+  private static final long ROUTER_PAUSE_NANOS = 100 * MILLISECOND;
+
+  private static final double SLOWDOWN_MEMORY_SECONDS = 2;
+
+  private final RouterConfig config;
+  private final Clock clock;
+  private final ExecutorPool pool;
+  private final PlanRegistry plans;
+  private final Dispatcher dispatcher;
+  private final RouterMetrics metrics;
+  private final Listener listener;
+
+  /** Connects executors with the processes behind them. */
+  interface Listener {
+    void onJoined(RemoteExecutor executor);
+
+    /** The executor's process must end, even if it is paused. */
+    void onEvicted(RemoteExecutor executor);
+  }
+
+  ExecutorSupervisor(
+      RouterConfig config,
+      Clock clock,
+      ExecutorPool pool,
+      PlanRegistry plans,
+      Dispatcher dispatcher,
+      RouterMetrics metrics,
+      Listener listener) {
+    this.config = config;
+    this.clock = clock;
+    this.pool = pool;
+    this.plans = plans;
+    this.dispatcher = dispatcher;
+    this.metrics = metrics;
+    this.listener = listener;
+  }
+
+  ConnectionListener accept(Connection connection) {
+    return new Session(connection);
+  }
+
+  /** Sends plans and heartbeats, and removes the executors that are retired or unresponsive. */
+  void checkExecutors(long elapsedNanos) {
+    long nowNanos = clock.getMonotonicNanos();
+    for (RemoteExecutor executor : List.copyOf(pool.getExecutors())) {
+      if (elapsedNanos > ROUTER_PAUSE_NANOS) {
+        executor.discountPause(elapsedNanos, nowNanos);
+      }
+      if (executor.isRetiring && executor.isIdle()) {
+        pool.remove(executor);
+        endProcess(executor);
+      } else if (executor.isUnresponsive(nowNanos)) {
+        LOG.warn(
+            "No answer from {} for {} ms", executor, executor.getBusyNanos(nowNanos) / MILLISECOND);
+        evict(executor, null);
+      } else {
+        if (executor.isResident && executor.isIdle()) {
+          double seconds = Nanos.toSeconds((double) elapsedNanos);
+          executor.decaySlowdown(Math.min(1, seconds / SLOWDOWN_MEMORY_SECONDS));
+        }
+        sendMissingPlans(executor, nowNanos);
+        executor.sendHeartbeatIfDue(nowNanos);
+      }
+    }
+  }
+
+  /** A worker gets only the plans that have input, because each costs a warm-up. */
+  private void sendMissingPlans(RemoteExecutor executor, long nowNanos) {
+    for (RoutedPlan plan : plans.getPlans()) {
+      if (!executor.hasPlan(plan) && (executor.isResident || plan.hasInput())) {
+        boolean needsWarmUp = plan.isWarmUpSafe() && !executor.isWarm();
+        executor.sendPlan(plan, needsWarmUp ? config.warmUpMillis() : 0, nowNanos);
+      }
+    }
+  }
+
+  private void evict(RemoteExecutor executor, @Nullable String taskFailureReason) {
+    if (removeLostExecutor(executor, taskFailureReason)) {
+      endProcess(executor);
+    }
+  }
+
+  private void endProcess(RemoteExecutor executor) {
+    executor.disconnect(clock.getMonotonicNanos());
+    listener.onEvicted(executor);
+  }
+
+  private boolean removeLostExecutor(RemoteExecutor executor, @Nullable String taskFailureReason) {
+    if (!pool.remove(executor)) {
+      return false;
+    }
+    metrics.lostExecutors.inc();
+    // Workers are often killed in groups, so only a resident executor's silent exit counts.
+    if (executor.isResident && executor.attempts.isEmpty() && !executor.loadingPlans.isEmpty()) {
+      executor.loadingPlans.getFirst().recordWarmUpFailure(false);
+    }
+    dispatcher.abandonAttempts(executor, taskFailureReason);
+    return true;
+  }
+
+  private void handleMessage(RemoteExecutor executor, WorkerMessage message) {
+    long nowNanos = clock.getMonotonicNanos();
+    switch (message) {
+      case TaskCompleted result -> dispatcher.validateResult(executor, result);
+      case TaskStarted(long taskId) -> {
+        Attempt attempt = executor.getCurrentAttempt(taskId);
+        attempt.isStarted = attempt.isIsolated;
+      }
+      case TaskFailed(long taskId, String reason) -> {
+        executor.getCurrentAttempt(taskId);
+        evict(executor, reason);
+      }
+      case PlanReady(int planId, long cpuNanosPerRecord) -> {
+        executor.finishPlan(planId, true, nowNanos).recordWarmUp(cpuNanosPerRecord);
+        dispatcher.scheduleDispatch();
+      }
+      case PlanFailed failure -> handlePlanFailure(executor, failure, nowNanos);
+      case Hello _ -> throw new FormatException("received a second hello");
+    }
+  }
+
+  private void handlePlanFailure(RemoteExecutor executor, PlanFailed failure, long nowNanos) {
+    String reason = failure.reason().replaceAll("\\p{Cntrl}", " ");
+    if (failure.isWarmUpFailure()) {
+      LOG.warn("The warm-up failed on {} and is turned off for this plan: {}", executor, reason);
+      executor.finishPlan(failure.planId(), false, nowNanos).recordWarmUpFailure(true);
+      evict(executor, null);
+      return;
+    }
+    LOG.error("A plan cannot run on {}; check its UDF jars: {}", executor, reason);
+    if (executor.attempts.isEmpty()) {
+      executor.finishPlan(failure.planId(), false, nowNanos);
+    } else {
+      executor.attempts.getFirst().isStarted = false;
+      evict(executor, null);
+    }
+  }
+
+  private final class Session implements ConnectionListener {
+    private final Connection connection;
+    private @Nullable RemoteExecutor executor;
+
+    Session(Connection connection) {
+      this.connection = connection;
+    }
+
+    @Override
+    public void onMessage(ByteBuffer bytes) {
+      if (executor != null && !pool.getExecutors().contains(executor)) {
+        return;
+      }
+      WorkerMessage message;
+      try {
+        message = WorkerMessage.decode(bytes);
+        if (executor == null) {
+          executor = join(message);
+        } else {
+          handleMessage(executor, message);
+        }
+      } catch (FormatException e) {
+        reject(e);
+        return;
+      }
+      // Outside the try block: a job listener's exception is not the executor's fault.
+      if (message instanceof TaskCompleted result) {
+        dispatcher.completeAttempt(executor, result);
+      }
+    }
+
+    @Override
+    public void onClose() {
+      if (executor != null) {
+        removeLostExecutor(executor, null);
+      }
+    }
+
+    private RemoteExecutor join(WorkerMessage message) {
+      if (!(message instanceof Hello(long workerId, boolean isResident))) {
+        throw new FormatException("the first message is not a hello");
+      }
+      long nowNanos = clock.getMonotonicNanos();
+      RemoteExecutor joined = new RemoteExecutor(workerId, isResident, connection, nowNanos);
+      pool.add(joined);
+      listener.onJoined(joined);
+      sendMissingPlans(joined, nowNanos);
+      return joined;
+    }
+
+    private void reject(FormatException cause) {
+      LOG.warn(
+          "Disconnecting {}: {}", executor == null ? "an executor" : executor, cause.getMessage());
+      if (executor == null) {
+        connection.close();
+      } else {
+        evict(executor, null);
+      }
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package dev.spillway.dataflow.routing;
+
+import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
+import static dev.spillway.dataflow.routing.Nanos.SECOND;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The launchers, and the workers that they have been asked for and that have not connected. */
+final class Launches {
+  /** After this time a launch no longer counts as capacity, and another replaces it. */
+  private static final long LATE_NANOS = 1_200 * MILLISECOND;
+
+  private static final long CANCEL_NANOS = 8 * SECOND;
+
+  /** For this long after a late or failed launch, other launchers are preferred. */
+  private static final long PENALTY_NANOS = 3 * SECOND;
+
+  /** A launcher that has just refused is not asked again at once. */
+  private static final long BACKOFF_NANOS = 100 * MILLISECOND;
+
+  private final RouterMetrics metrics;
+  private final List<Source> sources = new ArrayList<>();
+  private final Map<Long, Launch> launchesByWorkerId = new LinkedHashMap<>();
+  private int lastWorkerNumber;
+
+  private static final class Source {
+    final WorkerLauncher launcher;
+    long penaltyEndNanos;
+    long backoffEndNanos;
+
+    Source(WorkerLauncher launcher, long nowNanos) {
+      this.launcher = launcher;
+      penaltyEndNanos = nowNanos;
+      backoffEndNanos = nowNanos;
+    }
+  }
+
+  private record Launch(Source source, long requestNanos) {}
+
+  Launches(RouterMetrics metrics) {
+    this.metrics = metrics;
+  }
+
+  void addLauncher(WorkerLauncher launcher, long nowNanos) {
+    sources.add(new Source(launcher, nowNanos));
+  }
+
+  void removeLauncher(WorkerLauncher launcher) {
+    sources.removeIf(source -> source.launcher.equals(launcher));
+    launchesByWorkerId.values().removeIf(launch -> launch.source().launcher.equals(launcher));
+  }
+
+  int getPendingCount() {
+    return launchesByWorkerId.size();
+  }
+
+  int getTimelyCount(long nowNanos) {
+    int count = 0;
+    for (Launch launch : launchesByWorkerId.values()) {
+      count += nowNanos - launch.requestNanos() < LATE_NANOS ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Asks for up to {@code workerCount} workers, spread in proportion to the free slots. */
+  void launchWorkers(int workerCount, int incarnation, long nowNanos) {
+    int missingCount = workerCount - launchFrom(false, workerCount, incarnation, nowNanos);
+    launchFrom(true, missingCount, incarnation, nowNanos);
+  }
+
+  /** Ends the launch of a worker that has connected. Returns false if none was pending. */
+  boolean complete(long workerId, long nowNanos) {
+    Launch launch = launchesByWorkerId.remove(workerId);
+    if (launch != null) {
+      metrics.workerStartSeconds.observe(
+          Nanos.toSeconds((double) (nowNanos - launch.requestNanos())));
+    }
+    return launch != null;
+  }
+
+  /** Ends the launch of a worker that was refused or exited before it connected. */
+  void fail(long workerId, long nowNanos) {
+    Launch launch = launchesByWorkerId.remove(workerId);
+    if (launch != null) {
+      metrics.failedLaunches.inc();
+      launch.source().penaltyEndNanos = nowNanos + PENALTY_NANOS;
+      launch.source().backoffEndNanos = nowNanos + BACKOFF_NANOS;
+    }
+  }
+
+  /** Penalizes the launchers of late launches, and cancels those that have timed out. */
+  void checkTimeouts(long nowNanos) {
+    for (Map.Entry<Long, Launch> entry : List.copyOf(launchesByWorkerId.entrySet())) {
+      Launch launch = entry.getValue();
+      if (nowNanos - launch.requestNanos() >= CANCEL_NANOS) {
+        fail(entry.getKey(), nowNanos);
+        launch.source().launcher.killWorker(entry.getKey());
+      } else if (nowNanos - launch.requestNanos() >= LATE_NANOS) {
+        launch.source().penaltyEndNanos = nowNanos + PENALTY_NANOS;
+      }
+    }
+  }
+
+  void cancelAll() {
+    launchesByWorkerId.forEach((workerId, launch) -> launch.source().launcher.killWorker(workerId));
+    launchesByWorkerId.clear();
+  }
+
+  /** Asks every launcher, because a worker taken over from another node has no known origin. */
+  void killWorker(long workerId) {
+    sources.forEach(source -> source.launcher.killWorker(workerId));
+  }
+
+  private int launchFrom(boolean isPenalized, int workerCount, int incarnation, long nowNanos) {
+    List<Source> candidates =
+        sources.stream()
+            .filter(source -> source.backoffEndNanos - nowNanos <= 0)
+            .filter(source -> (source.penaltyEndNanos - nowNanos > 0) == isPenalized)
+            .filter(source -> source.launcher.getFreeSlotCount() > 0)
+            .toList();
+    long totalSlotCount =
+        candidates.stream().mapToLong(source -> source.launcher.getFreeSlotCount()).sum();
+    long launchCount = Math.min(workerCount, totalSlotCount);
+    if (launchCount <= 0) {
+      return 0;
+    }
+    // Systematic sampling. Its phase differs between routers, so they round to different hosts.
+    long position =
+        Math.floorMod(((long) incarnation + lastWorkerNumber) * 0x9E3779B1L, totalSlotCount);
+    for (Source source : candidates) {
+      position += launchCount * source.launcher.getFreeSlotCount();
+      requestWorkers(source, (int) (position / totalSlotCount), incarnation, nowNanos);
+      position %= totalSlotCount;
+    }
+    return (int) launchCount;
+  }
+
+  private void requestWorkers(Source source, int workerCount, int incarnation, long nowNanos) {
+    List<Long> workerIds = new ArrayList<>();
+    for (int index = 0; index < workerCount; index++) {
+      long workerId = ((long) incarnation << Integer.SIZE) + ++lastWorkerNumber;
+      workerIds.add(workerId);
+      launchesByWorkerId.put(workerId, new Launch(source, nowNanos));
+    }
+    if (workerCount > 0) {
+      metrics.launches.inc(workerCount);
+      source.launcher.launchWorkers(workerIds);
+    }
+  }
+}

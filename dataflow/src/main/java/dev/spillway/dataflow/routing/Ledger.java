@@ -1,0 +1,177 @@
+package dev.spillway.dataflow.routing;
+
+import dev.spillway.log.state.InputBatch;
+import dev.spillway.log.state.InputChunk;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongSupplier;
+
+/**
+ * The account of one job's records. Each record is in exactly one of three states: not yet cut, in
+ * one open task, or covered. Only {@link #cover} ends a task with a result, and only once, so
+ * retries, hedges and late answers need no other bookkeeping.
+ */
+final class Ledger {
+  /** Bounds messages and the memory of tasks in flight. One batch may exceed it. */
+  private static final int MAX_TASK_BYTES = 1 << 20;
+
+  /** Each piece of a batch sends and decompresses the whole batch again. */
+  private static final int MAX_PIECES_PER_BATCH = 64;
+
+  final RoutedPlan plan;
+  final long endMillis;
+  final JobListener listener;
+
+  /** Open tasks whose input is in memory and that wait for an executor. */
+  final Deque<Task> queuedTasks = new ArrayDeque<>();
+
+  int loadingTaskCount;
+  long lastLoadNanos;
+
+  private final LongSupplier taskIds;
+  private final Deque<InputChunk> uncutChunks = new ArrayDeque<>();
+
+  /** The rest of the chunk that is being cut. */
+  private final Deque<RecordRange> uncutRanges = new ArrayDeque<>();
+
+  private final Set<Task> openTasks = new HashSet<>();
+  private long uncutRecordCount;
+  private long uncoveredRecordCount;
+  private boolean isClosed;
+  private long closeNanos;
+
+  Ledger(RoutedPlan plan, long endMillis, JobListener listener, LongSupplier taskIds) {
+    this.plan = plan;
+    this.endMillis = endMillis;
+    this.listener = listener;
+    this.taskIds = taskIds;
+    plan.openJobCount++;
+  }
+
+  void addChunk(InputChunk chunk) {
+    if (chunk.recordCount() > 0) {
+      uncutChunks.add(chunk);
+      uncutRecordCount += chunk.recordCount();
+      addUncovered(chunk.recordCount());
+      plan.recentRecordCount += (double) chunk.recordCount();
+    }
+  }
+
+  void close(long nowNanos) {
+    if (!isClosed) {
+      isClosed = true;
+      closeNanos = nowNanos;
+    }
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  long getCloseNanos() {
+    return closeNanos;
+  }
+
+  boolean isCovered() {
+    return isClosed && uncoveredRecordCount == 0;
+  }
+
+  boolean isOpen(Task task) {
+    return openTasks.contains(task);
+  }
+
+  long getUncutRecordCount() {
+    return uncutRecordCount;
+  }
+
+  /** Cuts a task of about {@code targetCount} records. Requires uncut records. */
+  Task cutTask(long targetCount) {
+    List<RecordRange> ranges = new ArrayList<>();
+    long missingCount = Math.max(1, targetCount);
+    long byteCount = 0;
+    while (missingCount > 0 && byteCount < MAX_TASK_BYTES && uncutRecordCount > 0) {
+      RecordRange range = takeRange();
+      int minPieceCount = Math.ceilDiv(range.batch().recordCount(), MAX_PIECES_PER_BATCH);
+      long pieceCount = Math.max(missingCount, minPieceCount);
+      if (range.recordCount() > pieceCount + targetCount / 2) {
+        uncutRanges.addFirst(range.getSuffix((int) pieceCount));
+        range = range.getPrefix((int) pieceCount);
+      }
+      ranges.add(range);
+      missingCount -= range.recordCount();
+      uncutRecordCount -= range.recordCount();
+      byteCount += range.batch().length();
+    }
+    return openTask(ranges);
+  }
+
+  /** Replaces an open task by up to {@code pieceCount} tasks. Its own result is then ignored. */
+  List<Task> splitTask(Task task, int pieceCount) {
+    openTasks.remove(task);
+    long recordsPerPiece = Math.ceilDiv(task.recordCount, pieceCount);
+    Deque<RecordRange> remainingRanges = new ArrayDeque<>(task.ranges);
+    List<Task> pieces = new ArrayList<>();
+    while (!remainingRanges.isEmpty()) {
+      List<RecordRange> ranges = new ArrayList<>();
+      for (long missingCount = recordsPerPiece; missingCount > 0 && !remainingRanges.isEmpty(); ) {
+        RecordRange range = remainingRanges.removeFirst();
+        if (range.recordCount() > missingCount) {
+          remainingRanges.addFirst(range.getSuffix((int) missingCount));
+          range = range.getPrefix((int) missingCount);
+        }
+        ranges.add(range);
+        missingCount -= range.recordCount();
+      }
+      pieces.add(openTask(ranges));
+    }
+    return pieces;
+  }
+
+  /** Marks the records of {@code task} as covered. Returns false if the task is not open. */
+  boolean cover(Task task) {
+    if (!openTasks.remove(task)) {
+      return false;
+    }
+    addUncovered(-task.recordCount);
+    return true;
+  }
+
+  /** Drops whatever remains. Called once, when the job is covered or cancelled. */
+  void release() {
+    addUncovered(-uncoveredRecordCount);
+    uncutRecordCount = 0;
+    uncutChunks.clear();
+    uncutRanges.clear();
+    openTasks.clear();
+    queuedTasks.clear();
+    plan.openJobCount--;
+  }
+
+  private RecordRange takeRange() {
+    if (uncutRanges.isEmpty()) {
+      InputChunk chunk = uncutChunks.removeFirst();
+      ChunkContent content = new ChunkContent(chunk);
+      for (InputBatch batch : chunk.getBatches()) {
+        if (batch.recordCount() > 0) {
+          uncutRanges.add(new RecordRange(content, batch, 0, batch.recordCount()));
+        }
+      }
+    }
+    return uncutRanges.removeFirst();
+  }
+
+  private Task openTask(List<RecordRange> ranges) {
+    Task task = new Task(taskIds.getAsLong(), this, ranges);
+    openTasks.add(task);
+    return task;
+  }
+
+  private void addUncovered(long recordCount) {
+    uncoveredRecordCount += recordCount;
+    plan.backlogRecordCount += recordCount;
+  }
+}

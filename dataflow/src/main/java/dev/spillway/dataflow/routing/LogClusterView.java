@@ -1,0 +1,58 @@
+package dev.spillway.dataflow.routing;
+
+import dev.spillway.engine.Partials;
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.log.ReplicatedLog;
+import dev.spillway.log.state.Command;
+import dev.spillway.log.state.Membership;
+import java.nio.ByteBuffer;
+import java.util.NavigableMap;
+import java.util.concurrent.CompletableFuture;
+
+/** The production {@link ClusterView}. */
+record LogClusterView(ReplicatedLog log) implements ClusterView {
+  @Override
+  public int getIncarnation() {
+    return log.getIncarnation();
+  }
+
+  @Override
+  public long getTimeMillis() {
+    return log.getState().getTimeMillis();
+  }
+
+  @Override
+  public Catalog getCatalog() {
+    return log.getState().getCatalog();
+  }
+
+  @Override
+  public Membership getMembership() {
+    return log.getState().getMembership();
+  }
+
+  @Override
+  public long getQueuedRecordCount() {
+    return log.getQueuedRecordCount();
+  }
+
+  @Override
+  public CompletableFuture<ByteBuffer> readChunk(long chunkId) {
+    return log.readChunk(chunkId);
+  }
+
+  @Override
+  public long readRecordCount(ByteBuffer partial) {
+    return Partials.readRecordCount(partial);
+  }
+
+  @Override
+  public NavigableMap<Long, String> getPoisonReasons(int tableId, int partition) {
+    return log.getState().getPoisonedRecords().getReasons(tableId, partition);
+  }
+
+  @Override
+  public void proposeVerdict(Command.Condemn verdict) {
+    var _ = log.submit(verdict);
+  }
+}

@@ -1,0 +1,73 @@
+package dev.spillway.dataflow.routing;
+
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.TablePlan;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The plans that are deployed or still have jobs on this node. */
+final class PlanRegistry {
+  private static final double INPUT_MEMORY_SECONDS = 0.5;
+
+  private final Map<TablePlan, RoutedPlan> plans = new LinkedHashMap<>();
+  private int lastPlanId;
+
+  static List<TablePlan> getTablePlans(Catalog catalog) {
+    return catalog.tables().stream().map(catalog::getTablePlan).toList();
+  }
+
+  RoutedPlan register(TablePlan plan) {
+    return plans.computeIfAbsent(plan, _ -> new RoutedPlan(++lastPlanId, plan));
+  }
+
+  Collection<RoutedPlan> getPlans() {
+    return plans.values();
+  }
+
+  /** Registers the plans of {@code catalog}, so that resident executors load them before input. */
+  void deploy(Catalog catalog) {
+    plans.values().forEach(plan -> plan.isDeployed = false);
+    getTablePlans(catalog).forEach(plan -> register(plan).isDeployed = true);
+  }
+
+  /** Ages the input counts, and passes each plan that is no longer needed to the listener. */
+  void advance(long elapsedNanos, Consumer<RoutedPlan> removalListener) {
+    double decay = StrictMath.exp(-Nanos.toSeconds((double) elapsedNanos) / INPUT_MEMORY_SECONDS);
+    for (var iterator = plans.values().iterator(); iterator.hasNext(); ) {
+      RoutedPlan plan = iterator.next();
+      plan.recentRecordCount *= decay;
+      if (!plan.isDeployed && plan.openJobCount == 0 && !plan.hasInput()) {
+        iterator.remove();
+        removalListener.accept(plan);
+      }
+    }
+  }
+
+  /** Returns the cost of a record in the current mix of tables, or 0 without input. */
+  double getMeanNanosPerRecord() {
+    double nanos = 0;
+    double recordCount = 0;
+    for (RoutedPlan plan : plans.values()) {
+      if (plan.hasInput()) {
+        nanos += plan.recentRecordCount * plan.getNanosPerRecord();
+        recordCount += plan.recentRecordCount;
+      }
+    }
+    return recordCount > 0 ? nanos / recordCount : 0;
+  }
+
+  long getBacklogNanos() {
+    long nanos = 0;
+    for (RoutedPlan plan : plans.values()) {
+      nanos += plan.estimateNanos(plan.backlogRecordCount);
+    }
+    return nanos;
+  }
+
+  long getBacklogRecordCount() {
+    return plans.values().stream().mapToLong(plan -> plan.backlogRecordCount).sum();
+  }
+}

@@ -1,0 +1,129 @@
+package dev.spillway.dataflow.routing;
+
+import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
+import static dev.spillway.dataflow.routing.Nanos.SECOND;
+
+import dev.spillway.log.state.Command;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the records that crash or hang executors.
+ *
+ * <p>A failed task is split until one record remains. That record is condemned after it has failed
+ * alone on three executors that each reported the cause, or on six that vanished just after
+ * confirming its start. A killed or paused executor reports nothing, and any success ends the
+ * suspicion. The record is skipped only once the verdict is visible in the replicated state.
+ */
+final class PoisonIsolator {
+  private static final Logger LOG = LoggerFactory.getLogger(PoisonIsolator.class);
+
+  /** Every round of splitting costs an executor, so a wide split is cheaper than bisection. */
+  private static final int PIECE_COUNT = 64;
+
+  private static final int REPORTED_FAILURE_WEIGHT = 2;
+  private static final int VERDICT_WEIGHT = 6;
+  private static final int TASK_TIMEOUT_MILLIS = 1_000;
+  private static final int RECORD_TIMEOUT_MILLIS = 2_000;
+  private static final int MAX_TASK_TIMEOUT_MILLIS = 10_000;
+  private static final int MAX_REASON_LENGTH = 300;
+
+  private final ClusterView cluster;
+  private final RouterMetrics metrics;
+  private final Consumer<Task> taskQueue;
+  private final List<PendingVerdict> pendingVerdicts = new ArrayList<>();
+  private long lastProposalNanos;
+
+  private record PendingVerdict(Task task, Command.Condemn verdict) {}
+
+  /** Creates an isolator that passes each task to run again to {@code taskQueue}. */
+  PoisonIsolator(ClusterView cluster, RouterMetrics metrics, Consumer<Task> taskQueue) {
+    this.cluster = cluster;
+    this.metrics = metrics;
+    this.taskQueue = taskQueue;
+  }
+
+  /** Only the timeout of a single record can lead to a verdict; the other leads to a split. */
+  static int getHangTimeoutMillis(Task task) {
+    return task.recordCount == 1
+        ? RECORD_TIMEOUT_MILLIS
+        : Math.clamp(
+            5 * (task.estimateNanos() / MILLISECOND), TASK_TIMEOUT_MILLIS, MAX_TASK_TIMEOUT_MILLIS);
+  }
+
+  /**
+   * Handles an attempt of an open task that was running when its executor ended.
+   *
+   * @param reason the executor's report, or null if it vanished
+   */
+  void handleFailure(Attempt attempt, @Nullable String reason, long nowNanos) {
+    Task task = attempt.task;
+    task.failureCount++;
+    if (reason == null && !attempt.isStarted && task.failureCount < 2) {
+      taskQueue.accept(task);
+    } else if (task.recordCount > 1) {
+      for (Task piece : task.ledger.splitTask(task, PIECE_COUNT)) {
+        piece.isIsolated = true;
+        taskQueue.accept(piece);
+      }
+    } else {
+      task.isIsolated = true;
+      addEvidence(attempt, reason, nowNanos);
+    }
+  }
+
+  /** Releases the tasks whose verdict has committed, and proposes the other verdicts again. */
+  void checkVerdicts(long nowNanos) {
+    for (var iterator = pendingVerdicts.iterator(); iterator.hasNext(); ) {
+      PendingVerdict pending = iterator.next();
+      if (!pending.task().isOpen() || isCommitted(pending.verdict())) {
+        iterator.remove();
+        taskQueue.accept(pending.task());
+      }
+    }
+    if (!pendingVerdicts.isEmpty() && nowNanos - lastProposalNanos >= SECOND) {
+      lastProposalNanos = nowNanos;
+      pendingVerdicts.forEach(pending -> cluster.proposeVerdict(pending.verdict()));
+    }
+  }
+
+  private void addEvidence(Attempt attempt, @Nullable String reason, long nowNanos) {
+    Task task = attempt.task;
+    boolean wasCondemned = task.evidenceWeight >= VERDICT_WEIGHT;
+    if (attempt.isStarted) {
+      task.evidenceWeight += reason == null ? 1 : REPORTED_FAILURE_WEIGHT;
+    }
+    if (wasCondemned || task.evidenceWeight < VERDICT_WEIGHT) {
+      taskQueue.accept(task);
+      return;
+    }
+    RecordRange record = task.ranges.getFirst();
+    String cause = reason == null ? "the executor ended without a report" : reason;
+    Command.Condemn verdict =
+        new Command.Condemn(
+            task.ledger.plan.plan.table().id(),
+            record.batch().partition(),
+            record.getFirstOffset(),
+            cause.substring(0, Math.min(cause.length(), MAX_REASON_LENGTH)));
+    LOG.warn(
+        "The record at partition {}, offset {} of table {} ended {} executors and is dead-lettered",
+        verdict.partition(),
+        verdict.offset(),
+        task.ledger.plan.plan.table().name(),
+        task.failureCount);
+    metrics.poisonRecords.inc();
+    pendingVerdicts.add(new PendingVerdict(task, verdict));
+    lastProposalNanos = nowNanos;
+    cluster.proposeVerdict(verdict);
+  }
+
+  private boolean isCommitted(Command.Condemn verdict) {
+    return cluster
+        .getPoisonReasons(verdict.tableId(), verdict.partition())
+        .containsKey(verdict.offset());
+  }
+}

@@ -1,0 +1,56 @@
+package dev.spillway.dataflow.routing;
+
+import dev.spillway.engine.BatchRange;
+import dev.spillway.log.state.InputBatch;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+
+/** Consecutive records of one committed batch. */
+record RecordRange(ChunkContent chunk, InputBatch batch, int firstRecord, int recordCount) {
+  long getFirstOffset() {
+    return batch.baseOffset() + firstRecord;
+  }
+
+  /** Returns the first {@code count} records. */
+  RecordRange getPrefix(int count) {
+    return new RecordRange(chunk, batch, firstRecord, count);
+  }
+
+  /** Returns the records after the first {@code count}. */
+  RecordRange getSuffix(int count) {
+    return new RecordRange(chunk, batch, firstRecord + count, recordCount - count);
+  }
+
+  /** Appends this range to {@code output}, with each condemned record as a range of its own. */
+  void resolve(NavigableMap<Long, String> poisonReasons, List<BatchRange> output) {
+    int startRecord = firstRecord;
+    if (!poisonReasons.isEmpty()) {
+      for (Map.Entry<Long, String> verdict :
+          poisonReasons.subMap(getFirstOffset(), getFirstOffset() + recordCount).entrySet()) {
+        int poisonRecord = (int) (verdict.getKey() - batch.baseOffset());
+        addRange(startRecord, poisonRecord, null, output);
+        addRange(poisonRecord, poisonRecord + 1, verdict.getValue(), output);
+        startRecord = poisonRecord + 1;
+      }
+    }
+    addRange(startRecord, firstRecord + recordCount, null, output);
+  }
+
+  private void addRange(
+      int startRecord, int endRecord, @Nullable String poisonReason, List<BatchRange> output) {
+    if (startRecord < endRecord) {
+      output.add(
+          new BatchRange(
+              chunk.slice(batch.byteOffset(), batch.length()),
+              batch.partition(),
+              batch.baseOffset(),
+              chunk.getArrivalMillis(),
+              batch.recordCount(),
+              startRecord,
+              endRecord - startRecord,
+              poisonReason));
+    }
+  }
+}

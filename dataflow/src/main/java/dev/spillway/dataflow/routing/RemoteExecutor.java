@@ -1,0 +1,209 @@
+package dev.spillway.dataflow.routing;
+
+import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
+import static dev.spillway.dataflow.routing.Nanos.SECOND;
+
+import dev.spillway.codec.FormatException;
+import dev.spillway.transport.Connection;
+import dev.spillway.worker.protocol.RouterMessage;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.Set;
+
+/** The router's view of one connected worker or resident executor. */
+final class RemoteExecutor {
+  /** The second credit hides the round trip. More would only queue tasks behind a straggler. */
+  private static final int CREDIT_COUNT = 2;
+
+  /** Until this much CPU time, the JIT compiler dominates an executor's speed. */
+  private static final long COLD_CPU_NANOS = 400 * MILLISECOND;
+
+  /** Allows for the round trip in the speed of small tasks. */
+  private static final long TASK_OVERHEAD_NANOS = 3 * MILLISECOND;
+
+  private static final double SLOWDOWN_SAMPLE_WEIGHT = 0.1;
+  private static final double MAX_SLOWDOWN_SAMPLE = 8;
+  private static final long STALL_NANOS = 250 * MILLISECOND;
+  private static final long PLAN_STALL_NANOS = 1_500 * MILLISECOND;
+  private static final long PLAN_EVICTION_NANOS = 12 * SECOND;
+
+  final long workerId;
+  final boolean isResident;
+
+  /** In order of execution. */
+  final Deque<Attempt> attempts = new ArrayDeque<>();
+
+  final Deque<RoutedPlan> loadingPlans = new ArrayDeque<>();
+
+  /** A retiring executor gets no more tasks. */
+  boolean isRetiring;
+
+  long lastTaskSequence;
+
+  private final Connection connection;
+  private final Set<RoutedPlan> sentPlans = new HashSet<>();
+  private final Set<RoutedPlan> readyPlans = new HashSet<>();
+  private long busySinceNanos;
+  private long lastSendNanos;
+  private long taskCpuNanos;
+  private double slowdown = 1;
+
+  RemoteExecutor(long workerId, boolean isResident, Connection connection, long nowNanos) {
+    this.workerId = workerId;
+    this.isResident = isResident;
+    this.connection = connection;
+    lastSendNanos = nowNanos;
+  }
+
+  boolean isIdle() {
+    return attempts.isEmpty() && loadingPlans.isEmpty();
+  }
+
+  boolean isWarm() {
+    return taskCpuNanos >= COLD_CPU_NANOS;
+  }
+
+  /** Returns the recent ratio of a task's elapsed time to its estimated CPU time. */
+  double getSlowdown() {
+    return slowdown;
+  }
+
+  int getFreeCreditCount(RoutedPlan plan, long nowNanos) {
+    if (isRetiring || !loadingPlans.isEmpty() || !readyPlans.contains(plan)) {
+      return 0;
+    }
+    Attempt current = attempts.peekFirst();
+    if (current == null) {
+      return isWarm() ? CREDIT_COUNT : 1;
+    }
+    boolean isOnTime = getBusyNanos(nowNanos) <= 2 * current.expectedNanos + TASK_OVERHEAD_NANOS;
+    return isWarm() && isOnTime && !current.isIsolated ? CREDIT_COUNT - attempts.size() : 0;
+  }
+
+  /** Returns how long the current task or plan has been running, or 0 if idle. */
+  long getBusyNanos(long nowNanos) {
+    return isIdle() ? 0 : nowNanos - busySinceNanos;
+  }
+
+  /** Returns the time beyond any plausible duration of the current task, or a negative number. */
+  long getOverrunNanos(long nowNanos) {
+    Attempt current = attempts.peekFirst();
+    return current == null ? -1 : getBusyNanos(nowNanos) - 4 * current.expectedNanos;
+  }
+
+  /** Returns whether this executor cannot be counted as capacity for now. */
+  boolean isStalled(long nowNanos) {
+    return attempts.isEmpty()
+        ? getBusyNanos(nowNanos) > PLAN_STALL_NANOS
+        : getOverrunNanos(nowNanos) > STALL_NANOS;
+  }
+
+  /** Returns whether even the executor's watchdog should have answered by now. */
+  boolean isUnresponsive(long nowNanos) {
+    Attempt current = attempts.peekFirst();
+    if (current == null) {
+      return getBusyNanos(nowNanos) > PLAN_EVICTION_NANOS;
+    }
+    // A resident executor may be starved, and an isolated attempt's report is worth waiting for.
+    long factor = isResident || current.isIsolated ? 4 : 1;
+    return getBusyNanos(nowNanos) > factor * current.timeoutMillis * MILLISECOND + 2 * SECOND;
+  }
+
+  /** Takes a pause of the router itself out of this executor's running time. */
+  void discountPause(long pauseNanos, long nowNanos) {
+    busySinceNanos = Math.min(nowNanos, busySinceNanos + pauseNanos);
+  }
+
+  /** Forgets an old slowdown of an idle executor, which would otherwise never be tried again. */
+  void decaySlowdown(double weight) {
+    slowdown += weight * (1 - slowdown);
+  }
+
+  boolean hasPlan(RoutedPlan plan) {
+    return sentPlans.contains(plan);
+  }
+
+  void sendPlan(RoutedPlan plan, int warmUpMillis, long nowNanos) {
+    startWork(new RouterMessage.LoadPlan(plan.id, warmUpMillis, plan.plan), nowNanos);
+    sentPlans.add(plan);
+    loadingPlans.add(plan);
+  }
+
+  /** Returns the plan whose loading has ended. */
+  RoutedPlan finishPlan(int planId, boolean isReady, long nowNanos) {
+    RoutedPlan plan = loadingPlans.peekFirst();
+    if (plan == null || plan.id != planId) {
+      throw new FormatException("plan " + planId + " is not the one being loaded");
+    }
+    loadingPlans.removeFirst();
+    busySinceNanos = nowNanos;
+    if (isReady && sentPlans.contains(plan)) {
+      readyPlans.add(plan);
+    }
+    return plan;
+  }
+
+  void dropPlan(RoutedPlan plan, long nowNanos) {
+    readyPlans.remove(plan);
+    if (sentPlans.remove(plan)) {
+      send(new RouterMessage.DropPlan(plan.id), nowNanos);
+    }
+  }
+
+  void sendAttempt(Attempt attempt, RouterMessage.RunTask message, long nowNanos) {
+    startWork(message, nowNanos);
+    attempts.add(attempt);
+  }
+
+  /** Returns the running attempt, which must be one of {@code taskId}. */
+  Attempt getCurrentAttempt(long taskId) {
+    Attempt attempt = attempts.peekFirst();
+    if (attempt == null || attempt.task.id != taskId) {
+      throw new FormatException("task " + taskId + " is not the one being run");
+    }
+    return attempt;
+  }
+
+  /** Removes the running attempt, and returns its ratio of elapsed time to estimated CPU time. */
+  double finishAttempt(long cpuNanos, long nowNanos) {
+    long elapsedNanos = getBusyNanos(nowNanos) + TASK_OVERHEAD_NANOS;
+    long expectedNanos = attempts.removeFirst().expectedNanos + TASK_OVERHEAD_NANOS;
+    double sample = Math.min(MAX_SLOWDOWN_SAMPLE, (double) elapsedNanos / expectedNanos);
+    if (isWarm()) {
+      slowdown += SLOWDOWN_SAMPLE_WEIGHT * (sample - slowdown);
+    }
+    taskCpuNanos += cpuNanos;
+    busySinceNanos = nowNanos;
+    return sample;
+  }
+
+  void sendHeartbeatIfDue(long nowNanos) {
+    if (!isResident && nowNanos - lastSendNanos >= SECOND) {
+      send(new RouterMessage.Heartbeat(), nowNanos);
+    }
+  }
+
+  /** Tells the executor to exit, and closes the connection. */
+  void disconnect(long nowNanos) {
+    send(new RouterMessage.Retire(), nowNanos);
+    connection.close();
+  }
+
+  private void startWork(RouterMessage message, long nowNanos) {
+    if (isIdle()) {
+      busySinceNanos = nowNanos;
+    }
+    send(message, nowNanos);
+  }
+
+  private void send(RouterMessage message, long nowNanos) {
+    lastSendNanos = nowNanos;
+    connection.send(message.encode());
+  }
+
+  @Override
+  public String toString() {
+    return (isResident ? "resident executor " : "worker ") + workerId;
+  }
+}

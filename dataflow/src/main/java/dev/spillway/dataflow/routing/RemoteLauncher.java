@@ -1,0 +1,98 @@
+package dev.spillway.dataflow.routing;
+
+import static dev.spillway.dataflow.routing.Nanos.SECOND;
+
+import dev.spillway.codec.FormatException;
+import dev.spillway.transport.Clock;
+import dev.spillway.transport.Connection;
+import dev.spillway.transport.ConnectionListener;
+import dev.spillway.worker.protocol.LauncherReport;
+import dev.spillway.worker.protocol.LauncherRequest;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A launcher process that has dialed this node. */
+final class RemoteLauncher implements WorkerLauncher, ConnectionListener {
+  private static final Logger LOG = LoggerFactory.getLogger(RemoteLauncher.class);
+
+  /** Launchers report twice a second. */
+  private static final long REPORT_TIMEOUT_NANOS = 2 * SECOND;
+
+  private static final long CONNECTION_TIMEOUT_NANOS = 30 * SECOND;
+
+  private final Connection connection;
+  private final Clock clock;
+  private final LongConsumer endListener;
+  private LauncherRequest.@Nullable Configure sentConfiguration;
+  private long lastReportNanos;
+  private long lastHeartbeatNanos;
+  private int freeSlotCount;
+  private boolean isClosed;
+
+  /** Passes the id of each worker that was refused or has exited to {@code endListener}. */
+  RemoteLauncher(Connection connection, Clock clock, LongConsumer endListener) {
+    this.connection = connection;
+    this.clock = clock;
+    this.endListener = endListener;
+    lastReportNanos = clock.getMonotonicNanos();
+    lastHeartbeatNanos = lastReportNanos;
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  /** Sends {@code configuration} if it is new, or a heartbeat if one is due. */
+  @SuppressWarnings("ReferenceEquality") // The router creates a new object for each change.
+  void maintain(LauncherRequest.Configure configuration) {
+    long nowNanos = clock.getMonotonicNanos();
+    if (nowNanos - lastReportNanos > CONNECTION_TIMEOUT_NANOS) {
+      connection.close();
+    } else if (configuration != sentConfiguration) {
+      sentConfiguration = configuration;
+      connection.send(configuration.encode());
+    } else if (nowNanos - lastHeartbeatNanos >= SECOND) {
+      lastHeartbeatNanos = nowNanos;
+      connection.send(new LauncherRequest.Heartbeat().encode());
+    }
+  }
+
+  @Override
+  public int getFreeSlotCount() {
+    boolean isSilent = clock.getMonotonicNanos() - lastReportNanos > REPORT_TIMEOUT_NANOS;
+    return isClosed || isSilent ? 0 : freeSlotCount;
+  }
+
+  @Override
+  public void launchWorkers(List<Long> workerIds) {
+    freeSlotCount -= workerIds.size();
+    connection.send(new LauncherRequest.Launch(workerIds).encode());
+  }
+
+  @Override
+  public void killWorker(long workerId) {
+    connection.send(new LauncherRequest.Kill(workerId).encode());
+  }
+
+  @Override
+  public void onMessage(ByteBuffer message) {
+    try {
+      LauncherReport report = LauncherReport.decode(message);
+      lastReportNanos = clock.getMonotonicNanos();
+      freeSlotCount = report.freeSlotCount();
+      report.endedWorkerIds().forEach(endListener::accept);
+    } catch (FormatException e) {
+      LOG.warn("Disconnecting a launcher: {}", e.getMessage());
+      connection.close();
+    }
+  }
+
+  @Override
+  public void onClose() {
+    isClosed = true;
+  }
+}

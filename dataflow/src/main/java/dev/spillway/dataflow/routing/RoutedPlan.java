@@ -1,0 +1,90 @@
+package dev.spillway.dataflow.routing;
+
+import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
+
+import dev.spillway.engine.plan.TablePlan;
+
+/** A plan with its measured cost and its current use on this node. */
+final class RoutedPlan {
+  private static final double INITIAL_NANOS_PER_RECORD = 10_000;
+
+  /** The estimate follows about this much of the latest CPU time. */
+  private static final double COST_MEMORY_NANOS = 300 * MILLISECOND;
+
+  /** With this and the next limit, one task cannot distort the estimate by much. */
+  private static final double MAX_SAMPLE_NANOS = 40 * MILLISECOND;
+
+  /** A batch that overstates its record count looks free of cost. */
+  private static final double MAX_COST_DECREASE_FACTOR = 8;
+
+  private static final int MAX_WARM_UP_FAILURE_COUNT = 3;
+
+  final int id;
+  final TablePlan plan;
+  int openJobCount;
+
+  /** Whether the catalog holds this plan. */
+  boolean isDeployed;
+
+  /** Records that are committed and have no partial yet. */
+  long backlogRecordCount;
+
+  /** Committed records, decaying over a few seconds. */
+  double recentRecordCount;
+
+  private double cpuNanos = INITIAL_NANOS_PER_RECORD;
+  private double recordCount = 1;
+  private boolean isCostMeasured;
+  private int warmUpFailureCount;
+
+  RoutedPlan(int id, TablePlan plan) {
+    this.id = id;
+    this.plan = plan;
+  }
+
+  double getNanosPerRecord() {
+    return cpuNanos / recordCount;
+  }
+
+  long estimateNanos(long records) {
+    return (long) (records * getNanosPerRecord());
+  }
+
+  boolean hasInput() {
+    return backlogRecordCount > 0 || recentRecordCount >= 1;
+  }
+
+  void recordTaskCost(long taskCpuNanos, long taskRecordCount) {
+    if (taskCpuNanos <= 0) {
+      return;
+    }
+    isCostMeasured = true;
+    double records =
+        Math.min(
+            (double) taskRecordCount,
+            Math.max(1, MAX_COST_DECREASE_FACTOR * taskCpuNanos / getNanosPerRecord()));
+    double weight = Math.min(1, MAX_SAMPLE_NANOS / taskCpuNanos);
+    double decay = 1 - weight * taskCpuNanos / COST_MEMORY_NANOS;
+    cpuNanos = cpuNanos * decay + weight * taskCpuNanos;
+    recordCount = recordCount * decay + weight * records;
+  }
+
+  /** Uses the cost on synthetic input until a real task has been measured. */
+  void recordWarmUp(long nanosPerRecord) {
+    if (nanosPerRecord > 0) {
+      warmUpFailureCount = 0;
+      if (!isCostMeasured) {
+        cpuNanos = (double) nanosPerRecord;
+      }
+    }
+  }
+
+  /** Synthetic input can be poison too. A silent exit may be a kill, so it must repeat. */
+  void recordWarmUpFailure(boolean isReported) {
+    warmUpFailureCount += isReported ? MAX_WARM_UP_FAILURE_COUNT : 1;
+  }
+
+  boolean isWarmUpSafe() {
+    return warmUpFailureCount < MAX_WARM_UP_FAILURE_COUNT;
+  }
+}

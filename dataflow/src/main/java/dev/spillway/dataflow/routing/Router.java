@@ -1,0 +1,252 @@
+package dev.spillway.dataflow.routing;
+
+import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
+import static dev.spillway.dataflow.routing.Nanos.SECOND;
+
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.log.ReplicatedLog;
+import dev.spillway.log.state.Membership;
+import dev.spillway.transport.Clock;
+import dev.spillway.transport.Connection;
+import dev.spillway.transport.ConnectionListener;
+import dev.spillway.transport.Scheduler;
+import dev.spillway.worker.protocol.LauncherRequest;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a node's jobs on its resident executors and, in a burst, on short-lived workers. A
+ * deterministic state machine: after the constructor, every method runs on the main loop.
+ */
+public final class Router implements JobRunner {
+  private static final Logger LOG = LoggerFactory.getLogger(Router.class);
+
+  /** The tick while a result waits for tasks that could be hedged. */
+  private static final long URGENT_TICK_NANOS = 5 * MILLISECOND;
+
+  /** Keeps estimates finite while no executor is usable. */
+  private static final double MIN_CAPACITY_CORES = 0.05;
+
+  private final RouterConfig config;
+  private final ClusterView cluster;
+  private final Clock clock;
+  private final Scheduler mainLoop;
+  private final LongConsumer residentKiller;
+  private final RouterMetrics metrics;
+  private final ExecutorPool pool = new ExecutorPool();
+  private final PlanRegistry plans = new PlanRegistry();
+  private final Dispatcher dispatcher;
+  private final ExecutorSupervisor supervisor;
+  private final Launches launches;
+  private final WorkerFleet fleet;
+  private final ArrivalRate arrivals;
+  private final Scaler scaler;
+  private final List<RemoteLauncher> remoteLaunchers = new ArrayList<>();
+  private Catalog catalog = Catalog.EMPTY;
+  private Membership membership = Membership.EMPTY;
+  private LauncherRequest.Configure launcherConfiguration =
+      new LauncherRequest.Configure(List.of(), List.of());
+  private long lastTickNanos;
+  private long lastResidentNanos;
+  private boolean wasReshaped;
+
+  /** Creates a router; {@code residentKiller} kills the resident executor with a given id. */
+  public Router(
+      RouterConfig config,
+      ReplicatedLog log,
+      Clock clock,
+      Scheduler mainLoop,
+      PrometheusRegistry registry,
+      LongConsumer residentKiller) {
+    this(config, new LogClusterView(log), clock, mainLoop, registry, residentKiller);
+  }
+
+  Router(
+      RouterConfig config,
+      ClusterView cluster,
+      Clock clock,
+      Scheduler mainLoop,
+      PrometheusRegistry registry,
+      LongConsumer residentKiller) {
+    this.config = config;
+    this.cluster = cluster;
+    this.clock = clock;
+    this.mainLoop = mainLoop;
+    this.residentKiller = residentKiller;
+    lastTickNanos = clock.getMonotonicNanos();
+    lastResidentNanos = lastTickNanos;
+    metrics = new RouterMetrics(registry);
+    dispatcher = new Dispatcher(cluster, clock, mainLoop, pool, metrics);
+    launches = new Launches(metrics);
+    fleet = new WorkerFleet(config, cluster, pool, launches, metrics, lastTickNanos);
+    supervisor =
+        new ExecutorSupervisor(
+            config, clock, pool, plans, dispatcher, metrics, new ProcessListener());
+    arrivals = new ArrivalRate(lastTickNanos, 0);
+    scaler = new Scaler(arrivals, lastTickNanos);
+  }
+
+  public void start() {
+    tick();
+  }
+
+  /** Returns the listener for an authenticated connection from a worker or resident executor. */
+  public ConnectionListener acceptWorker(Connection connection) {
+    return supervisor.accept(connection);
+  }
+
+  /** Returns the listener for an authenticated connection from a launcher process. */
+  public ConnectionListener acceptLauncher(Connection connection) {
+    RemoteLauncher launcher =
+        new RemoteLauncher(
+            connection, clock, workerId -> launches.fail(workerId, clock.getMonotonicNanos()));
+    remoteLaunchers.add(launcher);
+    addLauncher(launcher);
+    return launcher;
+  }
+
+  public void addLauncher(WorkerLauncher launcher) {
+    launches.addLauncher(launcher, clock.getMonotonicNanos());
+  }
+
+  @Override
+  public Job openJob(TablePlan plan, long endMillis, JobListener listener) {
+    return dispatcher.jobs.openJob(plans.register(plan), endMillis, listener);
+  }
+
+  @Override
+  public RouterStatus getStatus() {
+    long readyResidentCount =
+        pool.getExecutors().stream()
+            .filter(executor -> executor.isResident && executor.loadingPlans.isEmpty())
+            .count();
+    return new RouterStatus(
+        pool.getWorkerCount(),
+        fleet.isReshaped(),
+        estimateBacklogMillis(clock.getMonotonicNanos()),
+        plans.getBacklogRecordCount(),
+        (int) readyResidentCount,
+        scaler.getDemandCores());
+  }
+
+  private void tick() {
+    long nowNanos = clock.getMonotonicNanos();
+    long elapsedNanos = nowNanos - lastTickNanos;
+    lastTickNanos = nowNanos;
+    followCluster();
+    plans.advance(
+        elapsedNanos,
+        plan -> pool.getExecutors().forEach(executor -> executor.dropPlan(plan, nowNanos)));
+    supervisor.checkExecutors(elapsedNanos);
+    long backlogMillis = estimateBacklogMillis(nowNanos);
+    boolean canHedge = config.isHedgingEnabled() && pool.getExecutors().size() > 1;
+    dispatcher.checkDeadlines(canHedge && !HedgePolicy.isOverloaded(backlogMillis));
+    if (arrivals.update(nowNanos, cluster.getQueuedRecordCount())) {
+      scale(nowNanos);
+    }
+    int workerCount = pool.getWorkerCount();
+    metrics.workerSeconds.inc(
+        Nanos.toSeconds((double) elapsedNanos) * (workerCount + launches.getPendingCount()));
+    metrics.workers.set(workerCount);
+    metrics.backlogSeconds.set(backlogMillis / 1e3);
+    boolean isUrgent = canHedge && dispatcher.hasUrgentJob();
+    mainLoop.schedule(isUrgent ? URGENT_TICK_NANOS : ArrivalRate.SAMPLE_NANOS, this::tick);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Both are immutable and replaced on change.
+  private void followCluster() {
+    if (catalog != cluster.getCatalog() || membership != cluster.getMembership()) {
+      catalog = cluster.getCatalog();
+      membership = cluster.getMembership();
+      plans.deploy(catalog);
+      launcherConfiguration =
+          new LauncherRequest.Configure(
+              membership.getLiveMembers().stream()
+                  .map(node -> node.addresses().internal())
+                  .toList(),
+              PlanRegistry.getTablePlans(catalog));
+    }
+    for (var iterator = remoteLaunchers.iterator(); iterator.hasNext(); ) {
+      RemoteLauncher launcher = iterator.next();
+      if (launcher.isClosed()) {
+        iterator.remove();
+        launches.removeLauncher(launcher);
+      } else {
+        launcher.maintain(launcherConfiguration);
+      }
+    }
+  }
+
+  private void scale(long nowNanos) {
+    Scaler.Load load =
+        new Scaler.Load(
+            plans.getMeanNanosPerRecord(),
+            plans.getBacklogNanos(),
+            measureLocalCores(nowNanos),
+            fleet.isReshaped());
+    int target = scaler.computeTarget(load, nowNanos);
+    fleet.resize(target, nowNanos);
+    metrics.targetWorkers.set(target);
+    metrics.demandCores.set(scaler.getDemandCores());
+    if (wasReshaped != fleet.isReshaped()) {
+      wasReshaped = !wasReshaped;
+      LOG.info(
+          "{} plan: {} workers for {} records/s at {} ns each, {} ms of backlog, {}% local core",
+          wasReshaped ? "Burst" : "Steady",
+          launches.getPendingCount() + pool.getWorkerCount(),
+          Math.round(arrivals.getMeanRate(100)),
+          Math.round(load.nanosPerRecord()),
+          load.backlogNanos() / MILLISECOND,
+          Math.round(100 * load.localCores()));
+    }
+  }
+
+  /** Returns the configured capacity, reduced while the resident executors get less than that. */
+  private double measureLocalCores(long nowNanos) {
+    double cores = 0;
+    for (RemoteExecutor resident : pool.getUsableExecutors(true, nowNanos)) {
+      cores += 1 / resident.getSlowdown();
+      lastResidentNanos = nowNanos;
+    }
+    // A short gap is a restart or a busy node, neither of which is a reason to launch.
+    return nowNanos - lastResidentNanos > 2 * SECOND
+        ? MIN_CAPACITY_CORES
+        : Math.clamp(cores, config.localCores() * 0.6, config.localCores());
+  }
+
+  /** Counts starting workers too, so that the onset of a burst does not look like overload. */
+  private long estimateBacklogMillis(long nowNanos) {
+    double cores = launches.getTimelyCount(nowNanos);
+    double residentCores = 0;
+    for (RemoteExecutor executor : pool.getExecutors()) {
+      double speed = executor.isStalled(nowNanos) ? 0 : 1 / Math.max(1, executor.getSlowdown());
+      residentCores += executor.isResident ? speed : 0;
+      cores += executor.isResident ? 0 : speed;
+    }
+    cores += Math.max(residentCores, config.localCores() / 2);
+    return (long) (plans.getBacklogNanos() / cores / MILLISECOND);
+  }
+
+  private final class ProcessListener implements ExecutorSupervisor.Listener {
+    @Override
+    public void onJoined(RemoteExecutor executor) {
+      if (!executor.isResident) {
+        fleet.admitWorker(executor, clock.getMonotonicNanos());
+      }
+    }
+
+    @Override
+    public void onEvicted(RemoteExecutor executor) {
+      if (executor.isResident) {
+        residentKiller.accept(executor.workerId);
+      } else {
+        launches.killWorker(executor.workerId);
+      }
+    }
+  }
+}

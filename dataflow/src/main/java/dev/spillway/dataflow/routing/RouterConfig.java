@@ -1,0 +1,66 @@
+package dev.spillway.dataflow.routing;
+
+/**
+ * The settings of a router.
+ *
+ * @param residentCount resident executors that the node runs
+ * @param localCores the cores that those executors can use without delaying the node
+ * @param maxWorkers the most workers in the whole cluster; 0 turns reshaping off
+ * @param forcedWorkers if above 0, the cluster's number of workers during any burst. It wastes
+ *     workers and exists to measure fan-in and stragglers; see journal/hedging.md
+ * @param isHedgingEnabled false only to measure what hedging gains; see journal/hedging.md
+ * @param warmUpMillis CPU time that a new executor spends on synthetic input before its first task
+ */
+public record RouterConfig(
+    int residentCount,
+    double localCores,
+    int maxWorkers,
+    int forcedWorkers,
+    boolean isHedgingEnabled,
+    int warmUpMillis) {
+  public static final int DEFAULT_MAX_WORKERS = 400;
+
+  private static final int DEFAULT_WARM_UP_MILLIS = 40;
+  private static final int MAX_RESIDENT_COUNT = 8;
+
+  public RouterConfig {
+    if (residentCount < 1 || !(localCores > 0)) {
+      throw new IllegalArgumentException(
+          "residentCount %d and localCores %s must be positive"
+              .formatted(residentCount, localCores));
+    }
+    if (maxWorkers < 0 || forcedWorkers < 0 || warmUpMillis < 0) {
+      throw new IllegalArgumentException(
+          "maxWorkers %d, forcedWorkers %d and warmUpMillis %d must not be negative"
+              .formatted(maxWorkers, forcedWorkers, warmUpMillis));
+    }
+  }
+
+  /** Returns the defaults for a node with {@code nodeCores}, of which I/O and merging take half. */
+  public static RouterConfig forNodeCores(double nodeCores) {
+    int residentCount = Math.clamp(Math.round(nodeCores / 2), 1, MAX_RESIDENT_COUNT);
+    double localCores = Math.min(nodeCores / 2, 0.8 * residentCount);
+    return new RouterConfig(
+        residentCount, localCores, DEFAULT_MAX_WORKERS, 0, true, DEFAULT_WARM_UP_MILLIS);
+  }
+
+  public RouterConfig withMaxWorkers(int count) {
+    return new RouterConfig(
+        residentCount, localCores, count, forcedWorkers, isHedgingEnabled, warmUpMillis);
+  }
+
+  public RouterConfig withForcedWorkers(int count) {
+    return new RouterConfig(
+        residentCount, localCores, maxWorkers, count, isHedgingEnabled, warmUpMillis);
+  }
+
+  public RouterConfig withHedging(boolean isEnabled) {
+    return new RouterConfig(
+        residentCount, localCores, maxWorkers, forcedWorkers, isEnabled, warmUpMillis);
+  }
+
+  public RouterConfig withWarmUpMillis(int millis) {
+    return new RouterConfig(
+        residentCount, localCores, maxWorkers, forcedWorkers, isHedgingEnabled, millis);
+  }
+}

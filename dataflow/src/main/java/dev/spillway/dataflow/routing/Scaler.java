@@ -1,0 +1,106 @@
+package dev.spillway.dataflow.routing;
+
+import static dev.spillway.dataflow.routing.Nanos.SECOND;
+
+/** Computes how many workers the current load needs. See journal/scaler.md for the constants. */
+final class Scaler {
+  /** From a launch until the worker is useful. A rise is extrapolated this far to trigger. */
+  private static final double LEAD_SECONDS = 0.6;
+
+  /** Once triggered, a rise is extrapolated this far, so that one launch covers the peak. */
+  private static final double PEAK_SECONDS = 2;
+
+  /** A rise is never extrapolated beyond this multiple of the normal rate. */
+  private static final double MAX_PREDICTED_FACTOR = 15;
+
+  private static final double TARGET_UTILIZATION = 0.7;
+
+  /** Rounding up to whole workers must not leave them idle most of the time. */
+  private static final double MAX_WORKERS_PER_CORE = 1.6;
+
+  private static final double DRAIN_SECONDS = 1;
+
+  /** The plan collapses only when the demand is this share of the local capacity. */
+  private static final double COLLAPSE_SHARE = 0.7;
+
+  /** For this long after the first input, cost, rate and backlog reflect start-up, not load. */
+  private static final long START_UP_NANOS = 4 * SECOND;
+
+  /** Below this cost, sending a record and merging its row costs the node as much as the work. */
+  private static final double MIN_OFFLOAD_NANOS_PER_RECORD = 100;
+
+  private final ArrivalRate arrivals;
+  private long idleUntilNanos;
+  private double demandCores;
+
+  /** The baseline before the current burst. */
+  private double normalRate;
+
+  /**
+   * What the router has measured.
+   *
+   * @param backlogNanos the CPU time of committed input that has no partial yet
+   * @param localCores the capacity of the resident executors
+   * @param isReshaped whether workers are connected or starting
+   */
+  record Load(double nanosPerRecord, long backlogNanos, double localCores, boolean isReshaped) {}
+
+  Scaler(ArrivalRate arrivals, long nowNanos) {
+    this.arrivals = arrivals;
+    idleUntilNanos = nowNanos;
+  }
+
+  /** Returns the cores that the arrival rate needed at the last {@link #computeTarget}. */
+  double getDemandCores() {
+    return demandCores;
+  }
+
+  /** Returns the number of workers to have now. The caller delays any decrease. */
+  int computeTarget(Load load, long nowNanos) {
+    double secondsPerRecord = Nanos.toSeconds(load.nanosPerRecord());
+    double backlogSeconds = Nanos.toSeconds((double) load.backlogNanos());
+    double meanRate = arrivals.getMeanRate(2_000);
+    if (meanRate == 0 && load.backlogNanos() == 0) {
+      idleUntilNanos = nowNanos;
+    }
+    demandCores = Math.max(arrivals.getSustainedRate(), meanRate) * secondsPerRecord;
+    boolean isStartingUp = nowNanos - idleUntilNanos < START_UP_NANOS && !load.isReshaped();
+    double limitCores =
+        load.localCores() * (isStartingUp ? 2 : load.isReshaped() ? COLLAPSE_SHARE : 1);
+    double peakCores =
+        isStartingUp ? 0 : predictPeakCores(secondsPerRecord, limitCores, load.isReshaped());
+    boolean isOverloaded =
+        peakCores > 0
+            || demandCores > limitCores
+            || backlogSeconds > Math.max(load.localCores(), limitCores) * LEAD_SECONDS;
+    if (!isOverloaded || load.nanosPerRecord() < MIN_OFFLOAD_NANOS_PER_RECORD) {
+      return 0;
+    }
+    return getWorkerCount(Math.max(demandCores, peakCores), backlogSeconds);
+  }
+
+  /** Returns 0 unless a rise will exceed {@code limitCores} before a worker could be useful. */
+  private double predictPeakCores(double secondsPerRecord, double limitCores, boolean isReshaped) {
+    ArrivalRate.Rise rise = arrivals.detectRise();
+    if (rise != null && !isReshaped) {
+      normalRate = rise.baseline();
+    }
+    if (rise == null || extrapolate(rise, LEAD_SECONDS) * secondsPerRecord <= limitCores) {
+      return 0;
+    }
+    return extrapolate(rise, PEAK_SECONDS) * secondsPerRecord;
+  }
+
+  private double extrapolate(ArrivalRate.Rise rise, double seconds) {
+    double limit = Math.max(rise.rate(), MAX_PREDICTED_FACTOR * normalRate);
+    return Math.min(limit, rise.rate() + rise.slope() * seconds);
+  }
+
+  private static int getWorkerCount(double cores, double backlogSeconds) {
+    double withHeadroom =
+        Math.min(Math.ceil(cores / TARGET_UTILIZATION), Math.floor(cores * MAX_WORKERS_PER_CORE));
+    // The limit keeps a backlog that more workers cannot drain from launching ever more of them.
+    double drainCores = Math.min(backlogSeconds / DRAIN_SECONDS, Math.max(cores, 2));
+    return (int) Math.max(withHeadroom, Math.ceil(cores + drainCores));
+  }
+}

@@ -1,0 +1,48 @@
+package dev.spillway.dataflow.routing;
+
+import java.util.List;
+
+/** Record ranges of one job that are computed together, by any number of attempts. */
+final class Task {
+  final long id;
+  final Ledger ledger;
+  final List<RecordRange> ranges;
+  final long recordCount;
+
+  /** Whether the task is suspected of ending executors. It is then never hedged. */
+  boolean isIsolated;
+
+  boolean isQueued;
+
+  /** Whether the next attempt is speculative. */
+  boolean isHedge;
+
+  int runningAttemptCount;
+  int totalAttemptCount;
+
+  /** Attempts that ended with their executor. */
+  int failureCount;
+
+  /** Evidence that this task's only record is poison. */
+  int evidenceWeight;
+
+  Task(long id, Ledger ledger, List<RecordRange> ranges) {
+    this.id = id;
+    this.ledger = ledger;
+    this.ranges = ranges;
+    long count = 0;
+    for (RecordRange range : ranges) {
+      count += range.recordCount();
+    }
+    recordCount = count;
+  }
+
+  /** Returns whether the job still needs this task's partial. */
+  boolean isOpen() {
+    return ledger.isOpen(this);
+  }
+
+  long estimateNanos() {
+    return ledger.plan.estimateNanos(recordCount);
+  }
+}

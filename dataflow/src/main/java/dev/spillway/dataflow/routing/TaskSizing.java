@@ -1,0 +1,43 @@
+package dev.spillway.dataflow.routing;
+
+import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
+
+/**
+ * Decides when to cut a task and how large. Messages and wake-ups cost more than small tasks do, so
+ * input waits until it fills a task. Towards the end of a slice the threshold falls, so that little
+ * work remains when the slice closes.
+ */
+final class TaskSizing {
+  static final long FULL_TASK_NANOS = 20 * MILLISECOND;
+
+  private static final long SMALL_TASK_NANOS = 4 * MILLISECOND;
+
+  /** A task may take this fraction of the time until its slice ends. */
+  private static final int REMAINING_TIME_DIVISOR = 5;
+
+  private TaskSizing() {}
+
+  /**
+   * Returns the record count of the next task of {@code ledger}, or 0 to wait for more input.
+   *
+   * @param executorCount the available executors, over which the last input of a slice is spread
+   */
+  static long getNextRecordCount(Ledger ledger, long timeMillis, int executorCount) {
+    long uncutNanos = ledger.plan.estimateNanos(ledger.getUncutRecordCount());
+    long remainingMillis = ledger.isClosed() ? 0 : Math.max(0, ledger.endMillis - timeMillis);
+    long thresholdNanos =
+        Math.clamp(
+            Math.min(remainingMillis, 1_000) * MILLISECOND / REMAINING_TIME_DIVISOR,
+            SMALL_TASK_NANOS,
+            FULL_TASK_NANOS);
+    if (ledger.getUncutRecordCount() == 0 || (uncutNanos < thresholdNanos && !ledger.isClosed())) {
+      return 0;
+    }
+    long taskNanos = Math.clamp(uncutNanos / executorCount, thresholdNanos, FULL_TASK_NANOS);
+    // A small remainder joins this task instead of becoming a message of its own.
+    if (uncutNanos < taskNanos + taskNanos / 4) {
+      return ledger.getUncutRecordCount();
+    }
+    return Math.max(1, (long) (taskNanos / ledger.plan.getNanosPerRecord()));
+  }
+}

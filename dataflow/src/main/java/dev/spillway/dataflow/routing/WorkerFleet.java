@@ -1,0 +1,136 @@
+package dev.spillway.dataflow.routing;
+
+import static dev.spillway.dataflow.routing.Nanos.SECOND;
+
+import dev.spillway.log.state.Member;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+
+/** Brings the number of workers to the scaler's target: up at once, down after a hold time. */
+final class WorkerFleet {
+  private static final long HOLD_NANOS = 3 * SECOND;
+
+  /** The hold time after a burst has come back soon after a collapse. */
+  private static final long EXTENDED_HOLD_NANOS = 9 * SECOND;
+
+  private static final double SLOW_WORKER_FACTOR = 2.5;
+
+  private final RouterConfig config;
+  private final ClusterView cluster;
+  private final ExecutorPool pool;
+  private final Launches launches;
+  private final RouterMetrics metrics;
+
+  /** The targets of the hold time that no later target has reached, highest first. */
+  private final Deque<Target> recentTargets = new ArrayDeque<>();
+
+  private long holdNanos = HOLD_NANOS;
+  private long lastReshapedNanos;
+  private long lastSlowRetirementNanos;
+
+  private record Target(int workerCount, long timeNanos) {}
+
+  WorkerFleet(
+      RouterConfig config,
+      ClusterView cluster,
+      ExecutorPool pool,
+      Launches launches,
+      RouterMetrics metrics,
+      long nowNanos) {
+    this.config = config;
+    this.cluster = cluster;
+    this.pool = pool;
+    this.launches = launches;
+    this.metrics = metrics;
+    lastReshapedNanos = nowNanos - EXTENDED_HOLD_NANOS;
+    lastSlowRetirementNanos = nowNanos;
+  }
+
+  boolean isReshaped() {
+    return pool.getWorkerCount() + launches.getPendingCount() > 0;
+  }
+
+  /** Registers a worker that has just joined the pool. */
+  void admitWorker(RemoteExecutor worker, long nowNanos) {
+    if (!launches.complete(worker.workerId, nowNanos)) {
+      // It comes from a lost node, whose load is about to follow.
+      recordTarget(pool.getWorkerCount(), nowNanos);
+    }
+  }
+
+  /** Launches workers, or marks some as retiring. */
+  void resize(int scalerTarget, long nowNanos) {
+    if (scalerTarget == 0 && !isReshaped()) {
+      return;
+    }
+    if (!isReshaped()) {
+      boolean isRepeated = nowNanos - lastReshapedNanos < EXTENDED_HOLD_NANOS;
+      holdNanos = isRepeated ? EXTENDED_HOLD_NANOS : HOLD_NANOS;
+    } else {
+      lastReshapedNanos = nowNanos;
+    }
+    int limit = getShare(config.maxWorkers());
+    boolean isForced = scalerTarget > 0 && config.forcedWorkers() > 0;
+    int target = Math.min(limit, isForced ? getShare(config.forcedWorkers()) : scalerTarget);
+    recordTarget(target, nowNanos);
+    launches.checkTimeouts(nowNanos);
+    List<RemoteExecutor> workers = pool.getUsableExecutors(false, nowNanos);
+    int missingCount = target - workers.size() - launches.getTimelyCount(nowNanos);
+    int allowedCount = limit - pool.getWorkerCount() - launches.getPendingCount();
+    if (Math.min(missingCount, allowedCount) > 0) {
+      launches.launchWorkers(
+          Math.min(missingCount, allowedCount), cluster.getIncarnation(), nowNanos);
+    }
+    retireWorkers(workers, Math.min(limit, recentTargets.getFirst().workerCount()), nowNanos);
+  }
+
+  private void retireWorkers(List<RemoteExecutor> workers, int keptCount, long nowNanos) {
+    if (keptCount == 0) {
+      launches.cancelAll();
+    }
+    workers.sort(
+        Comparator.comparing((RemoteExecutor worker) -> !worker.isWarm())
+            .thenComparingDouble(RemoteExecutor::getSlowdown));
+    if (workers.size() > keptCount) {
+      workers.subList(keptCount, workers.size()).forEach(worker -> worker.isRetiring = true);
+    } else if (nowNanos - lastSlowRetirementNanos >= SECOND) {
+      retireSlowWorker(workers.stream().filter(RemoteExecutor::isWarm).toList(), nowNanos);
+    }
+  }
+
+  /** Compares with the median, so that an overloaded host does not get its workers replaced. */
+  private void retireSlowWorker(List<RemoteExecutor> sortedWorkers, long nowNanos) {
+    if (sortedWorkers.size() < 2) {
+      return;
+    }
+    double median = sortedWorkers.get((sortedWorkers.size() - 1) / 2).getSlowdown();
+    if (sortedWorkers.getLast().getSlowdown() > SLOW_WORKER_FACTOR * Math.max(1, median)) {
+      sortedWorkers.getLast().isRetiring = true;
+      lastSlowRetirementNanos = nowNanos;
+      metrics.slowWorkers.inc();
+    }
+  }
+
+  private void recordTarget(int workerCount, long nowNanos) {
+    while (!recentTargets.isEmpty() && recentTargets.getLast().workerCount() <= workerCount) {
+      recentTargets.removeLast();
+    }
+    recentTargets.addLast(new Target(workerCount, nowNanos));
+    while (nowNanos - recentTargets.getFirst().timeNanos() > holdNanos) {
+      recentTargets.removeFirst();
+    }
+  }
+
+  /** Returns this node's part of a cluster-wide count. The parts of the live nodes add up to it. */
+  private int getShare(int clusterCount) {
+    List<Member> members = cluster.getMembership().getLiveMembers();
+    for (int rank = 0; rank < members.size(); rank++) {
+      if (members.get(rank).incarnation() == cluster.getIncarnation()) {
+        return clusterCount / members.size() + (rank < clusterCount % members.size() ? 1 : 0);
+      }
+    }
+    return 0;
+  }
+}

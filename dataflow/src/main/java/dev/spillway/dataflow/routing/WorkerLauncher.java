@@ -1,0 +1,18 @@
+package dev.spillway.dataflow.routing;
+
+import java.util.List;
+
+/**
+ * A source of short-lived workers: one worker host, or a function platform. Called on the main
+ * loop, so no method may block. Any request may be lost, refused or delayed.
+ */
+public interface WorkerLauncher {
+  /** Returns how many more workers it would probably start now. */
+  int getFreeSlotCount();
+
+  /** Starts one worker per id. Each dials this node and presents its id. */
+  void launchWorkers(List<Long> workerIds);
+
+  /** Ends a worker or cancels its start. An unknown id is ignored. */
+  void killWorker(long workerId);
+}

@@ -1,0 +1,55 @@
+package dev.spillway.worker;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.engine.SyntheticInput;
+import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.transport.Connection;
+import dev.spillway.worker.protocol.MessageParts;
+import dev.spillway.worker.protocol.RouterMessage;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * Runs the deployed plans on synthetic input, so that the AOT cache holds the classes and method
+ * profiles that a worker needs, those of the UDFs included.
+ */
+final class TrainingRun implements Connection {
+  private static final int TOTAL_WARM_UP_MILLIS = 600;
+  private static final int TASK_COUNT = 20;
+  private static final int TASK_RECORD_COUNT = 500;
+  private static final int TASK_TIMEOUT_MILLIS = 10_000;
+
+  private TrainingRun() {}
+
+  static void run(Path planFile, Watchdog watchdog) throws IOException {
+    List<TablePlan> plans =
+        new WireReader(Files.readAllBytes(planFile)).readList(TablePlan::readFrom);
+    WorkerSession session =
+        new WorkerSession(
+            0, false, ClassLoader.getSystemClassLoader(), watchdog::getCpuNanos, new TrainingRun());
+    watchdog.setSession(session);
+    session.start();
+    for (TablePlan plan : plans) {
+      deliver(session, new RouterMessage.LoadPlan(0, TOTAL_WARM_UP_MILLIS / plans.size(), plan));
+      for (int taskId = 0; taskId < TASK_COUNT; taskId++) {
+        var ranges = SyntheticInput.generate(plan, TASK_RECORD_COUNT, taskId);
+        deliver(session, new RouterMessage.RunTask(taskId, 0, TASK_TIMEOUT_MILLIS, false, ranges));
+      }
+    }
+    deliver(session, new RouterMessage.Heartbeat());
+    deliver(session, new RouterMessage.Retire());
+  }
+
+  private static void deliver(WorkerSession session, RouterMessage message) {
+    session.onMessage(MessageParts.concatenate(message.encode()));
+  }
+
+  @Override
+  public void send(ByteBuffer... parts) {}
+
+  @Override
+  public void close() {}
+}

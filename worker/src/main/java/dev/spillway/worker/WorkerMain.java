@@ -1,0 +1,120 @@
+package dev.spillway.worker;
+
+import dev.spillway.transport.Address;
+import dev.spillway.transport.blocking.BlockingConnection;
+import dev.spillway.transport.security.Credential;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The executor process. It avoids loggers and option parsers, because its start-up time is part of
+ * the reaction to a burst. Arguments:
+ *
+ * <pre>
+ * worker   WORKER_ID ADDRESS...   serves the first node, then the next if a connection breaks
+ * resident WORKER_ID ADDRESS      serves one node, and exits at the end of standard input
+ * training PLAN_FILE ADDRESS      exercises a worker's code for the AOT cache
+ * </pre>
+ */
+public final class WorkerMain {
+  public static final String CREDENTIAL_VARIABLE = "SPILLWAY_WORKER_CREDENTIAL";
+  public static final String TLS_CA_FILE_VARIABLE = "SPILLWAY_WORKER_TLS_CA_FILE";
+
+  /** Routers send a heartbeat every second. */
+  private static final int ROUTER_TIMEOUT_MILLIS = 3_000;
+
+  /** Bounds the life of a worker that no node accepts. */
+  private static final int MAX_DIAL_COUNT = 4;
+
+  private final Watchdog watchdog = new Watchdog();
+
+  private WorkerMain() {}
+
+  public static void main(String[] arguments) throws IOException {
+    if (arguments.length < 3) {
+      throw new IllegalArgumentException("expected a mode, an id or file, and a node address");
+    }
+    List<Address> nodes = new ArrayList<>();
+    for (int index = 2; index < arguments.length; index++) {
+      nodes.add(Address.parse(arguments[index]));
+    }
+    WorkerMain process = new WorkerMain();
+    process.watchdog.start();
+    switch (arguments[0]) {
+      case "worker" -> process.runWorker(Long.parseLong(arguments[1]), nodes);
+      case "resident" -> process.runResident(Long.parseLong(arguments[1]), nodes.getFirst());
+      case "training" -> process.runTraining(Path.of(arguments[1]), nodes.getFirst());
+      default -> throw new IllegalArgumentException("unknown mode '" + arguments[0] + "'");
+    }
+    // User code may have started threads that would keep the process alive.
+    System.exit(0);
+  }
+
+  private void runWorker(long workerId, List<Address> nodes) {
+    for (Address node : nodes.subList(0, Math.min(nodes.size(), MAX_DIAL_COUNT))) {
+      if (serveNode(node, workerId, false)) {
+        return;
+      }
+    }
+  }
+
+  private void runResident(long workerId, Address node) {
+    Thread.ofPlatform().daemon().name("parent-monitor").start(WorkerMain::haltAtEndOfInput);
+    serveNode(node, workerId, true);
+  }
+
+  private void runTraining(Path planFile, Address node) throws IOException {
+    try (BlockingConnection socket = connect(node)) {
+      socket.setReceiveTimeout(ROUTER_TIMEOUT_MILLIS);
+    }
+    TrainingRun.run(planFile, watchdog);
+  }
+
+  /** Returns true if the process must exit, and false if the connection broke. */
+  private boolean serveNode(Address node, long workerId, boolean isResident) {
+    try (BlockingConnection socket = connect(node)) {
+      socket.setReceiveTimeout(isResident ? 0 : ROUTER_TIMEOUT_MILLIS);
+      WorkerSession session =
+          new WorkerSession(
+              workerId,
+              isResident,
+              ClassLoader.getSystemClassLoader(),
+              watchdog::getCpuNanos,
+              new SocketConnection(socket));
+      watchdog.setSession(session);
+      session.start();
+      ByteBuffer message;
+      while (!session.isFinished() && (message = socket.receive()) != null) {
+        session.onMessage(message);
+      }
+      return session.isFinished();
+    } catch (IOException e) {
+      System.err.println("Executor " + workerId + " has no connection to " + node + ": " + e);
+      return false;
+    }
+  }
+
+  private static BlockingConnection connect(Address node) throws IOException {
+    String credential = System.getenv(CREDENTIAL_VARIABLE);
+    if (credential == null) {
+      throw new IllegalStateException(CREDENTIAL_VARIABLE + " is not set");
+    }
+    String caFile = System.getenv(TLS_CA_FILE_VARIABLE);
+    return BlockingConnection.connect(
+        node, Credential.decode(credential), caFile == null ? null : Path.of(caFile));
+  }
+
+  /** The parent holds the other end of standard input, so the stream ends when the parent does. */
+  private static void haltAtEndOfInput() {
+    try {
+      System.in.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException e) {
+      System.err.println("Cannot read standard input: " + e);
+    }
+    Runtime.getRuntime().halt(0);
+  }
+}

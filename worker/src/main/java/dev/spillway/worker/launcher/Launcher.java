@@ -1,0 +1,110 @@
+package dev.spillway.worker.launcher;
+
+import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.transport.Address;
+import dev.spillway.worker.process.WorkerCommand;
+import dev.spillway.worker.protocol.LauncherRequest;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The stand-in for a function platform on one host. It dials every node and starts workers on their
+ * request. It holds no state that a worker needs, so its death affects only new launches.
+ */
+public final class Launcher implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Launcher.class);
+
+  private final LauncherConfig config;
+  private final WorkerCommand command;
+  private final WorkerProcesses workers;
+  private final Map<Address, NodeLink> linksByNode = new HashMap<>();
+  private final CountDownLatch closed = new CountDownLatch(1);
+
+  /** Runs one training at a time, and keeps only the latest waiting request. */
+  private final ExecutorService trainer =
+      new ThreadPoolExecutor(
+          1,
+          1,
+          0,
+          TimeUnit.SECONDS,
+          new ArrayBlockingQueue<>(1),
+          Thread.ofPlatform().daemon().name("aot-trainer").factory(),
+          new ThreadPoolExecutor.DiscardOldestPolicy());
+
+  public Launcher(LauncherConfig config, WorkerCommand command) {
+    this.config = config;
+    this.command = command;
+    workers = new WorkerProcesses(config, command);
+  }
+
+  /** Starts to dial the nodes, and returns. */
+  public void start() {
+    workers.start();
+    updateLinks();
+  }
+
+  public void awaitClose() throws InterruptedException {
+    closed.await();
+  }
+
+  /** Kills all workers and waits for their exits. */
+  @Override
+  public void close() {
+    synchronized (this) {
+      closed.countDown();
+      linksByNode.values().forEach(NodeLink::close);
+    }
+    trainer.shutdownNow();
+    workers.close();
+    trainer.close();
+  }
+
+  private void applyConfiguration(Address node, LauncherRequest.Configure configuration) {
+    updateLinks();
+    if (!configuration.plans().isEmpty() && config.maxWorkers() > 0) {
+      trainer.execute(() -> buildAotCache(configuration.plans(), node));
+    }
+  }
+
+  /** Keeps a link to each configured node, and to each node that a connected node has named. */
+  private synchronized void updateLinks() {
+    if (closed.getCount() == 0) {
+      return;
+    }
+    Set<Address> nodes = new HashSet<>(config.nodes());
+    linksByNode.values().forEach(link -> nodes.addAll(link.getLiveNodes()));
+    for (Address node : List.copyOf(linksByNode.keySet())) {
+      if (!nodes.remove(node)) {
+        linksByNode.remove(node).close();
+      }
+    }
+    for (Address node : nodes) {
+      NodeLink link = new NodeLink(node, command, workers, this::applyConfiguration);
+      linksByNode.put(node, link);
+      link.start();
+    }
+  }
+
+  private void buildAotCache(List<TablePlan> plans, Address node) {
+    try {
+      if (command.buildAotCache(plans, node, config.workerCpus())) {
+        LOG.info("Built the workers' AOT cache for {} tables", plans.size());
+      }
+    } catch (IOException e) {
+      LOG.warn("Cannot build the AOT cache, so workers may start slowly: {}", e.getMessage());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package dev.spillway.worker.launcher;
+
+import dev.spillway.transport.Address;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of one worker host.
+ *
+ * @param nodes internal addresses of nodes; the launcher learns the others from these
+ * @param maxWorkers the most workers on this host, starting ones included
+ * @param workerCpus a CPU list in the syntax of taskset, or null for no pinning
+ * @param minStartDelayMillis the lower end of the delay that stands in for a function platform
+ * @param maxStartDelayMillis its upper end
+ */
+public record LauncherConfig(
+    List<Address> nodes,
+    int maxWorkers,
+    @Nullable String workerCpus,
+    long minStartDelayMillis,
+    long maxStartDelayMillis,
+    FaultPlan faults) {
+  /** More workers than this per core only add start-up work. */
+  private static final int WORKERS_PER_CORE = 3;
+
+  public LauncherConfig {
+    nodes = List.copyOf(nodes);
+    if (nodes.isEmpty()) {
+      throw new IllegalArgumentException("nodes is empty, expected at least one address");
+    }
+    if (maxWorkers < 0) {
+      throw new IllegalArgumentException("maxWorkers is " + maxWorkers + ", expected at least 0");
+    }
+    if (minStartDelayMillis < 0 || maxStartDelayMillis < minStartDelayMillis) {
+      throw new IllegalArgumentException(
+          "the start delay range "
+              + minStartDelayMillis
+              + " to "
+              + maxStartDelayMillis
+              + " ms is negative or empty");
+    }
+  }
+
+  /** Returns the default limit for the cores on which this process may run. */
+  public static int getDefaultMaxWorkers() {
+    return WORKERS_PER_CORE * Runtime.getRuntime().availableProcessors();
+  }
+}

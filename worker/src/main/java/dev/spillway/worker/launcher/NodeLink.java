@@ -1,0 +1,142 @@
+package dev.spillway.worker.launcher;
+
+import dev.spillway.codec.FormatException;
+import dev.spillway.transport.Address;
+import dev.spillway.transport.Connection;
+import dev.spillway.transport.blocking.BlockingConnection;
+import dev.spillway.worker.SocketConnection;
+import dev.spillway.worker.process.WorkerCommand;
+import dev.spillway.worker.protocol.LauncherReport;
+import dev.spillway.worker.protocol.LauncherRequest;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The launcher's connection to one node, which it dials again whenever it breaks. */
+final class NodeLink {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeLink.class);
+  private static final long REDIAL_DELAY_MILLIS = 250;
+  private static final int RECEIVE_TIMEOUT_MILLIS = 5_000;
+  private static final long REPORT_INTERVAL_MILLIS = 500;
+
+  /** A router that misses a report falls back on its launch timeout. */
+  private static final int MAX_UNREPORTED_COUNT = 4_096;
+
+  private final Address node;
+  private final WorkerCommand command;
+  private final WorkerProcesses workers;
+  private final BiConsumer<Address, LauncherRequest.Configure> configurationListener;
+  private final BlockingQueue<Long> endedWorkerIds =
+      new LinkedBlockingQueue<>(MAX_UNREPORTED_COUNT);
+  private final Thread receiver;
+  private volatile List<Address> liveNodes = List.of();
+
+  NodeLink(
+      Address node,
+      WorkerCommand command,
+      WorkerProcesses workers,
+      BiConsumer<Address, LauncherRequest.Configure> configurationListener) {
+    this.node = node;
+    this.command = command;
+    this.workers = workers;
+    this.configurationListener = configurationListener;
+    receiver = Thread.ofPlatform().daemon().name("node-" + node).unstarted(this::dialRepeatedly);
+  }
+
+  void start() {
+    receiver.start();
+  }
+
+  /** Ends the link at the next message or timeout. */
+  void close() {
+    receiver.interrupt();
+  }
+
+  /** Returns the nodes that this node has named, or none while it is not connected. */
+  List<Address> getLiveNodes() {
+    return liveNodes;
+  }
+
+  private void dialRepeatedly() {
+    String lastError = "";
+    try {
+      while (true) {
+        try (BlockingConnection socket = command.connectAsLauncher(node)) {
+          LOG.info("Connected to node {}", node);
+          lastError = "";
+          serveNode(socket);
+        } catch (IOException | FormatException e) {
+          if (!e.toString().equals(lastError)) {
+            lastError = e.toString();
+            LOG.info("No connection to node {}: {}", node, lastError);
+          }
+        }
+        Thread.sleep(REDIAL_DELAY_MILLIS);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void serveNode(BlockingConnection socket) throws IOException {
+    socket.setReceiveTimeout(RECEIVE_TIMEOUT_MILLIS);
+    Thread reporter =
+        Thread.ofPlatform().daemon().start(() -> sendReports(new SocketConnection(socket)));
+    try {
+      ByteBuffer message;
+      while (!receiver.isInterrupted() && (message = socket.receive()) != null) {
+        handleRequest(LauncherRequest.decode(message));
+      }
+    } finally {
+      reporter.interrupt();
+      liveNodes = List.of();
+    }
+  }
+
+  private void handleRequest(LauncherRequest request) {
+    switch (request) {
+      case LauncherRequest.Configure configuration -> {
+        liveNodes = configuration.nodes();
+        configurationListener.accept(node, configuration);
+      }
+      case LauncherRequest.Launch(List<Long> workerIds) ->
+          workerIds.forEach(id -> workers.launch(id, drawDialOrder(), endedWorkerIds::offer));
+      case LauncherRequest.Kill(long workerId) -> workers.end(workerId);
+      case LauncherRequest.Heartbeat _ -> {}
+    }
+  }
+
+  /** Returns this node, then the others in random order, which spreads a lost node's workers. */
+  private List<Address> drawDialOrder() {
+    List<Address> nodes = new ArrayList<>(liveNodes);
+    nodes.remove(node);
+    Collections.shuffle(nodes);
+    nodes.addFirst(node);
+    return nodes;
+  }
+
+  private void sendReports(Connection connection) {
+    List<Long> workerIds = new ArrayList<>();
+    try {
+      while (true) {
+        endedWorkerIds.drainTo(workerIds);
+        connection.send(new LauncherReport(workers.getFreeSlotCount(), workerIds).encode());
+        workerIds.clear();
+        Long workerId = endedWorkerIds.poll(REPORT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        if (workerId != null) {
+          workerIds.add(workerId);
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

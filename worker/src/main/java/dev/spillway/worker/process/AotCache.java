@@ -1,0 +1,112 @@
+package dev.spillway.worker.process;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.plan.TablePlan;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+
+/**
+ * The JVM's ahead-of-time cache for workers: loaded and linked classes, and method profiles. A file
+ * is named after the runtime that can use it and the plans on which it was trained.
+ */
+final class AotCache {
+  private static final long TRAINING_TIMEOUT_SECONDS = 120;
+
+  private final Path directory;
+  private final String filePrefix;
+  private final boolean isSupported;
+
+  AotCache(Path directory, List<Path> classPath, List<String> javaCommand) throws IOException {
+    this.directory = directory;
+    StringBuilder runtime = new StringBuilder(Runtime.version() + " " + javaCommand);
+    for (Path entry : classPath) {
+      runtime.append(' ').append(Files.size(entry)).append(Files.getLastModifiedTime(entry));
+    }
+    filePrefix = "worker-" + getDigest(runtime.toString().getBytes(UTF_8));
+    // The JVM refuses to archive classes from a directory.
+    isSupported = classPath.stream().allMatch(Files::isRegularFile);
+  }
+
+  /** Returns a cache for this runtime. One trained on other plans is still faster than none. */
+  Optional<Path> findFile() throws IOException {
+    if (!Files.isDirectory(directory)) {
+      return Optional.empty();
+    }
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, filePrefix + "-*.aot")) {
+      var iterator = files.iterator();
+      return iterator.hasNext() ? Optional.of(iterator.next()) : Optional.empty();
+    }
+  }
+
+  /**
+   * Builds the cache for {@code plans} unless it exists, and deletes the other caches.
+   *
+   * @param createTrainingRun returns the process for a plan file and an output file
+   * @return whether a cache was built
+   */
+  boolean build(List<TablePlan> plans, BiFunction<Path, Path, ProcessBuilder> createTrainingRun)
+      throws IOException, InterruptedException {
+    byte[] encodedPlans = new WireWriter().writeList(plans, TablePlan::writeTo).toArray();
+    Path cacheFile = directory.resolve(filePrefix + "-" + getDigest(encodedPlans) + ".aot");
+    if (!isSupported || Files.exists(cacheFile)) {
+      return false;
+    }
+    Path planFile = Files.write(Files.createTempFile(directory, "training", ".plan"), encodedPlans);
+    Path outputFile = Path.of(planFile + ".output");
+    try {
+      runToCompletion(createTrainingRun.apply(planFile, outputFile));
+      try (FileChannel output = FileChannel.open(outputFile, StandardOpenOption.READ)) {
+        output.force(true);
+      }
+      Files.move(outputFile, cacheFile, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(planFile);
+      Files.deleteIfExists(outputFile);
+      Files.deleteIfExists(Path.of(outputFile + ".config"));
+    }
+    deleteOtherCaches(cacheFile);
+    return true;
+  }
+
+  private void deleteOtherCaches(Path cacheFile) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "worker-*.aot")) {
+      for (Path file : files) {
+        if (!file.equals(cacheFile)) {
+          Files.deleteIfExists(file);
+        }
+      }
+    }
+  }
+
+  private static void runToCompletion(ProcessBuilder builder)
+      throws IOException, InterruptedException {
+    Process process = builder.redirectOutput(ProcessBuilder.Redirect.DISCARD).start();
+    try {
+      if (!process.waitFor(TRAINING_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+        throw new IOException("the training run exceeded " + TRAINING_TIMEOUT_SECONDS + " s");
+      }
+      if (process.exitValue() != 0) {
+        throw new IOException("the training run exited with code " + process.exitValue());
+      }
+    } finally {
+      process.descendants().forEach(ProcessHandle::destroyForcibly);
+      process.destroyForcibly();
+    }
+  }
+
+  private static String getDigest(byte[] content) {
+    return Long.toHexString(UUID.nameUUIDFromBytes(content).getLeastSignificantBits());
+  }
+}

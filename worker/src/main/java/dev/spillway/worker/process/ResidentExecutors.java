@@ -1,0 +1,83 @@
+package dev.spillway.worker.process;
+
+import dev.spillway.transport.Address;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a node's resident executors running. Thread-safe. */
+public final class ResidentExecutors implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ResidentExecutors.class);
+
+  /** Limits the CPU that an executor costs if it exits at every start. */
+  private static final long RESTART_DELAY_MILLIS = 100;
+
+  private static final long SPAWN_RETRY_DELAY_MILLIS = 2_000;
+
+  private final WorkerCommand command;
+  private final Address node;
+  private final List<Thread> supervisors = new ArrayList<>();
+  private final Map<Long, Process> processesByWorkerId = new ConcurrentHashMap<>();
+  private final AtomicLong lastWorkerId = new AtomicLong();
+
+  /** Prepares {@code count} executors for the node whose internal address is {@code node}. */
+  public ResidentExecutors(WorkerCommand command, Address node, int count) {
+    this.command = command;
+    this.node = node;
+    for (int index = 0; index < count; index++) {
+      supervisors.add(
+          Thread.ofPlatform().daemon().name("resident-" + index).unstarted(this::supervise));
+    }
+  }
+
+  public void start() {
+    supervisors.forEach(Thread::start);
+  }
+
+  /** Kills the executor with {@code workerId}, if it is running. A new one replaces it. */
+  public void kill(long workerId) {
+    Process process = processesByWorkerId.get(workerId);
+    if (process != null) {
+      process.destroyForcibly();
+    }
+  }
+
+  @Override
+  public void close() {
+    supervisors.forEach(Thread::interrupt);
+    processesByWorkerId.values().forEach(Process::destroyForcibly);
+  }
+
+  private void supervise() {
+    try {
+      while (true) {
+        try {
+          int exitCode = runExecutor(lastWorkerId.incrementAndGet());
+          Thread.sleep(RESTART_DELAY_MILLIS);
+          LOG.warn("A resident executor exited with code {}; restarting it", exitCode);
+        } catch (IOException e) {
+          LOG.error("Cannot start a resident executor: {}", e.getMessage());
+          Thread.sleep(SPAWN_RETRY_DELAY_MILLIS);
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private int runExecutor(long workerId) throws IOException, InterruptedException {
+    Process process = command.startResident(workerId, node);
+    processesByWorkerId.put(workerId, process);
+    try {
+      return process.waitFor();
+    } finally {
+      process.destroyForcibly();
+      processesByWorkerId.remove(workerId);
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package dev.spillway.worker.process;
+
+import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.transport.Address;
+import dev.spillway.transport.Role;
+import dev.spillway.transport.blocking.BlockingConnection;
+import dev.spillway.transport.security.ClusterSecret;
+import dev.spillway.worker.WorkerMain;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Starts executor processes with the JVM that runs this one. Thread-safe. */
+public final class WorkerCommand {
+  /** Names extra JVM options for executors, separated by spaces. */
+  public static final String JAVA_OPTIONS_VARIABLE = "SPILLWAY_WORKER_JAVA_OPTIONS";
+
+  /** See journal/worker-start-up.md for what each option gains. */
+  private static final List<String> JAVA_OPTIONS =
+      List.of(
+          "-XX:+UseSerialGC",
+          "-Xms64m",
+          "-Xmx1g",
+          "-XX:-UsePerfData",
+          "-Djdk.util.jar.enableMultiRelease=false",
+          "--enable-native-access=ALL-UNNAMED");
+
+  private final List<String> javaCommand = new ArrayList<>();
+  private final AotCache aotCache;
+  private final ClusterSecret secret;
+  private final @Nullable Path tlsCaFile;
+
+  /** Prepares {@code cacheDirectory}, which the processes of one host may share. */
+  public WorkerCommand(
+      List<Path> udfJars, Path cacheDirectory, ClusterSecret secret, @Nullable Path tlsCaFile)
+      throws IOException {
+    this.secret = secret;
+    this.tlsCaFile = tlsCaFile;
+    Path directory = Files.createDirectories(cacheDirectory.toAbsolutePath());
+    List<Path> classPath = WorkerClassPath.getEntries(udfJars);
+    javaCommand.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    javaCommand.addAll(JAVA_OPTIONS);
+    WorkerClassPath.unpackZstdLibrary(directory)
+        .ifPresent(library -> javaCommand.add("-DZstdNativePath=" + library));
+    String extraOptions = System.getenv().getOrDefault(JAVA_OPTIONS_VARIABLE, "").strip();
+    if (!extraOptions.isEmpty()) {
+      javaCommand.addAll(List.of(extraOptions.split("\\s+", -1)));
+    }
+    javaCommand.add("-cp");
+    javaCommand.add(
+        classPath.stream().map(Path::toString).collect(Collectors.joining(File.pathSeparator)));
+    aotCache = new AotCache(directory, classPath, javaCommand);
+  }
+
+  /**
+   * Starts a short-lived worker that dials the first of {@code nodes}.
+   *
+   * @param cpus a CPU list in the syntax of taskset, or null for no pinning
+   */
+  public Process startWorker(long workerId, List<Address> nodes, @Nullable String cpus)
+      throws IOException {
+    Process process = startExecutor(getPinning(cpus), "worker", workerId, nodes);
+    process.getOutputStream().close();
+    return process;
+  }
+
+  /** Starts a resident executor at a lower priority than this process, with which it exits. */
+  Process startResident(long workerId, Address node) throws IOException {
+    return startExecutor(List.of("nice", "-n", "5"), "resident", workerId, List.of(node));
+  }
+
+  /** Builds the AOT cache for {@code plans} unless it exists, and returns whether it did. */
+  public boolean buildAotCache(List<TablePlan> plans, Address node, @Nullable String cpus)
+      throws IOException, InterruptedException {
+    return aotCache.build(
+        plans,
+        (planFile, outputFile) ->
+            createProcess(
+                getPinning(cpus),
+                List.of("-XX:AOTCacheOutput=" + outputFile),
+                List.of("training", planFile.toString(), node.toString())));
+  }
+
+  /** Connects to {@code node} as the launcher of these workers. */
+  public BlockingConnection connectAsLauncher(Address node) throws IOException {
+    return BlockingConnection.connect(node, secret.getCredential(Role.LAUNCHER), tlsCaFile);
+  }
+
+  private Process startExecutor(
+      List<String> prefix, String mode, long workerId, List<Address> nodes) throws IOException {
+    List<String> arguments = new ArrayList<>(List.of(mode, Long.toString(workerId)));
+    nodes.forEach(node -> arguments.add(node.toString()));
+    List<String> options =
+        aotCache.findFile().map(file -> "-XX:AOTCache=" + file).stream().toList();
+    return createProcess(prefix, options, arguments).start();
+  }
+
+  private ProcessBuilder createProcess(
+      List<String> prefix, List<String> options, List<String> arguments) {
+    List<String> command = new ArrayList<>(prefix);
+    command.addAll(javaCommand);
+    command.addAll(options);
+    command.add(WorkerMain.class.getName());
+    command.addAll(arguments);
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .redirectOutput(ProcessBuilder.Redirect.INHERIT)
+            .redirectError(ProcessBuilder.Redirect.INHERIT);
+    Map<String, String> environment = builder.environment();
+    // The parent's settings may include the cluster secret, which user code must not see.
+    environment.keySet().removeIf(name -> name.startsWith("SPILLWAY_"));
+    environment.put(WorkerMain.CREDENTIAL_VARIABLE, secret.createWorkerCredential().encode());
+    if (tlsCaFile != null) {
+      environment.put(WorkerMain.TLS_CA_FILE_VARIABLE, tlsCaFile.toString());
+    }
+    return builder;
+  }
+
+  private static List<String> getPinning(@Nullable String cpus) {
+    return cpus == null ? List.of() : List.of("taskset", "-c", cpus);
+  }
+}

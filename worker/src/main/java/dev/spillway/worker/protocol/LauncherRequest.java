@@ -1,0 +1,74 @@
+package dev.spillway.worker.protocol;
+
+import dev.spillway.codec.FormatException;
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.transport.Address;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** A message from a router to a launcher. */
+public sealed interface LauncherRequest {
+  ByteBuffer encode();
+
+  static LauncherRequest decode(ByteBuffer message) {
+    WireReader reader = new WireReader(message);
+    int tag = reader.readByte();
+    return switch (tag) {
+      case Configure.TAG ->
+          new Configure(reader.readList(Address::readFrom), reader.readList(TablePlan::readFrom));
+      case Launch.TAG -> new Launch(reader.readList(WireReader::readLong));
+      case Kill.TAG -> new Kill(reader.readLong());
+      case Heartbeat.TAG -> new Heartbeat();
+      default -> throw new FormatException("unknown launcher request tag " + tag);
+    };
+  }
+
+  /**
+   * Describes the cluster, at connection and after each change.
+   *
+   * @param nodes the internal addresses of the live nodes
+   * @param plans the deployed plans, on which the launcher trains the AOT cache
+   */
+  record Configure(List<Address> nodes, List<TablePlan> plans) implements LauncherRequest {
+    private static final int TAG = 1;
+
+    @Override
+    public ByteBuffer encode() {
+      WireWriter writer = new WireWriter().writeByte(TAG).writeList(nodes, Address::writeTo);
+      return writer.writeList(plans, TablePlan::writeTo).toBuffer();
+    }
+  }
+
+  /** Starts one worker per id. The workers dial the sender. */
+  record Launch(List<Long> workerIds) implements LauncherRequest {
+    private static final int TAG = 2;
+
+    @Override
+    public ByteBuffer encode() {
+      WireWriter writer = new WireWriter().writeByte(TAG);
+      return writer.writeList(workerIds, (workerId, out) -> out.writeLong(workerId)).toBuffer();
+    }
+  }
+
+  /** Kills a worker or cancels its start. An unknown id is ignored. */
+  record Kill(long workerId) implements LauncherRequest {
+    private static final int TAG = 3;
+
+    @Override
+    public ByteBuffer encode() {
+      return new WireWriter().writeByte(TAG).writeLong(workerId).toBuffer();
+    }
+  }
+
+  /** Lets the launcher tell an idle connection from a broken one. */
+  record Heartbeat() implements LauncherRequest {
+    private static final int TAG = 4;
+
+    @Override
+    public ByteBuffer encode() {
+      return new WireWriter().writeByte(TAG).toBuffer();
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package dev.spillway.worker.protocol;
+
+import dev.spillway.codec.FormatException;
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.BatchRange;
+import dev.spillway.engine.plan.TablePlan;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A message from a router to an executor, which handles messages one at a time, in order. */
+public sealed interface RouterMessage {
+  /** Returns the parts whose concatenation is the message. */
+  ByteBuffer[] encode();
+
+  static RouterMessage decode(ByteBuffer message) {
+    WireReader reader = new WireReader(message);
+    int tag = reader.readByte();
+    return switch (tag) {
+      case LoadPlan.TAG ->
+          new LoadPlan(reader.readVarInt(), reader.readVarInt(), TablePlan.readFrom(reader));
+      case DropPlan.TAG -> new DropPlan(reader.readVarInt());
+      case RunTask.TAG -> RunTask.readFrom(reader);
+      case Heartbeat.TAG -> new Heartbeat();
+      case Retire.TAG -> new Retire();
+      default -> throw new FormatException("unknown router message tag " + tag);
+    };
+  }
+
+  /** Compiles {@code plan} and runs it on synthetic input for {@code warmUpMillis}, if above 0. */
+  record LoadPlan(int planId, int warmUpMillis, TablePlan plan) implements RouterMessage {
+    private static final int TAG = 1;
+
+    @Override
+    public ByteBuffer[] encode() {
+      WireWriter writer = new WireWriter().writeByte(TAG);
+      plan.writeTo(writer.writeVarInt(planId).writeVarInt(warmUpMillis));
+      return MessageParts.of(writer);
+    }
+  }
+
+  /** Releases a plan that no later task uses. */
+  record DropPlan(int planId) implements RouterMessage {
+    private static final int TAG = 2;
+
+    @Override
+    public ByteBuffer[] encode() {
+      return MessageParts.of(new WireWriter().writeByte(TAG).writeVarInt(planId));
+    }
+  }
+
+  /**
+   * Asks for the partial aggregate of {@code ranges}.
+   *
+   * @param timeoutMillis the run time after which the executor reports a hang and exits
+   * @param isIsolated whether the task is suspected of ending executors; its start is confirmed
+   */
+  record RunTask(
+      long taskId, int planId, int timeoutMillis, boolean isIsolated, List<BatchRange> ranges)
+      implements RouterMessage {
+    private static final int TAG = 3;
+
+    /** The batches follow the header as parts of their own, so the router does not copy them. */
+    @Override
+    public ByteBuffer[] encode() {
+      ByteBuffer[] parts = new ByteBuffer[1 + ranges.size()];
+      WireWriter header = new WireWriter(32 + 24 * ranges.size()).writeByte(TAG);
+      header.writeVarLong(taskId).writeVarInt(planId).writeVarInt(timeoutMillis);
+      header.writeBoolean(isIsolated).writeVarInt(ranges.size());
+      WireWriter descriptors = new WireWriter(24 * ranges.size());
+      for (int index = 0; index < ranges.size(); index++) {
+        writeDescriptor(ranges.get(index), descriptors);
+        parts[1 + index] = ranges.get(index).batch().slice();
+      }
+      parts[0] = header.writeBytes(descriptors.toBuffer()).toBuffer();
+      return parts;
+    }
+
+    private static void writeDescriptor(BatchRange range, WireWriter writer) {
+      writer.writeVarInt(range.batch().remaining()).writeVarInt(range.partition());
+      writer.writeVarLong(range.baseOffset()).writeVarLong(range.arrivalMillis());
+      writer.writeVarInt(range.declaredCount());
+      writer.writeVarInt(range.firstRecord()).writeVarInt(range.recordCount());
+      String poisonReason = range.poisonReason();
+      writer.writeBoolean(poisonReason != null);
+      if (poisonReason != null) {
+        writer.writeString(poisonReason);
+      }
+    }
+
+    private static RunTask readFrom(WireReader reader) {
+      long taskId = reader.readVarLong();
+      int planId = reader.readVarInt();
+      int timeoutMillis = reader.readVarInt();
+      boolean isIsolated = reader.readBoolean();
+      int rangeCount = reader.readCount();
+      WireReader descriptors = new WireReader(reader.readBuffer());
+      List<BatchRange> ranges = new ArrayList<>(rangeCount);
+      for (int index = 0; index < rangeCount; index++) {
+        ranges.add(
+            new BatchRange(
+                reader.readRaw(descriptors.readVarInt()),
+                descriptors.readVarInt(),
+                descriptors.readVarLong(),
+                descriptors.readVarLong(),
+                descriptors.readVarInt(),
+                descriptors.readVarInt(),
+                descriptors.readVarInt(),
+                descriptors.readBoolean() ? descriptors.readString() : null));
+      }
+      return new RunTask(taskId, planId, timeoutMillis, isIsolated, ranges);
+    }
+  }
+
+  /** Tells an idle worker that its router is alive. */
+  record Heartbeat() implements RouterMessage {
+    private static final int TAG = 4;
+
+    @Override
+    public ByteBuffer[] encode() {
+      return MessageParts.of(new WireWriter().writeByte(TAG));
+    }
+  }
+
+  /** Tells a worker to exit instead of dialing another router. */
+  record Retire() implements RouterMessage {
+    private static final int TAG = 5;
+
+    @Override
+    public ByteBuffer[] encode() {
+      return MessageParts.of(new WireWriter().writeByte(TAG));
+    }
+  }
+}

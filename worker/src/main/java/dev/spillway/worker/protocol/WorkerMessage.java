@@ -1,0 +1,109 @@
+package dev.spillway.worker.protocol;
+
+import dev.spillway.codec.FormatException;
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import java.nio.ByteBuffer;
+
+/** A message from an executor to its router. */
+public sealed interface WorkerMessage {
+  /** The version of this protocol in both directions. {@link Hello} carries it. */
+  int VERSION = 1;
+
+  /** Returns the parts whose concatenation is the message. */
+  ByteBuffer[] encode();
+
+  static WorkerMessage decode(ByteBuffer message) {
+    WireReader reader = new WireReader(message);
+    int tag = reader.readByte();
+    return switch (tag) {
+      case Hello.TAG -> {
+        reader.readVersion("worker protocol", VERSION);
+        yield new Hello(reader.readLong(), reader.readBoolean());
+      }
+      case PlanReady.TAG -> new PlanReady(reader.readVarInt(), reader.readVarLong());
+      case PlanFailed.TAG ->
+          new PlanFailed(reader.readVarInt(), reader.readBoolean(), reader.readString());
+      case TaskStarted.TAG -> new TaskStarted(reader.readVarLong());
+      case TaskCompleted.TAG ->
+          new TaskCompleted(
+              reader.readVarLong(), reader.readVarLong(), reader.readRaw(reader.remaining()));
+      case TaskFailed.TAG -> new TaskFailed(reader.readVarLong(), reader.readString());
+      default -> throw new FormatException("unknown worker message tag " + tag);
+    };
+  }
+
+  /** The first message of a connection. */
+  record Hello(long workerId, boolean isResident) implements WorkerMessage {
+    private static final int TAG = 1;
+
+    @Override
+    public ByteBuffer[] encode() {
+      WireWriter writer = new WireWriter().writeByte(TAG).writeByte(VERSION);
+      return MessageParts.of(writer.writeLong(workerId).writeBoolean(isResident));
+    }
+  }
+
+  /**
+   * Asks for tasks of a plan.
+   *
+   * @param cpuNanosPerRecord the cost at the end of the warm-up, or 0 without a warm-up
+   */
+  record PlanReady(int planId, long cpuNanosPerRecord) implements WorkerMessage {
+    private static final int TAG = 2;
+
+    @Override
+    public ByteBuffer[] encode() {
+      WireWriter writer = new WireWriter().writeByte(TAG);
+      return MessageParts.of(writer.writeVarInt(planId).writeVarLong(cpuNanosPerRecord));
+    }
+  }
+
+  /**
+   * Reports a failure that no input record caused, such as a missing UDF class.
+   *
+   * @param isWarmUpFailure whether synthetic input caused it; the executor then exits
+   */
+  record PlanFailed(int planId, boolean isWarmUpFailure, String reason) implements WorkerMessage {
+    private static final int TAG = 3;
+
+    @Override
+    public ByteBuffer[] encode() {
+      WireWriter writer = new WireWriter().writeByte(TAG).writeVarInt(planId);
+      return MessageParts.of(writer.writeBoolean(isWarmUpFailure).writeString(reason));
+    }
+  }
+
+  /** Confirms that the executor was alive immediately before it ran an isolated task. */
+  record TaskStarted(long taskId) implements WorkerMessage {
+    private static final int TAG = 4;
+
+    @Override
+    public ByteBuffer[] encode() {
+      return MessageParts.of(new WireWriter().writeByte(TAG).writeVarLong(taskId));
+    }
+  }
+
+  /** Returns a task's partial aggregate, and with it one credit. */
+  record TaskCompleted(long taskId, long cpuNanos, ByteBuffer partial) implements WorkerMessage {
+    private static final int TAG = 5;
+
+    @Override
+    public ByteBuffer[] encode() {
+      WireWriter header = new WireWriter().writeByte(TAG);
+      header.writeVarLong(taskId).writeVarLong(cpuNanos);
+      return new ByteBuffer[] {header.toBuffer(), partial.slice()};
+    }
+  }
+
+  /** The last message of an executor that a task has crashed, hung or made exit. */
+  record TaskFailed(long taskId, String reason) implements WorkerMessage {
+    private static final int TAG = 6;
+
+    @Override
+    public ByteBuffer[] encode() {
+      return MessageParts.of(
+          new WireWriter().writeByte(TAG).writeVarLong(taskId).writeString(reason));
+    }
+  }
+}
