@@ -32,6 +32,9 @@ public final class Consensus implements PeerListener {
   private static final String CLUSTER_FILE = "cluster";
   private static final long TICK_MILLIS = 50;
 
+  /** Puts a forced recovery above every term that the lost disks can have reached. */
+  private static final int FORCED_TERM_STEP = 100_000;
+
   private final LogConfig config;
   private final LogEnvironment environment;
   private final RandomGenerator random;
@@ -76,7 +79,7 @@ public final class Consensus implements PeerListener {
               () ->
                   new IOException(
                       "cannot force recovery: node " + config.nodeId() + " has no Raft log"));
-      forced.forceSoleVoter();
+      forced.makeSoleVoter(forced.getTerm() + FORCED_TERM_STEP);
       environment.consensusLoop().execute(() -> run(forced, LogPosition.EMPTY));
     }
     long clusterId = joinedClusterId;
@@ -124,9 +127,9 @@ public final class Consensus implements PeerListener {
           leader.onHeartbeat(senderId, heartbeat);
         }
       }
-      case Invitation(VoterId id, VoterId founder) -> {
+      case Invitation(VoterId id) -> {
         if (status.id().filter(own -> own.generation() >= id.generation()).isEmpty()) {
-          run(new RaftImage(id, founder), LogPosition.EMPTY);
+          run(new RaftImage(id), LogPosition.EMPTY);
         }
       }
       case Dismissal(VoterId id) -> dismiss(id);
@@ -191,15 +194,20 @@ public final class Consensus implements PeerListener {
     switch (outcome) {
       case LogComparison.Create() -> {
         LOGGER.info("node {} creates the cluster", config.nodeId());
-        VoterId founder = VoterId.create(config.nodeId(), 0, 0);
-        run(new RaftImage(founder, founder), LogPosition.EMPTY);
+        RaftImage founder = new RaftImage(VoterId.create(config.nodeId(), 0, 0));
+        founder.makeSoleVoter(1);
+        run(founder, LogPosition.EMPTY);
       }
-      case LogComparison.Resume(VoterId id, VoterId founder, int term, LogPosition floor) -> {
+      case LogComparison.Resume(VoterId id, int term, LogPosition floor) -> {
         LOGGER.info("{} resumes in term {}; the best log ends at {}", id.getId(), term, floor);
+        // A sole voter elects itself without a message, so the floor would not hold it back.
         RaftImage resumed =
             image
                 .filter(stored -> stored.getId().equals(id))
-                .orElseGet(() -> new RaftImage(id, founder));
+                .filter(
+                    stored ->
+                        stored.getVoters().size() > 1 || stored.getLastPosition().equals(floor))
+                .orElseGet(() -> new RaftImage(id));
         resumed.setTerm(term, Optional.of(id));
         run(resumed, floor);
       }

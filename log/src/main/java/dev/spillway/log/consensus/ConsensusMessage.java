@@ -33,7 +33,7 @@ public sealed interface ConsensusMessage {
     return switch (tag) {
       case 1 -> new Raft(VoterId.readFrom(reader), RaftMessageCodec.read(reader));
       case 2 -> Heartbeat.readFrom(reader);
-      case 3 -> new Invitation(VoterId.readFrom(reader), VoterId.readFrom(reader));
+      case 3 -> new Invitation(VoterId.readFrom(reader));
       case 4 -> new Dismissal(VoterId.readFrom(reader));
       case 5 -> new LogQuery(reader.readLong(), reader.readVarInt(), Address.readFrom(reader));
       case 6 -> LogReply.readFrom(reader);
@@ -106,11 +106,10 @@ public sealed interface ConsensusMessage {
   record Registration(int previousIncarnation, NodeAddresses addresses) {}
 
   /** From the leader: discard any older id and run Raft as a learner under {@code id}. */
-  record Invitation(VoterId id, VoterId founder) implements ConsensusMessage {
+  record Invitation(VoterId id) implements ConsensusMessage {
     @Override
     public void writeTo(WireWriter writer) {
       id.writeTo(writer.writeByte(3));
-      founder.writeTo(writer);
     }
   }
 

@@ -29,7 +29,7 @@ final class LogComparison {
   /**
    * Run as {@code id}, in {@code term} with no vote left, and support no log below {@code floor}.
    */
-  record Resume(VoterId id, VoterId founder, int term, LogPosition floor) implements Outcome {}
+  record Resume(VoterId id, int term, LogPosition floor) implements Outcome {}
 
   private static final long ROUND_TIMEOUT_MILLIS = 3_000;
 
@@ -87,8 +87,7 @@ final class LogComparison {
       startRound(highestTerm + 1);
       return Optional.empty();
     }
-    return Optional.of(
-        new Resume(ownId.get(), best.founder(), Math.max(minTerm, highestTerm), best.position()));
+    return Optional.of(new Resume(ownId.get(), Math.max(minTerm, highestTerm), best.position()));
   }
 
   private void startRound(int minTerm) {

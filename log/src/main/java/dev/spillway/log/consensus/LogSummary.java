@@ -5,20 +5,14 @@ import dev.spillway.codec.WireWriter;
 import java.util.List;
 
 /** What restarted voters compare: a log's end, and the newest configuration in it. */
-record LogSummary(
-    VoterId id, VoterId founder, int term, LogPosition position, List<VoterId> voters) {
+record LogSummary(VoterId id, int term, LogPosition position, List<VoterId> voters) {
   static LogSummary of(RaftImage image) {
     return new LogSummary(
-        image.getId(),
-        image.getFounder(),
-        image.getTerm(),
-        image.getLastPosition(),
-        image.getVoters());
+        image.getId(), image.getTerm(), image.getLastPosition(), image.getVoters());
   }
 
   static LogSummary readFrom(WireReader reader) {
     return new LogSummary(
-        VoterId.readFrom(reader),
         VoterId.readFrom(reader),
         reader.readVarInt(),
         new LogPosition(reader.readVarInt(), reader.readVarLong()),
@@ -27,7 +21,7 @@ record LogSummary(
 
   void writeTo(WireWriter writer) {
     id.writeTo(writer);
-    founder.writeTo(writer);
+
     writer.writeVarInt(term).writeVarInt(position.term()).writeVarLong(position.index());
     writer.writeList(voters, VoterId::writeTo);
   }

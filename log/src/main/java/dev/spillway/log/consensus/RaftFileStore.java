@@ -145,7 +145,7 @@ final class RaftFileStore implements RaftStore {
 
   @Override
   public void persistAndFlushInitialGroupMembers(RaftGroupMembersView members) {
-    // The checkpoint already names the founder.
+    // They are constant.
   }
 
   @Override

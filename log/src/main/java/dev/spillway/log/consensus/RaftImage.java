@@ -19,27 +19,18 @@ import java.util.Optional;
 final class RaftImage {
   private final VoterId id;
 
-  /** The only member of the group at index 0. */
-  private final VoterId founder;
-
   private final ArrayDeque<LogEntry> entries = new ArrayDeque<>();
   private boolean isVoting;
   private int term;
   private Optional<VoterId> vote = Optional.empty();
   private Optional<SnapshotChunk> snapshot = Optional.empty();
 
-  RaftImage(VoterId id, VoterId founder) {
+  RaftImage(VoterId id) {
     this.id = id;
-    this.founder = founder;
-    isVoting = id.equals(founder);
   }
 
   VoterId getId() {
     return id;
-  }
-
-  VoterId getFounder() {
-    return founder;
   }
 
   int getTerm() {
@@ -60,7 +51,7 @@ final class RaftImage {
     }
     return snapshot
         .map(chunk -> VoterId.castAll(chunk.getGroupMembersView().getVotingMembers()))
-        .orElse(List.of(founder));
+        .orElse(List.of(VoterId.NOBODY));
   }
 
   void setVoting(boolean isVoting) {
@@ -99,9 +90,9 @@ final class RaftImage {
     snapshot = Optional.of(chunk);
   }
 
-  /** Appends a configuration in which this id is the only voter, in a term far above any in use. */
-  void forceSoleVoter() {
-    setTerm(term + 1_000, Optional.of(id));
+  /** Appends a configuration in which this id is the only voter. */
+  void makeSoleVoter(int newTerm) {
+    setTerm(newTerm, Optional.of(id));
     isVoting = true;
     UpdateRaftGroupMembersOp change =
         MODELS
@@ -129,8 +120,8 @@ final class RaftImage {
             .build(),
         MODELS
             .createRaftGroupMembersViewBuilder()
-            .setMembers(List.of(founder))
-            .setVotingMembers(List.of(founder))
+            .setMembers(List.of(VoterId.NOBODY))
+            .setVotingMembers(List.of(VoterId.NOBODY))
             .build(),
         MODELS
             .createRaftTermPersistentStateBuilder()
@@ -161,7 +152,7 @@ final class RaftImage {
   }
 
   static RaftImage readFrom(WireReader reader) {
-    RaftImage image = new RaftImage(VoterId.readFrom(reader), VoterId.readFrom(reader));
+    RaftImage image = new RaftImage(VoterId.readFrom(reader));
     image.readRole(reader);
     image.snapshot = reader.readOptional(RaftLogCodec::readSnapshot);
     reader.readList(RaftLogCodec::readEntry).forEach(image::append);
@@ -170,7 +161,7 @@ final class RaftImage {
 
   void writeTo(WireWriter writer) {
     id.writeTo(writer);
-    founder.writeTo(writer);
+
     writeRole(writer);
     writer
         .writeOptional(snapshot, RaftLogCodec::writeSnapshot)

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One running MicroRaft node under one {@link VoterId}, with its own copy of the state. */
 final class RaftReplica implements StateMachine, Transport {
-  private static final VoterId NOBODY = new VoterId(-1, 0);
+
   private static final int MAX_PENDING_ENTRIES = 256;
   private static final int ENTRIES_PER_REQUEST = 128;
 
@@ -141,7 +141,8 @@ final class RaftReplica implements StateMachine, Transport {
   /** Refuses every leader below {@code term} from now on. */
   void raiseTerm(int term) {
     if (node.getTerm().getTerm() < term) {
-      node.handle(RaftMessageCodec.createVoteRequest(NOBODY, term, LogPosition.EMPTY, false));
+      node.handle(
+          RaftMessageCodec.createVoteRequest(VoterId.NOBODY, term, LogPosition.EMPTY, false));
     }
   }
 
@@ -174,7 +175,7 @@ final class RaftReplica implements StateMachine, Transport {
   @Override
   public void send(RaftEndpoint endpoint, RaftMessage message) {
     VoterId target = (VoterId) endpoint;
-    if (!target.equals(NOBODY) && isAllowed(message) && !isRedundant(target, message)) {
+    if (!target.equals(VoterId.NOBODY) && isAllowed(message) && !isRedundant(target, message)) {
       environment
           .network()
           .send(

@@ -14,6 +14,11 @@ import java.util.List;
  *     low ones, so a later invitation has a higher generation
  */
 public record VoterId(int nodeId, long generation) implements RaftEndpoint {
+  /**
+   * The only member of every group at index 0, so that no empty log can make a real id the leader.
+   */
+  static final VoterId NOBODY = new VoterId(-1, 0);
+
   static VoterId create(int nodeId, int term, int invitationCount) {
     return new VoterId(nodeId, (long) term << 32 | invitationCount);
   }

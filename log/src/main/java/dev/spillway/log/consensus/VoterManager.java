@@ -186,7 +186,7 @@ final class VoterManager {
       change(id, MembershipChangeMode.ADD_LEARNER);
       invited = null;
     } else {
-      send(id.nodeId(), new ConsensusMessage.Invitation(id, replica.getImage().getFounder()));
+      send(id.nodeId(), new ConsensusMessage.Invitation(id));
     }
     return true;
   }

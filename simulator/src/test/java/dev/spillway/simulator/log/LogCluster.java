@@ -1,0 +1,200 @@
+package dev.spillway.simulator.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.log.LogConfig;
+import dev.spillway.log.LogEnvironment;
+import dev.spillway.log.ProducerBatch;
+import dev.spillway.log.ReplicatedLog;
+import dev.spillway.log.state.AppendResult;
+import dev.spillway.log.state.ClusterSettings;
+import dev.spillway.log.state.Command;
+import dev.spillway.log.state.InputChunk;
+import dev.spillway.log.state.NodeAddresses;
+import dev.spillway.log.state.ProducerKey;
+import dev.spillway.simulator.environment.DelayDistribution;
+import dev.spillway.simulator.environment.SimulatedClock;
+import dev.spillway.simulator.environment.SimulatedDisk;
+import dev.spillway.simulator.environment.SimulatedNetwork;
+import dev.spillway.simulator.environment.SimulatedProcess;
+import dev.spillway.simulator.environment.VirtualTime;
+import dev.spillway.sql.SqlPlanner;
+import dev.spillway.transport.Address;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * A simulated cluster of logs without a dataflow, for scripted scenarios. No input is ever deleted.
+ */
+final class LogCluster {
+  private static final Catalog CATALOG =
+      new SqlPlanner(LogCluster.class.getClassLoader())
+          .apply(
+              Catalog.EMPTY,
+              "CREATE TABLE events (id BIGINT, arrival_time AS PROCTIME()) WITH ('format' = 'json')");
+
+  final VirtualTime time = new VirtualTime();
+  final SplittableRandom random;
+  final SimulatedNetwork network;
+  final Map<Integer, SimulatedDisk> disks = new TreeMap<>();
+  final Map<Integer, SimulatedProcess> processes = new TreeMap<>();
+  final Map<Integer, ReplicatedLog> logs = new TreeMap<>();
+  final Map<Integer, SimulatedClock> clocks = new TreeMap<>();
+  private final Map<Integer, Address> seeds = new TreeMap<>();
+  private int nextSequence;
+
+  LogCluster(int nodeCount, long seed) {
+    random = new SplittableRandom(seed);
+    network = new SimulatedNetwork(time, random.split());
+    IntStream.range(0, nodeCount).forEach(nodeId -> seeds.put(nodeId, getAddress(nodeId)));
+    seeds.keySet().forEach(this::start);
+    waitUntilReady();
+    assertThat(await(logs.get(0).submit(new Command.UpdateCatalog(0, CATALOG)))).isTrue();
+  }
+
+  void start(int nodeId) {
+    start(nodeId, false);
+  }
+
+  void start(int nodeId, boolean isRecoveryForced) {
+    SimulatedProcess process = new SimulatedProcess("node " + nodeId, time, random.split());
+    SimulatedDisk disk = disks.computeIfAbsent(nodeId, _ -> new SimulatedDisk(random.split()));
+    DelayDistribution fast = DelayDistribution.uniform(0, 100_000);
+    DelayDistribution slow = DelayDistribution.uniform(200_000, 2_000_000);
+    Address address = getAddress(nodeId);
+    clocks.put(nodeId, new SimulatedClock(time, random.nextLong(-1L << 50, 1L << 50)));
+    ReplicatedLog log =
+        new ReplicatedLog(
+            new LogConfig(
+                nodeId,
+                new NodeAddresses(address, address, address),
+                seeds,
+                ClusterSettings.forNodeCount(seeds.size()),
+                LogConfig.Timing.DEFAULT,
+                0,
+                4_096,
+                64,
+                isRecoveryForced),
+            new LogEnvironment(
+                clocks.get(nodeId),
+                network.attachNode(nodeId, process),
+                random.split(),
+                process.createScheduler(fast),
+                process.createScheduler(fast),
+                process.createScheduler(slow),
+                process.createScheduler(slow),
+                process.createScheduler(slow),
+                disk.mount(process, "raft"),
+                disk.mount(process, "chunks"),
+                new PrometheusRegistry()));
+    processes.put(nodeId, process);
+    logs.put(nodeId, log);
+    try {
+      log.start();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  void cutPower(int nodeId) {
+    processes.remove(nodeId).cutPower();
+    logs.remove(nodeId);
+  }
+
+  void cutAllPower() {
+    List.copyOf(logs.keySet()).forEach(this::cutPower);
+  }
+
+  ReplicatedLog getAnyLog() {
+    return logs.values().iterator().next();
+  }
+
+  void waitUntilReady() {
+    waitUntil(() -> logs.values().stream().allMatch(log -> log.getUnreadyReason().isEmpty()));
+  }
+
+  void waitUntil(BooleanSupplier condition) {
+    assertThat(time.runUntil(condition, TimeUnit.SECONDS.toNanos(30)))
+        .as(
+            () ->
+                logs.values().stream()
+                    .map(log -> log.getUnreadyReason() + " " + log.getVoterIds())
+                    .toList()
+                    .toString())
+        .isTrue();
+  }
+
+  void runForMillis(long millis) {
+    time.runFor(TimeUnit.MILLISECONDS.toNanos(millis));
+  }
+
+  <T> T await(CompletableFuture<T> future) {
+    waitUntil(future::isDone);
+    return future.join();
+  }
+
+  /**
+   * Appends a new batch of one record, trying the running nodes in turn until it is acknowledged.
+   */
+  AppendResult appendNext() {
+    int sequence = nextSequence++;
+    ProducerBatch batch =
+        new ProducerBatch(
+            1,
+            0,
+            ProducerKey.forKafka(7, 0, sequence),
+            1,
+            sequence,
+            ByteBuffer.allocate(300).putInt(0, sequence));
+    for (int attempt = 0; attempt < 200; attempt++) {
+      List<ReplicatedLog> running = List.copyOf(logs.values());
+      AppendResult result = await(running.get((sequence + attempt) % running.size()).append(batch));
+      if (result.isAcknowledged()) {
+        assertThat(result.baseOffset()).isEqualTo(sequence);
+        return result;
+      }
+      runForMillis(50);
+    }
+    throw new AssertionError("sequence " + sequence + " was not acknowledged");
+  }
+
+  void append(int batchCount) {
+    IntStream.range(0, batchCount).forEach(_ -> appendNext());
+  }
+
+  /** Asserts that every running node can read each acknowledged batch, once. */
+  void assertNothingLost() {
+    waitUntilReady();
+    runForMillis(200);
+    for (ReplicatedLog log : logs.values()) {
+      List<Integer> sequences = new ArrayList<>();
+      List<InputChunk> chunks =
+          log.getState().getWindows().getSlices().stream()
+              .flatMap(slice -> slice.getUnits().stream())
+              .flatMap(unit -> unit.getChunks().stream())
+              .toList();
+      for (InputChunk chunk : chunks) {
+        ByteBuffer content = await(log.readChunk(chunk.chunkId()));
+        chunk.getBatches().forEach(batch -> sequences.add(content.getInt(batch.byteOffset())));
+      }
+      assertThat(sequences)
+          .containsExactlyInAnyOrderElementsOf(IntStream.range(0, nextSequence).boxed().toList());
+    }
+  }
+
+  private static Address getAddress(int nodeId) {
+    return new Address("node-" + nodeId, 7_000);
+  }
+}

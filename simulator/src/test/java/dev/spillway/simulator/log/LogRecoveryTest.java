@@ -1,0 +1,126 @@
+package dev.spillway.simulator.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.spillway.log.ReplicatedLog;
+import dev.spillway.log.state.Command;
+import dev.spillway.simulator.environment.SimulatedDisk;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Scripted restarts, lost disks and membership changes of the log. */
+class LogRecoveryTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 8})
+  void resumesAfterPowerLossOfAllNodes(int nodeCount) {
+    LogCluster cluster = new LogCluster(nodeCount, nodeCount);
+    for (int round = 0; round < 3; round++) {
+      cluster.append(50);
+      cluster.cutAllPower();
+      IntStream.range(0, nodeCount).forEach(cluster::start);
+    }
+    cluster.append(5);
+    cluster.assertNothingLost();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 5, 8})
+  void survivesRollingReplacementOfEveryDisk(int nodeCount) {
+    LogCluster cluster = new LogCluster(nodeCount, nodeCount);
+    for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+      cluster.append(20);
+      cluster.cutPower(nodeId);
+      cluster.disks.remove(nodeId);
+      cluster.start(nodeId);
+      cluster.waitUntilReady();
+    }
+    cluster.assertNothingLost();
+  }
+
+  @Test
+  void oldDiskCannotElectLaggingVoter() {
+    LogCluster cluster = new LogCluster(3, 1);
+    cluster.append(5);
+    SimulatedDisk oldDisk = cluster.disks.get(1).copyDurableContent();
+    cluster.cutPower(2);
+    cluster.append(20);
+    cluster.cutAllPower();
+    cluster.disks.put(1, oldDisk);
+    cluster.start(1);
+    cluster.start(2);
+    cluster.runForMillis(10_000);
+    assertThat(cluster.logs.values()).noneMatch(ReplicatedLog::isServing);
+
+    cluster.start(0);
+    cluster.append(1);
+    cluster.assertNothingLost();
+  }
+
+  @Test
+  void resumesWithFourOfFiveVotersAndOneEmptyDisk() {
+    LogCluster cluster = new LogCluster(5, 2);
+    cluster.append(30);
+    cluster.runForMillis(100);
+    cluster.cutAllPower();
+    cluster.disks.remove(0);
+    IntStream.range(0, 4).forEach(cluster::start);
+    cluster.append(1);
+    cluster.assertNothingLost();
+  }
+
+  @Test
+  void replacesVotersThatStayDown() {
+    LogCluster cluster = new LogCluster(8, 3);
+    for (int round = 0; round < 3; round++) {
+      cluster.append(10);
+      cluster.cutPower(cluster.getAnyLog().getLeaderId());
+      cluster.runForMillis(15_000);
+      assertThat(cluster.getAnyLog().getVoterIds()).hasSize(5).isSubsetOf(cluster.logs.keySet());
+    }
+    cluster.assertNothingLost();
+  }
+
+  @Test
+  void forcedRecoveryRestartsFromOneDisk() {
+    LogCluster cluster = new LogCluster(3, 4);
+    cluster.append(30);
+    cluster.runForMillis(100);
+    cluster.cutAllPower();
+    cluster.disks.remove(0);
+    cluster.disks.remove(1);
+    cluster.start(0);
+    cluster.start(1);
+    cluster.start(2, true);
+    cluster.append(1);
+    cluster.assertNothingLost();
+    assertThat(cluster.getAnyLog().getVoterIds()).containsExactlyInAnyOrder(0, 1, 2);
+  }
+
+  @Test
+  void oneWrongClockDoesNotMoveTime() {
+    LogCluster cluster = new LogCluster(3, 5);
+    int leaderId = cluster.getAnyLog().getLeaderId();
+    cluster.clocks.get(leaderId).setSkewMillis(3_600_000);
+    cluster.runForMillis(2_000);
+    long arrivalMillis = cluster.appendNext().arrivalMillis();
+    long trueMillis = cluster.clocks.get((leaderId + 1) % 3).getWallMillis();
+    assertThat(arrivalMillis).isBetween(trueMillis - 50, trueMillis);
+  }
+
+  @Test
+  void addedNodeReplacesDrainedLeader() {
+    LogCluster cluster = new LogCluster(3, 6);
+    int leaderId = cluster.getAnyLog().getLeaderId();
+    cluster.start(3);
+    cluster.waitUntilReady();
+    assertThat(cluster.await(cluster.logs.get(3).submit(new Command.Drain(leaderId)))).isTrue();
+    cluster.await(cluster.logs.get(leaderId).getRemoval());
+    cluster.cutPower(leaderId);
+    cluster.append(10);
+    cluster.assertNothingLost();
+    assertThat(cluster.getAnyLog().getVoterIds())
+        .containsExactlyInAnyOrderElementsOf(cluster.logs.keySet());
+  }
+}
