@@ -73,7 +73,7 @@ public final class GroupTable implements OutputState {
     int[] sizes = new int[keyGroupCount];
     for (int group = 0; group < keyGroupByGroup.length; group++) {
       long hash = keyGroupCount == 1 ? 0 : keys.computeDistributionHash(group) >>> 32;
-      keyGroupByGroup[group] = (int) (hash * keyGroupCount >>> 32);
+      keyGroupByGroup[group] = (int) ((hash * keyGroupCount) >>> 32);
       sizes[keyGroupByGroup[group]]++;
     }
     int[][] members = new int[keyGroupCount][];

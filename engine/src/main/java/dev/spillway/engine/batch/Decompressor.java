@@ -50,14 +50,10 @@ final class Decompressor {
     return new DataException("batch does not decompress as " + codecName);
   }
 
-  static int getArrayPosition(ByteBuffer input) {
-    return input.arrayOffset() + input.position();
-  }
-
   private static void decompressGzip(ByteBuffer input, ByteArena output) {
     int start = output.getSize();
-    var source =
-        new ByteArrayInputStream(input.array(), getArrayPosition(input), input.remaining());
+    int offset = input.arrayOffset() + input.position();
+    var source = new ByteArrayInputStream(input.array(), offset, input.remaining());
     try (InputStream stream = new GZIPInputStream(source, 8192)) {
       while (true) {
         byte[] array = output.reserve(MIN_RESERVED_BYTES);
@@ -75,6 +71,7 @@ final class Decompressor {
 
   /** Streaming producers omit the content size, so the capacity is guessed, then quadrupled. */
   private static void decompressZstd(ByteBuffer input, ByteArena output) {
+    int offset = input.arrayOffset() + input.position();
     long guess = Math.max(MIN_RESERVED_BYTES + 12L * input.remaining(), output.getFreeBytes());
     while (true) {
       int capacity = (int) Math.min(guess, MAX_BYTES);
@@ -84,12 +81,7 @@ final class Decompressor {
             ZSTD_CONTEXT
                 .get()
                 .decompressByteArray(
-                    array,
-                    output.getSize(),
-                    capacity,
-                    input.array(),
-                    getArrayPosition(input),
-                    input.remaining());
+                    array, output.getSize(), capacity, input.array(), offset, input.remaining());
         output.setSize(output.getSize() + byteCount);
         return;
       } catch (ZstdException e) {

@@ -44,7 +44,7 @@ final class SnappyStream {
     if (length <= 0 || length > input.remaining()) {
       throw Decompressor.createCorruptionException("snappy");
     }
-    int offset = Decompressor.getArrayPosition(input);
+    int offset = input.arrayOffset() + input.position();
     int byteCount = Snappy.uncompressedLength(input.array(), offset, length);
     Decompressor.checkSize(output.getSize() - start + Integer.toUnsignedLong(byteCount));
     Snappy.uncompress(input.array(), offset, length, output.reserve(byteCount), output.getSize());
