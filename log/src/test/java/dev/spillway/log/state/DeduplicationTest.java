@@ -1,0 +1,109 @@
+package dev.spillway.log.state;
+
+import static dev.spillway.log.state.ProducerKey.forKafka;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.spillway.log.state.AppendResult.Status;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class DeduplicationTest {
+  private final SequencerFixture sequencer = new SequencerFixture();
+
+  @Test
+  void acknowledgesRetryWithFirstOffsetAndTime() {
+    sequencer.append(forKafka(1, 0, 0), 3, 10);
+    AppendResult first = sequencer.append(forKafka(1, 0, 3), 2, 11);
+    sequencer.timeMillis += 5_000;
+
+    assertThat(sequencer.append(forKafka(1, 0, 3), 2, 11))
+        .isEqualTo(new AppendResult(Status.DUPLICATE, 3, first.arrivalMillis(), ""));
+    assertThat(sequencer.state.getEventCount()).isEqualTo(5);
+  }
+
+  @Test
+  void neverRefusesRetryOfCommittedBatch() {
+    sequencer.append(forKafka(1, 0, 0), 3, 10);
+
+    assertThat(appendRefused(forKafka(1, 0, 0), 10).status()).isEqualTo(Status.DUPLICATE);
+    assertThat(appendRefused(forKafka(1, 0, 3), 11).status()).isEqualTo(Status.REFUSED);
+    assertThat(sequencer.append(forKafka(1, 0, 3), 3, 11).baseOffset()).isEqualTo(3);
+  }
+
+  @Test
+  void gapIsRetriableUntilTheMissingBatchIsAbandoned() {
+    assertThat(sequencer.append(forKafka(1, 0, 3), 1, 11).status()).isEqualTo(Status.SEQUENCE_GAP);
+    sequencer.timeMillis += 6_000;
+    appendRefused(forKafka(1, 0, 0), 10);
+    assertThat(sequencer.append(forKafka(1, 0, 3), 1, 11).status()).isEqualTo(Status.SEQUENCE_GAP);
+    sequencer.timeMillis += 6_000;
+    assertThat(sequencer.append(forKafka(1, 0, 3), 1, 11).status()).isEqualTo(Status.SEQUENCE_GAP);
+    assertThat(sequencer.append(forKafka(1, 0, 3), 1, 11).status()).isEqualTo(Status.OUT_OF_ORDER);
+    assertThat(sequencer.state.getEventCount()).isZero();
+  }
+
+  @Test
+  void recognizesBatchesRenumberedByEpochBump() {
+    sequencer.append(forKafka(1, 0, 0), 2, 10);
+    sequencer.append(forKafka(1, 0, 2), 2, 11);
+    sequencer.append(forKafka(1, 0, 4), 2, 12);
+
+    assertThat(sequencer.append(forKafka(1, 1, 0), 2, 11).baseOffset()).isEqualTo(2);
+    assertThat(sequencer.append(forKafka(1, 1, 2), 2, 12).baseOffset()).isEqualTo(4);
+    assertThat(sequencer.append(forKafka(1, 1, 4), 2, 13).status()).isEqualTo(Status.COMMITTED);
+    assertThat(sequencer.append(forKafka(1, 0, 6), 2, 13).status()).isEqualTo(Status.STALE_EPOCH);
+    assertThat(sequencer.state.getEventCount()).isEqualTo(8);
+  }
+
+  @Test
+  void countsEqualContentUnderDifferentSequences() {
+    sequencer.append(forKafka(1, 0, 0), 1, 10);
+    assertThat(sequencer.append(forKafka(1, 0, 1), 1, 10).status()).isEqualTo(Status.COMMITTED);
+  }
+
+  @Test
+  void reportsForgottenBatchAsOldDuplicate() {
+    IntStream.range(0, 20)
+        .forEach(sequence -> sequencer.append(forKafka(1, 0, sequence), 1, sequence));
+    assertThat(sequencer.append(forKafka(1, 0, 2), 1, 2).status()).isEqualTo(Status.OLD_DUPLICATE);
+  }
+
+  @Test
+  void sequencesWrap() {
+    int sequence = 0;
+    for (int index = 0; index < 2_200; index++) {
+      assertThat(sequencer.append(forKafka(1, 0, sequence), 1_000_000, index).status())
+          .isEqualTo(Status.COMMITTED);
+      sequence = (sequence + 1_000_000) & Integer.MAX_VALUE;
+    }
+    assertThat(sequence).isLessThan(100_000_000);
+  }
+
+  @Test
+  void idempotencyKeyRejectsOtherContentAndOutlivesAnOutage() {
+    ProducerKey key = ProducerKey.forIdempotencyKey("order-1");
+    sequencer.append(key, 4, 10);
+    sequencer.advanceTo(sequencer.timeMillis + Duration.ofHours(5).toMillis());
+
+    assertThat(sequencer.append(key, 4, 11).status()).isEqualTo(Status.CONFLICT);
+    assertThat(sequencer.append(key, 4, 10).status()).isEqualTo(Status.DUPLICATE);
+  }
+
+  @Test
+  void tellsExpiredProducerFromNewOne() {
+    sequencer.append(forKafka(5, 0, 0), 1, 10);
+    sequencer.advanceTo(sequencer.timeMillis + Duration.ofDays(8).toMillis());
+    for (int second = 0; second < 610; second += 5) {
+      sequencer.advanceTo(sequencer.timeMillis + 5_000);
+    }
+
+    assertThat(sequencer.append(forKafka(5, 0, 1), 1, 11).status())
+        .isEqualTo(Status.UNKNOWN_PRODUCER);
+    assertThat(sequencer.append(forKafka(6, 0, 1), 1, 11).status()).isEqualTo(Status.SEQUENCE_GAP);
+  }
+
+  private AppendResult appendRefused(ProducerKey key, long digest) {
+    return sequencer.append(new BatchDescriptor(SequencerFixture.TABLE_ID, 0, key, 3, digest, 0));
+  }
+}

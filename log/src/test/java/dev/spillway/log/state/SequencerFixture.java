@@ -1,0 +1,112 @@
+package dev.spillway.log.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.spillway.engine.plan.Aggregate;
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.TableDefinition;
+import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.transport.Address;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Drives one state, and checks after every entry that a copy restored from a snapshot agrees. */
+final class SequencerFixture {
+  static final int TABLE_ID = 1;
+  static final TableDefinition TABLE =
+      new TableDefinition(TABLE_ID, "events", "", false, List.of(), List.of());
+
+  final SequencerState state = new SequencerState();
+  final List<AppendResult> verdicts = new ArrayList<>();
+  long timeMillis = 1_000_000;
+  private final long[] counters = new long[ProposalKind.COUNT];
+
+  SequencerFixture(ViewDefinition... views) {
+    Address address = new Address("localhost", 1);
+    applyAsLeader(new Command.Initialize(1, new ClusterSettings(2, 2, 60_000, 1 << 20), List.of()));
+    applyAsLeader(new Command.Register(0, 1, 0, new NodeAddresses(address, address, address)));
+    setViews(views);
+  }
+
+  static ViewDefinition createView(int id, long windowMillis) {
+    Expression always = Expression.Literal.TRUE;
+    return new ViewDefinition(
+        id,
+        "view" + id,
+        "",
+        TABLE_ID,
+        windowMillis,
+        always,
+        List.of(),
+        List.<Aggregate>of(),
+        always,
+        Optional.empty(),
+        List.of());
+  }
+
+  void setViews(ViewDefinition... views) {
+    applyAsLeader(
+        new Command.UpdateCatalog(
+            state.getCatalogVersion(), new Catalog(99, List.of(TABLE), List.of(views), List.of())));
+  }
+
+  void applyAsLeader(Command command) {
+    apply(List.of(Proposal.create(ProposalId.LEADER, command)));
+  }
+
+  void advanceTo(long newTimeMillis) {
+    timeMillis = newTimeMillis;
+    apply(List.of());
+  }
+
+  long allocateId(ProposalKind kind) {
+    return ProposalId.create(1, kind, ++counters[kind.getIndex()]);
+  }
+
+  AppendResult append(ProducerKey key, int recordCount, long digest) {
+    return append(new BatchDescriptor(TABLE_ID, 0, key, recordCount, digest, 100));
+  }
+
+  AppendResult append(BatchDescriptor batch) {
+    long id = allocateId(ProposalKind.INPUT);
+    apply(
+        List.of(
+            Proposal.create(
+                id,
+                new Command.CommitInput(
+                    new ChunkDescriptor(id, 100, 0, List.of(0)), List.of(batch)))));
+    return verdicts.getLast();
+  }
+
+  /** Returns the id of the result's chunk. */
+  long commitResult(int outputId, long windowStart, int rowCount, long recordCount) {
+    long id = allocateId(ProposalKind.RESULT);
+    ResultHeader header = new ResultHeader(outputId, windowStart, 0, rowCount, recordCount, 0);
+    Optional<ChunkDescriptor> chunk =
+        Optional.of(new ChunkDescriptor(id, 10, 0, List.of(0))).filter(_ -> rowCount > 0);
+    apply(List.of(Proposal.create(id, new Command.CommitResult(header, chunk))));
+    return id;
+  }
+
+  List<PublishedWindows> getPublished(int streamId) {
+    return state.getResults().findStream(streamId).orElseThrow().getEntries();
+  }
+
+  void apply(List<Proposal> proposals) {
+    SequencerEntry entry =
+        SequencerEntry.decode(new SequencerEntry(timeMillis, proposals).encode());
+    SequencerState restored = SequencerState.decodeSnapshot(state.encodeSnapshot());
+    restored.apply(entry, StateListener.NONE);
+    state.apply(
+        entry,
+        new StateListener() {
+          @Override
+          public void onBatchesSequenced(long chunkId, List<AppendResult> results) {
+            verdicts.addAll(results);
+          }
+        });
+    assertThat(restored.encodeSnapshot()).isEqualTo(state.encodeSnapshot());
+  }
+}

@@ -1,0 +1,133 @@
+package dev.spillway.log.state;
+
+import static dev.spillway.log.state.ProducerKey.ANONYMOUS;
+import static dev.spillway.log.state.SequencerFixture.TABLE_ID;
+import static dev.spillway.log.state.SequencerFixture.createView;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class WindowTableTest {
+  private static final long START = 1_000_000;
+  private static final int VIEW_ID = 2;
+
+  private final SequencerFixture sequencer = new SequencerFixture(createView(VIEW_ID, 1_000));
+
+  @Test
+  void publishesEmptyWindowsWithoutInputAlsoAfterLongOutage() {
+    sequencer.advanceTo(START + 1_000);
+    sequencer.advanceTo(START + 86_400_000);
+
+    assertThat(sequencer.getPublished(ResultIndex.WINDOW_RECEIPTS))
+        .extracting(
+            PublishedWindows::startMillis,
+            PublishedWindows::windowCount,
+            PublishedWindows::receiptOffset)
+        .containsExactly(tuple(START, 1L, 0L), tuple(START + 1_000, 86_399L, 1L));
+  }
+
+  @Test
+  void timeNeverGoesBackIntoClosedWindow() {
+    sequencer.advanceTo(START + 1_000);
+    sequencer.timeMillis = START + 400;
+
+    assertThat(sequencer.append(ANONYMOUS, 1, 0).arrivalMillis()).isEqualTo(START + 1_000);
+  }
+
+  @Test
+  void rejectsResultOfOpenOrPartlyCoveredWindow() {
+    sequencer.append(ANONYMOUS, 5, 0);
+    long early = sequencer.commitResult(VIEW_ID, START, 1, 5);
+    sequencer.advanceTo(START + 1_000);
+    long partial = sequencer.commitResult(VIEW_ID, START, 1, 4);
+
+    assertThat(sequencer.getPublished(VIEW_ID)).isEmpty();
+    assertThat(List.of(early, partial)).allMatch(sequencer.state::isGarbage);
+  }
+
+  @Test
+  void publishesFirstResultOfEachWindowInOrder() {
+    sequencer.append(ANONYMOUS, 5, 0);
+    sequencer.timeMillis = START + 1_000;
+    sequencer.append(ANONYMOUS, 7, 0);
+    sequencer.advanceTo(START + 2_000);
+    long second = sequencer.commitResult(VIEW_ID, START + 1_000, 2, 7);
+    sequencer.commitResult(VIEW_ID, START + 1_000, 9, 7);
+    assertThat(sequencer.getPublished(VIEW_ID)).isEmpty();
+
+    long first = sequencer.commitResult(VIEW_ID, START, 3, 5);
+    assertThat(sequencer.getPublished(VIEW_ID))
+        .flatExtracting(PublishedWindows::parts)
+        .containsExactly(
+            new PublishedWindows.Part(0, 3, first), new PublishedWindows.Part(3, 2, second));
+  }
+
+  @Test
+  void keepsInputUntilEveryOutputIsPublished() {
+    sequencer.append(ANONYMOUS, 5, 0);
+    long chunkId = ProposalId.create(1, ProposalKind.INPUT, 1);
+    sequencer.advanceTo(START + 1_000);
+    sequencer.commitResult(VIEW_ID, START, 1, 5);
+    assertThat(sequencer.state.isGarbage(chunkId)).isFalse();
+
+    sequencer.commitResult(-TABLE_ID, START, 0, 5);
+    assertThat(sequencer.state.isGarbage(chunkId)).isTrue();
+  }
+
+  @Test
+  void uncommittedChunkIsGarbageOnlyBehindFence() {
+    long chunkId = ProposalId.create(1, ProposalKind.INPUT, 1);
+    sequencer.advanceTo(START + 3_600_000);
+    assertThat(sequencer.state.isGarbage(chunkId)).isFalse();
+
+    sequencer.applyAsLeader(new Command.Fence(1));
+    BatchDescriptor batch = new BatchDescriptor(TABLE_ID, 0, ANONYMOUS, 1, 0, 1);
+    sequencer.apply(
+        List.of(
+            Proposal.create(
+                chunkId,
+                new Command.CommitInput(
+                    new ChunkDescriptor(chunkId, 1, 0, List.of(0)), List.of(batch)))));
+    assertThat(sequencer.state.isGarbage(chunkId)).isTrue();
+    assertThat(sequencer.state.getEventCount()).isZero();
+  }
+
+  @Test
+  void newViewStartsAtItsFirstWholeWindow() {
+    sequencer.timeMillis = START + 100;
+    sequencer.append(ANONYMOUS, 1, 0);
+    sequencer.setViews(createView(VIEW_ID, 1_000), createView(3, 300));
+    for (long offsetMillis : List.of(900, 1_050, 1_150, 1_450)) {
+      sequencer.timeMillis = START + offsetMillis;
+      sequencer.append(ANONYMOUS, 1, 0);
+    }
+
+    // Multiples of 300 fall at 200, 500, 800, 1,100 and 1,400 ms after START.
+    assertThat(sequencer.state.getWindows().getSlices())
+        .extracting(
+            slice -> slice.startMillis() - START,
+            slice -> slice.endMillis() - START,
+            slice -> slice.plan().views().size())
+        .containsExactly(
+            tuple(0L, 1_000L, 1),
+            tuple(1_000L, 1_100L, 1),
+            tuple(1_100L, 1_400L, 2),
+            tuple(1_400L, 1_700L, 2));
+  }
+
+  @Test
+  void expiredWindowsFreeTheirChunksAndKeepOffsets() {
+    sequencer.append(ANONYMOUS, 5, 0);
+    sequencer.advanceTo(START + 1_000);
+    long chunkId = sequencer.commitResult(VIEW_ID, START, 3, 5);
+    for (int second = 5; second <= 70; second += 5) {
+      sequencer.advanceTo(START + second * 1_000L);
+    }
+
+    assertThat(sequencer.state.isGarbage(chunkId)).isTrue();
+    assertThat(sequencer.getPublished(VIEW_ID).getFirst().parts().getFirst().baseOffset())
+        .isEqualTo(3);
+  }
+}
