@@ -43,8 +43,7 @@ public final class StatusApi {
   }
 
   public CompletableFuture<Response> drainNode(Request request) {
-    int nodeId =
-        Request.parseInt("the node id", request.getPathParameter(), 0, Integer.MAX_VALUE);
+    int nodeId = Request.parseInt("the node id", request.getPathParameter(), 0, Integer.MAX_VALUE);
     ClusterView cluster = node.getCluster();
     CatalogLookup.checkServing(cluster);
     if (cluster.membership().findByNodeId(nodeId).isEmpty()) {

@@ -3,6 +3,7 @@ package dev.spillway.server.http.protocol;
 import dev.spillway.server.api.ClientSecurity.Right;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -228,7 +229,10 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     state = State.DISCARDING;
     Response response = error.toResponse();
     server.recordResponse(routePath, response.status, System.nanoTime() - requestStartNanos);
-    var _ = ResponseSender.sendComplete(context.channel(), response, false);
+    SocketChannel channel = (SocketChannel) context.channel();
+    var _ =
+        ResponseSender.sendComplete(channel, response, false)
+            .addListener(_ -> channel.shutdownOutput());
     scheduleClose(context, LINGER_TIMEOUT);
   }
 

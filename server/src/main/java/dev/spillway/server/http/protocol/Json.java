@@ -8,8 +8,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.UncheckedIOException;
 import java.time.Instant;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
 import java.util.Arrays;
 
 /** The JSON conventions of the HTTP interface. */
@@ -19,8 +17,6 @@ public final class Json {
       JsonFactory.builder().recyclerPool(JsonRecyclerPools.newBoundedPool(32)).build();
 
   private static final ObjectMapper MAPPER = new ObjectMapper(FACTORY);
-  private static final DateTimeFormatter TIME_FORMAT =
-      new DateTimeFormatterBuilder().appendInstant(3).toFormatter();
 
   private Json() {}
 
@@ -54,8 +50,8 @@ public final class Json {
     return Arrays.copyOf(json, json.length - "]}".length());
   }
 
-  /** Returns ISO-8601 in UTC, always with milliseconds. */
+  /** Returns ISO-8601 in UTC, exactly as timestamps appear in result rows. */
   public static String formatTime(long epochMillis) {
-    return TIME_FORMAT.format(Instant.ofEpochMilli(epochMillis));
+    return Instant.ofEpochMilli(epochMillis).toString();
   }
 }

@@ -1,0 +1,199 @@
+package dev.spillway.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.spillway.server.http.protocol.HttpLimits;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.net.Socket;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class EventStreamTest extends EndpointFixture {
+  private static final String PATH = "/v1/views/sales/stream";
+  private static final String RAW_REQUEST = "GET " + PATH + " HTTP/1.0\r\n\r\n";
+
+  private static final class Subscriber {
+    private final BufferedReader reader;
+    private String lastEventId;
+
+    /** Returns once the stream has stated its position. */
+    Subscriber(InputStream stream) throws IOException {
+      reader = new BufferedReader(new InputStreamReader(stream, UTF_8));
+      lastEventId = readField("id: ");
+    }
+
+    JsonNode readEvent() throws IOException {
+      lastEventId = readField("id: ");
+      return JSON.readTree(readField("data: "));
+    }
+
+    String readFinalError() throws IOException {
+      assertThat(readField("event: ")).isEqualTo("error");
+      String code = JSON.readTree(readField("data: ")).path("error").asText();
+      assertThat(reader.lines()).containsExactly("");
+      return code;
+    }
+
+    private String readField(String prefix) throws IOException {
+      for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+        if (line.startsWith(prefix)) {
+          return line.substring(prefix.length());
+        }
+      }
+      throw new AssertionError("the stream ended before a line with " + prefix);
+    }
+  }
+
+  private Subscriber subscribe(String path, String... headers) throws Exception {
+    return new Subscriber(
+        client
+            .send(createRequest(path, headers).build(), HttpResponse.BodyHandlers.ofInputStream())
+            .body());
+  }
+
+  private static List<String> createRows(int count, int revenue) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> "{\"product\":" + i + ",\"country\":\"US\",\"revenue\":" + revenue + "}")
+        .toList();
+  }
+
+  private static void assertRows(JsonNode window, int count, int revenue) {
+    assertThat(window.path("rows").toString())
+        .isEqualTo("[" + String.join(",", createRows(count, revenue)) + "]");
+  }
+
+  @Test
+  void sendsEachNewWindowIncludingEmptyOnes() throws Exception {
+    node.results.publishWindow(createRows(1, 0));
+    Subscriber subscriber = subscribe(PATH);
+    for (int rowCount : List.of(3, 0, 20_000)) {
+      node.results.publishWindow(createRows(rowCount, 1));
+      assertRows(subscriber.readEvent(), rowCount, 1);
+    }
+  }
+
+  @Test
+  void resumesAfterTheLastEventEvenBeforeTheFirst() throws Exception {
+    Subscriber first = subscribe(PATH);
+    String initialId = first.lastEventId;
+    IntStream.range(0, 100).forEach(i -> node.results.publishWindow(createRows(2, i)));
+    first.readEvent();
+
+    assertRows(subscribe(PATH, "Last-Event-ID", initialId).readEvent(), 2, 0);
+    Subscriber resumed = subscribe(PATH + "?from=earliest", "Last-Event-ID", first.lastEventId);
+    for (int i = 1; i < 100; i++) {
+      assertRows(resumed.readEvent(), 2, i);
+    }
+  }
+
+  @Test
+  void positionAheadOfThisNodeWaitsForIt() throws Exception {
+    Subscriber subscriber =
+        subscribe(PATH + "?key.product=0&from=" + (FakeResults.ORIGIN_MILLIS + 2500));
+    IntStream.range(0, 3).forEach(i -> node.results.publishWindow(createRows(5, i)));
+    assertRows(subscriber.readEvent(), 1, 2);
+  }
+
+  @Test
+  void unusablePositionIsAnError() throws Exception {
+    String initialId = subscribe(PATH).lastEventId;
+    IntStream.range(0, 3).forEach(i -> node.results.publishWindow(createRows(1, i)));
+    node.results.expireWindows(2);
+    assertError(sendGet(PATH, "Last-Event-ID", initialId), 410, "expired", "2030-01-01T00:00:02Z");
+    assertError(
+        sendGet(PATH, "Last-Event-ID", "9" + initialId), 410, "view_dropped", "another view");
+    assertError(sendGet(PATH, "Last-Event-ID", "17"), 400, "invalid_request", "'17'");
+    assertRows(subscribe(PATH + "?from=earliest").readEvent(), 1, 2);
+  }
+
+  @Test
+  void gapInAnOpenStreamEndsItWithAnError() throws Exception {
+    Subscriber subscriber = subscribe(PATH);
+    synchronized (node.results) {
+      IntStream.range(0, 3).forEach(i -> node.results.publishWindow(createRows(1, i)));
+      node.results.expireWindows(1);
+    }
+    assertThat(subscriber.readFinalError()).isEqualTo("expired");
+  }
+
+  @Test
+  void droppedViewEndsTheStream() throws Exception {
+    Subscriber subscriber = subscribe(PATH);
+    node.results.dropView();
+    assertThat(subscriber.readFinalError()).isEqualTo("view_dropped");
+  }
+
+  @Test
+  void isolatedNodeEndsTheStream() throws Exception {
+    Subscriber subscriber = subscribe(PATH);
+    node.isServing = false;
+    assertThat(subscriber.readFinalError()).isEqualTo("unavailable");
+  }
+
+  @Test
+  void subscribersShareOneEncodingOfAWindow() throws Exception {
+    List<Subscriber> subscribers = new ArrayList<>();
+    for (int i = 0; i < 30; i++) {
+      subscribers.add(subscribe(PATH + "?key.product=" + i));
+    }
+    node.results.publishWindow(createRows(1000, 1));
+    for (int i = 0; i < 30; i++) {
+      assertThat(subscribers.get(i).readEvent().findValuesAsText("product"))
+          .containsExactly("" + i);
+    }
+    assertThat(node.results.getReadCount()).isEqualTo(1);
+  }
+
+  @Test
+  void stalledSubscriberBlocksNobodyAndContinuesInAnEvictedWindow() throws Exception {
+    restartEndpoint(SETTINGS.withWindowCacheBytes(4 << 20), TokenSecurity.OPEN);
+    try (Socket socket = sendRaw(RAW_REQUEST)) {
+      Subscriber stalled = new Subscriber(socket.getInputStream());
+      Subscriber healthy = subscribe(PATH);
+      for (int i = 0; i < 10; i++) {
+        node.results.publishWindow(createRows(30_000, i));
+        assertRows(healthy.readEvent(), 30_000, i);
+      }
+      assertThat(getMetric("spillway_http_window_cache_bytes")).isLessThanOrEqualTo(4 << 20);
+      assertThat(node.results.getReadCount()).isEqualTo(10);
+      for (int i = 0; i < 10; i++) {
+        assertRows(stalled.readEvent(), 30_000, i);
+      }
+      assertThat(node.results.getReadCount()).isGreaterThan(10);
+    }
+  }
+
+  @Test
+  void subscriberThatStaysStalledIsDisconnected() throws Exception {
+    restartEndpoint(
+        SETTINGS.withLimits(new HttpLimits(10, 1 << 20, Duration.ofMillis(500))),
+        TokenSecurity.OPEN);
+    try (Socket socket = sendRaw(RAW_REQUEST)) {
+      assertThat(new Subscriber(socket.getInputStream()).lastEventId).isNotEmpty();
+      node.results.publishWindow(createRows(50_000, 1));
+      await().until(() -> getMetric("spillway_http_stalled_clients_total") == 1);
+      assertThat(getMetric("spillway_http_subscribers")).isZero();
+    }
+  }
+
+  @Test
+  void systemStreamResumesInsideABatch() throws Exception {
+    node.results.publishDeadLetter("{\"offset\":0}");
+    String id = subscribe("/v1/views/dead_letters/stream").lastEventId;
+    node.results.publishDeadLetter("{\"offset\":1}");
+    Subscriber resumed = subscribe("/v1/views/dead_letters/stream", "Last-Event-ID", id);
+    assertThat(resumed.readEvent().findValuesAsText("offset")).containsExactly("1");
+    node.results.publishDeadLetter("{\"offset\":2}");
+    assertThat(resumed.readEvent().findValuesAsText("offset")).containsExactly("2");
+  }
+}

@@ -1,0 +1,131 @@
+package dev.spillway.server.http;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.log.ProducerBatch;
+import dev.spillway.log.state.AppendResult;
+import dev.spillway.log.state.ClusterSettings;
+import dev.spillway.log.state.Member;
+import dev.spillway.log.state.Membership;
+import dev.spillway.log.state.NodeAddresses;
+import dev.spillway.log.state.NodeReport;
+import dev.spillway.server.api.ClusterStatus;
+import dev.spillway.server.api.ClusterView;
+import dev.spillway.server.api.NodeService;
+import dev.spillway.sql.SqlPlanner;
+import dev.spillway.transport.Address;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** A node with the real SQL planner, which records appends and answers them as told. */
+final class FakeNode implements NodeService {
+  private static final SqlPlanner PLANNER = new SqlPlanner(FakeNode.class.getClassLoader());
+  private static final Catalog INITIAL_CATALOG =
+      PLANNER.apply(
+          Catalog.EMPTY,
+          """
+          CREATE TABLE events (product BIGINT, country STRING, amount DECIMAL(12, 2), t AS PROCTIME())
+            WITH ('format' = 'json');
+          CREATE TABLE logs (line STRING, t AS PROCTIME())
+            WITH ('format' = 'json', 'delivery' = 'at-least-once');
+          CREATE VIEW sales AS SELECT product, country, SUM(amount) AS revenue
+            FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(t), INTERVAL '1' SECOND))
+            GROUP BY window_start, window_end, product, country;
+          """);
+  private static final Address ADDRESS = new Address("127.0.0.1", 1);
+  private static final Member MEMBER =
+      new Member(4, 1, 1, new NodeAddresses(ADDRESS, ADDRESS, ADDRESS), true, false, 0);
+
+  final List<ProducerBatch> appended = new CopyOnWriteArrayList<>();
+  final FakeResults results = new FakeResults(INITIAL_CATALOG.findView("sales").orElseThrow().id());
+  volatile CompletableFuture<AppendResult> verdict =
+      completedFuture(
+          new AppendResult(AppendResult.Status.COMMITTED, 5, FakeResults.ORIGIN_MILLIS + 250, ""));
+  volatile boolean isServing = true;
+  volatile Catalog catalog = INITIAL_CATALOG;
+
+  @Override
+  public ClusterView getCluster() {
+    return new ClusterView(
+        4,
+        1,
+        isServing,
+        ClusterSettings.forNodeCount(1),
+        new Membership(1, List.of(MEMBER)),
+        catalog);
+  }
+
+  @Override
+  public Optional<String> getUnreadyReason() {
+    return isServing ? Optional.empty() : Optional.of("no leader");
+  }
+
+  @Override
+  public CompletableFuture<ClusterStatus> getStatus() {
+    ClusterStatus.NodeStatus node =
+        new ClusterStatus.NodeStatus(MEMBER, true, false, new NodeReport(12, true, 30, ""), 99);
+    return completedFuture(
+        new ClusterStatus(
+            4,
+            isServing ? 4 : -1,
+            FakeResults.ORIGIN_MILLIS,
+            true,
+            3,
+            12,
+            99,
+            2,
+            150,
+            List.of(node)));
+  }
+
+  @Override
+  public CompletableFuture<AppendResult> append(ProducerBatch batch) {
+    appended.add(batch);
+    return verdict;
+  }
+
+  @Override
+  public FakeResults getResults() {
+    return results;
+  }
+
+  @Override
+  public CompletableFuture<SqlResult> executeSql(String script) {
+    return supplyAsync(
+        () -> {
+          catalog = PLANNER.apply(catalog, script);
+          return new SqlResult(catalog, FakeResults.ORIGIN_MILLIS);
+        });
+  }
+
+  @Override
+  public CompletableFuture<String> explain(String viewNameOrSql) {
+    return supplyAsync(() -> PLANNER.explain(catalog, viewNameOrSql));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> drainNode(int nodeId) {
+    return completedFuture(false);
+  }
+
+  @Override
+  public OptionalLong allocateProducerId() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> putValues(Map<String, String> values) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Map<String, String>> getValues(String prefix) {
+    throw new UnsupportedOperationException();
+  }
+}

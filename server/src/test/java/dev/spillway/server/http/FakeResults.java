@@ -1,0 +1,127 @@
+package dev.spillway.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.spillway.server.api.ResultStreams;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+
+/** One view with 1 s windows from {@link #ORIGIN_MILLIS}, and one list of system stream rows. */
+final class FakeResults implements ResultStreams {
+  /** 2030-01-01T00:00:00Z. */
+  static final long ORIGIN_MILLIS = 1_893_456_000_000L;
+
+  private static final int SYSTEM_BATCH_ROWS = 3;
+
+  private record StoredWindow(Window window, List<ByteBuffer> batches) {}
+
+  private final int viewId;
+  private final TreeMap<Long, StoredWindow> windows = new TreeMap<>();
+  private final List<String> systemRows = new ArrayList<>();
+  private IntConsumer listener = _ -> {};
+  private WindowRange range = new WindowRange(ORIGIN_MILLIS, ORIGIN_MILLIS);
+  private boolean isDropped;
+  private int readCount;
+
+  FakeResults(int viewId) {
+    this.viewId = viewId;
+  }
+
+  /** Spreads the rows over two partitions. */
+  synchronized void publishWindow(List<String> rows) {
+    long start = range.endMillis();
+    int half = rows.size() / 2;
+    List<ByteBuffer> batches =
+        List.of(encode(0, rows.subList(0, half)), encode(0, rows.subList(half, rows.size())));
+    windows.put(
+        start, new StoredWindow(new Window(start, start + 1000, 7, 1, rows.size()), batches));
+    range = new WindowRange(range.startMillis(), start + 1000);
+    listener.accept(viewId);
+  }
+
+  synchronized void publishDeadLetter(String row) {
+    systemRows.add(row);
+    listener.accept(DEAD_LETTERS);
+  }
+
+  synchronized void expireWindows(int count) {
+    range = new WindowRange(range.startMillis() + 1000L * count, range.endMillis());
+    windows.headMap(range.startMillis()).clear();
+  }
+
+  synchronized void dropView() {
+    isDropped = true;
+  }
+
+  synchronized int getReadCount() {
+    return readCount;
+  }
+
+  private static ByteBuffer encode(long baseOffset, List<String> rows) {
+    SimpleRecord[] records =
+        rows.stream()
+            .map(row -> new SimpleRecord(row.getBytes(UTF_8)))
+            .toArray(SimpleRecord[]::new);
+    return MemoryRecords.withRecords(baseOffset, Compression.zstd().build(), records).buffer();
+  }
+
+  @Override
+  public synchronized CompletableFuture<OffsetRange> getOffsetRange(int streamId, int partition) {
+    return completedFuture(new OffsetRange(0, systemRows.size()));
+  }
+
+  @Override
+  public CompletableFuture<Optional<TimedOffset>> findOffset(
+      int streamId, int partition, long millis) {
+    return completedFuture(Optional.empty());
+  }
+
+  @Override
+  public synchronized CompletableFuture<FetchResult> fetch(
+      int streamId, int partition, long offset, int maxBytes) {
+    int start = (int) (offset - offset % SYSTEM_BATCH_ROWS);
+    List<String> rows =
+        offset >= systemRows.size()
+            ? List.of()
+            : systemRows.subList(start, Math.min(systemRows.size(), start + SYSTEM_BATCH_ROWS));
+    return completedFuture(
+        new FetchResult(new OffsetRange(0, systemRows.size()), encode(start, rows)));
+  }
+
+  @Override
+  public synchronized CompletableFuture<WindowPage> listWindows(
+      int id, long fromMillis, int limit) {
+    if (isDropped) {
+      return CompletableFuture.failedFuture(new NoSuchElementException());
+    }
+    List<Window> page =
+        windows.tailMap(fromMillis).values().stream()
+            .limit(limit)
+            .map(StoredWindow::window)
+            .toList();
+    return completedFuture(new WindowPage(range, page));
+  }
+
+  @Override
+  public synchronized CompletableFuture<List<ByteBuffer>> readWindow(int id, long startMillis) {
+    readCount++;
+    return windows.containsKey(startMillis)
+        ? completedFuture(windows.get(startMillis).batches())
+        : CompletableFuture.failedFuture(new NoSuchElementException());
+  }
+
+  @Override
+  public synchronized void addPublishListener(IntConsumer newListener) {
+    listener = newListener;
+  }
+}
