@@ -39,13 +39,13 @@ public final class SimulatedConnection implements Connection {
     SimulatedConnection serverEnd = new SimulatedConnection(time, network, server);
     clientEnd.peer = serverEnd;
     serverEnd.peer = clientEnd;
-    clientEnd.open();
     if (server.process.isAlive()) {
       serverEnd.closeOnKill();
       clientEnd.transmit(() -> serverEnd.listener = server.listenerFactory.apply(serverEnd));
     } else {
       serverEnd.transmit(clientEnd::notifyClosed);
     }
+    clientEnd.open();
     return clientEnd;
   }
 

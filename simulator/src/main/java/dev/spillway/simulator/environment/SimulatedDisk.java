@@ -15,6 +15,8 @@ import java.util.random.RandomGenerator;
  * old disk, mount an earlier {@link #copyDurableContent}.
  */
 public final class SimulatedDisk {
+  public static final long DEFAULT_CAPACITY_BYTES = 1L << 40;
+
   private final RandomGenerator random;
 
   /** Keyed by directory and name, joined by a slash. */
@@ -23,8 +25,16 @@ public final class SimulatedDisk {
   /** Files deleted since the last sync. A power loss may restore them. */
   private final Map<String, SimulatedFile> deletedFiles = new TreeMap<>();
 
-  private long capacityBytes = 1L << 40;
+  private Observer observer = new Observer() {};
+  private long capacityBytes = DEFAULT_CAPACITY_BYTES;
   private int operationsUntilPowerLoss = -1;
+
+  /** Sees what becomes durable and what is deleted. */
+  public interface Observer {
+    default void onSynced(String path, ByteBuffer bytes) {}
+
+    default void onDeleted(String path) {}
+  }
 
   public SimulatedDisk(RandomGenerator random) {
     this.random = random;
@@ -83,9 +93,8 @@ public final class SimulatedDisk {
     return copy;
   }
 
-  /** Returns whether {@code pattern} is in the synced content of a file that is not deleted. */
-  public boolean containsDurably(byte[] pattern) {
-    return files.values().stream().anyMatch(file -> file.containsDurably(pattern));
+  public void setObserver(Observer observer) {
+    this.observer = observer;
   }
 
   /** A write that would take the used bytes past {@code capacityBytes} fails. */
@@ -121,8 +130,9 @@ public final class SimulatedDisk {
     @Override
     public DiskFile open(String name) {
       checkAlive();
-      deletedFiles.remove(prefix + name);
-      return new OpenFile(this, files.computeIfAbsent(prefix + name, _ -> new SimulatedFile()));
+      String path = prefix + name;
+      deletedFiles.remove(path);
+      return new OpenFile(this, path, files.computeIfAbsent(path, _ -> new SimulatedFile()));
     }
 
     @Override
@@ -131,6 +141,7 @@ public final class SimulatedDisk {
       SimulatedFile file = files.remove(prefix + name);
       if (file != null) {
         deletedFiles.put(prefix + name, file);
+        observer.onDeleted(prefix + name);
       }
     }
 
@@ -156,10 +167,12 @@ public final class SimulatedDisk {
 
   private final class OpenFile implements DiskFile {
     private final Directory directory;
+    private final String path;
     private final SimulatedFile file;
     private boolean isClosed;
 
-    OpenFile(Directory directory, SimulatedFile file) {
+    OpenFile(Directory directory, String path, SimulatedFile file) {
+      this.path = path;
       this.directory = directory;
       this.file = file;
     }
@@ -194,7 +207,7 @@ public final class SimulatedDisk {
     public void sync() throws IOException {
       checkOpen();
       directory.beginOperation();
-      file.sync();
+      file.sync(bytes -> observer.onSynced(path, bytes));
       // The file system's journal commits a deletion with some later sync, not always the next.
       if (!deletedFiles.isEmpty() && random.nextInt(8) == 0) {
         deletedFiles.clear();

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** The content of one file: what the page cache holds, and what has reached the device. */
@@ -34,8 +35,12 @@ final class SimulatedFile {
     return ByteBuffer.wrap(Arrays.copyOfRange(cached.bytes, position, position + length));
   }
 
-  void sync() {
-    unsyncedRanges.forEach(range -> persist(range.position, range.length));
+  /** Passes each range that becomes durable to {@code observer}. */
+  void sync(Consumer<ByteBuffer> observer) {
+    for (Range range : unsyncedRanges) {
+      persist(range.position, range.length);
+      observer.accept(ByteBuffer.wrap(cached.bytes, range.position, range.length));
+    }
     unsyncedRanges.clear();
   }
 
@@ -56,10 +61,11 @@ final class SimulatedFile {
   }
 
   void flipBit(RandomGenerator random) {
-    sync();
     int position = random.nextInt(cached.size);
     cached.bytes[position] ^= (byte) (1 << random.nextInt(Byte.SIZE));
-    persist(position, 1);
+    if (position < durable.size) {
+      persist(position, 1);
+    }
   }
 
   /** Returns a file that holds only the synced content. */
@@ -68,18 +74,6 @@ final class SimulatedFile {
     copy.cached = durable.copy();
     copy.durable = durable.copy();
     return copy;
-  }
-
-  /** Returns whether the synced content contains the byte sequence {@code pattern}. */
-  boolean containsDurably(byte[] pattern) {
-    for (int start = durable.size - pattern.length; start >= 0; start--) {
-      if (durable.bytes[start] == pattern[0]
-          && Arrays.equals(
-              durable.bytes, start, start + pattern.length, pattern, 0, pattern.length)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private void persist(int position, int length) {

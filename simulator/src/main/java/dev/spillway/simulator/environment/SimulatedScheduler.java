@@ -56,6 +56,7 @@ final class SimulatedScheduler implements Scheduler {
     if (!process.isAlive()) {
       readyTasks.clear();
     } else if (!process.isPaused()) {
+      time.setRunningProcess(process);
       try {
         readyTasks.remove().run();
       } catch (RuntimeException | Error failure) {

@@ -2,6 +2,7 @@ package dev.spillway.simulator.environment;
 
 import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The single event queue of a simulation. Events run in order of time and, at equal times, in order
@@ -12,6 +13,7 @@ public final class VirtualTime {
   private long nowNanos;
   private long nextSequence;
   private long fingerprint;
+  private @Nullable SimulatedProcess runningProcess;
 
   private record Event(long timeNanos, long sequence, Runnable action)
       implements Comparable<Event> {
@@ -57,9 +59,19 @@ public final class VirtualTime {
       events.remove();
       nowNanos = event.timeNanos;
       addToFingerprint(nowNanos ^ event.sequence);
+      runningProcess = null;
       event.action.run();
     }
     return true;
+  }
+
+  /** Returns the process whose task is running, or null in an event of the simulator itself. */
+  public @Nullable SimulatedProcess getRunningProcess() {
+    return runningProcess;
+  }
+
+  void setRunningProcess(SimulatedProcess process) {
+    runningProcess = process;
   }
 
   void addToFingerprint(long value) {

@@ -1,0 +1,164 @@
+package dev.spillway.simulator;
+
+import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.log.state.ResultIndex;
+import dev.spillway.log.state.SequencerState;
+import dev.spillway.simulator.checker.Checker;
+import dev.spillway.simulator.checker.InvariantViolation;
+import dev.spillway.simulator.cluster.Cluster;
+import dev.spillway.simulator.cluster.FaultInjector;
+import dev.spillway.simulator.cluster.NodeProcess;
+import dev.spillway.simulator.cluster.Scenario;
+import dev.spillway.simulator.cluster.World;
+import dev.spillway.simulator.workload.Producer;
+import dev.spillway.simulator.workload.Schema;
+import dev.spillway.simulator.workload.Subscriber;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One deterministic run: form a cluster, load it under faults, heal it, and require that it
+ * finishes all work. A broken invariant or a stall throws {@link AssertionError}.
+ */
+public final class Simulation {
+  private static final long PROGRESS_TIMEOUT_MILLIS = 40_000;
+  private static final long POLL_MILLIS = 100;
+
+  private final World world;
+  private final Cluster cluster;
+  private final List<Producer> producers = new ArrayList<>();
+  private final List<Subscriber> subscribers = new ArrayList<>();
+
+  /** What a run did. Equal seeds give equal summaries. */
+  public record Summary(
+      long fingerprint,
+      long simulatedMillis,
+      long faultCount,
+      long batchCount,
+      long refusalCount,
+      long workerCount) {
+    static final Summary EMPTY = new Summary(0, 0, 0, 0, 0, 0);
+
+    Summary add(Summary other) {
+      return new Summary(
+          fingerprint ^ other.fingerprint,
+          simulatedMillis + other.simulatedMillis,
+          faultCount + other.faultCount,
+          batchCount + other.batchCount,
+          refusalCount + other.refusalCount,
+          workerCount + other.workerCount);
+    }
+  }
+
+  public Simulation(Scenario scenario) {
+    world = World.create(scenario);
+    cluster = new Cluster(world);
+  }
+
+  public static Summary runSeed(long seed) {
+    return new Simulation(Scenario.fromSeed(seed)).run(null);
+  }
+
+  /** Runs to the end. {@code logOutput} receives the faults and the log lines of all nodes. */
+  public Summary run(@Nullable Consumer<String> logOutput) {
+    FaultInjector faults = new FaultInjector(world, cluster);
+    SimulationLog.capture(
+        world,
+        logOutput,
+        () -> {
+          formCluster();
+          startClients();
+          faults.start();
+          runFor(world.scenario().loadMillis());
+          faults.heal();
+          producers.forEach(Producer::stop);
+          waitForCompletion();
+        });
+    return new Summary(
+        world.time().getFingerprint(),
+        TimeUnit.NANOSECONDS.toMillis(world.time().getNowNanos()),
+        faults.getFaultCount(),
+        producers.stream().mapToLong(Producer::getAcknowledgedCount).sum(),
+        producers.stream().mapToLong(Producer::getRefusalCount).sum(),
+        cluster.getStartedWorkerCount());
+  }
+
+  World getWorld() {
+    return world;
+  }
+
+  void formCluster() {
+    waitUntilResolved(cluster::findUnreadyReason);
+    waitUntilResolved(
+        () -> {
+          cluster.advanceCatalog(1);
+          return cluster.listNodes().stream()
+              .filter(node -> node.getLog().getState().getCatalogVersion() == 0)
+              .findAny()
+              .map(_ -> "the catalog is not deployed");
+        });
+  }
+
+  void startClients() {
+    for (int index = 0; index < world.scenario().producerCount(); index++) {
+      producers.add(new Producer(world, cluster, index));
+    }
+    for (ViewDefinition view : Schema.CATALOG_VERSIONS.get(1).views()) {
+      subscribers.add(new Subscriber(world, cluster, view.id()));
+    }
+    subscribers.add(new Subscriber(world, cluster, ResultIndex.DEAD_LETTERS));
+    producers.forEach(Producer::start);
+    subscribers.forEach(Subscriber::start);
+  }
+
+  void runFor(long millis) {
+    world.time().runUntil(world.history()::hasViolation, TimeUnit.MILLISECONDS.toNanos(millis));
+    world.history().throwIfViolated();
+  }
+
+  private void waitForCompletion() {
+    waitUntilResolved(() -> cluster.findUnreadyReason().or(this::findUnfinishedWork));
+    world.history().record(Checker::checkAtEnd);
+    world.history().throwIfViolated();
+  }
+
+  private Optional<String> findUnfinishedWork() {
+    if (!producers.stream().allMatch(Producer::isIdle)) {
+      return Optional.of("a batch is not acknowledged");
+    }
+    long lastArrivalMillis =
+        producers.stream().mapToLong(Producer::getLastArrivalMillis).max().orElse(0);
+    for (NodeProcess node : cluster.listNodes()) {
+      SequencerState state = node.getLog().getState();
+      if (state.getTimeMillis() <= lastArrivalMillis || !state.getWindows().getSlices().isEmpty()) {
+        return Optional.of("a window is not published on node " + node.getLog().getNodeId());
+      }
+      if (!state.getMembership().getMembers().stream().allMatch(member -> member.isActive())) {
+        return Optional.of("a member is fenced or still draining");
+      }
+      if (!subscribers.stream().allMatch(reader -> reader.hasCaughtUp(node, lastArrivalMillis))) {
+        return Optional.of("a published window cannot be read");
+      }
+    }
+    return Optional.empty();
+  }
+
+  private void waitUntilResolved(Supplier<Optional<String>> findProblem) {
+    for (long waitedMillis = 0; ; waitedMillis += POLL_MILLIS) {
+      Optional<String> problem = findProblem.get();
+      if (problem.isEmpty()) {
+        return;
+      }
+      if (waitedMillis >= PROGRESS_TIMEOUT_MILLIS) {
+        throw new InvariantViolation(
+            "Progress", "after %d ms without faults, %s", waitedMillis, problem.get());
+      }
+      runFor(POLL_MILLIS);
+    }
+  }
+}

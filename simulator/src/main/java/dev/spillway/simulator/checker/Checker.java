@@ -1,0 +1,42 @@
+package dev.spillway.simulator.checker;
+
+import dev.spillway.log.state.AppendResult;
+import dev.spillway.log.state.InputChunk;
+import dev.spillway.log.state.PublishedWindows;
+import dev.spillway.log.state.SequencerState;
+import dev.spillway.simulator.workload.Batch;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * Checks one invariant against its own record of what clients, nodes and disks did. Each method
+ * reports an event, and may throw {@link InvariantViolation}.
+ */
+public interface Checker {
+  /**
+   * A node has answered an append, whether or not the answer reaches the producer.
+   *
+   * @param isRetryOfCommitted whether the batch had been acknowledged before this attempt was sent
+   */
+  default void onAnswer(Batch batch, AppendResult answer, boolean isRetryOfCommitted) {}
+
+  /** A subscriber has read one partition of a published window from some node. */
+  default void onRowsRead(PublishedWindows window, int partition, List<String> rows) {}
+
+  default void onProcessStarted(int nodeId) {}
+
+  default void onInputCommitted(InputChunk chunk) {}
+
+  default void onPublished(PublishedWindows windows) {}
+
+  /** {@code isServing}: whether the node answers clients from {@code state}. */
+  default void onEntryApplied(int nodeId, SequencerState state, boolean isServing) {}
+
+  /** The position and limit of {@code bytes} are those of the synced range in its file. */
+  default void onSynced(int nodeId, String path, ByteBuffer bytes) {}
+
+  default void onDeleted(int nodeId, String path) {}
+
+  /** Every batch has been acknowledged or abandoned, and every window has been read. */
+  default void checkAtEnd() {}
+}

@@ -1,0 +1,87 @@
+package dev.spillway.simulator.checker;
+
+import dev.spillway.log.state.AppendResult;
+import dev.spillway.log.state.PublishedWindows;
+import dev.spillway.simulator.workload.Batch;
+import dev.spillway.simulator.workload.Batch.Event;
+import dev.spillway.simulator.workload.Schema;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * I3: the rows and receipt of each window equal those computed from the acknowledgements, and each
+ * malformed event is a dead letter.
+ */
+final class ExactResults implements Checker {
+  private final Set<Integer> acknowledgedIds = new HashSet<>();
+  private final TreeMap<Long, List<Event>> eventsByArrival = new TreeMap<>();
+  private final Map<PublishedWindows, Map<Integer, List<String>>> rowsByWindow =
+      new LinkedHashMap<>();
+
+  @Override
+  public void onAnswer(Batch batch, AppendResult answer, boolean isRetryOfCommitted) {
+    if (answer.isAcknowledged() && acknowledgedIds.add(batch.id())) {
+      eventsByArrival
+          .computeIfAbsent(answer.arrivalMillis(), _ -> new ArrayList<>())
+          .addAll(batch.events());
+    }
+  }
+
+  @Override
+  public void onRowsRead(PublishedWindows window, int partition, List<String> rows) {
+    rowsByWindow.computeIfAbsent(window, _ -> new TreeMap<>()).put(partition, rows);
+  }
+
+  @Override
+  public void checkAtEnd() {
+    long deadLetterCount = 0;
+    for (var entry : rowsByWindow.entrySet()) {
+      PublishedWindows window = entry.getKey();
+      List<String> rows =
+          entry.getValue().values().stream().flatMap(List::stream).sorted().toList();
+      List<Event> events = listEvents(window.startMillis(), window.getEndMillis());
+      if (window.outputId() < 0) {
+        checkEqual(window, "dead letter rows", (long) rows.size(), countMalformed(events));
+        deadLetterCount += rows.size();
+      } else {
+        checkEqual(window, "rows", rows, Schema.computeExpectedRows(window.outputName(), events));
+        checkEqual(window, "acknowledged count", window.acknowledgedCount(), (long) events.size());
+        checkEqual(window, "dead letter count", window.deadLetterCount(), countMalformed(events));
+      }
+    }
+    long expectedCount = countMalformed(listEvents(0, Long.MAX_VALUE));
+    if (deadLetterCount != expectedCount) {
+      throw new InvariantViolation(
+          "I3", "%d dead letters were published, expected %d", deadLetterCount, expectedCount);
+    }
+  }
+
+  private List<Event> listEvents(long startMillis, long endMillis) {
+    return eventsByArrival.subMap(startMillis, endMillis).values().stream()
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private static long countMalformed(List<Event> events) {
+    return events.stream().filter(Event::isMalformed).count();
+  }
+
+  private static void checkEqual(
+      PublishedWindows window, String subject, Object actual, Object expected) {
+    if (!actual.equals(expected)) {
+      throw new InvariantViolation(
+          "I3",
+          "window %d of %s has %s %s, expected %s",
+          window.startMillis(),
+          window.outputName(),
+          subject,
+          actual,
+          expected);
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package dev.spillway.simulator.checker;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hands each event to all checkers. It keeps the first violation instead of throwing it, because
+ * events come from callbacks of production code, which may swallow an exception.
+ */
+public final class History {
+  private final List<Checker> checkers;
+  private @Nullable InvariantViolation violation;
+
+  /** {@code copyCount} is the number of synced copies that an acknowledgement promises. */
+  public History(int copyCount) {
+    checkers =
+        List.of(
+            new DurableAcknowledgement(copyCount),
+            new SingleCommit(),
+            new ExactResults(),
+            new OrderedWindows(),
+            new RetainedInput(),
+            new HonestRefusal(),
+            new NoStaleState());
+  }
+
+  public void record(Consumer<Checker> event) {
+    try {
+      checkers.forEach(event);
+    } catch (InvariantViolation e) {
+      recordViolation(e);
+    }
+  }
+
+  public void recordViolation(InvariantViolation found) {
+    if (violation == null) {
+      violation = found;
+    }
+  }
+
+  public boolean hasViolation() {
+    return violation != null;
+  }
+
+  public void throwIfViolated() {
+    if (violation != null) {
+      throw violation;
+    }
+  }
+}

@@ -1,0 +1,10 @@
+package dev.spillway.simulator.checker;
+
+/** A broken promise. The message starts with the name of the invariant. */
+public final class InvariantViolation extends AssertionError {
+  private static final long serialVersionUID = 1;
+
+  public InvariantViolation(String invariant, String format, Object... arguments) {
+    super(invariant + ": " + format.formatted(arguments));
+  }
+}

@@ -1,0 +1,83 @@
+package dev.spillway.simulator.checker;
+
+import dev.spillway.log.state.AppendResult;
+import dev.spillway.log.state.PublishedWindows;
+import dev.spillway.simulator.workload.Batch;
+import dev.spillway.simulator.workload.Schema;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * I4: a view's windows are published once, in order, with none skipped and with contiguous offsets.
+ * A window is the same on every node, and so are its rows at every read.
+ */
+final class OrderedWindows implements Checker {
+  private final Map<Integer, TreeMap<Long, PublishedWindows>> windowsByOutput = new TreeMap<>();
+  private final Map<PublishedWindows.Part, List<String>> rowsByPart = new HashMap<>();
+  private long firstArrivalMillis = Long.MAX_VALUE;
+
+  @Override
+  public void onAnswer(Batch batch, AppendResult answer, boolean isRetryOfCommitted) {
+    if (answer.isAcknowledged()) {
+      firstArrivalMillis = Math.min(firstArrivalMillis, answer.arrivalMillis());
+    }
+  }
+
+  @Override
+  public void onPublished(PublishedWindows windows) {
+    PublishedWindows first =
+        windowsByOutput
+            .computeIfAbsent(windows.outputId(), _ -> new TreeMap<>())
+            .computeIfAbsent(windows.startMillis(), _ -> windows);
+    if (!first.equals(windows)) {
+      throw new InvariantViolation("I4", "published %s and then %s", first, windows);
+    }
+    if (windows.publishedMillis() < windows.getEndMillis()) {
+      throw new InvariantViolation("I4", "published before its end: %s", windows);
+    }
+  }
+
+  @Override
+  public void onRowsRead(PublishedWindows window, int partition, List<String> rows) {
+    onPublished(window);
+    PublishedWindows.Part part = window.parts().get(partition);
+    List<String> firstRows = rowsByPart.computeIfAbsent(part, _ -> rows);
+    if (rows.size() != part.rowCount() || !rows.equals(firstRows)) {
+      throw new InvariantViolation("I4", "%s read as %s and as %s", part, firstRows, rows);
+    }
+  }
+
+  @Override
+  public void checkAtEnd() {
+    windowsByOutput.forEach(
+        (outputId, windows) -> {
+          PublishedWindows first = windows.firstEntry().getValue();
+          if (Schema.CATALOG.findView(outputId).isPresent()
+              && first.startMillis() > firstArrivalMillis) {
+            throw new InvariantViolation("I4", "the windows before %s were skipped", first);
+          }
+          PublishedWindows previous = null;
+          for (PublishedWindows current : windows.values()) {
+            if (previous != null) {
+              checkSuccessor(previous, current);
+            }
+            previous = current;
+          }
+        });
+  }
+
+  private static void checkSuccessor(PublishedWindows previous, PublishedWindows current) {
+    // Windows without dead letters do not appear in that stream.
+    boolean isNext = current.outputId() < 0 || current.startMillis() == previous.getEndMillis();
+    isNext &= current.publishedMillis() >= previous.publishedMillis();
+    for (int partition = 0; partition < current.parts().size(); partition++) {
+      long expectedOffset = previous.parts().get(partition).getEndOffset();
+      isNext &= current.parts().get(partition).baseOffset() == expectedOffset;
+    }
+    if (!isNext) {
+      throw new InvariantViolation("I4", "%s does not follow %s", current, previous);
+    }
+  }
+}

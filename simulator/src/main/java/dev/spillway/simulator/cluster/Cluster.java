@@ -1,0 +1,138 @@
+package dev.spillway.simulator.cluster;
+
+import dev.spillway.log.LogConfig;
+import dev.spillway.log.state.ClusterSettings;
+import dev.spillway.log.state.Command;
+import dev.spillway.log.state.NodeAddresses;
+import dev.spillway.simulator.workload.Schema;
+import dev.spillway.transport.Address;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** The machines of a run, their supervisor, and the operator's commands. */
+public final class Cluster {
+  public static final int PARTITION_COUNT = 2;
+  static final long RESERVED_DISK_BYTES = 1 << 20;
+
+  private final World world;
+  private final WorkerHosts workerHosts;
+  private final Map<Integer, Address> seeds = new TreeMap<>();
+  private final List<Machine> machines = new ArrayList<>();
+  private int nextNodeId;
+
+  public Cluster(World world) {
+    this.world = world;
+    workerHosts = new WorkerHosts(world);
+    for (int nodeId = 0; nodeId < world.scenario().nodeCount(); nodeId++) {
+      seeds.put(nodeId, getAddress(nodeId));
+    }
+    seeds.keySet().forEach(_ -> addMachine());
+  }
+
+  /** Returns the machines that have not left the cluster. */
+  public List<Machine> getMachines() {
+    return machines;
+  }
+
+  /** Returns the processes that have not exited. */
+  public List<NodeProcess> listNodes() {
+    return machines.stream().flatMap(machine -> machine.findNode().stream()).toList();
+  }
+
+  /** Returns why some node's readiness probe fails. */
+  public Optional<String> findUnreadyReason() {
+    for (Machine machine : machines) {
+      NodeProcess node = machine.findNode().orElse(null);
+      Optional<String> reason =
+          node == null || node.getProcess().isPaused()
+              ? Optional.of("the process is not running")
+              : node.getLog().getUnreadyReason();
+      if (reason.isPresent()) {
+        return Optional.of(machine + " is not ready: " + reason.get());
+      }
+    }
+    return Optional.empty();
+  }
+
+  public int getStartedWorkerCount() {
+    return workerHosts.getStartedCount();
+  }
+
+  /** Submits the catalog version that follows the one that a random node has. */
+  public void advanceCatalog(int maxVersion) {
+    world
+        .pick(machines)
+        .findNode()
+        .ifPresent(
+            node -> {
+              int version = (int) node.getLog().getState().getCatalogVersion();
+              if (version < Math.min(maxVersion, Schema.CATALOG_VERSIONS.size())) {
+                submit(
+                    node, new Command.UpdateCatalog(version, Schema.CATALOG_VERSIONS.get(version)));
+              }
+            });
+  }
+
+  void submit(NodeProcess node, Command command) {
+    node.call(log -> log.submit(command), _ -> {});
+  }
+
+  void addMachine() {
+    Machine machine = new Machine(world, nextNodeId++);
+    machines.add(machine);
+    world.runAfter(0, 100, () -> startNode(machine));
+  }
+
+  WorkerHosts getWorkerHosts() {
+    return workerHosts;
+  }
+
+  private void startNode(Machine machine) {
+    if (!machines.contains(machine)) {
+      return;
+    }
+    world.trace("start", machine);
+    NodeProcess node = new NodeProcess(world, machine, createConfig(machine), workerHosts);
+    machine.setNode(node);
+    node.getProcess()
+        .addExitListener(
+            _ -> {
+              world.trace("exit", machine);
+              world.runAfter(1, world.pick(List.of(50, 1000, 4000)), () -> startNode(machine));
+            });
+    var _ =
+        node.getLog()
+            .getRemoval()
+            .thenRun(
+                () -> {
+                  world.trace("leave", machine);
+                  machines.remove(machine);
+                  world.runAfter(0, 0, node.getProcess()::kill);
+                });
+    node.start();
+  }
+
+  private LogConfig createConfig(Machine machine) {
+    Scenario scenario = world.scenario();
+    Address address = getAddress(machine.getNodeId());
+    long retentionMillis = Duration.ofDays(1).toMillis();
+    return new LogConfig(
+        machine.getNodeId(),
+        new NodeAddresses(address, address, address),
+        seeds,
+        new ClusterSettings(scenario.keyGroupCount(), PARTITION_COUNT, retentionMillis, 1L << 30),
+        LogConfig.Timing.DEFAULT,
+        RESERVED_DISK_BYTES,
+        scenario.segmentBytes(),
+        scenario.snapshotInterval(),
+        false);
+  }
+
+  private static Address getAddress(int nodeId) {
+    return new Address("node-" + nodeId, 1);
+  }
+}

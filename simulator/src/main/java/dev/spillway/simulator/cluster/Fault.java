@@ -1,0 +1,31 @@
+package dev.spillway.simulator.cluster;
+
+/** The faults and operator actions that {@link FaultInjector} draws from. */
+public enum Fault {
+  KILL_NODE,
+  /** Power loss of one machine, at once or in the middle of a disk operation. */
+  CUT_POWER,
+  CUT_ALL_POWER,
+  PAUSE_NODE,
+  /** Cuts one node off in one or both directions. */
+  ISOLATE_NODE,
+  /** Blocks random directed links. */
+  PARTITION,
+  /** Reports a closed connection from a node that is alive. */
+  FALSE_DISCONNECT,
+  /** Steps one node's wall clock by up to an hour. */
+  STEP_CLOCK,
+  EMPTY_DISK,
+  OLD_DISK,
+  FLIP_BITS,
+  FILL_DISK,
+  /** Kills a worker or a resident executor, or cuts its power. */
+  KILL_WORKER,
+  /** Pauses a worker, which later answers tasks that have been reassigned. */
+  PAUSE_WORKER,
+  KILL_LAUNCHER,
+  ADD_NODE,
+  DRAIN_NODE,
+  /** Creates or drops a view. */
+  CHANGE_CATALOG
+}

@@ -1,0 +1,248 @@
+package dev.spillway.simulator.cluster;
+
+import dev.spillway.log.state.Command;
+import dev.spillway.simulator.environment.NetworkConditions;
+import dev.spillway.simulator.environment.SimulatedDisk;
+import dev.spillway.simulator.environment.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * Injects random faults inside the fault model. Any number of processes and links may fail at once.
+ * At most one disk is old, empty or damaged until the cluster is ready again, and at most one clock
+ * is ever far off.
+ */
+public final class FaultInjector {
+  private static final int MIN_REDUNDANT_NODE_COUNT = 3;
+  private static final int MAX_ADDED_NODE_COUNT = 2;
+  private static final long HOUR_MILLIS = 3_600_000;
+
+  private final World world;
+  private final Cluster cluster;
+  private final RandomGenerator random;
+  private final List<Fault> faults;
+  private final Machine wrongClockMachine;
+  private final Map<Integer, SimulatedDisk> backups = new HashMap<>();
+
+  /** The undo actions of the faults that are in effect. */
+  private final List<Runnable> repairs = new ArrayList<>();
+
+  private boolean isActive;
+  private boolean isDiskRecovering;
+  private int addedCount;
+  private int drainCount;
+  private int faultCount;
+
+  public FaultInjector(World world, Cluster cluster) {
+    this.world = world;
+    this.cluster = cluster;
+    random = world.random();
+    faults = world.scenario().faults().stream().sorted().toList();
+    wrongClockMachine = world.pick(cluster.getMachines());
+  }
+
+  public void start() {
+    isActive = true;
+    world.network().setConditions(world.scenario().network());
+    cluster.getMachines().forEach(this::takeBackup);
+    scheduleNextFault();
+  }
+
+  /** Ends every fault. Nodes that have exited restart by themselves. */
+  public void heal() {
+    world.trace("heal", "all");
+    isActive = false;
+    world.network().setConditions(NetworkConditions.RELIABLE);
+    repairs.forEach(Runnable::run);
+    repairs.clear();
+  }
+
+  public int getFaultCount() {
+    return faultCount;
+  }
+
+  private void scheduleNextFault() {
+    world.runAfter(
+        0,
+        2L * world.scenario().faultIntervalMillis(),
+        () -> {
+          if (isActive && !faults.isEmpty()) {
+            inject(world.pick(faults), pickMachine());
+            scheduleNextFault();
+          }
+        });
+  }
+
+  /** Half of the faults hit the leader, whose failure is the hardest. */
+  private Machine pickMachine() {
+    Machine machine = world.pick(cluster.getMachines());
+    int leaderId = machine.findNode().map(node -> node.getLog().getLeaderId()).orElse(-1);
+    boolean targetsLeader = random.nextBoolean();
+    return cluster.getMachines().stream()
+        .filter(candidate -> targetsLeader && candidate.getNodeId() == leaderId)
+        .findAny()
+        .orElse(machine);
+  }
+
+  private void inject(Fault fault, Machine machine) {
+    world.trace(fault.name(), machine);
+    faultCount++;
+    isDiskRecovering &= cluster.findUnreadyReason().isPresent();
+    switch (fault) {
+      case KILL_NODE -> applyToProcess(machine, SimulatedProcess::kill);
+      case CUT_POWER -> cutPower(machine);
+      case CUT_ALL_POWER -> cluster.getMachines().forEach(this::cutPower);
+      case PAUSE_NODE -> applyToProcess(machine, this::pause);
+      case ISOLATE_NODE -> isolate(machine.getNodeId());
+      case PARTITION -> partition();
+      case FALSE_DISCONNECT -> world.network().sendDisconnectHint(pickNodeId(), pickNodeId());
+      case STEP_CLOCK -> stepClock();
+      case EMPTY_DISK, OLD_DISK, FLIP_BITS -> damageDisk(fault, machine);
+      case FILL_DISK -> fillDisk(machine.getDisk());
+      case KILL_WORKER -> applyToWorker(this::endProcess);
+      case PAUSE_WORKER -> applyToWorker(this::pause);
+      case KILL_LAUNCHER ->
+          machine.findNode().map(NodeProcess::findLauncher).ifPresent(this::endProcess);
+      case ADD_NODE -> addNode();
+      case DRAIN_NODE -> drainNode(machine);
+      case CHANGE_CATALOG -> cluster.advanceCatalog(Integer.MAX_VALUE);
+    }
+  }
+
+  private void cutPower(Machine machine) {
+    SimulatedDisk disk = machine.getDisk();
+    if (machine.findNode().isEmpty()) {
+      disk.losePower();
+    } else if (random.nextBoolean()) {
+      applyToProcess(machine, SimulatedProcess::cutPower);
+    } else {
+      disk.cutPowerAfterOperations(random.nextInt(8));
+      repairs.add(disk::cancelPowerCut);
+    }
+  }
+
+  private void endProcess(SimulatedProcess process) {
+    if (random.nextBoolean()) {
+      process.kill();
+    } else {
+      process.cutPower();
+    }
+  }
+
+  private void pause(SimulatedProcess process) {
+    process.pause();
+    repairLater(process::resume);
+  }
+
+  private void isolate(int nodeId) {
+    int directions = random.nextInt(1, 4);
+    for (Machine peer : cluster.getMachines()) {
+      if (peer.getNodeId() != nodeId && (directions & 1) != 0) {
+        world.network().blockLink(nodeId, peer.getNodeId());
+      }
+      if (peer.getNodeId() != nodeId && (directions & 2) != 0) {
+        world.network().blockLink(peer.getNodeId(), nodeId);
+      }
+    }
+    repairLater(world.network()::healPartitions);
+  }
+
+  private void partition() {
+    double blockedShare = random.nextDouble(0.1, 0.7);
+    for (Machine sender : cluster.getMachines()) {
+      for (Machine receiver : cluster.getMachines()) {
+        if (!sender.equals(receiver) && random.nextDouble() < blockedShare) {
+          world.network().blockLink(sender.getNodeId(), receiver.getNodeId());
+        }
+      }
+    }
+    repairLater(world.network()::healPartitions);
+  }
+
+  /** With fewer than three clocks no majority can outvote a wrong one, so the step is small. */
+  private void stepClock() {
+    boolean isLarge =
+        world.scenario().nodeCount() >= MIN_REDUNDANT_NODE_COUNT && random.nextBoolean();
+    long maxSkewMillis = isLarge ? HOUR_MILLIS : 2000;
+    wrongClockMachine.getClock().setSkewMillis(random.nextLong(-maxSkewMillis, maxSkewMillis));
+    repairs.add(() -> wrongClockMachine.getClock().setSkewMillis(0));
+  }
+
+  private void damageDisk(Fault fault, Machine machine) {
+    if (isDiskRecovering || world.scenario().nodeCount() < MIN_REDUNDANT_NODE_COUNT) {
+      return;
+    }
+    world.trace("disk fault takes effect on", machine);
+    isDiskRecovering = true;
+    applyToProcess(machine, this::endProcess);
+    SimulatedDisk backup = backups.get(machine.getNodeId());
+    takeBackup(machine);
+    if (fault == Fault.FLIP_BITS) {
+      random.ints(random.nextInt(1, 20)).forEach(_ -> machine.getDisk().flipBit());
+    } else {
+      boolean isOld = fault == Fault.OLD_DISK && backup != null;
+      machine.replaceDisk(isOld ? backup : new SimulatedDisk(random));
+    }
+  }
+
+  private void takeBackup(Machine machine) {
+    if (faults.contains(Fault.OLD_DISK)) {
+      backups.put(machine.getNodeId(), machine.getDisk().copyDurableContent());
+    }
+  }
+
+  /** Leaves either nothing, or less than the space that is reserved for results and Raft. */
+  private void fillDisk(SimulatedDisk disk) {
+    long freeBytes = random.nextBoolean() ? 0 : random.nextLong(Cluster.RESERVED_DISK_BYTES);
+    disk.setCapacityBytes(disk.getUsedBytes() + freeBytes);
+    repairLater(() -> disk.setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES));
+  }
+
+  private void addNode() {
+    if (addedCount < MAX_ADDED_NODE_COUNT) {
+      addedCount++;
+      cluster.addMachine();
+    }
+  }
+
+  /** Never leaves fewer nodes than the cluster's promised copies and the disk faults need. */
+  private void drainNode(Machine machine) {
+    int nodeCount = world.scenario().nodeCount();
+    int minNodeCount = Math.min(nodeCount, MIN_REDUNDANT_NODE_COUNT);
+    long joinedCount =
+        cluster.listNodes().stream()
+            .filter(node -> node.getLog().getNodeId() >= nodeCount && node.isServing())
+            .count();
+    if (nodeCount + joinedCount - drainCount > minNodeCount) {
+      drainCount++;
+      world
+          .pick(cluster.getMachines())
+          .findNode()
+          .ifPresent(node -> cluster.submit(node, new Command.Drain(machine.getNodeId())));
+    }
+  }
+
+  private int pickNodeId() {
+    return pickMachine().getNodeId();
+  }
+
+  private static void applyToProcess(Machine machine, Consumer<SimulatedProcess> action) {
+    machine.findNode().map(NodeProcess::getProcess).ifPresent(action);
+  }
+
+  private void applyToWorker(Consumer<SimulatedProcess> action) {
+    List<SimulatedProcess> workers = cluster.getWorkerHosts().getProcesses();
+    if (!workers.isEmpty()) {
+      action.accept(world.pick(workers));
+    }
+  }
+
+  private void repairLater(Runnable repair) {
+    repairs.add(repair);
+    world.runAfter(10, world.pick(List.of(300, 1500, 5000)), repair);
+  }
+}

@@ -1,0 +1,70 @@
+package dev.spillway.simulator.cluster;
+
+import dev.spillway.simulator.environment.SimulatedClock;
+import dev.spillway.simulator.environment.SimulatedDisk;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The host of one node: a clock and a disk, which outlive the node's process. */
+public final class Machine {
+  private final World world;
+  private final int nodeId;
+  private final SimulatedClock clock;
+  private SimulatedDisk disk;
+  private @Nullable NodeProcess node;
+
+  Machine(World world, int nodeId) {
+    this.world = world;
+    this.nodeId = nodeId;
+    clock = new SimulatedClock(world.time(), world.random().nextLong(-(1L << 50), 1L << 50));
+    clock.setSkewMillis(world.random().nextInt(-20, 21));
+    disk = observe(new SimulatedDisk(world.random()));
+  }
+
+  public int getNodeId() {
+    return nodeId;
+  }
+
+  /** Returns the node's process, unless it has exited. It may be paused. */
+  public Optional<NodeProcess> findNode() {
+    return Optional.ofNullable(node).filter(current -> current.getProcess().isAlive());
+  }
+
+  SimulatedClock getClock() {
+    return clock;
+  }
+
+  SimulatedDisk getDisk() {
+    return disk;
+  }
+
+  void replaceDisk(SimulatedDisk replacement) {
+    disk = observe(replacement);
+  }
+
+  void setNode(NodeProcess started) {
+    node = started;
+  }
+
+  @Override
+  public String toString() {
+    return "node " + nodeId;
+  }
+
+  private SimulatedDisk observe(SimulatedDisk observed) {
+    observed.setObserver(
+        new SimulatedDisk.Observer() {
+          @Override
+          public void onSynced(String path, ByteBuffer bytes) {
+            world.history().record(checker -> checker.onSynced(nodeId, path, bytes));
+          }
+
+          @Override
+          public void onDeleted(String path) {
+            world.history().record(checker -> checker.onDeleted(nodeId, path));
+          }
+        });
+    return observed;
+  }
+}

@@ -1,0 +1,190 @@
+package dev.spillway.simulator.cluster;
+
+import dev.spillway.dataflow.Dataflow;
+import dev.spillway.dataflow.routing.Router;
+import dev.spillway.dataflow.routing.RouterConfig;
+import dev.spillway.log.LogConfig;
+import dev.spillway.log.LogEnvironment;
+import dev.spillway.log.LogListener;
+import dev.spillway.log.ReplicatedLog;
+import dev.spillway.log.state.CoverUnit;
+import dev.spillway.log.state.InputChunk;
+import dev.spillway.log.state.PublishedWindows;
+import dev.spillway.log.state.Slice;
+import dev.spillway.simulator.environment.DelayDistribution;
+import dev.spillway.simulator.environment.SimulatedConnection.Side;
+import dev.spillway.simulator.environment.SimulatedProcess;
+import dev.spillway.transport.PeerNetwork;
+import dev.spillway.transport.Scheduler;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a node: the production log, router and dataflow on simulated threads. */
+public final class NodeProcess {
+  private static final DelayDistribution LOOP_DELAY = DelayDistribution.uniform(0, 50_000);
+  private static final DelayDistribution COMPUTE_DELAY = DelayDistribution.uniform(0, 1_000_000);
+
+  private final World world;
+  private final int nodeId;
+  private final WorkerHosts workerHosts;
+  private final SimulatedProcess process;
+  private final Scheduler mainLoop;
+  private final ReplicatedLog log;
+  private final Router router;
+  private final Dataflow dataflow;
+  private long residentId;
+  private @Nullable SimulatedProcess resident;
+  private @Nullable SimulatedProcess launcher;
+
+  NodeProcess(World world, Machine machine, LogConfig config, WorkerHosts workerHosts) {
+    this.world = world;
+    this.workerHosts = workerHosts;
+    nodeId = machine.getNodeId();
+    process = world.createProcess(machine.toString());
+    mainLoop = process.createScheduler(LOOP_DELAY);
+    PeerNetwork network = world.network().attachNode(nodeId, process);
+    PrometheusRegistry registry = new PrometheusRegistry();
+    log = new ReplicatedLog(config, createLogEnvironment(machine, network, registry));
+    RouterConfig routerConfig =
+        RouterConfig.forNodeCores(1)
+            .withWarmUpMillis(0)
+            .withForcedWorkers(world.scenario().forcedWorkerCount());
+    router =
+        new Router(routerConfig, log, machine.getClock(), mainLoop, registry, this::killResident);
+    Dataflow.Environment environment =
+        new Dataflow.Environment(
+            log,
+            router,
+            network,
+            machine.getClock(),
+            mainLoop,
+            process.createScheduler(COMPUTE_DELAY),
+            NodeProcess.class.getClassLoader());
+    dataflow = new Dataflow(world.scenario().dataflow(), environment, registry);
+  }
+
+  public ReplicatedLog getLog() {
+    return log;
+  }
+
+  public boolean isServing() {
+    return !process.isPaused() && log.isServing();
+  }
+
+  /** Makes a client's request on the main loop. A request that fails gets no answer. */
+  public <T> void call(
+      Function<ReplicatedLog, CompletableFuture<T>> request, Consumer<T> onAnswer) {
+    mainLoop.execute(
+        () -> {
+          var _ =
+              request
+                  .apply(log)
+                  .thenAccept(
+                      answer -> {
+                        if (process.isAlive()) {
+                          world.time().schedule(0, () -> onAnswer.accept(answer));
+                        }
+                      });
+        });
+  }
+
+  void start() {
+    world.history().record(checker -> checker.onProcessStarted(nodeId));
+    log.addListener(new HistoryRecorder());
+    mainLoop.execute(
+        () -> {
+          router.start();
+          dataflow.start();
+          try {
+            log.start();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+          startResident();
+          startLauncher();
+        });
+  }
+
+  SimulatedProcess getProcess() {
+    return process;
+  }
+
+  Router getRouter() {
+    return router;
+  }
+
+  Side getWorkerSide() {
+    return new Side(process, mainLoop, router::acceptWorker);
+  }
+
+  Side getLauncherSide() {
+    return new Side(process, mainLoop, router::acceptLauncher);
+  }
+
+  @Nullable SimulatedProcess findLauncher() {
+    return launcher;
+  }
+
+  private LogEnvironment createLogEnvironment(
+      Machine machine, PeerNetwork network, PrometheusRegistry registry) {
+    DelayDistribution diskDelay = world.scenario().diskDelay();
+    return new LogEnvironment(
+        machine.getClock(),
+        network,
+        new SplittableRandom(world.random().nextLong()),
+        mainLoop,
+        process.createScheduler(
+            LOOP_DELAY.withStalls(diskDelay.stallProbability() / 10, diskDelay.maxStallNanos())),
+        process.createScheduler(diskDelay),
+        process.createScheduler(diskDelay),
+        process.createScheduler(diskDelay),
+        machine.getDisk().mount(process, "consensus"),
+        machine.getDisk().mount(process, "chunks"),
+        registry);
+  }
+
+  private void startResident() {
+    resident = workerHosts.startWorker(this, --residentId, true);
+    restartOnExit(resident, this::startResident);
+  }
+
+  private void killResident(long workerId) {
+    if (resident != null && workerId == residentId) {
+      resident.kill();
+    }
+  }
+
+  private void startLauncher() {
+    launcher = SimulatedLauncher.start(world, this, workerHosts);
+    restartOnExit(launcher, this::startLauncher);
+  }
+
+  private void restartOnExit(SimulatedProcess child, Runnable restart) {
+    process.addExitListener(_ -> child.kill());
+    child.addExitListener(_ -> world.runAfter(10, 500, () -> mainLoop.execute(restart)));
+  }
+
+  private final class HistoryRecorder implements LogListener {
+    @Override
+    public void onInputCommitted(Slice slice, CoverUnit unit, InputChunk chunk) {
+      world.history().record(checker -> checker.onInputCommitted(chunk));
+    }
+
+    @Override
+    public void onPublished(int streamId, PublishedWindows windows) {
+      world.history().record(checker -> checker.onPublished(windows));
+    }
+
+    @Override
+    public void onEntryApplied() {
+      boolean isServing = log.isServing();
+      world.history().record(checker -> checker.onEntryApplied(nodeId, log.getState(), isServing));
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package dev.spillway.simulator.cluster;
+
+import dev.spillway.dataflow.DataflowConfig;
+import dev.spillway.simulator.environment.DelayDistribution;
+import dev.spillway.simulator.environment.NetworkConditions;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
+/**
+ * The shape of one run. Each seed enables a random subset of the faults, because a fault that is
+ * always on can hide the bugs that need its absence.
+ *
+ * @param taskCpuNanos the CPU time that a worker reports for a task, which drives the scaler
+ * @param forcedWorkerCount workers per router that run whatever the load, or 0
+ * @param network the conditions until the faults heal
+ * @param loadMillis how long producers create batches and faults are injected
+ */
+public record Scenario(
+    long seed,
+    int nodeCount,
+    int keyGroupCount,
+    int producerCount,
+    int batchIntervalMillis,
+    long taskCpuNanos,
+    int forcedWorkerCount,
+    int segmentBytes,
+    int snapshotInterval,
+    DataflowConfig dataflow,
+    NetworkConditions network,
+    DelayDistribution diskDelay,
+    Set<Fault> faults,
+    int faultIntervalMillis,
+    int loadMillis) {
+  private static final long MILLISECOND = 1_000_000;
+
+  public static Scenario fromSeed(long seed) {
+    RandomGenerator random = new SplittableRandom(seed);
+    int nodeCount = pick(random, List.of(1, 2, 3, 3, 3, 3, 4, 4, 5, 5, 5, 6, 8));
+    Set<Fault> faults = EnumSet.allOf(Fault.class);
+    double faultShare = pick(random, List.of(0.2, 0.5, 1.0));
+    faults.removeIf(_ -> random.nextDouble() > faultShare);
+    return new Scenario(
+        seed,
+        nodeCount,
+        pick(random, List.of(1, 3, nodeCount)),
+        random.nextInt(2, 5),
+        pick(random, List.of(40, 100, 400)),
+        pick(random, List.of(100_000L, 10 * MILLISECOND, 60 * MILLISECOND)),
+        pick(random, List.of(0, 0, 2)),
+        pick(random, List.of(2 << 10, 16 << 10, 1 << 20)),
+        pick(random, List.of(32, 128, 8192)),
+        new DataflowConfig(
+            pick(random, List.of(1000L, 30_000L)),
+            1L << 30,
+            pick(random, List.of(8L, 1_000_000L, 1_000_000L)),
+            pick(random, List.of(128, 1 << 20, 1 << 20)),
+            0),
+        pickNetwork(random),
+        DelayDistribution.uniform(100_000, pick(random, List.of(1, 5)) * MILLISECOND)
+            .withStalls(pick(random, List.of(0.0, 0.002)), 400 * MILLISECOND),
+        faults,
+        pick(random, List.of(150, 500, 1500)),
+        random.nextInt(2000, 6000));
+  }
+
+  static <T> T pick(RandomGenerator random, List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+
+  private static NetworkConditions pickNetwork(RandomGenerator random) {
+    return new NetworkConditions(
+        DelayDistribution.uniform(100_000, pick(random, List.of(1, 1, 10)) * MILLISECOND)
+            .withStalls(pick(random, List.of(0.0, 0.001)), 300 * MILLISECOND),
+        pick(random, List.of(0.0, 0.0, 0.01, 0.1)),
+        pick(random, List.of(0.0, 0.05)),
+        pick(random, List.of(0.0, 0.02, 0.2)),
+        pick(random, List.of(10, 100, 2000)) * MILLISECOND);
+  }
+}

@@ -1,0 +1,100 @@
+package dev.spillway.simulator.cluster;
+
+import dev.spillway.simulator.environment.DelayDistribution;
+import dev.spillway.simulator.environment.SimulatedConnection;
+import dev.spillway.simulator.environment.SimulatedConnection.Side;
+import dev.spillway.simulator.environment.SimulatedProcess;
+import dev.spillway.transport.Connection;
+import dev.spillway.transport.ConnectionListener;
+import dev.spillway.transport.Scheduler;
+import dev.spillway.worker.protocol.LauncherReport;
+import dev.spillway.worker.protocol.LauncherRequest;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Speaks the launcher protocol to one node's router, and starts simulated workers for it. */
+final class SimulatedLauncher implements ConnectionListener {
+  private static final int REPORT_INTERVAL_MILLIS = 200;
+
+  private final NodeProcess node;
+  private final WorkerHosts hosts;
+  private final SimulatedProcess process;
+  private final Connection router;
+  private final int slotCount;
+  private final Map<Long, SimulatedProcess> workers = new TreeMap<>();
+  private final List<Long> endedWorkerIds = new ArrayList<>();
+
+  private SimulatedLauncher(
+      World world,
+      NodeProcess node,
+      WorkerHosts hosts,
+      SimulatedProcess process,
+      Scheduler thread,
+      Connection router) {
+    this.node = node;
+    this.hosts = hosts;
+    this.process = process;
+    this.router = router;
+    slotCount = Math.max(3, world.scenario().forcedWorkerCount());
+    thread.execute(this::sendReport);
+    thread.repeat(REPORT_INTERVAL_MILLIS, this::sendReport);
+  }
+
+  /** Returns the launcher's process, which exits when its connection closes. */
+  static SimulatedProcess start(World world, NodeProcess node, WorkerHosts hosts) {
+    SimulatedProcess process = world.createProcess("launcher of " + node.getProcess());
+    Scheduler thread = process.createScheduler(DelayDistribution.NONE);
+    Side side =
+        new Side(
+            process,
+            thread,
+            router -> new SimulatedLauncher(world, node, hosts, process, thread, router));
+    SimulatedConnection.connect(world.time(), world.network(), side, node.getLauncherSide());
+    return process;
+  }
+
+  @Override
+  public void onMessage(ByteBuffer message) {
+    switch (LauncherRequest.decode(message)) {
+      case LauncherRequest.Launch(List<Long> workerIds) -> {
+        workerIds.forEach(this::launchWorker);
+        sendReport();
+      }
+      case LauncherRequest.Kill(long workerId) -> {
+        SimulatedProcess worker = workers.get(workerId);
+        // A paused worker stands for one on an unreachable host, which returns as a zombie.
+        if (worker != null && !worker.isPaused()) {
+          worker.kill();
+        }
+      }
+      default -> {}
+    }
+  }
+
+  @Override
+  public void onClose() {
+    process.kill();
+  }
+
+  private void launchWorker(long workerId) {
+    if (workers.size() >= slotCount) {
+      endedWorkerIds.add(workerId);
+      return;
+    }
+    SimulatedProcess worker = hosts.startWorker(node, workerId, false);
+    workers.put(workerId, worker);
+    worker.addExitListener(
+        _ -> {
+          workers.remove(workerId);
+          endedWorkerIds.add(workerId);
+        });
+  }
+
+  private void sendReport() {
+    router.send(new LauncherReport(slotCount - workers.size(), endedWorkerIds).encode());
+    endedWorkerIds.clear();
+  }
+}

@@ -1,0 +1,49 @@
+package dev.spillway.simulator.cluster;
+
+import dev.spillway.simulator.checker.History;
+import dev.spillway.simulator.environment.SimulatedNetwork;
+import dev.spillway.simulator.environment.SimulatedProcess;
+import dev.spillway.simulator.environment.VirtualTime;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What all parts of one run share. */
+public record World(
+    Scenario scenario,
+    VirtualTime time,
+    RandomGenerator random,
+    SimulatedNetwork network,
+    History history) {
+  private static final Logger LOG = LoggerFactory.getLogger(World.class);
+
+  public static World create(Scenario scenario) {
+    VirtualTime time = new VirtualTime();
+    RandomGenerator random = new SplittableRandom(scenario.seed()).split();
+    History history = new History(Math.min(2, scenario.nodeCount()));
+    return new World(scenario, time, random, new SimulatedNetwork(time, random), history);
+  }
+
+  SimulatedProcess createProcess(String name) {
+    return new SimulatedProcess(name, time, random);
+  }
+
+  /** Runs {@code action} after a uniform delay of {@code minMillis} to {@code maxMillis}. */
+  public void runAfter(long minMillis, long maxMillis, Runnable action) {
+    long minNanos = TimeUnit.MILLISECONDS.toNanos(minMillis);
+    long maxNanos = TimeUnit.MILLISECONDS.toNanos(maxMillis);
+    time.schedule(random.nextLong(minNanos, maxNanos + 1), action);
+  }
+
+  public <T> T pick(List<T> choices) {
+    return Scenario.pick(random, choices);
+  }
+
+  /** Adds a line to the trace of a replayed seed. */
+  public void trace(String event, Object subject) {
+    LOG.info("{} {}", event, subject);
+  }
+}

@@ -1,0 +1,70 @@
+package dev.spillway.simulator.workload;
+
+import dev.spillway.log.ProducerBatch;
+import dev.spillway.log.state.ProducerKey;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+
+/**
+ * A producer's batch and the events in it. Batches are not compressed, and the key of the first
+ * record holds the id, so that checkers can find a batch on a disk.
+ */
+public record Batch(int id, List<Event> events, ProducerBatch request) {
+  private static final long MARKER = 0x7E42_4154_4348_237EL;
+  private static final int MARKER_BYTES = Long.BYTES + Integer.BYTES;
+  private static final int MAX_EVENT_COUNT = 6;
+  private static final int PRODUCT_COUNT = 12;
+
+  /**
+   * One event. Amounts are large random numbers, so a sum identifies the events that it covers.
+   *
+   * @param isMalformed whether the event is sent as invalid JSON, and so is a dead letter
+   */
+  public record Event(int product, long amount, boolean isMalformed) {
+    private byte[] encode() {
+      String json = "{\"product\":" + product + ",\"amount\":" + amount + (isMalformed ? "" : "}");
+      return json.getBytes(StandardCharsets.UTF_8);
+    }
+  }
+
+  public static Batch generate(int id, ProducerKey key, int partition, RandomGenerator random) {
+    List<Event> events = new ArrayList<>();
+    SimpleRecord[] records = new SimpleRecord[1 + random.nextInt(MAX_EVENT_COUNT)];
+    byte[] marker = ByteBuffer.allocate(MARKER_BYTES).putLong(MARKER).putInt(id).array();
+    for (int index = 0; index < records.length; index++) {
+      Event event =
+          new Event(
+              random.nextInt(PRODUCT_COUNT), random.nextLong(1L << 40), random.nextInt(40) == 0);
+      events.add(event);
+      records[index] = new SimpleRecord(0, index == 0 ? marker : null, event.encode());
+    }
+    ByteBuffer encoded = MemoryRecords.withRecords(Compression.NONE, records).buffer();
+    ProducerBatch request =
+        new ProducerBatch(Schema.TABLE_ID, partition, key, records.length, id, encoded);
+    return new Batch(id, List.copyOf(events), request);
+  }
+
+  /** Returns the id of each batch that occurs in {@code bytes}, by its index in that buffer. */
+  public static Map<Integer, Integer> findIds(ByteBuffer bytes) {
+    Map<Integer, Integer> idsByIndex = new HashMap<>();
+    for (int index = bytes.position(); index + MARKER_BYTES <= bytes.limit(); index++) {
+      if (bytes.getLong(index) == MARKER) {
+        idsByIndex.put(index, bytes.getInt(index + Long.BYTES));
+      }
+    }
+    return idsByIndex;
+  }
+
+  @Override
+  public String toString() {
+    return "batch " + id + " " + request.key();
+  }
+}

@@ -1,0 +1,89 @@
+package dev.spillway.simulator.workload;
+
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.simulator.workload.Batch.Event;
+import dev.spillway.sql.SqlPlanner;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The simulated deployment, with one view of each distribution, and an oracle for its rows that
+ * shares no code with the engine. Window lengths differ, so windows consist of several slices.
+ */
+public final class Schema {
+  private static final int TOP_PRODUCT_COUNT = 3;
+  private static final String SCRIPT =
+      """
+      CREATE TABLE events (product BIGINT, amount BIGINT, arrival_time AS PROCTIME())
+      WITH ('format' = 'json');
+
+      CREATE VIEW by_product AS
+      SELECT product, COUNT(*) AS event_count, SUM(amount) AS total
+      FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival_time), INTERVAL '0.5' SECOND))
+      GROUP BY window_start, window_end, product;
+
+      CREATE VIEW top_products AS
+      SELECT product, event_count, total FROM (
+        SELECT *, ROW_NUMBER() OVER (
+          PARTITION BY window_start, window_end ORDER BY total DESC, product) AS row_num
+        FROM (
+          SELECT window_start, window_end, product, COUNT(*) AS event_count, SUM(amount) AS total
+          FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival_time), INTERVAL '1' SECOND))
+          GROUP BY window_start, window_end, product))
+      WHERE row_num <= 3;
+
+      CREATE VIEW totals AS
+      SELECT COUNT(*) AS event_count, SUM(amount) AS total
+      FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival_time), INTERVAL '2' SECOND))
+      GROUP BY window_start, window_end;
+      """;
+  private static final String CREATE_TEMPORARY_VIEW =
+      """
+      CREATE VIEW temporary_view AS
+      SELECT product, COUNT(*) AS event_count, SUM(amount) AS total
+      FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival_time), INTERVAL '0.3' SECOND))
+      GROUP BY window_start, window_end, product;
+      """;
+
+  /** The catalog at deployment, after a fourth view is created, and after it is dropped. */
+  public static final List<Catalog> CATALOG_VERSIONS = planCatalogs();
+
+  public static final Catalog CATALOG = CATALOG_VERSIONS.getFirst();
+  public static final int TABLE_ID = CATALOG.tables().getFirst().id();
+
+  private Schema() {}
+
+  /** Returns the rows, in sorted order, that a window with {@code events} must have. */
+  public static List<String> computeExpectedRows(String viewName, List<Event> events) {
+    boolean isTotals = viewName.equals("totals");
+    Map<Integer, List<Event>> groups = new TreeMap<>();
+    for (Event event : events) {
+      if (!event.isMalformed()) {
+        groups.computeIfAbsent(isTotals ? 0 : event.product(), _ -> new ArrayList<>()).add(event);
+      }
+    }
+    return groups.values().stream()
+        .sorted(Comparator.comparingLong(Schema::sumAmounts).reversed())
+        .limit(viewName.equals("top_products") ? TOP_PRODUCT_COUNT : Long.MAX_VALUE)
+        .map(
+            group ->
+                (isTotals ? "{" : "{\"product\":" + group.getFirst().product() + ",")
+                    + ("\"event_count\":" + group.size() + ",\"total\":" + sumAmounts(group) + "}"))
+        .sorted()
+        .toList();
+  }
+
+  private static long sumAmounts(List<Event> events) {
+    return events.stream().mapToLong(Event::amount).sum();
+  }
+
+  private static List<Catalog> planCatalogs() {
+    SqlPlanner planner = new SqlPlanner(Schema.class.getClassLoader());
+    Catalog deployed = planner.apply(Catalog.EMPTY, SCRIPT);
+    Catalog extended = planner.apply(deployed, CREATE_TEMPORARY_VIEW);
+    return List.of(deployed, extended, planner.apply(extended, "DROP VIEW temporary_view"));
+  }
+}
