@@ -1,11 +1,16 @@
 package dev.spillway.cli;
 
+import dev.spillway.cli.client.DrainCommand;
 import dev.spillway.cli.client.ExplainCommand;
 import dev.spillway.cli.client.ProduceCommand;
 import dev.spillway.cli.client.SqlCommand;
 import dev.spillway.cli.client.StatusCommand;
 import dev.spillway.cli.client.TailCommand;
+import dev.spillway.cli.cluster.ClusterCommand;
 import dev.spillway.cli.load.LoadCommand;
+import dev.spillway.cli.node.LauncherCommand;
+import dev.spillway.cli.node.NodeCommand;
+import dev.spillway.server.config.ConfigurationException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -24,6 +29,10 @@ import picocli.CommandLine.UnmatchedArgumentException;
     mixinStandardHelpOptions = true,
     versionProvider = SpillwayCommand.VersionProvider.class,
     subcommands = {
+      ClusterCommand.class,
+      NodeCommand.class,
+      LauncherCommand.class,
+      DrainCommand.class,
       LoadCommand.class,
       SqlCommand.class,
       ExplainCommand.class,
@@ -64,6 +73,10 @@ public final class SpillwayCommand {
       throws Exception {
     Exception cause =
         error instanceof UncheckedIOException unchecked ? unchecked.getCause() : error;
+    if (cause instanceof ConfigurationException) {
+      command.getErr().println("error: " + cause.getMessage());
+      return ExitCode.USAGE;
+    }
     if (cause instanceof IOException) {
       // The message of a FileSystemException is often only a path.
       command

@@ -2,6 +2,7 @@ package dev.spillway.transport.netty;
 
 import dev.spillway.transport.Address;
 import dev.spillway.transport.ExecutorScheduler;
+import dev.spillway.transport.PeerChannel;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.nio.ByteBuffer;
@@ -37,7 +38,12 @@ final class PeerLink implements Session {
 
   /** Returns false if the message was dropped because the queue is full. Thread-safe. */
   boolean send(ByteBuffer... parts) {
-    return queue.offer(parts);
+    boolean isQueued = queue.offer(parts);
+    // The consensus loop blocks on fsync right after sending, and its messages must not wait.
+    if (hello.channel() == PeerChannel.CONSENSUS && getEventLoop().inEventLoop()) {
+      flush();
+    }
+    return isQueued;
   }
 
   /** Closes the connection, so that the next message uses the current address. Thread-safe. */
@@ -80,12 +86,16 @@ final class PeerLink implements Session {
         });
   }
 
+  private EventLoop getEventLoop() {
+    return (EventLoop) loop.getExecutor();
+  }
+
   private void flush() {
     if (channel != null) {
       queue.writeTo(channel);
     } else if (!started && !queue.isEmpty()) {
       started = true;
-      connector.connect((EventLoop) loop.getExecutor(), address.get(), hello.toArray(), this);
+      connector.connect(getEventLoop(), address.get(), hello.toArray(), this);
     }
   }
 }

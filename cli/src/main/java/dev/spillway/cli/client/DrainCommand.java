@@ -1,0 +1,46 @@
+package dev.spillway.cli.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.spillway.cli.client.ApiClient.Idempotency;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code spillway drain}: removes a node from the cluster. */
+@Command(
+    name = "drain",
+    header = "Move a node's work and data to the others, and remove it.",
+    description = {
+      "The node may be running or lost for good. A running node exits with code 0 once it has left, so name another one with --url.",
+      ""
+    })
+public final class DrainCommand extends ClientCommand {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+  @Parameters(paramLabel = "NODE_ID", description = "The id that spillway status shows.")
+  private int nodeId;
+
+  @Option(names = "--no-wait", description = "Return once the removal has started.")
+  private boolean skipsWait;
+
+  @Override
+  void execute(ApiClient client) throws CommandException, InterruptedException {
+    client.postText("/v1/nodes/" + nodeId + "/drain", "", Idempotency.IDEMPOTENT);
+    printDiagnostic("draining node " + nodeId);
+    if (skipsWait) {
+      return;
+    }
+    while (!hasLeft(client.getJson("/v1/status"))) {
+      Thread.sleep(POLL_INTERVAL);
+    }
+    getOutput().println("node " + nodeId + " has left the cluster");
+  }
+
+  /** A node that has just started lists no members at all. */
+  private boolean hasLeft(JsonNode status) {
+    JsonNode nodes = status.path("nodes");
+    return !nodes.isEmpty()
+        && nodes.valueStream().noneMatch(node -> node.path("id").asInt() == nodeId);
+  }
+}

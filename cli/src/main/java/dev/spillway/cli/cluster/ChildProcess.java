@@ -1,0 +1,97 @@
+package dev.spillway.cli.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A node or launcher that can be started again and again. Not thread-safe. */
+final class ChildProcess {
+  private static final int MAX_REPORTED_LOG_BYTES = 4096;
+
+  private final String name;
+  private final ProcessBuilder builder;
+  private final Path pidFile;
+  private final Path logFile;
+  private @Nullable Process process;
+  private long logStartOffset;
+  private long startNanos;
+
+  /** The process writes to {@code root/logs/NAME.log}, and its id is in {@code root/NAME/pid}. */
+  ChildProcess(Path root, String name, ProcessBuilder builder) {
+    this.name = name;
+    pidFile = root.resolve(name).resolve("pid");
+    logFile = root.resolve("logs").resolve(name + ".log");
+    this.builder =
+        builder
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
+    startNanos = System.nanoTime();
+  }
+
+  String getName() {
+    return name;
+  }
+
+  /** Forgets the process that has exited. The next one is due at {@code nanos}. */
+  void scheduleStart(long nanos) {
+    process = null;
+    startNanos = nanos;
+  }
+
+  /** Returns whether a process was started. */
+  boolean startIfDue(long nowNanos) throws IOException {
+    if (process != null || nowNanos - startNanos < 0) {
+      return false;
+    }
+    Files.createDirectories(logFile.getParent());
+    logStartOffset = logFile.toFile().length();
+    process = builder.start();
+    ClusterFiles.replaceFile(pidFile, process.pid() + "\n");
+    return true;
+  }
+
+  OptionalInt findExitCode() {
+    return process == null || process.isAlive()
+        ? OptionalInt.empty()
+        : OptionalInt.of(process.exitValue());
+  }
+
+  /** Returns the error message with which the latest process ended, or else its last output. */
+  String readFailure() throws IOException {
+    try (InputStream input = Files.newInputStream(logFile)) {
+      input.skipNBytes(Math.max(logStartOffset, Files.size(logFile) - MAX_REPORTED_LOG_BYTES));
+      String output = "\n" + new String(input.readAllBytes(), UTF_8);
+      int errorIndex = output.lastIndexOf("\nerror: ");
+      return errorIndex < 0
+          ? output.stripTrailing()
+          : output.substring(errorIndex + "\nerror: ".length()).split("\n(?! )", 2)[0];
+    }
+  }
+
+  /** Sends SIGTERM. */
+  void requestStop() {
+    if (process != null) {
+      process.toHandle().destroy();
+    }
+  }
+
+  /**
+   * Waits for the exit until {@code deadlineNanos}, and then kills the process and its children.
+   */
+  void awaitStop(long deadlineNanos) throws InterruptedException {
+    if (process != null
+        && !process.waitFor(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+      List<ProcessHandle> descendants = process.descendants().toList();
+      process.destroyForcibly().waitFor();
+      descendants.forEach(ProcessHandle::destroyForcibly);
+    }
+    pidFile.toFile().delete();
+  }
+}

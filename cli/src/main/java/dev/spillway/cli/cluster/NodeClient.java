@@ -1,0 +1,121 @@
+package dev.spillway.cli.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.spillway.server.config.Configuration;
+import dev.spillway.server.config.Settings;
+import dev.spillway.transport.security.TlsSettings;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The supervisor's requests to its nodes. None is retried, because the callers poll. */
+final class NodeClient {
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  private final ClusterLayout layout;
+  private final String scheme;
+  private final @Nullable String token;
+  private final HttpClient http;
+  private final ObjectMapper json = new ObjectMapper();
+
+  /** The node that answered last. */
+  private int contactId;
+
+  NodeClient(ClusterLayout layout, Configuration configuration) throws IOException {
+    this.layout = layout;
+    Optional<Path> caFile = configuration.find(Settings.TLS_CA_FILE);
+    scheme = caFile.isPresent() ? "https" : "http";
+    token = configuration.getEntries().get(ClusterFiles.SUPERVISOR_TOKEN_KEY);
+    HttpClient.Builder builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY);
+    if (caFile.isPresent()) {
+      builder.sslContext(TlsSettings.createClientContext(caFile.get()));
+    }
+    http = builder.build();
+  }
+
+  URI getUri(int nodeId, String path) {
+    return URI.create(
+        scheme + "://" + ClusterLayout.HOST + ":" + (layout.ports().httpPort() + nodeId) + path);
+  }
+
+  Optional<String> findUnreadyReason(int nodeId) {
+    try {
+      send("GET", nodeId, "/readyz");
+      return Optional.empty();
+    } catch (IOException e) {
+      return Optional.of(e.getMessage() == null ? "it accepts no connection" : e.getMessage());
+    }
+  }
+
+  Optional<NodeScaler.Load> readLoad() {
+    try {
+      JsonNode status = json.readTree(send("GET", contactId, "/v1/status"));
+      if (status.path("serving").asBoolean()) {
+        return Optional.of(parseLoad(status));
+      }
+    } catch (IOException ignored) {
+      // The next sample comes from another node.
+    }
+    contactId = (contactId + 1) % layout.nodeCount();
+    return Optional.empty();
+  }
+
+  void drainNode(int nodeId) {
+    try {
+      send("POST", contactId, "/v1/nodes/" + nodeId + "/drain");
+    } catch (IOException ignored) {
+      // The scaler asks again while the node is not draining.
+    }
+  }
+
+  private static NodeScaler.Load parseLoad(JsonNode status) {
+    Set<Integer> liveNodeIds =
+        status
+            .path("nodes")
+            .valueStream()
+            .filter(node -> node.path("state").asText().equals("live"))
+            .map(node -> node.path("id").asInt())
+            .collect(Collectors.toSet());
+    return new NodeScaler.Load(
+        Instant.parse(status.path("time").asText()).toEpochMilli(),
+        status.path("event_count").asLong(),
+        status.path("plan").asText().equals("burst"),
+        status.path("delay_ms").asLong(),
+        liveNodeIds);
+  }
+
+  /** Returns the body of a successful response, or throws with the body of another. */
+  private String send(String method, int nodeId, String path) throws IOException {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(getUri(nodeId, path))
+            .timeout(TIMEOUT)
+            .method(method, HttpRequest.BodyPublishers.noBody());
+    if (token != null) {
+      request.header("Authorization", "Bearer " + token);
+    }
+    try {
+      HttpResponse<String> response =
+          http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+      if (response.statusCode() / 100 != 2) {
+        throw new IOException(response.body().strip());
+      }
+      return response.body();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException("interrupted", e);
+    }
+  }
+}

@@ -1,0 +1,242 @@
+package dev.spillway.cli.cluster;
+
+import dev.spillway.cli.Installation;
+import dev.spillway.cli.node.ParentWatch;
+import dev.spillway.server.config.Configuration;
+import dev.spillway.server.config.ConfigurationException;
+import dev.spillway.server.config.Settings;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import picocli.CommandLine.ExitCode;
+
+/**
+ * Keeps the processes of a local cluster running. It is also the stand-in for a machine provider: a
+ * node that it is asked for starts after a delay.
+ */
+final class Supervisor implements Provisioner, AutoCloseable {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration RESTART_DELAY = Duration.ofSeconds(2);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(6);
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(15);
+  private static final String JAVA_OPTIONS_VARIABLE = "SPILLWAY_JAVA_OPTS";
+
+  private final Installation installation;
+  private final ClusterLayout layout;
+  private final Configuration configuration;
+  private final PrintStream output;
+  private final NodeClient client;
+  private final ChildProcess launcher;
+  private final NavigableMap<Integer, ChildProcess> nodes = new TreeMap<>();
+  private boolean isClosed;
+  private volatile boolean isReady;
+
+  Supervisor(
+      Installation installation,
+      ClusterLayout layout,
+      Configuration configuration,
+      PrintStream output)
+      throws IOException {
+    this.installation = installation;
+    this.layout = layout;
+    this.configuration = configuration;
+    this.output = output;
+    client = new NodeClient(layout, configuration);
+    launcher =
+        new ChildProcess(
+            layout.root(),
+            "launcher",
+            layout.workerCpus().pin(createProcess("launcher", Map.of())));
+  }
+
+  /** Returns only by throwing, if a process cannot start. */
+  void run() throws IOException, InterruptedException {
+    checkPortsFree();
+    IntStream.range(0, layout.nodeCount()).forEach(this::addNode);
+    // Nodes that were added before the last stop may hold replicas. The scaler drains them.
+    ClusterFiles.findNodeIds(layout.root()).forEach(this::addNode);
+    Thread.ofPlatform().name("cluster-monitor").daemon().start(this::monitorCluster);
+    while (true) {
+      superviseChildren();
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  @Override
+  public synchronized void startNode(int nodeId) {
+    if (!nodes.containsKey(nodeId)) {
+      Duration delay =
+          Duration.ofMillis(configuration.get(Settings.PROVISIONER_DELAY_MILLIS, 60_000L));
+      addNode(nodeId).scheduleStart(System.nanoTime() + delay.toNanos());
+      output.println("ordered node-" + nodeId + ", which starts in " + delay.toSeconds() + " s");
+    }
+  }
+
+  @Override
+  public synchronized Set<Integer> getNodeIds() {
+    return Set.copyOf(nodes.tailMap(layout.nodeCount()).keySet());
+  }
+
+  @Override
+  public synchronized void close() {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    List<ChildProcess> children = new ArrayList<>(nodes.values());
+    children.add(launcher);
+    children.forEach(ChildProcess::requestStop);
+    long deadlineNanos = System.nanoTime() + STOP_TIMEOUT.toNanos();
+    try {
+      for (ChildProcess child : children) {
+        child.awaitStop(deadlineNanos);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Otherwise another cluster's answer on the same port could pass for readiness. */
+  private void checkPortsFree() throws IOException {
+    for (int nodeId = 0; nodeId < layout.maxNodeCount(); nodeId++) {
+      for (int port :
+          List.of(layout.ports().kafkaPort() + nodeId, layout.ports().httpPort() + nodeId)) {
+        if (!PortPlan.isFree(port)) {
+          throw new IOException(
+              "port "
+                  + port
+                  + " is not available; choose others with --kafka-port and --http-port");
+        }
+      }
+    }
+  }
+
+  private synchronized ChildProcess addNode(int nodeId) {
+    return nodes.computeIfAbsent(nodeId, this::createNode);
+  }
+
+  private ChildProcess createNode(int nodeId) {
+    ProcessBuilder builder = createProcess("node", layout.getNodeSettings(nodeId));
+    builder
+        .environment()
+        .merge(JAVA_OPTIONS_VARIABLE, layout.getNodeJavaOptions(), (user, own) -> own + " " + user);
+    return new ChildProcess(
+        layout.root(), ClusterLayout.NODE_PREFIX + nodeId, layout.getCpus(nodeId).pin(builder));
+  }
+
+  private ProcessBuilder createProcess(String command, Map<String, String> settings) {
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(command, ParentWatch.OPTION, "--config", layout.getConfigFile().toString()));
+    settings.forEach((key, value) -> arguments.add("--set=" + key + "=" + value));
+    return installation.createProcess(arguments);
+  }
+
+  private synchronized void superviseChildren() throws IOException {
+    if (isClosed) {
+      return;
+    }
+    for (Map.Entry<Integer, ChildProcess> node : new TreeMap<>(nodes).entrySet()) {
+      if (node.getValue().findExitCode().equals(OptionalInt.of(ExitCode.OK))) {
+        nodes.remove(node.getKey());
+        ClusterFiles.deleteDirectory(layout.getNodeDirectory(node.getKey()));
+        output.println(node.getValue().getName() + " has left the cluster");
+      } else {
+        superviseChild(node.getValue());
+      }
+    }
+    superviseChild(launcher);
+  }
+
+  private void superviseChild(ChildProcess child) throws IOException {
+    long nowNanos = System.nanoTime();
+    OptionalInt exitCode = child.findExitCode();
+    if (exitCode.isPresent()) {
+      if (!isReady) {
+        checkNoStartFailure(child, exitCode.getAsInt());
+      }
+      output.printf(
+          "%s exited with code %d; restarting it in %d s%n",
+          child.getName(), exitCode.getAsInt(), RESTART_DELAY.toSeconds());
+      child.scheduleStart(nowNanos + RESTART_DELAY.toNanos());
+    }
+    try {
+      if (child.startIfDue(nowNanos) && isReady) {
+        output.println("started " + child.getName());
+      }
+    } catch (IOException e) {
+      if (!isReady) {
+        throw e;
+      }
+      output.println("error while starting " + child.getName() + ": " + e);
+      child.requestStop();
+      child.scheduleStart(nowNanos + RESTART_DELAY.toNanos());
+    }
+  }
+
+  private static void checkNoStartFailure(ChildProcess child, int exitCode) throws IOException {
+    if (exitCode == ExitCode.USAGE) {
+      throw new ConfigurationException(child.readFailure());
+    }
+    if (exitCode == ExitCode.SOFTWARE) {
+      throw new IOException(child.getName() + " cannot start: " + child.readFailure());
+    }
+  }
+
+  /** Has its own thread, so that a node that does not answer delays no restart. */
+  private void monitorCluster() {
+    try {
+      awaitReadiness();
+      isReady = true;
+      output.printf(
+          "ready: %d node%s, Kafka %s, HTTP and dashboard %s%n",
+          layout.nodeCount(),
+          layout.nodeCount() == 1 ? " (data has one copy)" : "s",
+          ClusterLayout.formatAddresses(layout.ports().kafkaPort(), layout.nodeCount()),
+          client.getUri(0, "/"));
+      if (layout.maxNodeCount() > layout.nodeCount() || !getNodeIds().isEmpty()) {
+        runScaler();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void awaitReadiness() throws InterruptedException {
+    long reportNanos = System.nanoTime() + PROGRESS_INTERVAL.toNanos();
+    for (int nodeId = 0; nodeId < layout.nodeCount(); nodeId++) {
+      for (Optional<String> reason = client.findUnreadyReason(nodeId);
+          reason.isPresent();
+          reason = client.findUnreadyReason(nodeId)) {
+        if (System.nanoTime() - reportNanos > 0) {
+          reportNanos += PROGRESS_INTERVAL.toNanos();
+          output.println("waiting for node-" + nodeId + ": " + reason.get());
+        }
+        Thread.sleep(POLL_INTERVAL.multipliedBy(2));
+      }
+    }
+  }
+
+  private void runScaler() throws InterruptedException {
+    NodeScaler scaler =
+        new NodeScaler(
+            this,
+            client::drainNode,
+            layout.nodeCount(),
+            layout.maxNodeCount(),
+            configuration.get(Settings.PROVISIONER_IDLE_MILLIS, 15_000L));
+    while (true) {
+      client.readLoad().ifPresent(scaler::update);
+      Thread.sleep(NodeScaler.SAMPLE_INTERVAL);
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package dev.spillway.server.config;
+
+import dev.spillway.dataflow.DataflowConfig;
+import dev.spillway.dataflow.routing.RouterConfig;
+import dev.spillway.log.LogConfig;
+import dev.spillway.log.state.ClusterSettings;
+import dev.spillway.server.api.ClientSecurity;
+import dev.spillway.transport.Address;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The validated configuration of a node process. */
+public record NodeConfig(
+    Path dataDirectory,
+    List<Path> sqlFiles,
+    ProcessConfig process,
+    ListenerConfig listeners,
+    ClientSecurity security,
+    LogConfig log,
+    RouterConfig router,
+    DataflowConfig dataflow) {
+
+  /** Throws {@link ConfigurationException} with every problem of {@code configuration}. */
+  public static NodeConfig read(Configuration configuration, boolean isRecoveryForced) {
+    int nodeId = configuration.get(Settings.NODE_ID, 0);
+    if (!configuration.isSet(Settings.DATA_DIRECTORY)) {
+      configuration.addProblem(Settings.DATA_DIRECTORY.key() + " is required");
+    }
+    Path dataDirectory = configuration.get(Settings.DATA_DIRECTORY, Path.of(""));
+    ListenerConfig listeners = ListenerConfig.read(configuration, nodeId);
+    ProcessConfig process =
+        ProcessConfig.read(configuration, listeners.isLoopback(), dataDirectory.resolve("cache"));
+    ClientSecurity security =
+        new UserTable(
+            configuration,
+            listeners.isLoopback() || configuration.get(Settings.ALLOW_CLEARTEXT, false));
+    if (!listeners.isLoopback() && security.getAnonymousUser().isPresent()) {
+      configuration.addProblem(
+          "a node that listens on "
+              + listeners.bindHost().getHostAddress()
+              + " needs a user: set user.NAME.rights, and user.NAME.password or user.NAME.token");
+    }
+    configuration.checkValid();
+    return new NodeConfig(
+        dataDirectory,
+        configuration.get(Settings.SQL_FILES, List.of()),
+        process,
+        listeners,
+        security,
+        new LogConfig(
+            nodeId,
+            listeners.advertised(),
+            indexByNodeId(process.seeds()),
+            readClusterSettings(configuration, process.seeds().size()),
+            readTiming(configuration),
+            configuration.get(Settings.RESERVED_DISK_BYTES, LogConfig.DEFAULT_RESERVED_DISK_BYTES),
+            LogConfig.DEFAULT_SEGMENT_BYTES,
+            LogConfig.DEFAULT_SNAPSHOT_INTERVAL,
+            isRecoveryForced),
+        readRouter(configuration),
+        readDataflow(configuration));
+  }
+
+  private static Map<Integer, Address> indexByNodeId(List<Address> seeds) {
+    Map<Integer, Address> addresses = new HashMap<>();
+    seeds.forEach(seed -> addresses.put(addresses.size(), seed));
+    return addresses;
+  }
+
+  private static ClusterSettings readClusterSettings(Configuration configuration, int seedCount) {
+    ClusterSettings defaults = ClusterSettings.forNodeCount(seedCount);
+    return new ClusterSettings(
+        configuration.get(Settings.KEY_GROUPS, defaults.keyGroupCount()),
+        configuration.get(Settings.PARTITIONS, defaults.partitionCount()),
+        configuration.get(Settings.RETENTION_MILLIS, defaults.retentionMillis()),
+        configuration.get(Settings.RETENTION_BYTES, defaults.retentionBytes()));
+  }
+
+  private static LogConfig.Timing readTiming(Configuration configuration) {
+    LogConfig.Timing defaults = LogConfig.Timing.DEFAULT;
+    return new LogConfig.Timing(
+        configuration.get(Settings.CHUNK_INTERVAL_MILLIS, defaults.chunkIntervalMillis()),
+        configuration.get(Settings.ENTRY_INTERVAL_MILLIS, defaults.entryIntervalMillis()),
+        configuration.get(Settings.ELECTION_TIMEOUT_MILLIS, defaults.electionTimeoutMillis()),
+        configuration.get(Settings.NODE_TIMEOUT_MILLIS, defaults.nodeTimeoutMillis()));
+  }
+
+  private static RouterConfig readRouter(Configuration configuration) {
+    double coreCount =
+        configuration.get(Settings.NODE_CORES, (double) Runtime.getRuntime().availableProcessors());
+    RouterConfig router = RouterConfig.forNodeCores(coreCount);
+    router =
+        configuration.find(Settings.ROUTER_MAX_WORKERS).map(router::withMaxWorkers).orElse(router);
+    router =
+        configuration
+            .find(Settings.ROUTER_FORCED_WORKERS)
+            .map(router::withForcedWorkers)
+            .orElse(router);
+    return router.withHedging(configuration.get(Settings.ROUTER_HEDGING, true));
+  }
+
+  private static DataflowConfig readDataflow(Configuration configuration) {
+    DataflowConfig defaults = DataflowConfig.DEFAULT;
+    return defaults
+        .withMaxDelayMillis(configuration.get(Settings.MAX_DELAY_MILLIS, defaults.maxDelayMillis()))
+        .withMaxMemoryBytes(configuration.get(Settings.MAX_MEMORY_BYTES, defaults.maxMemoryBytes()))
+        .withMaxKeysPerWindow(
+            configuration.get(Settings.MAX_KEYS_PER_WINDOW, defaults.maxKeysPerWindow()));
+  }
+}

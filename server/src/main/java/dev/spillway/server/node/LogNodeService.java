@@ -1,0 +1,139 @@
+package dev.spillway.server.node;
+
+import dev.spillway.log.LogListener;
+import dev.spillway.log.ProducerBatch;
+import dev.spillway.log.ReplicatedLog;
+import dev.spillway.log.state.AppendResult;
+import dev.spillway.log.state.Command;
+import dev.spillway.log.state.SequencerState;
+import dev.spillway.server.api.ClusterStatus;
+import dev.spillway.server.api.ClusterView;
+import dev.spillway.server.api.NodeService;
+import dev.spillway.server.api.ResultStreams;
+import dev.spillway.server.streams.LogResultStreams;
+import dev.spillway.transport.Scheduler;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Serves the endpoints from the node's log. Construct it before the log starts. */
+final class LogNodeService implements NodeService, LogListener {
+  /** Losing contact with the sequencer is the absence of an event, so it is polled. */
+  private static final long REFRESH_INTERVAL_MILLIS = 50;
+
+  private final ReplicatedLog log;
+  private final LogAccess access;
+  private final CatalogService catalogs;
+  private final ResultStreams results;
+  private final AtomicInteger pendingAppendCount = new AtomicInteger();
+  private volatile ClusterView view;
+  private volatile Optional<String> nodeUnreadyReason = Optional.of("the node is starting");
+  private volatile boolean isStopping;
+
+  LogNodeService(ReplicatedLog log, Scheduler mainLoop, LogAccess access, CatalogService catalogs) {
+    this.log = log;
+    this.access = access;
+    this.catalogs = catalogs;
+    results = new LogResultStreams(log, mainLoop);
+    view = createView();
+    log.addListener(this);
+    mainLoop.repeat(REFRESH_INTERVAL_MILLIS, () -> view = createView());
+  }
+
+  /** Sets what the node still waits for, apart from its log. */
+  void setUnreadyReason(Optional<String> reason) {
+    nodeUnreadyReason = reason;
+  }
+
+  /** Makes the endpoints turn new input away, and waits for the answers to what they accepted. */
+  void stopServing(Duration timeout) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    isStopping = true;
+    do {
+      Thread.sleep(REFRESH_INTERVAL_MILLIS);
+    } while ((view.isServing() || pendingAppendCount.get() > 0)
+        && System.nanoTime() - deadlineNanos < 0);
+  }
+
+  @Override
+  public void onReset() {
+    view = createView();
+  }
+
+  @Override
+  public void onEntryApplied() {
+    view = createView();
+  }
+
+  @Override
+  public ClusterView getCluster() {
+    return view;
+  }
+
+  @Override
+  public Optional<String> getUnreadyReason() {
+    return isStopping
+        ? Optional.of("the node is shutting down")
+        : log.getUnreadyReason().or(() -> nodeUnreadyReason);
+  }
+
+  @Override
+  public CompletableFuture<ClusterStatus> getStatus() {
+    return access.read(_ -> StatusReader.readStatus(log));
+  }
+
+  @Override
+  public OptionalLong allocateProducerId() {
+    return log.allocateProducerId();
+  }
+
+  @Override
+  public CompletableFuture<AppendResult> append(ProducerBatch batch) {
+    pendingAppendCount.incrementAndGet();
+    return log.append(batch).whenComplete((_, _) -> pendingAppendCount.decrementAndGet());
+  }
+
+  @Override
+  public ResultStreams getResults() {
+    return results;
+  }
+
+  @Override
+  public CompletableFuture<SqlResult> executeSql(String script) {
+    return catalogs.update((planner, catalog) -> planner.apply(catalog, script));
+  }
+
+  @Override
+  public CompletableFuture<String> explain(String viewNameOrSql) {
+    return catalogs.explain(viewNameOrSql);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> drainNode(int nodeId) {
+    return access.submit(new Command.Drain(nodeId));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> putValues(Map<String, String> values) {
+    return access.submit(new Command.PutValues(values));
+  }
+
+  @Override
+  public CompletableFuture<Map<String, String>> getValues(String prefix) {
+    return access.readLatest(state -> state.getValues().getByPrefix(prefix));
+  }
+
+  private ClusterView createView() {
+    SequencerState state = log.getState();
+    return new ClusterView(
+        log.getNodeId(),
+        state.getClusterId(),
+        log.isServing() && !isStopping,
+        state.getSettings(),
+        state.getMembership(),
+        state.getCatalog());
+  }
+}

@@ -1,0 +1,223 @@
+package dev.spillway.server.node;
+
+import dev.spillway.dataflow.Dataflow;
+import dev.spillway.dataflow.routing.Router;
+import dev.spillway.log.LogEnvironment;
+import dev.spillway.log.ReplicatedLog;
+import dev.spillway.server.config.ListenerConfig;
+import dev.spillway.server.config.NodeConfig;
+import dev.spillway.server.http.HttpEndpoint;
+import dev.spillway.server.http.HttpSettings;
+import dev.spillway.server.kafka.KafkaServer;
+import dev.spillway.server.kafka.wire.ConnectionLimits;
+import dev.spillway.transport.Address;
+import dev.spillway.transport.Clock;
+import dev.spillway.transport.ExecutorScheduler;
+import dev.spillway.transport.FatalErrors;
+import dev.spillway.transport.FileDisk;
+import dev.spillway.transport.Scheduler;
+import dev.spillway.transport.netty.EventLoops;
+import dev.spillway.transport.netty.NettyTransport;
+import dev.spillway.transport.netty.TransportSettings;
+import dev.spillway.transport.security.TlsSettings;
+import dev.spillway.worker.process.ResidentExecutors;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Assembles a node from its configuration, and takes it apart in reverse order. One per process.
+ */
+public final class Node implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+  /** One Kafka event loop serves the connections of this many cores. */
+  private static final int CORES_PER_KAFKA_LOOP = 4;
+
+  private final NodeConfig config;
+  private final PrometheusRegistry registry = new PrometheusRegistry();
+  private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
+
+  public Node(NodeConfig config) {
+    this.config = config;
+  }
+
+  /**
+   * Starts the node, and returns when it has been drained and removed from the cluster.
+   *
+   * @throws dev.spillway.server.config.ConfigurationException if a SQL file is invalid
+   */
+  public void run() throws IOException, InterruptedException {
+    int nodeId = config.log().nodeId();
+    StartupScripts scripts = new StartupScripts(config.sqlFiles());
+    DataDirectory directory =
+        addResource(DataDirectory.lock(config.dataDirectory(), "node " + nodeId));
+    JvmMetrics.builder().register(registry);
+    ClassLoader udfs = createUdfLoader();
+    ResidentExecutors residents =
+        new ResidentExecutors(
+            config.process().createWorkerCommand(),
+            config.listeners().advertised().internal(),
+            config.router().residentCount());
+    NettyTransport transport = addResource(createTransport());
+    Scheduler mainLoop = transport.getMainLoop();
+    ReplicatedLog log = new ReplicatedLog(config.log(), createLogEnvironment(transport, directory));
+    LogAccess access = new LogAccess(log, mainLoop);
+    CatalogService catalogs = new CatalogService(access, udfs);
+    LogNodeService service = new LogNodeService(log, mainLoop, access, catalogs);
+    Router router =
+        new Router(config.router(), log, Clock.SYSTEM, mainLoop, registry, residents::kill);
+    Dataflow dataflow =
+        new Dataflow(
+            config.dataflow(),
+            new Dataflow.Environment(
+                log,
+                router,
+                transport.getPeerNetwork(),
+                Clock.SYSTEM,
+                mainLoop,
+                startThread("compute"),
+                udfs),
+            registry);
+    // Whatever can fail comes before the log starts, so that a failed start fences no incarnation.
+    startEndpoints(service);
+    CompletableFuture.runAsync(router::start, mainLoop)
+        .thenRunAsync(dataflow::start, mainLoop)
+        .join();
+    log.start();
+    transport.bind(router::acceptWorker, router::acceptLauncher);
+    addResource(residents).start();
+    addResource(() -> service.stopServing(DRAIN_TIMEOUT));
+    LOG.info("Node {} listens on {}", nodeId, config.listeners().advertised());
+
+    service.setUnreadyReason(Optional.of("the SQL files are not applied yet"));
+    waitUntil(log::isServing);
+    scripts.apply(nodeId, access, catalogs);
+    service.setUnreadyReason(Optional.of("the resident executor is starting"));
+    waitUntil(() -> access.read(_ -> router.getStatus().readyResidentCount() > 0).join());
+    service.setUnreadyReason(Optional.empty());
+    log.getRemoval().join();
+  }
+
+  /** Answers the input that was accepted, and then closes every connection. */
+  @Override
+  public synchronized void close() {
+    for (AutoCloseable resource = resources.poll(); resource != null; resource = resources.poll()) {
+      try {
+        resource.close();
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      } catch (Exception e) {
+        LOG.warn("A step of the shutdown failed", e);
+      }
+    }
+  }
+
+  private <T extends AutoCloseable> T addResource(T resource) {
+    resources.push(resource);
+    return resource;
+  }
+
+  private NettyTransport createTransport() throws IOException {
+    ListenerConfig listeners = config.listeners();
+    Address address = listeners.advertised().internal();
+    return new NettyTransport(
+        new TransportSettings(
+            config.log().nodeId(),
+            listeners.getBindAddress(address.port()),
+            address,
+            config.process().secret(),
+            config.process().internalCaFile() == null ? null : listeners.tls()),
+        registry,
+        FatalErrors::halt);
+  }
+
+  private LogEnvironment createLogEnvironment(NettyTransport transport, DataDirectory directory)
+      throws IOException {
+    return new LogEnvironment(
+        Clock.SYSTEM,
+        transport.getPeerNetwork(),
+        new Random(new SecureRandom().nextLong()),
+        transport.getMainLoop(),
+        transport.startLoop("consensus"),
+        startThread("input-writer"),
+        startThread("result-writer"),
+        startThread("chunk-reader"),
+        new FileDisk(directory.resolve("raft")),
+        new FileDisk(directory.resolve("chunks")),
+        registry);
+  }
+
+  private void startEndpoints(LogNodeService service) throws IOException {
+    ListenerConfig listeners = config.listeners();
+    TlsSettings files = listeners.tls();
+    SslContext tls =
+        files == null
+            ? null
+            : SslContextBuilder.forServer(
+                    files.certificateFile().toFile(), files.keyFile().toFile())
+                .build();
+    EventLoopGroup kafkaLoops =
+        EventLoops.createGroup(
+            "kafka",
+            Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_KAFKA_LOOP));
+    addResource(kafkaLoops::shutdownGracefully);
+    HttpSettings http =
+        HttpSettings.withDefaults(
+            new InetSocketAddress(listeners.bindHost(), listeners.httpPort()));
+    addResource(HttpEndpoint.start(http.withTls(tls), service, config.security(), registry));
+    addResource(
+        new KafkaServer(
+            service,
+            config.security(),
+            kafkaLoops,
+            listeners.getBindAddress(listeners.kafkaPort()),
+            tls,
+            registry,
+            ConnectionLimits.DEFAULT));
+    if (tls == null && !config.security().isCleartextAllowed()) {
+      LOG.warn(
+          "Without TLS or security.allow-cleartext, only Kafka clients with SCRAM can authenticate");
+    }
+  }
+
+  private ClassLoader createUdfLoader() throws IOException {
+    List<URL> urls = new ArrayList<>();
+    for (Path jar : config.process().udfJars()) {
+      urls.add(jar.toUri().toURL());
+    }
+    return new URLClassLoader(
+        "udfs", urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader());
+  }
+
+  private static Scheduler startThread(String name) {
+    return ExecutorScheduler.startThread(name, FatalErrors::halt);
+  }
+
+  private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package dev.spillway.server.node;
+
+import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.log.ReplicatedLog;
+import dev.spillway.log.state.Incarnation;
+import dev.spillway.log.state.Member;
+import dev.spillway.log.state.NodeReport;
+import dev.spillway.log.state.PublishedWindows;
+import dev.spillway.log.state.ResultIndex;
+import dev.spillway.log.state.ResultStream;
+import dev.spillway.log.state.SequencerState;
+import dev.spillway.server.api.ClusterStatus;
+import dev.spillway.server.api.ClusterStatus.NodeStatus;
+import java.util.List;
+import java.util.Optional;
+
+/** Derives the {@link ClusterStatus} from the log, on the main loop. */
+final class StatusReader {
+  private StatusReader() {}
+
+  static ClusterStatus readStatus(ReplicatedLog log) {
+    SequencerState state = log.getState();
+    long nowMillis = log.getClusterTimeMillis();
+    return new ClusterStatus(
+        log.getNodeId(),
+        log.getLeaderId(),
+        nowMillis,
+        state.getNodes().isReshaped(),
+        state.getNodes().getPlanEpoch(),
+        state.getNodes().getReports().stream().mapToInt(NodeReport::workerCount).sum(),
+        state.getEventCount(),
+        state
+            .getResults()
+            .findStream(ResultIndex.DEAD_LETTERS)
+            .map(stream -> stream.getEndOffset(0))
+            .orElse(0L),
+        state.getCatalog().views().stream()
+            .mapToLong(view -> getDelayMillis(state, view, nowMillis))
+            .max()
+            .orElse(0),
+        state.getMembership().getMembers().stream().map(member -> readNode(log, member)).toList());
+  }
+
+  private static NodeStatus readNode(ReplicatedLog log, Member member) {
+    Optional<Incarnation> live = log.getState().getNodes().findLive(member.incarnation());
+    return new NodeStatus(
+        member,
+        log.getVoterIds().contains(member.nodeId()),
+        live.map(Incarnation::isDiskFull).orElse(false),
+        live.map(Incarnation::getReport).orElse(NodeReport.IDLE),
+        live.map(Incarnation::getEventCount).orElse(0L));
+  }
+
+  private static long getDelayMillis(SequencerState state, ViewDefinition view, long nowMillis) {
+    List<PublishedWindows> published =
+        state.getResults().findStream(view.id()).map(ResultStream::getEntries).orElse(List.of());
+    long latestDelay =
+        published.isEmpty()
+            ? 0
+            : published.getLast().publishedMillis() - published.getLast().getEndMillis();
+    long nextEnd =
+        state.getWindows().findNextWindowStart(view.id()).orElse(nowMillis) + view.windowMillis();
+    return Math.max(0, Math.max(latestDelay, nowMillis - nextEnd));
+  }
+}
