@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.spillway.testkit.check.Violations.Kind;
 import dev.spillway.testkit.workload.EventEncoder;
+import dev.spillway.testkit.workload.View;
 import dev.spillway.testkit.workload.Workload;
 import java.io.IOException;
 import java.time.Instant;
@@ -29,11 +30,12 @@ final class DeadLetterLog extends TopicLog {
   @Override
   long storeRow(int partition, byte[] value, long receivedMicros) throws IOException {
     JsonNode row = JSON.readTree(value);
-    long windowStart = Instant.parse(row.required("window_start").asText()).toEpochMilli();
+    long windowStart =
+        View.getWindowStart(Instant.parse(row.required("arrival_time").asText()).toEpochMilli());
     if (!row.required("table").asText().equals(Workload.TABLE)) {
       return UNORDERED;
     }
-    Matcher id = EventEncoder.BAD_RECORD_ID.matcher(row.toString());
+    Matcher id = EventEncoder.BAD_RECORD_ID.matcher(row.required("payload").asText());
     if (id.find()) {
       indexesByWindow
           .computeIfAbsent(windowStart, _ -> new ArrayList<>())

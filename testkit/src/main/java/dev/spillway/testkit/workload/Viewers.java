@@ -40,7 +40,7 @@ public final class Viewers {
 
   private static String createUserAgent(int index) {
     String platform = PLATFORMS.get(index % PLATFORMS.size()).formatted(index / 5 % 6);
-    return "Mozilla/5.0 (%s) AppleWebKit/537.36 Chrome/%d.0.%d.0 Safari/537.36"
+    return "Mozilla/5.0 (%s) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/%d.0.%d.0 Safari/537.36"
         .formatted(platform, 130 + index / 30, 6000 + index / 30 * 97);
   }
 }

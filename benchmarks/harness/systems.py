@@ -1,0 +1,182 @@
+"""The systems under test. Each is a context manager that runs in an empty directory."""
+
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import time
+import urllib.request
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from .processes import ProcessTable, format_cpu_list
+
+HOME = Path(__file__).resolve().parents[2]
+SPILLWAY = HOME / "bin/spillway"
+UDF_JAR = Path(os.environ.get("SPILLWAY_LIB", HOME / "cli/target/lib")) / "examples/curio-udf.jar"
+PEER_DIRECTORY = HOME / "benchmarks/flink-peer"
+START_TIMEOUT_SECONDS = 180
+SQL_FILES = {"counts": ["curio.sql"], "fraud": ["curio.sql", "fraud.sql"]}
+
+
+def build_spillway():
+    subprocess.run([SPILLWAY, "--version"], check=True, stdout=subprocess.DEVNULL)
+
+
+def build_peer():
+    script = 'source "$0/bin/find-jdk.sh"; export_jdk; mvn --batch-mode --quiet --file "$1" package'
+    subprocess.run(["bash", "-c", script, HOME, PEER_DIRECTORY / "pom.xml"], check=True)
+
+
+def read_pid(path):
+    return int(path.read_text())
+
+
+@dataclass
+class SpillwayCluster:
+    """`spillway cluster start` on the ports from `port_base` to `port_base` + 299."""
+
+    directory: Path
+    workload: str
+    node_count: int
+    node_cpus: list
+    worker_cpus: list
+    port_base: int
+    cluster_arguments: list = field(default_factory=list)
+
+    def __enter__(self):
+        command = [SPILLWAY, "cluster", "start", "--nodes", self.node_count]
+        command += ["--data-dir", self.directory / "data", "--udf-jar", UDF_JAR]
+        command += ["--kafka-port", self.port_base, "--http-port", self.port_base + 100]
+        command += ["--node-cpus", format_cpu_list(self.node_cpus)]
+        command += ["--worker-cpus", format_cpu_list(self.worker_cpus)]
+        for name in SQL_FILES[self.workload]:
+            command += ["--sql", HOME / "examples/curio" / name]
+        log_file = self.directory / "cluster.log"
+        with log_file.open("w") as log:
+            self._process = subprocess.Popen(
+                [*map(str, command), *self.cluster_arguments], stdout=log, stderr=subprocess.STDOUT
+            )
+        try:
+            self._wait_until_ready(log_file)
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def _wait_until_ready(self, log_file):
+        deadline = time.monotonic() + START_TIMEOUT_SECONDS
+        while not any(line.startswith("ready") for line in log_file.read_text().splitlines()):
+            if self._process.poll() is not None or time.monotonic() > deadline:
+                raise SystemExit(f"the cluster did not start:\n{log_file.read_text()}")
+            time.sleep(0.1)
+
+    def __exit__(self, *_):
+        self._process.terminate()
+        self._process.wait()
+        data_directory = self.directory / "data"
+        for log_file in data_directory.glob("*/*.log"):
+            shutil.move(log_file, self.directory / f"{log_file.parent.name}-{log_file.name}")
+        shutil.rmtree(data_directory, ignore_errors=True)
+
+    def get_load_arguments(self):
+        return [
+            "--bootstrap",
+            ",".join(self._list_addresses(self.port_base)),
+            "--http",
+            ",".join(self._list_addresses(self.port_base + 100)),
+        ]
+
+    def _list_addresses(self, first_port):
+        return [f"127.0.0.1:{first_port + index}" for index in range(self.node_count)]
+
+    def measure_cpu_seconds(self, table):
+        """Returns the CPU time so far by role. Killing a node loses that of its executors."""
+        total = table.sum_tree_seconds(self._process.pid)
+        workers = sum(map(table.sum_tree_seconds, self._read_pids("launcher/pid")))
+        node_pids = self._read_pids("node-*/pid")
+        executors = sum(table.sum_tree_seconds(pid) - table.get_own_seconds(pid) for pid in node_pids)
+        return {"nodes": total - workers - executors, "executors": executors, "workers": workers}
+
+    def _read_pids(self, pattern):
+        texts = (path.read_text() for path in (self.directory / "data").glob(pattern))
+        return [int(text) for text in texts if text.strip()]
+
+    def kill_workers(self, share):
+        pids = ProcessTable().find_children(read_pid(self.directory / "data/launcher/pid"))
+        victims = random.sample(pids, round(share * len(pids)))
+        for pid in victims:
+            try:
+                os.kill(pid, signal.SIGKILL)
+            except ProcessLookupError:
+                pass
+        return f"killed {len(victims)} of {len(pids)} workers"
+
+    def kill_node(self, node="leader"):
+        index = self._resolve_node(node)
+        os.kill(read_pid(self.directory / f"data/node-{index}/pid"), signal.SIGKILL)
+        return f"killed node {index}"
+
+    def pause_node(self, node, seconds):
+        index = self._resolve_node(node)
+        pid = read_pid(self.directory / f"data/node-{index}/pid")
+        os.kill(pid, signal.SIGSTOP)
+        time.sleep(seconds)
+        os.kill(pid, signal.SIGCONT)
+        return f"paused node {index} for {seconds} s"
+
+    def _resolve_node(self, node):
+        """`node` is an index, `leader`, or `follower` for the node after the leader."""
+        if node not in ("leader", "follower"):
+            return int(node)
+        url = f"http://127.0.0.1:{self.port_base + 100}/v1/status"
+        with urllib.request.urlopen(url, timeout=5) as response:
+            leader = json.load(response)["sequencer_leader"]
+        return leader if node == "leader" else (leader + 1) % self.node_count
+
+
+@dataclass
+class FlinkCluster:
+    """Kafka and Flink through peer.sh, whose variables `settings` overrides."""
+
+    directory: Path
+    workload: str
+    cpus: list
+    port_base: int
+    settings: dict
+
+    def __enter__(self):
+        self._run_script("start")
+        return self
+
+    def __exit__(self, *_):
+        self._run_script("stop")
+
+    def _run_script(self, action):
+        variables = {
+            "RUN_DIRECTORY": self.directory,
+            "WORKLOAD": self.workload,
+            "PORT_BASE": self.port_base,
+            "KAFKA_CORES": format_cpu_list(self.cpus),
+            "FLINK_CORES": format_cpu_list(self.cpus),
+            **self.settings,
+        }
+        environment = os.environ | {name: str(value) for name, value in variables.items()}
+        script = PEER_DIRECTORY / "peer.sh"
+        subprocess.run([script, action], env=environment, check=True, stdout=subprocess.DEVNULL)
+
+    def get_load_arguments(self):
+        return ["--peer", "--bootstrap", f"127.0.0.1:{self.port_base + 92}"]
+
+    def measure_cpu_seconds(self, table):
+        seconds = {
+            path.name: table.sum_tree_seconds(read_pid(path))
+            for path in (self.directory / "pid").iterdir()
+        }
+        return {"kafka": seconds.pop("kafka"), "flink": sum(seconds.values())}
+
+    def kill_node(self):
+        os.kill(read_pid(self.directory / "pid/taskmanager0"), signal.SIGKILL)
+        return "killed TaskManager 0"

@@ -1,0 +1,114 @@
+"""One run of `spillway load` against a started system, with faults and CPU accounting."""
+
+import json
+import subprocess
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+
+from .processes import ProcessTable, format_cpu_list
+from .systems import SPILLWAY, UDF_JAR
+
+SAMPLE_INTERVAL_SECONDS = 0.5
+
+
+@dataclass
+class Trial:
+    """`report` is the JSON report; `cpu_cost` maps roles to CPU-seconds per million events."""
+
+    text: str
+    report: dict
+    cpu_cost: dict
+    load_cpu_cost: float
+
+    def is_exact(self):
+        return self.report["check"]["exact"]
+
+    def format_summary(self):
+        summary = self.text.splitlines()[-1]
+        if not self.cpu_cost:
+            return summary
+        return f"{summary} cpu_s_per_million={sum(self.cpu_cost.values()):.2f}"
+
+    def format_report(self):
+        lines = self.text.splitlines()[:-1]
+        if self.cpu_cost:
+            roles = ", ".join(f"{role} {cost:.2f}" for role, cost in self.cpu_cost.items())
+            lines.append(f"CPU-seconds per million events: {roles} (load {self.load_cpu_cost:.2f})")
+        return "\n".join([*lines, self.format_summary()])
+
+
+def run_trial(system, load_cpus, load_arguments, faults=(), show_progress=False):
+    """Runs the load. `faults` holds pairs of a second of the run and a function to call then."""
+    report_file = system.directory / "report.json"
+    text_file = system.directory / "report.txt"
+    report_file.unlink(missing_ok=True)
+    command = ["taskset", "-c", format_cpu_list(load_cpus), SPILLWAY, "load"]
+    command += ["--workload", system.workload, "--udf-jar", UDF_JAR, "--report", report_file]
+    command += [*system.get_load_arguments(), *load_arguments]
+    with text_file.open("w") as text:
+        load = subprocess.Popen(map(str, command), stdout=text, stderr=subprocess.PIPE, text=True)
+    try:
+        samples = _supervise_load(load, system, faults, show_progress)
+    finally:
+        load.terminate()
+        load.wait()
+    if not report_file.exists():
+        raise SystemExit(f"spillway load exited with code {load.returncode} and no report")
+    report = json.loads(report_file.read_text())
+    cpu_cost = _compute_cpu_cost(report, samples)
+    load_cpu_cost = cpu_cost.pop("load", 0)
+    trial = Trial(text_file.read_text(), report, cpu_cost, load_cpu_cost)
+    text_file.write_text(trial.format_report() + "\n")
+    return trial
+
+
+def _supervise_load(load, system, faults, show_progress):
+    """Injects the faults, and returns pairs of a time and the CPU time by role until the exit."""
+    for line in load.stderr:
+        if show_progress or not line.startswith("started"):
+            sys.stderr.write(line)
+        if line.startswith("started"):
+            break
+    start = time.monotonic()
+    has_exited = threading.Event()
+
+    def forward_progress():
+        for line in load.stderr:
+            if show_progress or line.startswith("error"):
+                sys.stderr.write(line)
+
+    def inject_fault(second, fault):
+        if not has_exited.wait(start + second - time.monotonic()):
+            print(f"at {second} s: {fault()}", file=sys.stderr)
+
+    threading.Thread(target=forward_progress, daemon=True).start()
+    samples = []
+    with ThreadPoolExecutor(len(faults) + 1) as pool:
+        injections = [pool.submit(inject_fault, second, fault) for second, fault in faults]
+        try:
+            while load.poll() is None:
+                table = ProcessTable()
+                seconds = system.measure_cpu_seconds(table)
+                seconds["load"] = table.get_own_seconds(load.pid)
+                samples.append((time.monotonic() - start, seconds))
+                time.sleep(SAMPLE_INTERVAL_SECONDS - (samples[-1][0] % SAMPLE_INTERVAL_SECONDS))
+        finally:
+            has_exited.set()
+    for injection in injections:
+        injection.result()
+    return samples
+
+
+def _compute_cpu_cost(report, samples):
+    """Divides the CPU time from the end of the warm-up to the last row by the events sent then."""
+    if "ALL" not in report["phases"]:
+        return {}
+    start = int(report["spec"]["rates"]["warm_up_seconds"])
+    end = max(window["end_seconds"] + window["delay_millis"] / 1000 for window in report["windows"])
+    first = min(samples, key=lambda sample: abs(sample[0] - start))[1]
+    last = min(samples, key=lambda sample: abs(sample[0] - end))[1]
+    millions = report["phases"]["ALL"]["event_count"] / 1e6
+    return {role: (last[role] - first[role]) / millions for role in last}

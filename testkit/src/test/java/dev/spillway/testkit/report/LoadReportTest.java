@@ -1,0 +1,132 @@
+package dev.spillway.testkit.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.spillway.testkit.check.Violations.Kind;
+import dev.spillway.testkit.generator.DelayHistograms;
+import dev.spillway.testkit.generator.WindowTiming;
+import dev.spillway.testkit.report.ClusterMonitor.StatusSample;
+import dev.spillway.testkit.report.LoadReport.Phase;
+import dev.spillway.testkit.report.LoadReport.WindowFigures;
+import dev.spillway.testkit.workload.LoadSpec;
+import dev.spillway.testkit.workload.RateProfile;
+import dev.spillway.testkit.workload.Workload;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import javax.xml.parsers.DocumentBuilderFactory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.w3c.dom.Document;
+import org.xml.sax.InputSource;
+
+class LoadReportTest {
+  /** Warm-up until second 2, burst from 5 to 20, end at 30. */
+  private static final RateProfile RATES = new RateProfile(1, 15, 2, 3, 2, 13, 10, 1);
+
+  private final LoadReport report = createReport(Map.of());
+
+  @Test
+  void assignsEachSecondToItsPhases() {
+    assertThat(report.phases().get(Phase.ALL).eventCount()).isEqualTo(28);
+    assertThat(report.phases().get(Phase.NORMAL).eventCount()).isEqualTo(13);
+    assertThat(report.phases().get(Phase.BURST).worstWindowMillis()).isEqualTo(190);
+    assertThat(report.phases().get(Phase.BURST).delay().p99())
+        .isCloseTo(190, withinPercentage(0.2));
+    assertThat(report.phases().get(Phase.BURST_FIRST_10_S).worstWindowMillis()).isEqualTo(140);
+  }
+
+  @Test
+  void integratesWorkersAndFindsTheCollapse() {
+    assertThat(report.cluster().peakWorkerCount()).isEqualTo(4);
+    assertThat(report.cluster().workerSeconds()).isEqualTo(4 * 17);
+    assertThat(report.cluster().collapseSeconds()).isEqualTo(3);
+  }
+
+  @Test
+  void sumsCountersAcrossNodesAndRestarts() {
+    ClusterMonitor.CounterTotals totals = new ClusterMonitor.CounterTotals();
+    totals.addScrape(0, "# HELP a_total\na_total{b=\"c d\"} 10.0\ngauge 5.0");
+    totals.addScrape(1, "a_total{b=\"c d\"} 100.0");
+    totals.addScrape(0, "a_total{b=\"c d\"} 15.0\ngauge 6.0");
+    totals.addScrape(1, "a_total{b=\"c d\"} 2.0");
+
+    assertThat(totals.increases).isEqualTo(Map.of("a_total{b=\"c d\"}", 7.0));
+  }
+
+  @Test
+  void endsWithASummaryThatHasNoFiguresAfterAViolation() {
+    assertThat(report.toString().lines().toList().getLast())
+        .startsWith("EXACT")
+        .contains("p99_ms=190");
+    assertThat(createReport(Map.of(Kind.WRONG_ROW, 1L)).toString().lines().toList().getLast())
+        .isEqualTo("FAILED events=30 violations={WRONG_ROW=1}");
+  }
+
+  @Test
+  void survivesAJsonRoundTrip(@TempDir Path directory) throws IOException {
+    report.writeTo(directory.resolve("report.json"));
+
+    assertThat(LoadReport.readFrom(directory.resolve("report.json"))).isEqualTo(report);
+  }
+
+  @Test
+  void plotsThreeLinesPerReportAndKeepsLabelsAsText() throws Exception {
+    String svg = ReportPlot.drawSvg(new TreeMap<>(Map.of("a <b> & c", report, "d", report)));
+
+    Document document =
+        DocumentBuilderFactory.newInstance()
+            .newDocumentBuilder()
+            .parse(new InputSource(new StringReader(svg)));
+    assertThat(document.getElementsByTagName("polyline").getLength()).isEqualTo(6);
+    assertThat(document.getDocumentElement().getTextContent()).contains("a <b> & c");
+  }
+
+  @Test
+  void refusesToPlotARunThatIsNotExact() {
+    LoadReport failed = createReport(Map.of(Kind.MISSING_ROW, 1L));
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> ReportPlot.drawSvg(new TreeMap<>(Map.of("a", failed))));
+  }
+
+  /** Second {@code n} has one event, with a delay of {@code 10 n} ms. Workers run from 6 to 23. */
+  private static LoadReport createReport(Map<Kind, Long> violations) {
+    SortedMap<Integer, DelayHistograms> delays = new TreeMap<>();
+    List<WindowFigures> windows = new ArrayList<>();
+    List<StatusSample> samples = new ArrayList<>();
+    for (int second = 0; second < 30; second++) {
+      long micros = second * 1_000_000L;
+      long endMicros = micros + 1_000_000;
+      delays.put(second, DelayHistograms.createEmpty());
+      delays
+          .get(second)
+          .recordEvent(
+              micros, micros, new WindowTiming(0, endMicros, endMicros + second * 10_000L));
+      windows.add(new WindowFigures("", second + 1, 1, 1, second * 10.0));
+      boolean hasWorkers = second >= 6 && second < 23;
+      samples.add(new StatusSample(micros, hasWorkers ? 4 : 0, hasWorkers));
+    }
+    return new LoadReport(
+        LoadReport.FORMAT_VERSION,
+        "command",
+        "hardware",
+        "start",
+        LoadSpec.of(Workload.COUNTS, 1, RATES),
+        new LoadReport.Check(violations.isEmpty(), 30, 30, violations, List.of()),
+        0,
+        0,
+        new ClockOffsets(0, 0, 0),
+        Figures.computePhases(RATES, delays, windows),
+        Figures.computeCluster(RATES, samples, Map.of()),
+        Figures.computeSeconds(delays, samples),
+        windows);
+  }
+}
