@@ -2,6 +2,7 @@ package dev.spillway.cli;
 
 import dev.spillway.cli.client.DrainCommand;
 import dev.spillway.cli.client.ExplainCommand;
+import dev.spillway.cli.client.HttpLoadCommand;
 import dev.spillway.cli.client.ProduceCommand;
 import dev.spillway.cli.client.SqlCommand;
 import dev.spillway.cli.client.StatusCommand;
@@ -39,6 +40,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       StatusCommand.class,
       ProduceCommand.class,
       TailCommand.class,
+      HttpLoadCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class SpillwayCommand {

@@ -28,6 +28,7 @@ final class EventSender {
   /** The cluster forgets idle producers, so one that waited longer continues under a new id. */
   private static final Duration MAX_PRODUCER_IDLE_TIME = Duration.ofMinutes(1);
 
+  @SuppressWarnings("ArrayRecordComponent") // handed to one thread and never compared
   private record Batch(byte[] lines, int eventCount) {}
 
   private final ApiClient client;

@@ -232,7 +232,10 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     SocketChannel channel = (SocketChannel) context.channel();
     var _ =
         ResponseSender.sendComplete(channel, response, false)
-            .addListener(_ -> channel.shutdownOutput());
+            .addListener(
+                _ -> {
+                  var _ = channel.shutdownOutput();
+                });
     scheduleClose(context, LINGER_TIMEOUT);
   }
 
@@ -246,7 +249,14 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void scheduleClose(ChannelHandlerContext context, Duration timeout) {
     cancelClose();
     closeTimer =
-        context.executor().schedule(() -> context.close(), timeout.toNanos(), TimeUnit.NANOSECONDS);
+        context
+            .executor()
+            .schedule(
+                () -> {
+                  var _ = context.close();
+                },
+                timeout.toNanos(),
+                TimeUnit.NANOSECONDS);
   }
 
   private void cancelClose() {
