@@ -292,6 +292,10 @@ public final class ReplicatedLog {
         apply(SequencerEntry.decode(entry));
       }
     }
+    if (removal.isDone()) {
+      // A heartbeat would now ask for a new incarnation, and so add the node again.
+      return;
+    }
     if (message.entryCount() >= state.getEntryCount()) {
       voterIds = message.voterIds();
       areVotersSettled = message.areVotersSettled();
@@ -337,13 +341,13 @@ public final class ReplicatedLog {
                 .formatted(diskClusterId, clusterId));
       }
       diskClusterId = clusterId;
-      consensus.recordCluster(clusterId);
     }
   }
 
   private void updateMembership() {
     boolean wasOwnMember = findOwnMember().isPresent();
     membership = state.getMembership();
+    consensus.recordCluster(state.getClusterId(), membership);
     for (Member member : membership.getLiveMembers()) {
       if (member.nodeId() != config.nodeId()) {
         peers.put(member.nodeId(), member.addresses().internal());

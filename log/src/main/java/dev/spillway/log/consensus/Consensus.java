@@ -7,14 +7,12 @@ import dev.spillway.log.consensus.ConsensusMessage.Heartbeat;
 import dev.spillway.log.consensus.ConsensusMessage.Invitation;
 import dev.spillway.log.consensus.ConsensusMessage.LogQuery;
 import dev.spillway.log.consensus.ConsensusMessage.LogReply;
-import dev.spillway.log.storage.DiskRecord;
+import dev.spillway.log.state.Membership;
 import dev.spillway.transport.Disk;
-import dev.spillway.transport.DiskFile;
 import dev.spillway.transport.PeerChannel;
 import dev.spillway.transport.PeerListener;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -29,8 +27,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class Consensus implements PeerListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(Consensus.class);
-  private static final String CLUSTER_FILE = "cluster";
   private static final long TICK_MILLIS = 50;
+  private static final long FLOOR_TIMEOUT_MILLIS = 5_000;
 
   /** Puts a forced recovery above every term that the lost disks can have reached. */
   private static final int FORCED_TERM_STEP = 100_000;
@@ -41,10 +39,11 @@ public final class Consensus implements PeerListener {
   private final PeerDirectory peers;
   private final BooleanSupplier hasLeader;
   private final LogComparison comparison;
+  private final ClusterFile clusterFile;
   private Optional<RaftImage> image = Optional.empty();
   private @Nullable RaftReplica replica;
   private @Nullable SequencerLeader leader;
-  private long joinedClusterId;
+  private long resumedMillis;
   private volatile VoterStatus status = VoterStatus.NONE;
 
   /**
@@ -61,17 +60,14 @@ public final class Consensus implements PeerListener {
     this.hasLeader = hasLeader;
     random = new SplittableRandom(environment.random().nextLong());
     comparison = new LogComparison(config, random);
+    clusterFile = new ClusterFile(environment.consensusDisk(), config.seeds());
   }
 
   /** Reads the disk on the calling thread. Returns the cluster that it belongs to, or 0. */
   public long start() throws IOException {
     Disk disk = environment.consensusDisk();
-    if (disk.listFiles().contains(CLUSTER_FILE)) {
-      try (DiskFile file = disk.open(CLUSTER_FILE)) {
-        joinedClusterId =
-            DiskRecord.readAll(file).stream().findFirst().map(DiskRecord::getKey).orElse(0L);
-      }
-    }
+    clusterFile.load();
+    clusterFile.getRoster().addresses().forEach(peers::putIfAbsent);
     setStored(RaftFileStore.load(disk));
     if (config.isRecoveryForced()) {
       RaftImage forced =
@@ -82,7 +78,7 @@ public final class Consensus implements PeerListener {
       forced.makeSoleVoter(forced.getTerm() + FORCED_TERM_STEP);
       environment.consensusLoop().execute(() -> run(forced, LogPosition.EMPTY));
     }
-    long clusterId = joinedClusterId;
+    long clusterId = clusterFile.getClusterId();
     environment.network().listen(PeerChannel.CONSENSUS, environment.consensusLoop(), this);
     environment.consensusLoop().repeat(TICK_MILLIS, this::tick);
     return clusterId;
@@ -93,20 +89,19 @@ public final class Consensus implements PeerListener {
     return status;
   }
 
-  /** Marks the disk as used, so that it is never taken for a new cluster's. Any thread may call. */
-  public void recordCluster(long clusterId) {
+  /**
+   * Marks the disk as used, so that it is never taken for a new cluster's, and remembers the nodes.
+   * Any thread may call.
+   */
+  public void recordCluster(long clusterId, Membership membership) {
     environment
         .consensusLoop()
         .execute(
             () -> {
-              if (joinedClusterId != clusterId) {
-                joinedClusterId = clusterId;
-                try (DiskFile file = environment.consensusDisk().open(CLUSTER_FILE)) {
-                  file.write(0, DiskRecord.create(clusterId, List.of()).bytes());
-                  file.sync();
-                } catch (IOException e) {
-                  LOGGER.warn("cannot write the cluster id: {}", e.toString());
-                }
+              try {
+                clusterFile.update(clusterId, Roster.of(membership));
+              } catch (IOException e) {
+                LOGGER.warn("cannot write the cluster file: {}", e.toString());
               }
             });
   }
@@ -149,7 +144,7 @@ public final class Consensus implements PeerListener {
   }
 
   private void tick() {
-    if (replica != null && replica.isTerminated()) {
+    if (replica != null && (replica.isTerminated() || isWaitingForLostLog(replica))) {
       stopReplica();
       reloadImage();
     }
@@ -159,6 +154,13 @@ public final class Consensus implements PeerListener {
       LogQuery query = comparison.getQuery(environment.clock().getMonotonicMillis());
       peers.broadcast(PeerChannel.CONSENSUS, query.encode());
     }
+  }
+
+  /** The best log of the comparison may have been lost since. Then only a new one can end. */
+  private boolean isWaitingForLostLog(RaftReplica running) {
+    return running.isBelowFloor()
+        && !running.hasLeader()
+        && environment.clock().getMonotonicMillis() - resumedMillis > FLOOR_TIMEOUT_MILLIS;
   }
 
   private void answer(int senderId, LogQuery query) {
@@ -175,9 +177,13 @@ public final class Consensus implements PeerListener {
                   new LogReply(
                       query.nonce(),
                       replica != null && !replica.isTerminated() && replica.hasLeader(),
-                      joinedClusterId != 0,
+                      clusterFile.getClusterId() != 0,
                       replica != null,
                       image.map(LogSummary::of),
+                      image
+                          .filter(_ -> query.copySourceId() == config.nodeId())
+                          .map(RaftImage::encode),
+                      clusterFile.getRoster(),
                       peers.getAddresses());
               environment.network().send(senderId, PeerChannel.CONSENSUS, reply.encode());
             });
@@ -198,16 +204,13 @@ public final class Consensus implements PeerListener {
         founder.makeSoleVoter(1);
         run(founder, LogPosition.EMPTY);
       }
-      case LogComparison.Resume(VoterId id, int term, LogPosition floor) -> {
+      case LogComparison.Resume(
+              VoterId id,
+              int term,
+              LogPosition floor,
+              Optional<RaftImage> copy) -> {
         LOGGER.info("{} resumes in term {}; the best log ends at {}", id.getId(), term, floor);
-        // A sole voter elects itself without a message, so the floor would not hold it back.
-        RaftImage resumed =
-            image
-                .filter(stored -> stored.getId().equals(id))
-                .filter(
-                    stored ->
-                        stored.getVoters().size() > 1 || stored.getLastPosition().equals(floor))
-                .orElseGet(() -> new RaftImage(id));
+        RaftImage resumed = copy.or(() -> image).orElseThrow();
         resumed.setTerm(term, Optional.of(id));
         run(resumed, floor);
       }
@@ -219,6 +222,7 @@ public final class Consensus implements PeerListener {
     comparison.reset();
     try {
       replica = new RaftReplica(config, environment, random, newImage, floor, this::lead);
+      resumedMillis = environment.clock().getMonotonicMillis();
       image = Optional.of(newImage);
       status = new VoterStatus(Optional.of(newImage.getId()), true);
     } catch (IOException e) {

@@ -12,7 +12,6 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 
 /** A message on {@link PeerChannel#CONSENSUS}. */
 public sealed interface ConsensusMessage {
@@ -35,7 +34,12 @@ public sealed interface ConsensusMessage {
       case 2 -> Heartbeat.readFrom(reader);
       case 3 -> new Invitation(VoterId.readFrom(reader));
       case 4 -> new Dismissal(VoterId.readFrom(reader));
-      case 5 -> new LogQuery(reader.readLong(), reader.readVarInt(), Address.readFrom(reader));
+      case 5 ->
+          new LogQuery(
+              reader.readLong(),
+              reader.readVarInt(),
+              reader.readVarInt(),
+              Address.readFrom(reader));
       case 6 -> LogReply.readFrom(reader);
       default -> throw new FormatException("unknown consensus message " + tag);
     };
@@ -121,11 +125,17 @@ public sealed interface ConsensusMessage {
     }
   }
 
-  /** From a node that has no leader. A running voter without one first raises its term. */
-  record LogQuery(long nonce, int minTerm, Address sender) implements ConsensusMessage {
+  /**
+   * From a node that has no leader. A running voter without one first raises its term.
+   *
+   * @param copySourceId the node that should send its whole log, or -1
+   */
+  record LogQuery(long nonce, int minTerm, int copySourceId, Address sender)
+      implements ConsensusMessage {
     @Override
     public void writeTo(WireWriter writer) {
-      sender.writeTo(writer.writeByte(5).writeLong(nonce).writeVarInt(minTerm));
+      sender.writeTo(
+          writer.writeByte(5).writeLong(nonce).writeVarInt(minTerm).writeVarInt(copySourceId));
     }
   }
 
@@ -133,6 +143,7 @@ public sealed interface ConsensusMessage {
    * The answer to a {@link LogQuery}.
    *
    * @param hasJoined whether the disk has ever belonged to a cluster
+   * @param encodedImage the whole log, if the query asked this node for it
    * @param peers the addresses that the answering node knows
    */
   record LogReply(
@@ -141,36 +152,35 @@ public sealed interface ConsensusMessage {
       boolean hasJoined,
       boolean isRunning,
       Optional<LogSummary> log,
+      Optional<ByteBuffer> encodedImage,
+      Roster roster,
       Map<Integer, Address> peers)
       implements ConsensusMessage {
 
     private static LogReply readFrom(WireReader reader) {
-      Map<Integer, Address> peers = new TreeMap<>();
-      for (int count = reader.readCount(); count > 0; count--) {
-        peers.put(reader.readVarInt(), Address.readFrom(reader));
-      }
       return new LogReply(
           reader.readLong(),
           reader.readBoolean(),
           reader.readBoolean(),
           reader.readBoolean(),
           reader.readOptional(LogSummary::readFrom),
-          peers);
+          reader.readOptional(WireReader::readBuffer),
+          Roster.readFrom(reader),
+          Roster.readAddresses(reader));
     }
 
     @Override
     public void writeTo(WireWriter writer) {
       writer
           .writeByte(6)
-          .writeList(
-              peers.entrySet(),
-              (peer, target) -> peer.getValue().writeTo(target.writeVarInt(peer.getKey())));
-      writer
           .writeLong(nonce)
           .writeBoolean(hasLeader)
           .writeBoolean(hasJoined)
           .writeBoolean(isRunning);
       writer.writeOptional(log, LogSummary::writeTo);
+      writer.writeOptional(encodedImage, (image, target) -> target.writeBytes(image));
+      roster.writeTo(writer);
+      Roster.writeAddresses(peers, writer);
     }
   }
 }

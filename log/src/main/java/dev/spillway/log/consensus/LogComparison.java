@@ -1,5 +1,6 @@
 package dev.spillway.log.consensus;
 
+import dev.spillway.codec.WireReader;
 import dev.spillway.log.LogConfig;
 import dev.spillway.log.consensus.ConsensusMessage.LogQuery;
 import dev.spillway.log.consensus.ConsensusMessage.LogReply;
@@ -28,8 +29,11 @@ final class LogComparison {
 
   /**
    * Run as {@code id}, in {@code term} with no vote left, and support no log below {@code floor}.
+   *
+   * @param copy the best log, if it must replace the node's own
    */
-  record Resume(VoterId id, int term, LogPosition floor) implements Outcome {}
+  record Resume(VoterId id, int term, LogPosition floor, Optional<RaftImage> copy)
+      implements Outcome {}
 
   private static final long ROUND_TIMEOUT_MILLIS = 3_000;
 
@@ -42,6 +46,8 @@ final class LogComparison {
   /** 0 in the first round. */
   private int minTerm;
 
+  private int copySourceId = -1;
+
   LogComparison(LogConfig config, RandomGenerator random) {
     this.config = config;
     this.random = random;
@@ -53,7 +59,7 @@ final class LogComparison {
       startRound(0);
       roundEndMillis = nowMillis + ROUND_TIMEOUT_MILLIS;
     }
-    return new LogQuery(nonce, minTerm, config.addresses().internal());
+    return new LogQuery(nonce, minTerm, copySourceId, config.addresses().internal());
   }
 
   void reset() {
@@ -87,23 +93,55 @@ final class LogComparison {
       startRound(highestTerm + 1);
       return Optional.empty();
     }
-    return Optional.of(new Resume(ownId.get(), Math.max(minTerm, highestTerm), best.position()));
+    return resume(ownId.get(), Math.max(minTerm, highestTerm), best);
+  }
+
+  private Optional<Outcome> resume(VoterId id, int term, LogSummary best) {
+    if (canKeepOwnLog(id, best)) {
+      return Optional.of(new Resume(id, term, best.position(), Optional.empty()));
+    }
+    copySourceId = best.id().nodeId();
+    return Optional.ofNullable(replies.get(copySourceId))
+        .flatMap(LogReply::encodedImage)
+        .map(encoded -> RaftImage.readFrom(new WireReader(encoded)).copyAsVoter(id))
+        .map(copy -> new Resume(id, term, best.position(), Optional.of(copy)));
+  }
+
+  /**
+   * A worse log can wait for the holder of the best one to be elected, unless that node is not a
+   * voter. A sole voter would elect itself without a message, so the floor would not hold it back.
+   */
+  private boolean canKeepOwnLog(VoterId id, LogSummary best) {
+    return Optional.ofNullable(replies.get(config.nodeId()))
+        .flatMap(LogReply::log)
+        .filter(own -> own.id().equals(id))
+        .filter(
+            own ->
+                own.position().equals(best.position())
+                    || (own.voters().size() > 1 && best.voters().contains(best.id())))
+        .isPresent();
   }
 
   private void startRound(int minTerm) {
     this.minTerm = minTerm;
+    copySourceId = -1;
     nonce = random.nextLong();
     replies.clear();
   }
 
   private boolean isFounder() {
     return config.nodeId() == Collections.min(config.seeds().keySet())
-        && haveAllSeedsReplied()
+        && haveAllNodesReplied()
         && replies.values().stream().noneMatch(LogReply::hasJoined);
   }
 
-  private boolean haveAllSeedsReplied() {
-    return replies.keySet().containsAll(config.seeds().keySet());
+  private boolean haveAllNodesReplied() {
+    Roster newest =
+        replies.values().stream()
+            .map(LogReply::roster)
+            .max(Comparator.comparingInt(Roster::epoch))
+            .orElseGet(() -> new Roster(0, config.seeds()));
+    return replies.keySet().containsAll(newest.addresses().keySet());
   }
 
   /**
@@ -123,7 +161,7 @@ final class LogComparison {
     int voterCount = voters.size();
     if (voterCount < 3) {
       // So small a configuration may be an old disk's memory of the cluster's first moments.
-      return haveAllSeedsReplied() && silentCount == 0 && lostCount < voterCount;
+      return haveAllNodesReplied() && silentCount == 0 && lostCount < voterCount;
     }
     // MicroRaft commits on half of an even number of voters.
     int commitQuorum = (voterCount + 1) / 2;

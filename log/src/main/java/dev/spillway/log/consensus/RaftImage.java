@@ -11,6 +11,7 @@ import io.microraft.model.log.BaseLogEntry;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.SnapshotChunk;
 import io.microraft.persistence.RestoredRaftState;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
@@ -52,6 +53,25 @@ final class RaftImage {
     return snapshot
         .map(chunk -> VoterId.castAll(chunk.getGroupMembersView().getVotingMembers()))
         .orElse(List.of(VoterId.NOBODY));
+  }
+
+  long getSnapshotIndex() {
+    return snapshot.map(SnapshotChunk::getIndex).orElse(0L);
+  }
+
+  /** Returns this log as the state of another voter, which has no term or vote yet. */
+  RaftImage copyAsVoter(VoterId voter) {
+    RaftImage copy = new RaftImage(voter);
+    copy.isVoting = true;
+    copy.snapshot = snapshot;
+    copy.entries.addAll(entries);
+    return copy;
+  }
+
+  ByteBuffer encode() {
+    WireWriter writer = new WireWriter();
+    writeTo(writer);
+    return writer.toBuffer();
   }
 
   void setVoting(boolean isVoting) {

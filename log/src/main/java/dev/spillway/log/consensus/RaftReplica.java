@@ -32,6 +32,9 @@ final class RaftReplica implements StateMachine, Transport {
   private static final int MAX_PENDING_ENTRIES = 256;
   private static final int ENTRIES_PER_REQUEST = 128;
 
+  /** More than the entries that can be uncommitted: one of each kind. */
+  private static final int SNAPSHOT_MARGIN = 4;
+
   private final LogEnvironment environment;
   private final RaftImage image;
   private final RaftFileStore store;
@@ -39,6 +42,7 @@ final class RaftReplica implements StateMachine, Transport {
   private final RaftNode node;
   private final LogPosition floor;
   private final long heartbeatGapMillis;
+  private final int snapshotInterval;
   private final Consumer<RaftReplica> onLeadership;
   private final Map<Integer, Long> lastAppendMillis = new HashMap<>();
   private final EntryHistory history = new EntryHistory();
@@ -62,6 +66,7 @@ final class RaftReplica implements StateMachine, Transport {
     this.environment = environment;
     this.image = image;
     this.floor = floor;
+    snapshotInterval = config.snapshotInterval();
     this.onLeadership = onLeadership;
     long timeoutMillis = config.timing().electionTimeoutMillis();
     heartbeatGapMillis = timeoutMillis / ScaledTime.TIMEOUT_SECONDS * 3 / 4;
@@ -130,6 +135,24 @@ final class RaftReplica implements StateMachine, Transport {
     return !isTerminated()
         && node.getTerm().getTerm() == term
         && image.getId().equals(node.getTerm().getLeaderEndpoint());
+  }
+
+  boolean isBelowFloor() {
+    return image.getLastPosition().compareTo(floor) < 0;
+  }
+
+  /**
+   * Takes a snapshot, unless it would lie near another. MicroRaft keeps a tenth of the snapshot
+   * interval before each snapshot, and fails on those entries if the previous one dropped them.
+   */
+  void takeSnapshotIfSafe() {
+    long minDistance = snapshotInterval / 10 + SNAPSHOT_MARGIN;
+    long index = image.getLastPosition().index();
+    if (index - image.getSnapshotIndex() > minDistance
+        && index % snapshotInterval > SNAPSHOT_MARGIN
+        && snapshotInterval - index % snapshotInterval > minDistance) {
+      var _ = node.takeSnapshot();
+    }
   }
 
   void receive(RaftMessage message) {

@@ -3,6 +3,7 @@ package dev.spillway.log.consensus;
 import dev.spillway.log.LogConfig;
 import dev.spillway.log.LogEnvironment;
 import dev.spillway.log.consensus.ConsensusMessage.Heartbeat;
+import dev.spillway.log.consensus.ConsensusMessage.LogQuery;
 import dev.spillway.log.state.Command;
 import dev.spillway.log.state.Incarnation;
 import dev.spillway.log.state.Member;
@@ -28,6 +29,7 @@ final class SequencerLeader {
   private static final long REPEAT_MILLIS = 100;
 
   private static final long REMOVAL_CHECK_MILLIS = 500;
+  private static final long LOCATION_MILLIS = 1_000;
 
   private final LogConfig config;
   private final LogEnvironment environment;
@@ -200,6 +202,11 @@ final class SequencerLeader {
     Incarnation incarnation =
         replica.getState().getNodes().findLive(member.incarnation()).orElse(null);
     if (incarnation == null) {
+      if (isDue("locate " + nodeId, LOCATION_MILLIS)) {
+        // A node with an empty disk knows only the seeds, which may all have left.
+        LogQuery query = new LogQuery(0, 0, -1, config.addresses().internal());
+        environment.network().send(nodeId, PeerChannel.CONSENSUS, query.encode());
+      }
       return;
     }
     NodeSession session = sessions.get(nodeId);

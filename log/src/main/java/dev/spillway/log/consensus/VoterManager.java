@@ -182,7 +182,7 @@ final class VoterManager {
         .filter(heartbeat -> heartbeat.voter().isRunningAs(id))
         .isPresent()) {
       // MicroRaft probes a new follower backwards one entry at a time; a snapshot shortens the way.
-      var _ = raft.takeSnapshot();
+      replica.takeSnapshotIfSafe();
       change(id, MembershipChangeMode.ADD_LEARNER);
       invited = null;
     } else {
