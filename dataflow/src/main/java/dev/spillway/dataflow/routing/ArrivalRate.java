@@ -10,6 +10,15 @@ final class ArrivalRate {
   static final long SAMPLE_NANOS = 20 * MILLISECOND;
 
   private static final double SAMPLE_SECONDS = Nanos.toSeconds(SAMPLE_NANOS);
+
+  /** A rise must exceed the baseline by this factor, plus {@link #RISE_DEVIATIONS} of its noise. */
+  private static final double RISE_FACTOR = 1.4;
+
+  private static final double RISE_DEVIATIONS = 3;
+
+  /** Each 40 ms of a rise must exceed the baseline by this factor. */
+  private static final double SUSTAINED_FACTOR = 1.1;
+
   private static final int SAMPLE_COUNT = 150;
   private static final int SAMPLES_PER_BUCKET = 5;
 
@@ -78,7 +87,9 @@ final class ArrivalRate {
     double[] rates = getRates(0, 3, 2);
     double rate = getMedian(rates);
     double lowestRate = rates[0];
-    if (baseline == 0 || rate < 1.4 * baseline + 3 * deviation || lowestRate < 1.1 * baseline) {
+    if (baseline == 0
+        || rate < RISE_FACTOR * baseline + RISE_DEVIATIONS * deviation
+        || lowestRate < SUSTAINED_FACTOR * baseline) {
       return null;
     }
     double slope = (rate - getMedian(getRates(6, 3, 2))) / (6 * SAMPLE_SECONDS);
@@ -88,9 +99,10 @@ final class ArrivalRate {
   private void addSample(double recordCount) {
     double expectedCount = baseline * SAMPLE_SECONDS;
     double repaidCount = Math.clamp(recordCount - expectedCount, 0, deficit);
-    deficit = (deficit - repaidCount) * DEFICIT_DECAY;
     if (recordCount < STALL_SHARE * expectedCount) {
       deficit += expectedCount - recordCount;
+    } else {
+      deficit = (deficit - repaidCount) * DEFICIT_DECAY;
     }
     newestIndex = (newestIndex + 1) % SAMPLE_COUNT;
     recordCounts[newestIndex] = recordCount - repaidCount;

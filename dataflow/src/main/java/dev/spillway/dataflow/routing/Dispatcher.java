@@ -233,9 +233,7 @@ final class Dispatcher {
       Task task = iterator.next();
       if (task.isOpen()) {
         RemoteExecutor executor = pool.pickExecutor(task, nowNanos);
-        if (executor == null && task.runningAttemptCount == 0) {
-          return;
-        } else if (executor == null) {
+        if (executor == null) {
           continue;
         }
         sendAttempt(executor, task, nowNanos);

@@ -76,6 +76,7 @@ final class ExecutorPool {
     RemoteExecutor best = null;
     for (RemoteExecutor executor : executors) {
       if (executor.getFreeCreditCount(task.ledger.plan, nowNanos) > 0
+          && executor.getReadyNanos(nowNanos) >= task.minExecutorAgeNanos
           && !isRunning(executor, task)
           && (best == null || isPreferred(executor, best))) {
         best = executor;

@@ -30,6 +30,7 @@ final class PoisonIsolator {
   private static final int TASK_TIMEOUT_MILLIS = 1_000;
   private static final int RECORD_TIMEOUT_MILLIS = 2_000;
   private static final int MAX_TASK_TIMEOUT_MILLIS = 10_000;
+  private static final int MIN_AGE_MILLIS = 200;
   private static final int MAX_REASON_LENGTH = 300;
 
   private final ClusterView cluster;
@@ -96,6 +97,12 @@ final class PoisonIsolator {
     boolean wasCondemned = task.evidenceWeight >= VERDICT_WEIGHT;
     if (attempt.isStarted) {
       task.evidenceWeight += reason == null ? 1 : REPORTED_FAILURE_WEIGHT;
+    }
+    if (reason == null) {
+      // An executor must first outlive a delay that differs each time. Otherwise kills that recur
+      // at a fixed time after each start would look like a reproduction.
+      long jitterMillis = Math.floorMod(task.id + 137L * task.failureCount, MIN_AGE_MILLIS);
+      task.minExecutorAgeNanos = (MIN_AGE_MILLIS + jitterMillis) * MILLISECOND;
     }
     if (wasCondemned || task.evidenceWeight < VERDICT_WEIGHT) {
       taskQueue.accept(task);

@@ -45,6 +45,7 @@ final class RemoteExecutor {
   private final Set<RoutedPlan> sentPlans = new HashSet<>();
   private final Set<RoutedPlan> readyPlans = new HashSet<>();
   private long busySinceNanos;
+  private long readySinceNanos;
   private long lastSendNanos;
   private long taskCpuNanos;
   private double slowdown = 1;
@@ -79,6 +80,10 @@ final class RemoteExecutor {
     }
     boolean isOnTime = getBusyNanos(nowNanos) <= 2 * current.expectedNanos + TASK_OVERHEAD_NANOS;
     return isWarm() && isOnTime && !current.isIsolated ? CREDIT_COUNT - attempts.size() : 0;
+  }
+
+  long getReadyNanos(long nowNanos) {
+    return nowNanos - readySinceNanos;
   }
 
   /** Returns how long the current task or plan has been running, or 0 if idle. */
@@ -140,6 +145,7 @@ final class RemoteExecutor {
     busySinceNanos = nowNanos;
     if (isReady && sentPlans.contains(plan)) {
       readyPlans.add(plan);
+      readySinceNanos = nowNanos;
     }
     return plan;
   }

@@ -13,6 +13,9 @@ final class Scaler {
   /** A rise is never extrapolated beyond this multiple of the normal rate. */
   private static final double MAX_PREDICTED_FACTOR = 15;
 
+  /** A rise that uses less of the local capacity than this leaves time to watch it for longer. */
+  private static final double MIN_RISE_SHARE = 0.45;
+
   private static final double TARGET_UTILIZATION = 0.7;
 
   /** Rounding up to whole workers must not leave them idle most of the time. */
@@ -85,7 +88,9 @@ final class Scaler {
     if (rise != null && !isReshaped) {
       normalRate = rise.baseline();
     }
-    if (rise == null || extrapolate(rise, LEAD_SECONDS) * secondsPerRecord <= limitCores) {
+    if (rise == null
+        || rise.rate() * secondsPerRecord < MIN_RISE_SHARE * limitCores
+        || extrapolate(rise, LEAD_SECONDS) * secondsPerRecord <= limitCores) {
       return 0;
     }
     return extrapolate(rise, PEAK_SECONDS) * secondsPerRecord;

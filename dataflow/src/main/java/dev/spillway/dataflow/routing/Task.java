@@ -26,6 +26,9 @@ final class Task {
   /** Evidence that this task's only record is poison. */
   int evidenceWeight;
 
+  /** How long an executor must have been ready before it gets this task. */
+  long minExecutorAgeNanos;
+
   Task(long id, Ledger ledger, List<RecordRange> ranges) {
     this.id = id;
     this.ledger = ledger;

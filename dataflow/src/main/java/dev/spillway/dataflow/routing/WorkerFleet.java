@@ -12,7 +12,7 @@ import java.util.List;
 final class WorkerFleet {
   private static final long HOLD_NANOS = 3 * SECOND;
 
-  /** The hold time after a burst has come back soon after a collapse. */
+  /** The hold time after a burst has come back soon after its workers were released. */
   private static final long EXTENDED_HOLD_NANOS = 9 * SECOND;
 
   private static final double SLOW_WORKER_FACTOR = 2.5;
@@ -27,7 +27,7 @@ final class WorkerFleet {
   private final Deque<Target> recentTargets = new ArrayDeque<>();
 
   private long holdNanos = HOLD_NANOS;
-  private long lastReshapedNanos;
+  private long lastReleaseNanos;
   private long lastSlowRetirementNanos;
 
   private record Target(int workerCount, long timeNanos) {}
@@ -44,7 +44,7 @@ final class WorkerFleet {
     this.pool = pool;
     this.launches = launches;
     this.metrics = metrics;
-    lastReshapedNanos = nowNanos - EXTENDED_HOLD_NANOS;
+    lastReleaseNanos = nowNanos - EXTENDED_HOLD_NANOS;
     lastSlowRetirementNanos = nowNanos;
   }
 
@@ -66,14 +66,14 @@ final class WorkerFleet {
       return;
     }
     if (!isReshaped()) {
-      boolean isRepeated = nowNanos - lastReshapedNanos < EXTENDED_HOLD_NANOS;
-      holdNanos = isRepeated ? EXTENDED_HOLD_NANOS : HOLD_NANOS;
-    } else {
-      lastReshapedNanos = nowNanos;
+      holdNanos = HOLD_NANOS;
     }
     int limit = getShare(config.maxWorkers());
     boolean isForced = scalerTarget > 0 && config.forcedWorkers() > 0;
     int target = Math.min(limit, isForced ? getShare(config.forcedWorkers()) : scalerTarget);
+    if (target > 2 * pool.getWorkerCount() && nowNanos - lastReleaseNanos < EXTENDED_HOLD_NANOS) {
+      holdNanos = EXTENDED_HOLD_NANOS;
+    }
     recordTarget(target, nowNanos);
     launches.checkTimeouts(nowNanos);
     List<RemoteExecutor> workers = pool.getUsableExecutors(false, nowNanos);
@@ -95,6 +95,7 @@ final class WorkerFleet {
             .thenComparingDouble(RemoteExecutor::getSlowdown));
     if (workers.size() > keptCount) {
       workers.subList(keptCount, workers.size()).forEach(worker -> worker.isRetiring = true);
+      lastReleaseNanos = nowNanos;
     } else if (nowNanos - lastSlowRetirementNanos >= SECOND) {
       retireSlowWorker(workers.stream().filter(RemoteExecutor::isWarm).toList(), nowNanos);
     }

@@ -1,0 +1,101 @@
+package dev.spillway.dataflow.routing;
+
+import static dev.spillway.dataflow.routing.RouterFixture.CONFIG;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Task cutting, ordering and acceptance. All times are virtual. */
+class DispatchTest {
+  private final RouterFixture fixture = new RouterFixture(CONFIG.withMaxWorkers(0), 1);
+
+  @Test
+  void coversAnEmptyJobAfterTheCloseCallReturns() {
+    fixture.openJob(0).close();
+    assertThat(fixture.delaysMillis).isEmpty();
+    fixture.time.runFor(0);
+    assertThat(fixture.delaysMillis).hasSize(1);
+  }
+
+  @Test
+  void sendsFewTasksAtLowRatesAndLeavesLittleWorkForTheClose() {
+    fixture.runLoad(5_000, 10_000);
+    assertThat(fixture.attemptCount).isLessThan(10 * 10);
+    assertThat(fixture.getWorstDelayMillis()).isLessThan(20);
+    fixture.assertExactCoverage();
+  }
+
+  @Test
+  void splitsAHugeBatchIntoTasksOfAboutTwentyMilliseconds() {
+    fixture.submitJob(30_000);
+    fixture.assertExactCoverage();
+    assertThat(fixture.longestTaskNanos / Nanos.MILLISECOND).isBetween(15L, 30L);
+  }
+
+  @Test
+  void boundsTheTaskCountOfABatchWithAnOverstatedRecordCount() {
+    fixture.nanosPerRecord = 0;
+    fixture.submitJob(100_000_000);
+    fixture.assertExactCoverage();
+    assertThat(fixture.attemptCount).isLessThanOrEqualTo(64);
+  }
+
+  @Test
+  void runsTheOldestJobFirstAndReadsInputOnlyWhenItIsNeeded() {
+    long nowMillis = fixture.time.getWallMillis();
+    for (long endMillis : List.of(nowMillis, nowMillis - 100_000)) {
+      Job job = fixture.openJob(endMillis);
+      for (int index = 0; index < 100; index++) {
+        job.addChunk(fixture.createChunk(1_000));
+      }
+      job.close();
+    }
+    fixture.time.runFor(1);
+    assertThat(fixture.cluster.readCount).isBetween(1, 4);
+    fixture.time.runFor(1_100);
+    assertThat(fixture.delaysMillis).hasSize(1).allMatch(delay -> delay > 100_000);
+    fixture.assertExactCoverage();
+  }
+
+  @Test
+  void reportsNothingForACancelledJob() {
+    Job job = fixture.openJob(0);
+    job.addChunk(fixture.createChunk(50_000));
+    job.close();
+    fixture.time.runFor(1);
+    job.cancel();
+    int attemptCount = fixture.attemptCount;
+    fixture.time.runFor(2_000);
+    assertThat(fixture.delaysMillis).isEmpty();
+    assertThat(fixture.attemptCount).isEqualTo(attemptCount);
+    assertThat(fixture.router.getStatus().backlogRecordCount()).isZero();
+  }
+
+  @Test
+  void retriesAFailedRead() {
+    fixture.cluster.failingReadCount = 3;
+    fixture.submitJob(100);
+    fixture.assertExactCoverage();
+    assertThat(fixture.cluster.failingReadCount).isZero();
+  }
+
+  @Test
+  void evictsAnExecutorWhoseResultHasTheWrongRecordCount() {
+    List<FakeExecutor> faultyExecutors = fixture.getExecutors();
+    faultyExecutors.forEach(executor -> executor.recordCountError = 1);
+    fixture.submitJob(5_000);
+    fixture.assertExactCoverage();
+    assertThat(fixture.getExecutors()).doesNotContainAnyElementsOf(faultyExecutors);
+  }
+
+  @Test
+  void keepsItsExecutorsAfterItsOwnPause() {
+    List<FakeExecutor> executors = fixture.getExecutors();
+    fixture.submitJob(5_000);
+    fixture.time.runFor(0);
+    fixture.time.pauseFor(30_000);
+    fixture.assertExactCoverage();
+    assertThat(fixture.getExecutors()).isEqualTo(executors);
+  }
+}

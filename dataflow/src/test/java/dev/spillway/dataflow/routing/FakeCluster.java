@@ -1,0 +1,108 @@
+package dev.spillway.dataflow.routing;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.TableDefinition;
+import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.log.state.Command;
+import dev.spillway.log.state.Member;
+import dev.spillway.log.state.Membership;
+import dev.spillway.log.state.NodeAddresses;
+import dev.spillway.transport.Address;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** The log as the first of eight nodes sees it, with one table of one partition. */
+final class FakeCluster implements ClusterView {
+  static final int NODE_COUNT = 8;
+  static final TablePlan PLAN =
+      new TablePlan(new TableDefinition(1, "events", "", false, List.of(), List.of()), List.of());
+
+  final NavigableMap<Long, String> poisonReasons = new TreeMap<>();
+  final List<Command.Condemn> proposedVerdicts = new ArrayList<>();
+  boolean isCommittingVerdicts = true;
+  long queuedRecordCount;
+  int readCount;
+  int failingReadCount;
+
+  private final FakeTime time;
+  private final Catalog catalog = new Catalog(2, List.of(PLAN.table()), List.of(), List.of());
+  private final Membership membership =
+      new Membership(
+          1, IntStream.range(0, NODE_COUNT).mapToObj(FakeCluster::createMember).toList());
+
+  FakeCluster(FakeTime time) {
+    this.time = time;
+  }
+
+  private static Member createMember(int nodeId) {
+    Address address = new Address("node" + nodeId, 1);
+    return new Member(
+        nodeId, nodeId + 1, 0, new NodeAddresses(address, address, address), true, false, 0);
+  }
+
+  @Override
+  public int getIncarnation() {
+    return 1;
+  }
+
+  @Override
+  public long getTimeMillis() {
+    return time.getWallMillis();
+  }
+
+  @Override
+  public Catalog getCatalog() {
+    return catalog;
+  }
+
+  @Override
+  public Membership getMembership() {
+    return membership;
+  }
+
+  @Override
+  public long getQueuedRecordCount() {
+    return queuedRecordCount;
+  }
+
+  /** Every other read is asynchronous. */
+  @Override
+  public CompletableFuture<ByteBuffer> readChunk(long chunkId) {
+    if (failingReadCount > 0) {
+      failingReadCount--;
+      return CompletableFuture.failedFuture(new IllegalStateException("injected read failure"));
+    }
+    CompletableFuture<ByteBuffer> read = new CompletableFuture<>();
+    if (readCount++ % 2 == 0) {
+      read.complete(ByteBuffer.allocate(1));
+    } else {
+      time.schedule(100_000, () -> read.complete(ByteBuffer.allocate(1)));
+    }
+    return read;
+  }
+
+  @Override
+  public long readRecordCount(ByteBuffer partial) {
+    return new WireReader(partial).readVarLong();
+  }
+
+  @Override
+  public NavigableMap<Long, String> getPoisonReasons(int tableId, int partition) {
+    return poisonReasons;
+  }
+
+  @Override
+  public void proposeVerdict(Command.Condemn verdict) {
+    proposedVerdicts.add(verdict);
+    if (isCommittingVerdicts) {
+      time.schedule(
+          20 * Nanos.MILLISECOND, () -> poisonReasons.put(verdict.offset(), verdict.reason()));
+    }
+  }
+}

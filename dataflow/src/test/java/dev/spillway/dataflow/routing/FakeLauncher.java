@@ -1,0 +1,51 @@
+package dev.spillway.dataflow.routing;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Connects each worker 200 to 400 ms after the request, plus {@link #extraDelayMillis}. */
+final class FakeLauncher implements WorkerLauncher {
+  /** The time of the request of each launched worker. */
+  final List<Long> launchMillis = new ArrayList<>();
+
+  int slotCount = 1_000;
+  long extraDelayMillis;
+
+  private final RouterFixture fixture;
+  private final Set<Long> workerIds = new HashSet<>();
+
+  FakeLauncher(RouterFixture fixture) {
+    this.fixture = fixture;
+  }
+
+  int getWorkerCount() {
+    return workerIds.size();
+  }
+
+  @Override
+  public int getFreeSlotCount() {
+    return slotCount - workerIds.size();
+  }
+
+  @Override
+  public void launchWorkers(List<Long> launchedIds) {
+    for (long workerId : launchedIds) {
+      workerIds.add(workerId);
+      launchMillis.add(fixture.time.getWallMillis());
+      fixture.time.schedule(
+          (fixture.random.nextLong(200, 400) + extraDelayMillis) * Nanos.MILLISECOND,
+          () -> {
+            if (workerIds.contains(workerId)) {
+              fixture.connectExecutor(workerId, false);
+            }
+          });
+    }
+  }
+
+  @Override
+  public void killWorker(long workerId) {
+    workerIds.remove(workerId);
+  }
+}

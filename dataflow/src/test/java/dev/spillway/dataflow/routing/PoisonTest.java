@@ -1,0 +1,70 @@
+package dev.spillway.dataflow.routing;
+
+import static dev.spillway.dataflow.routing.RouterFixture.CONFIG;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Records that end their executors. All times are virtual. */
+class PoisonTest {
+  private final RouterFixture fixture = new RouterFixture(CONFIG, 1);
+
+  @ParameterizedTest
+  @EnumSource(FakeExecutor.Poison.class)
+  void deadLettersExactlyThePoisonRecords(FakeExecutor.Poison poison) {
+    for (long offset : List.of(0L, 700L, 701L, 2_999L)) {
+      fixture.poisonByOffset.put(offset, poison);
+    }
+    fixture.submitJob(1, 999, 2_000);
+    fixture.assertExactCoverage();
+    assertThat(fixture.deadLetterOffsets.stream()).containsExactly(0, 700, 701, 2_999);
+  }
+
+  @Test
+  void skipsARecordOnlyAfterItsVerdictHasCommitted() {
+    fixture.poisonByOffset.put(5L, FakeExecutor.Poison.EXIT);
+    fixture.cluster.isCommittingVerdicts = false;
+    fixture.submitJob(100);
+    fixture.time.runFor(20_000);
+    assertThat(fixture.cluster.proposedVerdicts).hasSizeGreaterThan(1);
+    assertThat(fixture.delaysMillis).isEmpty();
+    fixture.cluster.isCommittingVerdicts = true;
+    fixture.assertExactCoverage();
+    assertThat(fixture.deadLetterOffsets.stream()).containsExactly(5);
+  }
+
+  @Test
+  void appliesTheVerdictOfAnotherNodeWithoutAFailure() {
+    fixture.poisonByOffset.put(5L, FakeExecutor.Poison.EXIT);
+    fixture.cluster.poisonReasons.put(5L, "exit");
+    fixture.submitJob(100);
+    fixture.assertExactCoverage();
+    assertThat(fixture.attemptCount).isOne();
+    assertThat(fixture.deadLetterOffsets.stream()).containsExactly(5);
+  }
+
+  @Test
+  void neverCondemnsARecordWhoseExecutorsArePausedAndThenKilled() {
+    fixture.submitJob(1);
+    for (int round = 0; round < 20; round++) {
+      fixture.getExecutors().forEach(executor -> executor.setPaused(true));
+      fixture.time.runFor(10);
+      fixture.getExecutors().forEach(FakeExecutor::close);
+      fixture.time.runFor(392);
+    }
+    fixture.assertExactCoverage();
+    assertThat(fixture.cluster.proposedVerdicts).isEmpty();
+  }
+
+  @Test
+  void turnsOffAWarmUpThatEndsExecutors() {
+    fixture.isWarmUpFatal = true;
+    fixture.getExecutors().forEach(FakeExecutor::close);
+    fixture.submitJob(100);
+    fixture.assertExactCoverage();
+    assertThat(fixture.deadLetterOffsets.isEmpty()).isTrue();
+  }
+}

@@ -1,0 +1,198 @@
+package dev.spillway.dataflow.routing;
+
+import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.log.state.InputBatch;
+import dev.spillway.log.state.InputChunk;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.LongToDoubleFunction;
+
+/** A router in virtual time, with input in 1 s slices and an independent record of coverage. */
+final class RouterFixture {
+  /** One node's share of the reference workload. */
+  static final int NORMAL_RATE = 25_000;
+
+  static final int PEAK_RATE = 15 * NORMAL_RATE;
+  static final RouterConfig CONFIG = RouterConfig.forNodeCores(4);
+
+  private static final int STEP_MILLIS = 5;
+  private static final int BATCH_RECORD_COUNT = 16;
+
+  final FakeTime time = new FakeTime();
+  final FakeCluster cluster = new FakeCluster(time);
+  final FakeLauncher launcher = new FakeLauncher(this);
+  final Random random;
+  final Router router;
+  final NavigableMap<Long, FakeExecutor.Poison> poisonByOffset = new TreeMap<>();
+  final BitSet deadLetterOffsets = new BitSet();
+
+  /** For each job in order of completion: the time from its end until it was covered. */
+  final List<Long> delaysMillis = new ArrayList<>();
+
+  long nanosPerRecord = 18_000;
+  boolean isWarmUpFatal;
+  int attemptCount;
+  long longestTaskNanos;
+  long workerCpuNanos;
+  long workerMillis;
+  int peakWorkerCount;
+
+  private final List<FakeExecutor> executors = new ArrayList<>();
+  private final BitSet coveredOffsets = new BitSet();
+  private int nextOffset;
+  private int openJobCount;
+  private long lastResidentId;
+  private Job sliceJob;
+  private long sliceEndMillis;
+
+  RouterFixture(RouterConfig config, long seed) {
+    random = new Random(seed);
+    router = new Router(config, cluster, time, time, new PrometheusRegistry(), _ -> {});
+    router.addLauncher(launcher);
+    router.start();
+    for (int index = 0; index < config.residentCount(); index++) {
+      connectExecutor(++lastResidentId, true);
+    }
+    time.runFor(1_000);
+  }
+
+  FakeExecutor connectExecutor(long workerId, boolean isResident) {
+    FakeExecutor executor = new FakeExecutor(this, workerId, isResident);
+    executors.add(executor);
+    return executor;
+  }
+
+  void removeExecutor(FakeExecutor executor) {
+    executors.remove(executor);
+    launcher.killWorker(executor.workerId);
+    if (executor.isResident) {
+      time.schedule(300 * MILLISECOND, () -> connectExecutor(++lastResidentId, true));
+    }
+  }
+
+  List<FakeExecutor> getExecutors() {
+    return List.copyOf(executors);
+  }
+
+  List<FakeExecutor> getWorkers() {
+    return executors.stream().filter(executor -> !executor.isResident).toList();
+  }
+
+  /** Returns a chunk with batches of the given sizes, at the next offsets. */
+  InputChunk createChunk(int... recordCounts) {
+    List<InputBatch> batches = new ArrayList<>();
+    for (int recordCount : recordCounts) {
+      batches.add(new InputBatch(0, 1, 0, nextOffset, recordCount));
+      nextOffset += recordCount;
+    }
+    return InputChunk.create(nextOffset, time.getWallMillis(), batches);
+  }
+
+  Job openJob(long endMillis) {
+    openJobCount++;
+    return router.openJob(
+        FakeCluster.PLAN,
+        endMillis,
+        new JobListener() {
+          @Override
+          public void onPartial(ByteBuffer partial) {
+            recordCoverage(new WireReader(partial));
+          }
+
+          @Override
+          public void onCovered() {
+            openJobCount--;
+            delaysMillis.add(time.getWallMillis() - endMillis);
+          }
+        });
+  }
+
+  /** Adds a closed job with one chunk. */
+  void submitJob(int... recordCounts) {
+    Job job = openJob(time.getWallMillis());
+    job.addChunk(createChunk(recordCounts));
+    job.close();
+  }
+
+  void runLoad(double rate, long durationMillis) {
+    runLoad(_ -> rate, durationMillis);
+  }
+
+  /** Sends batches as a Poisson process whose rate is a function of the elapsed milliseconds. */
+  void runLoad(LongToDoubleFunction rates, long durationMillis) {
+    for (long millis = 0; millis < durationMillis; millis += STEP_MILLIS) {
+      if (time.getWallMillis() >= sliceEndMillis) {
+        closeSlice();
+        sliceEndMillis = (time.getWallMillis() / 1_000 + 1) * 1_000;
+        sliceJob = openJob(sliceEndMillis);
+      }
+      double meanBatchCount = rates.applyAsDouble(millis) * STEP_MILLIS / 1e3 / BATCH_RECORD_COUNT;
+      int batchCount = 0;
+      for (double sum = random.nextExponential(); sum < meanBatchCount; batchCount++) {
+        sum += random.nextExponential();
+      }
+      InputChunk chunk = createChunk(random.ints(batchCount, 1, 2 * BATCH_RECORD_COUNT).toArray());
+      cluster.queuedRecordCount += chunk.recordCount();
+      sliceJob.addChunk(chunk);
+      time.runFor(STEP_MILLIS);
+      workerMillis += (long) STEP_MILLIS * launcher.getWorkerCount();
+      peakWorkerCount = Math.max(peakWorkerCount, launcher.getWorkerCount());
+    }
+  }
+
+  /** Rises from the normal to the peak rate in 2 s. */
+  void runRamp() {
+    runLoad(millis -> NORMAL_RATE + (PEAK_RATE - NORMAL_RATE) * (millis / 2_000.0), 2_000);
+  }
+
+  /** Runs until the burst plan is in its steady state, and forgets the delays so far. */
+  void enterBurst() {
+    runLoad(NORMAL_RATE, 6_000);
+    runRamp();
+    runLoad(PEAK_RATE, 5_000);
+    delaysMillis.clear();
+  }
+
+  long getWorstDelayMillis() {
+    return delaysMillis.stream().mapToLong(delay -> delay).max().orElseThrow();
+  }
+
+  /** Lets the remaining jobs finish, and checks that each record was reported once. */
+  void assertExactCoverage() {
+    closeSlice();
+    for (int seconds = 0; seconds < 600 && openJobCount > 0; seconds++) {
+      time.runFor(1_000);
+    }
+    assertThat(openJobCount).isZero();
+    assertThat(coveredOffsets.cardinality()).isEqualTo(nextOffset);
+    assertThat(router.getStatus().backlogRecordCount()).isZero();
+  }
+
+  private void closeSlice() {
+    if (sliceJob != null) {
+      sliceJob.close();
+    }
+  }
+
+  private void recordCoverage(WireReader partial) {
+    partial.readVarLong();
+    while (partial.remaining() > 0) {
+      int startOffset = partial.readVarInt();
+      int endOffset = startOffset + partial.readVarInt();
+      if (!coveredOffsets.get(startOffset, endOffset).isEmpty()) {
+        throw new AssertionError("offsets " + startOffset + " to " + endOffset + " overlap");
+      }
+      coveredOffsets.set(startOffset, endOffset);
+      deadLetterOffsets.set(startOffset, endOffset, partial.readBoolean());
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package dev.spillway.dataflow.routing;
+
+import static dev.spillway.dataflow.routing.RouterFixture.CONFIG;
+import static dev.spillway.dataflow.routing.RouterFixture.NORMAL_RATE;
+import static dev.spillway.dataflow.routing.RouterFixture.PEAK_RATE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** When workers are launched and retired. All times are virtual. */
+class ScalerTest {
+  private final RouterFixture fixture = new RouterFixture(CONFIG, 1);
+  private final List<Long> launchMillis = fixture.launcher.launchMillis;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void launchesNothingAtNormalLoadWithStallsAndAColdStart(int nodeCores) {
+    RouterFixture node = new RouterFixture(RouterConfig.forNodeCores(nodeCores), nodeCores);
+    double rate = nodeCores == 1 ? 5_000 : NORMAL_RATE;
+    node.nanosPerRecord *= 3;
+    node.runLoad(rate, 1_500);
+    node.nanosPerRecord /= 3;
+    for (int round = 0; round < 10; round++) {
+      node.runLoad(rate, 30_000);
+      node.runLoad(0, 400);
+      node.runLoad(3 * rate, 200);
+    }
+    node.assertExactCoverage();
+    assertThat(node.launcher.launchMillis).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void absorbsARampAndCollapsesAtBoundedCost(long seed) {
+    RouterFixture node = new RouterFixture(CONFIG, seed);
+    node.runLoad(NORMAL_RATE, 10_000);
+    long onsetMillis = node.time.getWallMillis();
+    node.runRamp();
+    node.runLoad(PEAK_RATE, 30_000);
+    node.runLoad(NORMAL_RATE, 7_000);
+    assertThat(node.launcher.getWorkerCount()).isZero();
+    assertThat(node.router.getStatus().isReshaped()).isFalse();
+    assertThat(node.launcher.launchMillis.getFirst() - onsetMillis).isBetween(0L, 250L);
+    assertThat(node.launcher.launchMillis).hasSizeBetween(8, 13);
+    assertThat(node.launcher.launchMillis.get(7) - onsetMillis).isLessThan(500);
+    assertThat(node.getWorstDelayMillis()).isLessThan(60);
+    assertThat(node.workerMillis * Nanos.MILLISECOND).isLessThan(2 * node.workerCpuNanos);
+    node.assertExactCoverage();
+  }
+
+  @Test
+  void launchesForAStepWithinOneHundredMilliseconds() {
+    fixture.runLoad(NORMAL_RATE, 10_500);
+    fixture.runLoad(PEAK_RATE, 105);
+    assertThat(launchMillis).hasSizeGreaterThanOrEqualTo(9);
+    fixture.runLoad(PEAK_RATE, 5_000);
+    assertThat(fixture.getWorstDelayMillis()).isLessThan(500);
+    assertThat(fixture.peakWorkerCount).isLessThanOrEqualTo(14);
+    fixture.assertExactCoverage();
+  }
+
+  @Test
+  void launchesForAPeakThatStartsWithoutNormalLoad() {
+    fixture.runLoad(PEAK_RATE, 5_000);
+    assertThat(fixture.delaysMillis.getLast()).isLessThan(60);
+    fixture.assertExactCoverage();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1_500, 4_000, 8_000})
+  void keepsItsWorkersBetweenRepeatedSubSecondBursts(int gapMillis) {
+    fixture.runLoad(NORMAL_RATE, 6_000);
+    for (int burst = 0; burst < 10; burst++) {
+      fixture.runLoad(PEAK_RATE, 600);
+      fixture.runLoad(NORMAL_RATE, gapMillis);
+    }
+    assertThat(launchMillis.size()).isLessThanOrEqualTo(3 * fixture.peakWorkerCount);
+    fixture.runLoad(NORMAL_RATE, 15_000 - gapMillis);
+    assertThat(fixture.launcher.getWorkerCount()).isZero();
+    fixture.assertExactCoverage();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 24})
+  void staysWithinItsShareOfMaxWorkers(int maxWorkers) {
+    RouterFixture node = new RouterFixture(CONFIG.withMaxWorkers(maxWorkers), 1);
+    node.enterBurst();
+    assertThat(node.peakWorkerCount).isEqualTo(maxWorkers / FakeCluster.NODE_COUNT);
+    assertThat(node.router.getStatus().backlogMillis()).isGreaterThan(1_000);
+    node.assertExactCoverage();
+  }
+
+  @Test
+  void forcesTheWorkerCountOnlyDuringABurst() {
+    RouterFixture node = new RouterFixture(CONFIG.withForcedWorkers(400), 1);
+    node.enterBurst();
+    assertThat(node.getWorkers()).hasSize(400 / FakeCluster.NODE_COUNT);
+    node.runLoad(NORMAL_RATE, 8_000);
+    assertThat(node.getWorkers()).isEmpty();
+  }
+
+  @Test
+  void turnsToAnotherLauncherWhenOneDoesNotDeliver() {
+    FakeLauncher silentLauncher = new FakeLauncher(fixture);
+    silentLauncher.extraDelayMillis = 1_000_000;
+    fixture.router.addLauncher(silentLauncher);
+    fixture.enterBurst();
+    fixture.runLoad(PEAK_RATE, 5_000);
+    assertThat(silentLauncher.launchMillis).isNotEmpty();
+    assertThat(silentLauncher.getWorkerCount()).isZero();
+    assertThat(fixture.getWorstDelayMillis()).isLessThan(60);
+  }
+
+  @Test
+  void catchesUpWhenAFullLauncherGetsFreeSlots() {
+    fixture.launcher.slotCount = 0;
+    fixture.enterBurst();
+    assertThat(launchMillis).isEmpty();
+    fixture.launcher.slotCount = 100;
+    fixture.runLoad(PEAK_RATE, 10_000);
+    assertThat(fixture.delaysMillis.getLast()).isLessThan(60);
+    fixture.assertExactCoverage();
+  }
+
+  @Test
+  void retiresAWorkerFromAnotherNodeThatItDoesNotNeed() {
+    fixture.runLoad(NORMAL_RATE, 5_000);
+    fixture.connectExecutor(-7, false);
+    fixture.runLoad(NORMAL_RATE, 1_000);
+    assertThat(fixture.getWorkers()).hasSize(1);
+    fixture.runLoad(NORMAL_RATE, 3_000);
+    assertThat(fixture.getWorkers()).isEmpty();
+  }
+}
