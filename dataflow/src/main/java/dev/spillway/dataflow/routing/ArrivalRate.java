@@ -28,7 +28,10 @@ final class ArrivalRate {
   /** A rate below this share of the baseline is a stall of the producers or of this node. */
   private static final double STALL_SHARE = 0.25;
 
-  private static final double DEFICIT_DECAY = 0.99;
+  /** A stall may have held back more than the baseline. */
+private static final double STALL_MARGIN = 1.25;
+
+private static final double DEFICIT_DECAY = 0.99;
 
   private final double[] recordCounts = new double[SAMPLE_COUNT];
   private int newestIndex;
@@ -100,7 +103,7 @@ final class ArrivalRate {
     double expectedCount = baseline * SAMPLE_SECONDS;
     double repaidCount = Math.clamp(recordCount - expectedCount, 0, deficit);
     if (recordCount < STALL_SHARE * expectedCount) {
-      deficit += expectedCount - recordCount;
+      deficit += STALL_MARGIN * expectedCount - recordCount;
     } else {
       deficit = (deficit - repaidCount) * DEFICIT_DECAY;
     }
