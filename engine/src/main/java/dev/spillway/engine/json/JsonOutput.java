@@ -79,7 +79,7 @@ public final class JsonOutput {
 
   private static int countDigits(long magnitude) {
     // 1233 / 4096 approximates log10(2) from below.
-    int estimate = (Long.SIZE - Long.numberOfLeadingZeros(magnitude)) * 1233 >> 12;
+    int estimate = ((Long.SIZE - Long.numberOfLeadingZeros(magnitude)) * 1233) >> 12;
     return magnitude >= Decimals.getPowerOfTen(estimate) ? estimate + 1 : estimate;
   }
 

@@ -63,9 +63,9 @@ final class NumberDecoder {
   /** Converts the first 1 to 8 digits of {@code word}, by combining pairs of 1, 2 and 4 digits. */
   private static long parseDigits(long word, int count) {
     long digits = (word & 0x0F0F0F0F0F0F0F0FL) << (Long.SIZE - Byte.SIZE * count);
-    long pairs = (digits * (1 + (10 << 8)) >>> 8) & 0x00FF00FF00FF00FFL;
-    long quadruples = (pairs * (1 + (100 << 16)) >>> 16) & 0x0000FFFF0000FFFFL;
-    return quadruples * (1 + (10_000L << 32)) >>> 32;
+    long pairs = ((digits * (1 + (10 << 8))) >>> 8) & 0x00FF00FF00FF00FFL;
+    long quadruples = ((pairs * (1 + (100 << 16))) >>> 16) & 0x0000FFFF0000FFFFL;
+    return (quadruples * (1 + (10_000L << 32))) >>> 32;
   }
 
   private static void decodeText(int start, int end, ValueVector vector, int row) {

@@ -1,0 +1,123 @@
+package dev.spillway.engine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.spillway.engine.plan.Distribution;
+import dev.spillway.engine.plan.TablePlan;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
+
+/** Runs one window through executors, combiners and mergers, with a seeded split of the work. */
+final class Pipeline {
+  static final long WINDOW_START = 1_800_000_000_000L;
+  static final ClassLoader UDFS = Pipeline.class.getClassLoader();
+
+  private final TablePlan plan;
+  private final List<Combiner> combiners;
+
+  /** The seed 0 runs everything as one task. */
+  Pipeline(TablePlan plan, List<BatchRange> batches, long seed) {
+    this.plan = plan;
+    SplittableRandom random = new SplittableRandom(seed);
+    combiners = Stream.generate(() -> new Combiner(plan)).limit(3).toList();
+    List<BatchRange> ranges = seed == 0 ? batches : splitRanges(batches, random);
+    TaskExecutor executor = new TaskExecutor(plan, UDFS);
+    int start = 0;
+    while (start < ranges.size()) {
+      int end = seed == 0 ? ranges.size() : Math.min(ranges.size(), start + 1 + random.nextInt(4));
+      combiners.get(random.nextInt(3)).add(executor.execute(ranges.subList(start, end)));
+      start = end;
+    }
+  }
+
+  Pipeline(TablePlan plan, String... events) {
+    this(plan, List.of(createRange(0, 0, Arrays.asList(events))), 0);
+  }
+
+  /** Single quotes in {@code events} stand for double quotes. */
+  static BatchRange createRange(int partition, long baseOffset, List<String> events) {
+    SimpleRecord[] records =
+        events.stream()
+            .map(
+                event ->
+                    new SimpleRecord(
+                        event == null ? null : event.replace('\'', '"').getBytes(UTF_8)))
+            .toArray(SimpleRecord[]::new);
+    ByteBuffer batch = MemoryRecords.withRecords(Compression.zstd().build(), records).buffer();
+    return new BatchRange(
+        batch, partition, baseOffset, WINDOW_START + 5, records.length, 0, records.length, null);
+  }
+
+  private static List<BatchRange> splitRanges(List<BatchRange> batches, SplittableRandom random) {
+    List<BatchRange> ranges = new ArrayList<>();
+    for (BatchRange whole : batches) {
+      int first = 0;
+      while (first < whole.declaredCount()) {
+        int count = 1 + random.nextInt(whole.declaredCount() - first);
+        ranges.add(
+            new BatchRange(
+                whole.batch(),
+                whole.partition(),
+                whole.baseOffset(),
+                whole.arrivalMillis(),
+                whole.declaredCount(),
+                first,
+                count,
+                whole.poisonReason()));
+        first += count;
+      }
+    }
+    Collections.shuffle(ranges, random);
+    return ranges;
+  }
+
+  /** Returns one result per result group. */
+  List<EncodedResult> finishOutput(int outputId, int keyGroupCount) {
+    List<WindowMerger> mergers =
+        Stream.generate(() -> new WindowMerger(plan, outputId, UDFS)).limit(keyGroupCount).toList();
+    for (Combiner combiner : combiners) {
+      ByteBuffer[] contributions = combiner.split(outputId, keyGroupCount);
+      for (int keyGroup = 0; keyGroup < keyGroupCount; keyGroup++) {
+        mergers.get(keyGroup).add(contributions[keyGroup]);
+      }
+    }
+    if (outputId > 0 && plan.views().get(outputId - 1).getDistribution() == Distribution.TOP_K) {
+      WindowMerger ranker = new WindowMerger(plan, outputId, UDFS);
+      for (WindowMerger merger : mergers) {
+        ranker.addCandidates(merger.selectCandidates(WINDOW_START, WINDOW_START + 1000));
+      }
+      mergers = List.of(ranker);
+    }
+    return mergers.stream()
+        .map(merger -> merger.finish(WINDOW_START, WINDOW_START + 1000))
+        .toList();
+  }
+
+  List<String> getRows(int outputId) {
+    return getRows(outputId, 1);
+  }
+
+  /** Returns the rows of all result groups, with single quotes for double quotes. */
+  List<String> getRows(int outputId, int keyGroupCount) {
+    List<String> rows = new ArrayList<>();
+    for (EncodedResult result : finishOutput(outputId, keyGroupCount)) {
+      int expectedSize = rows.size() + result.rowCount();
+      for (var record : MemoryRecords.readableRecords(result.batches()).records()) {
+        assertThat(record.timestamp()).isEqualTo(WINDOW_START + 999);
+        rows.add(Utils.utf8(record.value()).replace('"', '\''));
+      }
+      assertThat(rows).hasSize(expectedSize);
+    }
+    return rows;
+  }
+}

@@ -1,0 +1,263 @@
+package dev.spillway.engine.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.spillway.engine.plan.Column;
+import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.vector.ByteArena;
+import dev.spillway.engine.vector.ValueVector;
+import java.io.ByteArrayOutputStream;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class JsonDecoderTest {
+  private static final List<String> UNKNOWN_NAMES =
+      List.of(
+          "",
+          "x",
+          "long_member_name_2",
+          "a name that is longer than a separator",
+          "\\u0069",
+          "\\u00e9");
+  private static final List<String> STRING_PARTS =
+      List.of(
+          "a",
+          "plain text",
+          "é",
+          "漢",
+          "😀",
+          "\\n",
+          "\\\"",
+          "\\\\",
+          "\\/",
+          "\\u0041",
+          "\\u20AC",
+          "\\ud83d\\ude00",
+          "\\ud83d",
+          "\\ude00",
+          "\\u0000",
+          "}",
+          " ",
+          "!");
+  private static final List<String> NUMBERS =
+      List.of(
+          "0",
+          "-0",
+          "-0.0",
+          "1.0",
+          "1e3",
+          "1E-2",
+          "2147483647",
+          "2147483648",
+          "-2147483648",
+          "9223372036854775807",
+          "9223372036854775808",
+          "-9223372036854775808",
+          "9999999999.995",
+          "0.005",
+          "-0.005",
+          "1e400",
+          "1e-400",
+          "0e99",
+          "1e999999999",
+          "4.9e-324",
+          "18446744073709551617");
+  private static final byte[] MUTATION_BYTES = "{}[]\",:\\ \t0159.eE-+untf\0é😀".getBytes(UTF_8);
+
+  private final SplittableRandom random = new SplittableRandom(20270108);
+
+  @Test
+  void agreesWithJacksonOnGeneratedAndMutatedRecords() {
+    JsonFuzzTarget target = new JsonFuzzTarget();
+    int validCount = 0;
+    int recordCount = 0;
+    for (int round = 0; round < 30_000; round++) {
+      byte[] text = generateObject(List.of(), 0).getBytes(UTF_8);
+      // The first decode teaches the separators that the mutants then nearly match.
+      for (int variant = 0; variant < 4; variant++) {
+        validCount += target.checkRecord(variant == 0 ? text : mutateText(text)) ? 1 : 0;
+        recordCount++;
+      }
+      target = round % 5000 == 0 ? new JsonFuzzTarget() : target;
+    }
+    assertThat(validCount).isBetween(recordCount / 10, recordCount * 9 / 10);
+  }
+
+  @Test
+  void agreesWithJacksonOnUtf8Sequences() {
+    JsonFuzzTarget target = new JsonFuzzTarget();
+    int validCount = 0;
+    for (int lead = 0x80; lead <= 0xFF; lead++) {
+      for (int second = 0; second <= 0xFF; second++) {
+        for (int continuationCount = 0; continuationCount < 3; continuationCount++) {
+          ByteArrayOutputStream text = new ByteArrayOutputStream();
+          text.writeBytes("{\"x\":\"".getBytes(UTF_8));
+          text.write(lead);
+          text.write(second);
+          text.write(new byte[] {(byte) 0x80, (byte) 0xBF}, 0, continuationCount);
+          text.writeBytes("\"}".getBytes(UTF_8));
+          validCount += target.checkRecord(text.toByteArray()) ? 1 : 0;
+        }
+      }
+    }
+    // Valid lead and second bytes of sequences of 2, 3 and 4 bytes.
+    assertThat(validCount).isEqualTo(1920 + 960 + 256);
+  }
+
+  @Test
+  void decodesCorrectlyAfterTheLimitOfLearnedNames() {
+    JsonFuzzTarget target = new JsonFuzzTarget();
+    for (int index = 0; index < 5000; index++) {
+      String text = "{\"k%d\":{\"n%d\":1,\"i\":\"x\"},\"i\":%d,\"row\":{\"r%d\":[],\"i\":7}}";
+      assertThat(target.checkRecord(text.formatted(index, index, index, index).getBytes(UTF_8)))
+          .isTrue();
+    }
+  }
+
+  @Test
+  void acceptsByteOrderMarkAndSurroundingWhitespace() {
+    assertThat(decodeValue("\uFEFF \r\n{ \"v\" :\t5 }\r\n", DataType.INT).values[0]).isEqualTo(5);
+  }
+
+  @Test
+  void limitsNesting() {
+    String deepest = "{\"x\":" + "[".repeat(127) + "]".repeat(127) + "}";
+    assertThat(decodeValue(deepest, DataType.INT).isAbsent(0)).isTrue();
+    assertThatThrownBy(() -> decodeValue("{\"x\":" + "[".repeat(1_000_000), DataType.INT))
+        .hasMessage("invalid JSON at byte 132: nesting exceeds 128 levels");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ''|invalid JSON at byte 0: unexpected end of text
+          [1]|invalid JSON at byte 0: expected an object
+          {"v":1|invalid JSON at byte 6: unexpected end of text
+          {"v":1,}|invalid JSON at byte 7: expected a member name
+          {"v":01}|invalid JSON at byte 5: number has a leading zero
+          {"v":1}{}|invalid JSON at byte 7: unexpected text after the object
+          {"v":"1"}|column v: expected INT, found a string
+          {"v":1.5}|column v: expected INT, found the fraction 1.5
+          {"v":3000000000}|column v: value 3000000000 is out of range for INT
+          """)
+  void namesTheCause(String text, String expectedReason) {
+    assertThatThrownBy(() -> decodeValue(text, DataType.INT)).hasMessage(expectedReason);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2027-01-08T03:04:05Z, 2027-01-08T03:04:05Z",
+    "2027-01-08 03:04:05.678999, 2027-01-08T03:04:05.678Z",
+    "2027-01-08T03:04:05.5+02:30, 2027-01-08T00:34:05.500Z",
+    "1969-12-31T23:59:59-0100, 1970-01-01T00:59:59Z",
+    "2028-02-29, 2028-02-29T00:00:00Z"
+  })
+  void parsesTimestamps(String text, Instant expected) {
+    assertThat(decodeValue("{\"v\":\"" + text + "\"}", DataType.TIMESTAMP).values[0])
+        .isEqualTo(expected.toEpochMilli());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "2027-02-29",
+        "20x7-01-08",
+        "2027-01-08T24:00:00",
+        "2027-01-08T23:59:60",
+        "2027-01-08T03:04:05.",
+        "2027-01-08T03:04:05+2",
+        "2027-01-08T03:04:05*02:00",
+        "2027-01-08T03:04"
+      })
+  void rejectsInvalidTimestamps(String text) {
+    assertThatThrownBy(() -> decodeValue("{\"v\":\"" + text + "\"}", DataType.TIMESTAMP))
+        .hasMessageContaining("is not a timestamp");
+  }
+
+  private static ValueVector decodeValue(String text, DataType type) {
+    ByteArena arena = new ByteArena(0);
+    JsonDecoder decoder = new JsonDecoder(arena);
+    ValueVector vector = decoder.bindColumn(new Column(List.of("v"), type), 1);
+    arena.append(text.getBytes(UTF_8));
+    decoder.decode(arena.getSliceFrom(0), 0);
+    return vector;
+  }
+
+  private String generateObject(List<String> path, int depth) {
+    List<Column> columns =
+        JsonFuzzTarget.COLUMNS.stream()
+            .filter(column -> column.path().subList(0, column.path().size() - 1).equals(path))
+            .toList();
+    List<String> members = new ArrayList<>();
+    for (int count = random.nextInt(depth > 3 ? 2 : 6); count > 0; count--) {
+      boolean isKnown = !columns.isEmpty() && random.nextInt(4) > 0;
+      Column column =
+          isKnown
+              ? chooseFrom(columns)
+              : new Column(
+                  List.of(chooseFrom(UNKNOWN_NAMES)), chooseFrom(JsonFuzzTarget.COLUMNS).type());
+      String name = '"' + column.path().getLast() + '"';
+      members.add(padToken(name) + ":" + padToken(generateValue(column, depth)));
+    }
+    return "{" + padToken(String.join(",", members)) + "}";
+  }
+
+  private String generateValue(Column column, int depth) {
+    int variant = random.nextInt(25);
+    if (variant < 2) {
+      return variant == 0 ? "null" : "[" + generateValue(column, depth + 1) + ", [], 1]";
+    }
+    return switch (column.type().kind()) {
+      case ROW -> generateObject(column.path(), depth + 1);
+      case BOOLEAN -> Boolean.toString(random.nextBoolean());
+      case STRING ->
+          '"'
+              + String.join(
+                  "", Stream.generate(() -> chooseFrom(STRING_PARTS)).limit(variant / 3).toList())
+              + '"';
+      case INT -> variant < 6 ? chooseFrom(NUMBERS) : "" + (random.nextInt() >> random.nextInt(32));
+      case BIGINT ->
+          variant < 6 ? chooseFrom(NUMBERS) : "" + (random.nextLong() >> random.nextInt(64));
+      default ->
+          variant < 6
+              ? chooseFrom(NUMBERS)
+              : BigDecimal.valueOf(random.nextLong() >> random.nextInt(64), random.nextInt(22))
+                  .toString();
+    };
+  }
+
+  private String padToken(String token) {
+    return random.nextInt(8) > 0 ? token : chooseFrom(List.of(" ", "\r\n\t")) + token + " ";
+  }
+
+  private byte[] mutateText(byte[] text) {
+    int position = random.nextInt(text.length);
+    int resumePosition = random.nextInt(10) == 0 ? text.length : position + random.nextInt(2);
+    ByteArrayOutputStream mutant = new ByteArrayOutputStream();
+    mutant.write(text, 0, position);
+    switch (random.nextInt(3)) {
+      case 0 -> mutant.write(random.nextInt(256));
+      case 1 -> mutant.write(MUTATION_BYTES[random.nextInt(MUTATION_BYTES.length)]);
+      default -> {}
+    }
+    mutant.write(text, resumePosition, text.length - resumePosition);
+    return mutant.toByteArray();
+  }
+
+  private <T> T chooseFrom(List<T> options) {
+    return options.get(random.nextInt(options.size()));
+  }
+}
