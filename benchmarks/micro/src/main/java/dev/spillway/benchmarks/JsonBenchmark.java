@@ -1,0 +1,84 @@
+package dev.spillway.benchmarks;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.openjdk.jmh.annotations.Benchmark;
+import org.openjdk.jmh.annotations.BenchmarkMode;
+import org.openjdk.jmh.annotations.Fork;
+import org.openjdk.jmh.annotations.Measurement;
+import org.openjdk.jmh.annotations.Mode;
+import org.openjdk.jmh.annotations.OperationsPerInvocation;
+import org.openjdk.jmh.annotations.OutputTimeUnit;
+import org.openjdk.jmh.annotations.Param;
+import org.openjdk.jmh.annotations.Scope;
+import org.openjdk.jmh.annotations.Setup;
+import org.openjdk.jmh.annotations.State;
+import org.openjdk.jmh.annotations.Warmup;
+
+/** Time per event to extract the four columns that curio.sql reads. */
+@State(Scope.Thread)
+@BenchmarkMode(Mode.AverageTime)
+@OutputTimeUnit(TimeUnit.NANOSECONDS)
+@Warmup(iterations = 3, time = 1)
+@Measurement(iterations = 3, time = 1)
+@Fork(1)
+@SuppressWarnings("NullAway.Init") // JMH sets the parameters and calls the setup.
+public class JsonBenchmark {
+  private static final int EVENT_COUNT = 10_000;
+
+  @Param public JsonLibrary library;
+
+  @Param({"COUNTS", "SHUFFLED"})
+  public Scenario scenario;
+
+  private List<byte[]> events;
+
+  @Setup
+  public void createInput() {
+    events = Stream.generate(scenario.createEventSource()).limit(EVENT_COUNT).toList();
+  }
+
+  /** A parser that lives for the whole trial and has agreed with Jackson. */
+  @State(Scope.Thread)
+  @SuppressWarnings("NullAway.Init")
+  public static class WarmParser {
+    JsonLibrary.Extractor extractor;
+
+    @Setup
+    public void createParser(JsonBenchmark benchmark) throws IOException {
+      extractor = benchmark.library.createExtractor();
+      long expected = benchmark.extractAll(JsonLibrary.JACKSON.createExtractor());
+      long actual = benchmark.extractAll(extractor);
+      if (actual != expected) {
+        throw new IllegalStateException("checksum is " + actual + ", expected " + expected);
+      }
+    }
+  }
+
+  @Benchmark
+  @OperationsPerInvocation(EVENT_COUNT)
+  public long parseWarm(WarmParser parser) throws IOException {
+    return extractAll(parser.extractor);
+  }
+
+  /** Milliseconds to load the parser and read the first 10,000 events, in a new JVM. */
+  @Benchmark
+  @BenchmarkMode(Mode.SingleShotTime)
+  @OutputTimeUnit(TimeUnit.MILLISECONDS)
+  @Warmup(iterations = 0)
+  @Measurement(iterations = 1)
+  @Fork(5)
+  public long parseCold() throws IOException {
+    return extractAll(library.createExtractor());
+  }
+
+  private long extractAll(JsonLibrary.Extractor extractor) throws IOException {
+    long checksum = 0;
+    for (byte[] event : events) {
+      checksum += extractor.computeChecksum(event);
+    }
+    return checksum;
+  }
+}
