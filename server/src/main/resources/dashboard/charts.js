@@ -6,6 +6,7 @@ import uPlot from "./uplot.js";
 
 const CHART_HEIGHT = 150;
 const MIN_TIME_SPAN_SECONDS = 60;
+const INTEGER_TICK_STEPS = Array.from({ length: 10 }, (_, power) => [1, 2, 5].map((n) => n * 10 ** power)).flat();
 
 /** One figure of the activity history: its current value (or the value under the cursor) and its time series. */
 export class ActivityChart {
@@ -81,6 +82,7 @@ function createPlotOptions(color, minAxisValue) {
         ...axis,
         size: 42,
         space: 28,
+        incrs: INTEGER_TICK_STEPS,
         grid: { stroke: getColor("--border"), width: 1 },
         values: (_plot, values) => values.map(formatCompact),
       },

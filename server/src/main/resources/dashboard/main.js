@@ -22,7 +22,7 @@ const charts = [
   }),
   new ActivityChart(getElement("charts"), {
     field: "delay_ms", title: "Result delay", description: "window end to commit, slowest view", unit: "ms",
-    colorVariable: "--healthy", minAxisValue: 500,
+    colorVariable: "--healthy", minAxisValue: 200,
   }),
 ];
 const planDiagram = new PlanDiagram(getElement("plan"));
@@ -47,7 +47,12 @@ async function refreshPage() {
     await Promise.all([fetchJson("v1/status"), fetchJson("v1/catalog"), fetchJson("v1/activity")]);
   renderHeader(status);
   renderNodes(getElement("nodes"), status);
-  planDiagram.render(status, catalog, samples.at(-1)?.input_rate ?? 0);
+  const latestSample = samples.at(-1);
+  if (latestSample !== undefined) {
+    // The status is up to a second newer than the sample, and the page must show one worker count.
+    latestSample.worker_count = status.worker_count;
+  }
+  planDiagram.render(status, catalog, latestSample?.input_rate ?? 0);
   charts.forEach((chart) => chart.render(samples));
   /** @type {[{rows: Row[]}, void]} */
   const [deadLetters] = await Promise.all([fetchExactJson("v1/dead-letters?limit=20"), viewGrid.refresh(catalog.views)]);

@@ -57,7 +57,7 @@ export class PlanDiagram {
       [`on ${formatCount(liveNodes.length, "node")}`, `backlog ${backlogMillis} ms`],
       ["scan · filter", "partial aggregate"],
       ["accepts each record", "exactly once"],
-      [formatCount(status.key_group_count, "key group"), "final aggregate · top-k"],
+      [formatCount(status.key_group_count, "key group"), "totals · top-k"],
       [formatCount(catalog.views.length, "view"), "Kafka · HTTP"],
     ];
     this.#stageDetails.forEach((lines, stageIndex) =>
