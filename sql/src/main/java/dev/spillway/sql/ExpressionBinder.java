@@ -259,7 +259,7 @@ final class ExpressionBinder {
     if (Aggregation.isAggregate(call)) {
       throw new SqlException(
           call,
-          "an aggregate is allowed only in SELECT and HAVING, and not inside another aggregate");
+          "an aggregate is allowed only in SELECT and HAVING of a query with GROUP BY, and not inside another aggregate");
     }
     String name = getName(call);
     if (call.getFunctionQuantifier() != null) {

@@ -51,6 +51,9 @@ final class QueryBinder {
     Relation relation = rename(bindRelation(query), "", columnNames);
     Set<String> names = new HashSet<>();
     for (NamedExpression output : relation.scope().fields()) {
+      if (output.name().equals("_error")) {
+        throw new SqlException(query, "the column name _error is reserved for failure reports");
+      }
       if (!names.add(output.name())) {
         throw new SqlException(query, "the view has two columns named " + output.name());
       }

@@ -1,6 +1,7 @@
 package dev.spillway.sql;
 
 import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.Expression.AggregateReference;
 import dev.spillway.engine.plan.Expression.Call;
 import dev.spillway.engine.plan.Expression.GroupKeyReference;
 import dev.spillway.engine.plan.Expression.Literal;
@@ -108,7 +109,8 @@ record Ranking(SqlNode source, List<Integer> partitionKeys, List<SortKey> sortKe
         hasWindowBound = true;
       } else if (value instanceof GroupKeyReference key) {
         keys.add(key.index());
-      } else {
+      } else if (Expressions.contains(
+          value, leaf -> leaf instanceof GroupKeyReference || leaf instanceof AggregateReference)) {
         throw new SqlException(item, "PARTITION BY accepts only the window bounds and group keys");
       }
     }

@@ -23,6 +23,9 @@ final class ScriptParser {
   static final int MAX_SCRIPT_LENGTH = 1 << 20;
   static final int MAX_PARENTHESIS_DEPTH = 64;
 
+  /** The parser's time is quadratic in the operators of one expression. */
+  static final int MAX_STATEMENT_TOKENS = 20_000;
+
   private static final SqlParser.Config CONFIG =
       SqlParser.config()
           .withParserFactory(FlinkSqlParserImpl.FACTORY)
@@ -63,7 +66,7 @@ final class ScriptParser {
     }
     SqlNodeList nodes;
     try {
-      nodes = SqlParser.create(script, CONFIG).parseStmtList();
+      nodes = SqlParser.create(getParserInput(), CONFIG).parseStmtList();
     } catch (SqlParseException e) {
       throw describeSyntaxError(e);
     }
@@ -74,7 +77,8 @@ final class ScriptParser {
 
   /** Returns false at a lexical error, which the parser then reports with its position. */
   private boolean readTokens() {
-    FlinkSqlParserImpl lexer = new FlinkSqlParserImpl(new StringReader(script));
+    FlinkSqlParserImpl lexer =
+        new FlinkSqlParserImpl(new StringReader(replaceNoBreakSpaces(script)));
     lexer.setTabSize(1);
     lexer.switchTo(SqlAbstractParserImpl.LexicalState.BTID);
     int depth = 0;
@@ -110,14 +114,39 @@ final class ScriptParser {
       if (index > firstIndex) {
         Token first = tokens.get(firstIndex);
         Token last = tokens.get(index - 1);
-        texts.add(
-            script.substring(
-                lineOffsets.get(first.beginLine - 1) + first.beginColumn - 1,
-                lineOffsets.get(last.endLine - 1) + last.endColumn));
+        if (index - firstIndex > MAX_STATEMENT_TOKENS) {
+          throw new SqlException(
+              first.beginLine,
+              first.beginColumn,
+              "the statement has %d tokens; the limit is %d"
+                  .formatted(index - firstIndex, MAX_STATEMENT_TOKENS));
+        }
+        texts.add(script.substring(getStartOffset(first), getEndOffset(last)));
       }
       firstIndex = index + 1;
     }
     return texts;
+  }
+
+  /** Text pasted from a web page has no-break spaces. They are data only inside quotes. */
+  private String getParserInput() {
+    char[] input = replaceNoBreakSpaces(script).toCharArray();
+    for (Token token : tokens) {
+      script.getChars(getStartOffset(token), getEndOffset(token), input, getStartOffset(token));
+    }
+    return new String(input);
+  }
+
+  private static String replaceNoBreakSpaces(String text) {
+    return text.replace('\u00A0', ' ');
+  }
+
+  private int getStartOffset(Token token) {
+    return lineOffsets.get(token.beginLine - 1) + token.beginColumn - 1;
+  }
+
+  private int getEndOffset(Token token) {
+    return lineOffsets.get(token.endLine - 1) + token.endColumn;
   }
 
   private SqlException describeSyntaxError(SqlParseException error) {

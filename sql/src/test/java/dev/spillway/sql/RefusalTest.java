@@ -72,6 +72,7 @@ class RefusalTest {
       SELECT SUM(^MAX(i)) FROM $windows $group --> not inside another aggregate
       SELECT SUM(^s) FROM $windows $group --> must be a number, but is STRING
       ^SELECT k, COUNT(*) AS k FROM $windows $group, k --> two columns named k
+      ^SELECT COUNT(*) AS _error FROM $windows $group --> _error is reserved
       ^SELECT DISTINCT k FROM $windows --> use GROUP BY
       SELECT k FROM $windows $group, k ORDER BY ^k LIMIT 3 --> use ROW_NUMBER for top-k
       SELECT 1 FROM events a ^JOIN events b ON a.k = b.k --> JOIN is not supported
@@ -147,9 +148,9 @@ class RefusalTest {
     assertConditionRefusal(
         "(".repeat(5000) + "flag" + ")".repeat(5000), "nested more than 64 deep");
     assertConditionRefusal("i" + " + i".repeat(5000) + " > 0", "nested");
-    assertConditionRefusal("NOT ".repeat(100_000) + "flag", "nested");
+    assertConditionRefusal("NOT ".repeat(100_000) + "flag", "the limit is 20000");
     assertConditionRefusal(
-        "CASE WHEN flag THEN ".repeat(20_000) + "flag" + " END".repeat(20_000), "nested");
+        "CASE WHEN flag THEN ".repeat(3000) + "flag" + " END".repeat(3000), "nested");
     assertConditionRefusal(
         "NULLIF(".repeat(40) + "flag" + ", TRUE)".repeat(40), "expand to more than");
     assertConditionRefusal("flag" + " ".repeat(1 << 20), "the limit is 1048576");

@@ -44,6 +44,7 @@ class SqlPlannerTest {
             "\uFEFF" + SCRIPT.replace("\n", "\r\n"),
             SCRIPT.replace("\n", "\r"),
             SCRIPT.toLowerCase(Locale.ROOT),
+            SCRIPT.replace(' ', '\u00A0'),
             SCRIPT.replace("\n", " -- it's; a comment\n\n\t/* and; another */ ") + "-- end",
             SCRIPT.replace("events", "`events`").replace("window_end", "WINDOW_END"),
             SCRIPT.replace(";\n", ";;\n"),

@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A <em>record expression</em> is evaluated before aggregation. Its leaves are literals, columns
  * and the arrival time, and a failure makes the record a dead letter of the view. A <em>group
  * expression</em> is evaluated after aggregation. Its leaves are literals, group keys, aggregate
- * results, window bounds and the row number. It has no record to reject, so a failure makes the
- * whole expression NULL.
+ * results, window bounds and the row number. It has no record to reject, so a failure is reported
+ * in the result: a failing output is NULL and its row gets an {@code _error} member; groups whose
+ * condition or sort key fails are omitted, and an extra row says so.
  */
 public sealed interface Expression {
   DataType type();

@@ -1,0 +1,159 @@
+package dev.spillway.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.BatchRange;
+import dev.spillway.engine.Combiner;
+import dev.spillway.engine.EncodedResult;
+import dev.spillway.engine.TaskExecutor;
+import dev.spillway.engine.WindowMerger;
+import dev.spillway.engine.plan.Distribution;
+import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.engine.plan.ViewDefinition;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+
+/**
+ * Runs one window through the engine as a cluster would. The seed picks the batches, their split
+ * into tasks, the node of each task, the key group count and the order of merging.
+ */
+final class LocalPipeline {
+  /** 2027-01-08T23:59:59Z. */
+  static final long WINDOW_START = 1_799_452_799_000L;
+
+  static final long ARRIVAL_MILLIS = WINDOW_START + 50;
+
+  private static final ObjectMapper JSON =
+      new ObjectMapper().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
+  private static final ClassLoader UDFS = LocalPipeline.class.getClassLoader();
+
+  /** The rows of all result groups, as JSON text. */
+  record Result(List<String> rows, long deadLetterCount) {
+    List<JsonNode> parseRows() throws IOException {
+      List<JsonNode> nodes = new ArrayList<>();
+      for (String row : rows) {
+        nodes.add(JSON.readTree(row));
+      }
+      return nodes;
+    }
+  }
+
+  private final TablePlan plan;
+  private final Random random;
+  private final List<Combiner> nodes = new ArrayList<>();
+
+  /** An element of {@code values} is null for a record without a value. */
+  LocalPipeline(TablePlan sourcePlan, List<byte[]> values, long seed) {
+    WireWriter writer = new WireWriter();
+    sourcePlan.writeTo(writer);
+    plan = TablePlan.readFrom(new WireReader(writer.toBuffer()));
+    random = new Random(seed);
+    List<TaskExecutor> executors =
+        List.of(new TaskExecutor(plan, UDFS), new TaskExecutor(plan, UDFS));
+    for (int count = 1 + random.nextInt(4); count > 0; count--) {
+      nodes.add(new Combiner(plan));
+    }
+    List<BatchRange> ranges = createRanges(values);
+    Collections.shuffle(ranges, random);
+    for (int start = 0; start < ranges.size(); ) {
+      int end = Math.min(ranges.size(), start + 1 + random.nextInt(4));
+      ByteBuffer partial =
+          executors.get(random.nextInt(executors.size())).execute(ranges.subList(start, end));
+      nodes.get(random.nextInt(nodes.size())).add(partial);
+      start = end;
+    }
+    assertThat(nodes.stream().mapToLong(Combiner::getRecordCount).sum()).isEqualTo(values.size());
+  }
+
+  static List<byte[]> encode(List<String> records) {
+    return records.stream().map(text -> text.getBytes(StandardCharsets.UTF_8)).toList();
+  }
+
+  /** Returns the result of one query over {@code records}. */
+  static Result runQuery(String query, List<String> records, long seed) {
+    return new LocalPipeline(Fixtures.planViews(query), encode(records), seed).finishView(0);
+  }
+
+  Result finishView(int viewIndex) {
+    ViewDefinition view = plan.views().get(viewIndex);
+    long windowEnd = WINDOW_START + view.windowMillis();
+    int keyGroupCount = view.getDistribution() == Distribution.SINGLE ? 1 : 1 + random.nextInt(8);
+    List<WindowMerger> mergers = merge(view.id(), keyGroupCount);
+    if (view.getDistribution() == Distribution.TOP_K) {
+      WindowMerger ranker = new WindowMerger(plan, view.id(), UDFS);
+      mergers.forEach(
+          merger -> ranker.addCandidates(merger.selectCandidates(WINDOW_START, windowEnd)));
+      mergers = List.of(ranker);
+    }
+    return finish(mergers, windowEnd);
+  }
+
+  Result finishDeadLetters() {
+    return finish(merge(-plan.table().id(), 1), WINDOW_START + 1000);
+  }
+
+  private List<BatchRange> createRanges(List<byte[]> values) {
+    List<BatchRange> ranges = new ArrayList<>();
+    int maxBatchSize = 1 + random.nextInt(Math.max(1, values.size()));
+    for (int offset = 0; offset < values.size(); ) {
+      int count = Math.min(values.size() - offset, 1 + random.nextInt(maxBatchSize));
+      SimpleRecord[] records =
+          values.subList(offset, offset + count).stream()
+              .map(value -> new SimpleRecord(0, value))
+              .toArray(SimpleRecord[]::new);
+      Compression codec = random.nextBoolean() ? Compression.NONE : Compression.zstd().build();
+      ByteBuffer batch = MemoryRecords.withRecords(codec, records).buffer();
+      for (int first = 0; first < count; ) {
+        int length = random.nextBoolean() ? count - first : 1 + random.nextInt(count - first);
+        ranges.add(new BatchRange(batch, 0, offset, ARRIVAL_MILLIS, count, first, length, null));
+        first += length;
+      }
+      offset += count;
+    }
+    return ranges;
+  }
+
+  private List<WindowMerger> merge(int outputId, int keyGroupCount) {
+    List<WindowMerger> mergers =
+        Stream.generate(() -> new WindowMerger(plan, outputId, UDFS)).limit(keyGroupCount).toList();
+    Collections.shuffle(nodes, random);
+    for (Combiner node : nodes) {
+      ByteBuffer[] contributions = node.split(outputId, keyGroupCount);
+      for (int keyGroup = 0; keyGroup < keyGroupCount; keyGroup++) {
+        mergers.get(keyGroup).add(contributions[keyGroup]);
+      }
+    }
+    return mergers;
+  }
+
+  private Result finish(List<WindowMerger> mergers, long windowEnd) {
+    List<String> rows = new ArrayList<>();
+    long deadLetterCount = 0;
+    for (WindowMerger merger : mergers) {
+      EncodedResult result = merger.finish(WINDOW_START, windowEnd);
+      int expectedRowCount = rows.size() + result.rowCount();
+      MemoryRecords.readableRecords(result.batches().slice())
+          .records()
+          .forEach(row -> rows.add(StandardCharsets.UTF_8.decode(row.value()).toString()));
+      assertThat(rows).hasSize(expectedRowCount);
+      assertThat(result.recordCount())
+          .isEqualTo(nodes.stream().mapToLong(Combiner::getRecordCount).sum());
+      deadLetterCount = result.deadLetterCount();
+    }
+    return new Result(rows, deadLetterCount);
+  }
+}

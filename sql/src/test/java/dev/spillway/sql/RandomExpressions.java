@@ -1,0 +1,149 @@
+package dev.spillway.sql;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Generates random well-typed expressions that cannot fail, in Spillway's and DuckDB's dialects.
+ *
+ * <p>In a template, {@code {S}} is an operand of type S, and the text after {@code =>} is DuckDB's
+ * spelling, in which {@code {0}} is the first operand. The types are I (small integer), L (any
+ * BIGINT), F (DOUBLE), D (small decimal), W (wide decimal), S (string), B (boolean) and T
+ * (timestamp). All the X operands of one template have the same random type.
+ */
+final class RandomExpressions {
+  static final String TYPES = "ILFDWSBT";
+
+  private static final Pattern OPERAND = Pattern.compile("\\{([A-Z])}");
+
+  private static final Map<Character, String> LEAVES =
+      Map.of(
+          'I', "k; i; i; device.screen.width; 3 => 3::BIGINT; -2 => (-2)::BIGINT",
+          'L', "b; b; 5000000000",
+          'F', "d; d; 25e-1",
+          'D', "amount; amount; 12.50; -0.5",
+          'W', "wide; wide; 123456789012345678901.5",
+          'S', "s; s; tag; device.os; 'ab'; ''",
+          'B', "flag; flag; TRUE; (device IS NULL); (device.screen IS NOT NULL)",
+          'T', "ts; ts; TIMESTAMP '2001-02-03 04:05:06.789'");
+
+  /** Templates whose result has the type of their X operands. */
+  private static final String GENERIC_CALLS =
+      """
+      CASE WHEN {B} THEN {X} WHEN {B} THEN {X} END; CASE {I} WHEN 1 THEN {X} ELSE {X} END;
+      COALESCE({X}, {X}); NULLIF({X}, {X}); IF({B}, {X}, {X}); IFNULL({X}, {X});
+      GREATEST({X}, {X}) => IF({0} IS NULL OR {1} IS NULL, NULL, GREATEST({0}, {1}));
+      LEAST({X}, {X}) => IF({0} IS NULL OR {1} IS NULL, NULL, LEAST({0}, {1}))""";
+
+  private static final Map<Character, String> CALLS =
+      Map.of(
+          'I',
+          """
+          {I} + {I}; {I} - {I}; {I} * ({I} % 10); {I} / NULLIF({I}, 0) => {0} // NULLIF({1}, 0);
+          MOD({I}, NULLIF({I}, 0)); -({I}); ABS({I}); SIGN({D}) => SIGN({0})::BIGINT; {L} % 1000;
+          CHAR_LENGTH({S}); POSITION(tag IN {S}); INSTR({S}, {S});
+          CAST({B} AS INT) => {0}::BIGINT;
+          CAST({D} AS BIGINT) => TRUNC({0})::BIGINT; CAST({F} AS BIGINT) => TRUNC({0})::BIGINT;
+          TRY_CAST(s AS BIGINT); ROUND({I}, -1); EXTRACT(YEAR FROM {T}); EXTRACT(DOY FROM {T});
+          HOUR({T}); SECOND({T})""",
+          'L',
+          "{L} / 7 => {0} // 7; {L} / 2 + {I} => {0} // 2 + {1}; {L} % 9999999999",
+          'F',
+          """
+          {F} + {F}; {F} - {I}; {F} * 2; {F} / 4; ABS({F}); FLOOR({F}); CEIL({F}); ROUND({F});
+          CAST({I} AS DOUBLE); MOD({F}, 4); -({F})""",
+          'D',
+          """
+          {D} + {D}; {D} - {I}; amount * ({I} % 10) => amount * ({0} % 10)::DECIMAL(2, 0);
+          amount * 0.15; MOD({D}, 7); ABS({D}); -({D}); FLOOR({D}); CEIL({D}); ROUND({D}, 1);
+          TRUNCATE({D}, 1) => TRUNC({0}, 1); CAST({D} AS DECIMAL(16, 1)); COALESCE({D}, {I})""",
+          'W',
+          """
+          {W} + {D}; {W} - {W}; wide * 3; ABS({W}); b * amount;
+          ROUND({W}, 2) => ROUND({0}, 2)::DECIMAL(34, 4); FLOOR({W}) => FLOOR({0})::DECIMAL(34, 4);
+          CAST({L} AS DECIMAL(30, 4)); COALESCE({W}, {L})""",
+          'S',
+          """
+          {S} || {S}; CONCAT({S}, '-', {S}) => {0} || '-' || {1}; CONCAT_WS('/', {S}, {S});
+          UPPER({S}); LOWER({S}); TRIM({S}); TRIM(LEADING 'a' FROM {S}); RTRIM({S}, 'b ');
+          SUBSTRING({S}, 2); SUBSTRING({S} FROM ABS({I}) % 4 + 1 FOR 2); LEFT({S}, ABS({I}) % 4);
+          RIGHT({S}, ABS({I}) % 4); REPLACE({S}, {S}, 'é'); LPAD({S}, 5, 'xé'); RPAD({S}, 4, '.');
+          REVERSE({S}); MD5({S}); SHA256({S}); CAST({I} AS STRING); CAST({L} AS STRING);
+          CAST(amount AS STRING); CAST(wide AS STRING);
+          SPLIT_INDEX({S}, ',', 1) => STRING_SPLIT({0}, ',')[2];
+          REGEXP_EXTRACT({S}, 'a(.)', 1) => NULLIF(REGEXP_EXTRACT({0}, 'a(.)', 1), '');
+          REGEXP_REPLACE({S}, '([ab]+)', '<$1>') => REGEXP_REPLACE({0}, '([ab]+)', '<\\1>', 'g')""",
+          'B',
+          """
+          {X} = {X}; {X} <> {X}; {X} < {X}; {X} <= {X}; {X} > {X}; {X} >= {X}; {I} < {D}; {L} > {W};
+          {I} >= {F}; {X} IS NULL; {X} IS DISTINCT FROM {X}; {X} BETWEEN {X} AND {X};
+          {B} AND {B}; {B} OR {B}; {B} AND {B} OR {B}; NOT {B}; {B} IS NOT TRUE; {B} IS FALSE;
+          {X} IN ({X}, {X}); {I} NOT IN (1, 2, NULL); {I} IN (0, 1, 3); {S} NOT IN ('a', 'ab', '');
+          {D} IN (12.5, 3); {S} LIKE 'a%'; {S} LIKE '%b'; {S} NOT LIKE '%b%'; {S} LIKE '_a_';
+          {S} LIKE 'x_y%'; {S} LIKE '%!%%' ESCAPE '!'; {S} ILIKE 'A%';
+          REGEXP({S}, '^[a-c]+$') => REGEXP_MATCHES({0}, '^[a-c]+$')""",
+          'T',
+          """
+          {T} + INTERVAL '90' MINUTE; {T} - INTERVAL '1' DAY;
+          FLOOR({T} TO HOUR) => DATE_TRUNC('hour', {0}); TO_TIMESTAMP_LTZ({I}, 3) => EPOCH_MS({0})""");
+
+  /** The same text in both dialects. */
+  record Sql(String spillway, String duckDb) {
+    /** Fills {@code %s} in a format that both dialects share. */
+    static Sql format(String format, Sql... operands) {
+      return new Sql(
+          format.formatted(Arrays.stream(operands).map(Sql::spillway).toArray()),
+          format.formatted(Arrays.stream(operands).map(Sql::duckDb).toArray()));
+    }
+  }
+
+  private final Random random;
+
+  RandomExpressions(Random random) {
+    this.random = random;
+  }
+
+  char pickType(String types) {
+    return types.charAt(random.nextInt(types.length()));
+  }
+
+  Sql generate(char type, int depth) {
+    if (depth == 0 || random.nextInt(5) == 0) {
+      return instantiate(LEAVES.get(type), type, 0);
+    }
+    Sql call =
+        random.nextInt(5) == 0
+            ? instantiate(GENERIC_CALLS, type, depth - 1)
+            : instantiate(CALLS.get(type), pickType(TYPES), depth - 1);
+    return Sql.format("(%s)", call);
+  }
+
+  private Sql instantiate(String templates, char genericType, int operandDepth) {
+    String[] choices = templates.split(";\\s+", -1);
+    String[] spellings = choices[random.nextInt(choices.length)].split(" => ", -1);
+    List<Sql> operands = new ArrayList<>();
+    String spillway =
+        OPERAND
+            .matcher(spellings[0])
+            .replaceAll(
+                match -> {
+                  char type = match.group(1).charAt(0);
+                  operands.add(generate(type == 'X' ? genericType : type, operandDepth));
+                  return Matcher.quoteReplacement(operands.getLast().spillway());
+                });
+    String duckDb = spellings[spellings.length - 1];
+    for (int index = 0; index < operands.size(); index++) {
+      String operand = operands.get(index).duckDb();
+      duckDb =
+          spellings.length == 1
+              ? OPERAND.matcher(duckDb).replaceFirst(Matcher.quoteReplacement(operand))
+              : duckDb.replace("{" + index + "}", operand);
+    }
+    return new Sql(spillway, duckDb);
+  }
+}

@@ -1,0 +1,112 @@
+package dev.spillway.sql;
+
+import dev.spillway.sql.RandomExpressions.Sql;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** A random windowed aggregation, optionally with WHERE, HAVING and top-k, in both dialects. */
+final class RandomQuery {
+  private final Random random;
+  private final RandomExpressions expressions;
+  private final List<Sql> keys = new ArrayList<>();
+  private final List<Sql> aggregates = new ArrayList<>();
+
+  private RandomQuery(Random random) {
+    this.random = random;
+    expressions = new RandomExpressions(random);
+    for (int count = random.nextInt(4); count > 0; count--) {
+      keys.add(
+          expressions.generate(
+              expressions.pickType("IISS" + RandomExpressions.TYPES), random.nextInt(3)));
+    }
+    for (int count = random.nextInt(keys.isEmpty() ? 1 : 0, 6); count > 0; count--) {
+      aggregates.add(generateAggregate());
+    }
+  }
+
+  static Sql generate(Random random) {
+    RandomQuery query = new RandomQuery(random);
+    Sql grouped = query.printAggregation();
+    return random.nextInt(3) == 0 ? query.addTopK(grouped) : grouped;
+  }
+
+  private Sql generateAggregate() {
+    Sql filter =
+        random.nextInt(3) == 0
+            ? Sql.format(" FILTER (WHERE %s)", expressions.generate('B', 2))
+            : Sql.format("");
+    Sql anyValue = expressions.generate(expressions.pickType(RandomExpressions.TYPES), 3);
+    return switch (random.nextInt(7)) {
+      case 0 -> Sql.format("COUNT(*)%s", filter);
+      case 1 -> Sql.format("COUNT(%s)%s", anyValue, filter);
+      case 2 -> Sql.format("MIN(%s)%s", anyValue, filter);
+      case 3 -> Sql.format("MAX(%s)%s", anyValue, filter);
+      case 4 -> generateAverage(filter);
+      default ->
+          Sql.format("SUM(%s)%s", expressions.generate(expressions.pickType("ILFDW"), 3), filter);
+    };
+  }
+
+  /** DuckDB averages in floating point, so the exact value comes from integer division. */
+  private Sql generateAverage(Sql filter) {
+    Sql value = expressions.generate(expressions.pickType("ILD"), 2);
+    String sum = "(SUM(%s)%s * 1000000)::HUGEINT".formatted(value.duckDb(), filter.duckDb());
+    String count = "COUNT(%s)%s".formatted(value.duckDb(), filter.duckDb());
+    return new Sql(
+        Sql.format("AVG(%s)%s", value, filter).spillway(),
+        "((2 * %1$s + SIGN(%1$s) * %2$s) // (2 * %2$s))::DECIMAL(30, 0) * 0.000001"
+            .formatted(sum, count));
+  }
+
+  private Sql printAggregation() {
+    Sql items = Sql.format("0 AS zero");
+    Sql groupKeys = new Sql("window_start, window_end", "zero");
+    for (int index = 0; index < keys.size(); index++) {
+      items = Sql.format("%s, %s AS key" + index, items, keys.get(index));
+      // A constant in GROUP BY would be a column number.
+      String key = keys.get(index).spillway();
+      groupKeys =
+          new Sql(
+              groupKeys.spillway() + (key.matches("[-.\\de()]+") ? "" : ", " + key),
+              groupKeys.duckDb() + ", key" + index);
+    }
+    for (int index = 0; index < aggregates.size(); index++) {
+      items = Sql.format("%s, %s AS value" + index, items, aggregates.get(index));
+    }
+    return Sql.format(
+        "SELECT %s%s FROM %s WHERE %s GROUP BY %s HAVING COUNT(*) > " + random.nextInt(-3, 3),
+        new Sql("window_end, ", ""),
+        items,
+        new Sql("$windows", "events"),
+        random.nextBoolean() ? expressions.generate('B', 3) : Sql.format("TRUE"),
+        groupKeys);
+  }
+
+  /** Only DuckDB's query spells out the tie-breaking by group key. */
+  private Sql addTopK(Sql grouped) {
+    String partition =
+        keys.size() > 1 && random.nextBoolean() ? ", key" + random.nextInt(keys.size()) : "";
+    String measure = aggregates.isEmpty() ? "key0" : "value" + random.nextInt(aggregates.size());
+    String order =
+        measure + List.of("", " DESC", " NULLS LAST", " DESC NULLS FIRST").get(random.nextInt(4));
+    String tieBreakers =
+        IntStream.range(0, keys.size())
+            .mapToObj(index -> ", key" + index)
+            .collect(Collectors.joining());
+    String condition = List.of("<= ", "< 1", "= ", "BETWEEN 2 AND ").get(random.nextInt(4));
+    return Sql.format(
+        "SELECT * FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY %s"
+            + partition
+            + " ORDER BY "
+            + order
+            + "%s) AS row_num FROM (%s)) WHERE row_num "
+            + condition
+            + (1 + random.nextInt(9)),
+        new Sql("window_end", "zero"),
+        new Sql("", tieBreakers),
+        grouped);
+  }
+}

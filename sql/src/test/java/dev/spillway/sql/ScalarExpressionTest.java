@@ -1,0 +1,134 @@
+package dev.spillway.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Pins the documented results that DuckDB cannot check, because its dialect differs. */
+class ScalarExpressionTest {
+  private static final List<String> RECORD =
+      List.of(
+          """
+          {"i": 2147483647, "b": 9223372036854775807, "d": -2.5, "amount": 10.25, "s": "héllo",
+           "flag": true, "ts": "1969-12-31T23:59:58.750Z"}""");
+
+  private static final String ALL_KEYS = "$group, k, tag, i, b, d, amount, s, flag, ts";
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "-->",
+      quoteCharacter = '~',
+      textBlock =
+          """
+      i + 1 --> 2147483648
+      i * i --> 4611686014132420609
+      -7 / 2 --> -3
+      -7 % 2 --> -1
+      amount / 3 --> 3.4166666666667
+      amount * 0.1 --> 1.025
+      b * amount --> 94539563377761452021.75
+      CAST(d AS INT) --> -2
+      CAST(amount AS DECIMAL(4, 1)) --> 10.3
+      CAST(d AS DECIMAL(3, 0)) --> -3
+      CAST(' 42 ' AS INT) --> 42
+      CAST('1.50' AS DECIMAL(5, 3)) --> 1.500
+      CAST('true' AS BOOLEAN) --> true
+      CAST(flag AS STRING) --> "TRUE"
+      CAST(d AS STRING) --> "-2.5"
+      CAST(s AS VARCHAR(2)) --> "hé"
+      CAST(ts AS STRING) --> "1969-12-31 23:59:58.750"
+      CAST(ts AS TIMESTAMP(0)) --> "1969-12-31T23:59:58Z"
+      CAST('2020-02-29 01:02:03' AS TIMESTAMP) --> "2020-02-29T01:02:03Z"
+      TRY_CAST(s AS INT) --> null
+      TRY_CAST(b AS INT) --> null
+      TRY_CAST(amount AS DECIMAL(3, 2)) --> null
+      ROUND(d) --> -3.0
+      ROUND(amount, -1) --> 10
+      TRUNCATE(1999, -2) --> 1900
+      SIGN(d) --> -1.0
+      POWER(2, 10) + SQRT(16) + EXP(0) + LN(1) + LOG10(100) --> 1031.0
+      LOG(2, 8) + LOG2(4) --> 5.0
+      SUBSTRING(s, -2) --> "lo"
+      SUBSTRING(s, 0, 2) --> "hé"
+      SUBSTRING(s, 9) --> ""
+      SUBSTRING(s, 2, -1) --> null
+      SUBSTRING(s, 2, b) --> "éllo"
+      LEFT(s, -1) || RIGHT(s, 0) || RIGHT(s, 99) --> "héllo"
+      LPAD(s, -1, '.') --> null
+      INSTR(s, 'l') + LOCATE('o', s) --> 8
+      CONCAT(s, tag) --> null
+      '\u00A0' = ' ' --> false
+      CHAR_LENGTH('C:\\users\\u0041') --> 14
+      'it''s ' || U&'\\00e9' --> "it's é"
+      s NOT RLIKE 'l+o' --> false
+      s LIKE 'h.%' --> false
+      REGEXP_EXTRACT(s, 'l+') --> "ll"
+      ts < '1970-01-01T01:00:00+01:00' --> true
+      EXTRACT(EPOCH FROM ts) --> -2
+      TIMESTAMPDIFF(SECOND, ts, TO_TIMESTAMP_LTZ(10, 0)) --> 11
+      CASE WHEN i = i THEN 1 ELSE i / (i - i) END --> 1
+      flag OR i / (i - i) = 1 --> true
+      k IN (1, 2) --> null
+      k = NULL --> null
+      NULL --> null
+      window_end --> "2027-01-09T00:00:00Z"
+      addLength(1, s) --> 6
+      addLength(1, tag) --> 0
+      addLength(k, s) --> null
+      halveAmount(amount) --> 5.125000000000000000
+      addDay(ts) --> "1970-01-01T23:59:58.750Z"
+      """)
+  void evaluatesBeforeAndAfterAggregation(String expression, String expectedJson) {
+    LocalPipeline.Result expected =
+        new LocalPipeline.Result(List.of("{\"x\":" + expectedJson + "}"), 0);
+    assertThat(evaluateOnRecord(expression)).as(expression).isEqualTo(expected);
+    assertThat(evaluateOnGroup(expression)).as(expression).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "b + 1",
+        "-b - 2",
+        "b * 2",
+        "ABS(-b - 1)",
+        "(-b - 1) / -1",
+        "ROUND(b, -1)",
+        "i / 0",
+        "i % 0",
+        "amount / 0",
+        "d / 0",
+        "SQRT(d)",
+        "CAST(b AS INT)",
+        "CAST(d * 1e30 AS BIGINT)",
+        "CAST(amount AS DECIMAL(3, 2))",
+        "CAST(s AS INT)",
+        "CAST(b AS DECIMAL(38, 0)) * b * b",
+        "LPAD(s, i, '.')",
+        "requirePositive(-b)",
+        "addLength(b, s)"
+      })
+  void failureIsDeadLetterBeforeAggregationAndNullAfter(String expression) {
+    assertThat(evaluateOnRecord(expression))
+        .as(expression)
+        .isEqualTo(new LocalPipeline.Result(List.of(), 1));
+    assertThat(evaluateOnGroup(expression).rows())
+        .as(expression)
+        .singleElement()
+        .asString()
+        .startsWith("{\"x\":null,\"_error\":\"column x: ");
+  }
+
+  private static LocalPipeline.Result evaluateOnRecord(String expression) {
+    return LocalPipeline.runQuery(
+        "SELECT MAX(" + expression + ") AS x FROM $windows $group", RECORD, 0);
+  }
+
+  private static LocalPipeline.Result evaluateOnGroup(String expression) {
+    return LocalPipeline.runQuery(
+        "SELECT " + expression + " AS x FROM $windows " + ALL_KEYS, RECORD, 0);
+  }
+}
