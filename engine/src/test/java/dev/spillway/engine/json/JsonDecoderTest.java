@@ -118,9 +118,10 @@ class JsonDecoderTest {
   void decodesCorrectlyAfterTheLimitOfLearnedNames() {
     JsonFuzzTarget target = new JsonFuzzTarget();
     for (int index = 0; index < 5000; index++) {
-      String text = "{\"k%d\":{\"n%d\":1,\"i\":\"x\"},\"i\":%d,\"row\":{\"r%d\":[],\"i\":7}}";
-      assertThat(target.checkRecord(text.formatted(index, index, index, index).getBytes(UTF_8)))
-          .isTrue();
+      String text =
+          "{\"k%d\":{\"n%d\":1,\"i\":\"x\"},\"i\":%d,\"row\":{\"r%d\":[],\"i\":7}}"
+              .formatted(index, index, index, index);
+      assertThat(target.checkRecord(text.getBytes(UTF_8))).isTrue();
     }
   }
 

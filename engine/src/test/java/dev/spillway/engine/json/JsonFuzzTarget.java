@@ -143,29 +143,27 @@ public final class JsonFuzzTarget {
 
   private static Object readValue(JsonParser parser, DataType type) throws IOException {
     JsonToken token = parser.currentToken();
-    switch (type.kind()) {
+    return switch (type.kind()) {
       case ROW -> {
         require(token == JsonToken.START_OBJECT);
-        return true;
+        yield true;
       }
-      case BOOLEAN -> {
-        return parser.getBooleanValue();
-      }
+      case BOOLEAN -> parser.getBooleanValue();
       case STRING -> {
         require(token == JsonToken.VALUE_STRING);
-        return parser.getText().replaceAll("\\p{Cs}", "\uFFFD");
+        yield parser.getText().replaceAll("\\p{Cs}", "\uFFFD");
       }
       case DOUBLE -> {
         require(token.isNumeric());
         double value = Double.parseDouble(parser.getText());
         require(Double.isFinite(value));
-        return value;
+        yield value;
       }
       default -> {
         require(token.isNumeric() && parser.getTextLength() <= 1000);
-        return convertExactNumber(new BigDecimal(parser.getText()), type);
+        yield convertExactNumber(new BigDecimal(parser.getText()), type);
       }
-    }
+    };
   }
 
   private static BigDecimal convertExactNumber(BigDecimal number, DataType type)
