@@ -148,6 +148,9 @@ public final class Consensus implements PeerListener {
       stopReplica();
       reloadImage();
     }
+    if (replica != null) {
+      replica.stepDownWithoutQuorum();
+    }
     if (replica != null || hasLeader.getAsBoolean()) {
       comparison.reset();
     } else {

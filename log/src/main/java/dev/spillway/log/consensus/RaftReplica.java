@@ -14,6 +14,7 @@ import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
+import io.microraft.report.RaftGroupMembers;
 import io.microraft.statemachine.StateMachine;
 import io.microraft.transport.Transport;
 import java.io.IOException;
@@ -42,9 +43,11 @@ final class RaftReplica implements StateMachine, Transport {
   private final RaftNode node;
   private final LogPosition floor;
   private final long heartbeatGapMillis;
+  private final long quorumTimeoutMillis;
   private final int snapshotInterval;
   private final Consumer<RaftReplica> onLeadership;
   private final Map<Integer, Long> lastAppendMillis = new HashMap<>();
+  private final Map<VoterId, Long> lastReceiveMillis = new HashMap<>();
   private final EntryHistory history = new EntryHistory();
   private SequencerState state = new SequencerState();
   private OptionalLong clockOffsetMillis = OptionalLong.empty();
@@ -69,6 +72,7 @@ final class RaftReplica implements StateMachine, Transport {
     snapshotInterval = config.snapshotInterval();
     this.onLeadership = onLeadership;
     long timeoutMillis = config.timing().electionTimeoutMillis();
+    quorumTimeoutMillis = 2 * timeoutMillis;
     heartbeatGapMillis = timeoutMillis / ScaledTime.TIMEOUT_SECONDS * 3 / 4;
     store = new RaftFileStore(environment.consensusDisk(), image);
     time = new ScaledTime(environment.clock(), environment.consensusLoop(), timeoutMillis);
@@ -155,7 +159,38 @@ final class RaftReplica implements StateMachine, Transport {
     }
   }
 
+  /**
+   * Gives up the leadership if too few voters answer. MicroRaft's own check counts learners, and a
+   * leader that cannot commit would keep restarted voters from resuming for ever.
+   */
+  void stepDownWithoutQuorum() {
+    int term = node.getTerm().getTerm();
+    if (!isLeader(term)) {
+      return;
+    }
+    RaftGroupMembers members = node.getEffectiveMembers();
+    long sinceMillis = environment.clock().getMonotonicMillis() - quorumTimeoutMillis;
+    long answeringCount =
+        VoterId.castAll(members.getVotingMembers()).stream()
+            .filter(
+                id ->
+                    id.equals(image.getId())
+                        || lastReceiveMillis.getOrDefault(id, sinceMillis) > sinceMillis)
+            .count();
+    // In a committed configuration of four, two voters can commit.
+    boolean isCommitted = members.getLogIndex() == node.getCommittedMembers().getLogIndex();
+    int quorum =
+        isCommitted && members.getVotingMembers().size() == 4 ? 2 : members.getMajorityQuorumSize();
+    if (answeringCount < quorum) {
+      raiseTerm(term + 1);
+    }
+  }
+
   void receive(RaftMessage message) {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    if (lastReceiveMillis.put((VoterId) message.getSender(), nowMillis) == null) {
+      lastReceiveMillis.values().removeIf(millis -> millis < nowMillis - quorumTimeoutMillis);
+    }
     if (isAllowed(message)) {
       node.handle(message);
     }
@@ -196,9 +231,12 @@ final class RaftReplica implements StateMachine, Transport {
   }
 
   @Override
-  public void send(RaftEndpoint endpoint, RaftMessage message) {
-    VoterId target = (VoterId) endpoint;
-    if (!target.equals(VoterId.NOBODY) && isAllowed(message) && !isRedundant(target, message)) {
+  public void send(@Nullable RaftEndpoint endpoint, RaftMessage message) {
+    // A new learner that has no configuration yet forgets its leader, and then answers null.
+    if (endpoint instanceof VoterId target
+        && !target.equals(VoterId.NOBODY)
+        && isAllowed(message)
+        && !isRedundant(target, message)) {
       environment
           .network()
           .send(

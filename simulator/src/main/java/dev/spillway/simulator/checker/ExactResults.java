@@ -48,6 +48,9 @@ final class ExactResults implements Checker {
       if (window.outputId() < 0) {
         checkEqual(window, "dead letter rows", (long) rows.size(), countMalformed(events));
         deadLetterCount += rows.size();
+      } else if (entry.getValue().size() < window.parts().size() && isDropped(window)) {
+        List<String> allRows = Schema.computeExpectedRows(window.outputName(), events);
+        checkEqual(window, "rows", rows, allRows.stream().filter(rows::contains).toList());
       } else {
         checkEqual(window, "rows", rows, Schema.computeExpectedRows(window.outputName(), events));
         checkEqual(window, "acknowledged count", window.acknowledgedCount(), (long) events.size());
@@ -59,6 +62,11 @@ final class ExactResults implements Checker {
       throw new InvariantViolation(
           "I3", "%d dead letters were published, expected %d", deadLetterCount, expectedCount);
     }
+  }
+
+  /** A view can be dropped while a subscriber has read only some partitions of a window. */
+  private static boolean isDropped(PublishedWindows window) {
+    return Schema.CATALOG.findView(window.outputId()).isEmpty();
   }
 
   private List<Event> listEvents(long startMillis, long endMillis) {

@@ -10,6 +10,8 @@ import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.state.CoverUnit;
 import dev.spillway.log.state.InputChunk;
 import dev.spillway.log.state.PublishedWindows;
+import dev.spillway.log.state.ResultIndex;
+import dev.spillway.log.state.ResultStream;
 import dev.spillway.log.state.Slice;
 import dev.spillway.simulator.environment.DelayDistribution;
 import dev.spillway.simulator.environment.SimulatedConnection.Side;
@@ -19,6 +21,7 @@ import dev.spillway.transport.Scheduler;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -171,6 +174,15 @@ public final class NodeProcess {
   }
 
   private final class HistoryRecorder implements LogListener {
+    /** A snapshot can contain windows whose publication no node has reported. */
+    @Override
+    public void onReset() {
+      for (int streamId : List.of(ResultIndex.WINDOW_RECEIPTS, ResultIndex.DEAD_LETTERS)) {
+        ResultStream stream = log.getState().getResults().findStream(streamId).orElseThrow();
+        stream.getEntries().forEach(windows -> onPublished(streamId, windows));
+      }
+    }
+
     @Override
     public void onInputCommitted(Slice slice, CoverUnit unit, InputChunk chunk) {
       world.history().record(checker -> checker.onInputCommitted(chunk));
