@@ -30,6 +30,7 @@ import org.slf4j.LoggerFactory;
 public final class Dataflow {
   private static final Logger LOG = LoggerFactory.getLogger(Dataflow.class);
   private static final long MAINTENANCE_INTERVAL_MILLIS = 50;
+  private static final long START_TIMEOUT_MILLIS = 5000;
 
   private final DataflowConfig config;
   private final Environment environment;
@@ -38,6 +39,7 @@ public final class Dataflow {
   private final AdmissionControl admission;
   private final WarmUp warmUp;
   private @Nullable Pipeline pipeline;
+  private long startDeadlineMillis = Long.MAX_VALUE;
   private volatile Optional<String> refusalReason = Optional.empty();
   private volatile NodeReport report = NodeReport.IDLE;
 
@@ -71,8 +73,26 @@ public final class Dataflow {
     log.addListener(new StateObserver());
     log.setAdmission(() -> refusalReason);
     log.setReport(() -> report);
+    log.setStartCondition(this::isReadyForWork);
     environment.network().listen(PeerChannel.EXCHANGE, environment.mainLoop(), this::receive);
     environment.mainLoop().repeat(MAINTENANCE_INTERVAL_MILLIS, this::runMaintenance);
+  }
+
+  /** Returns whether the warm-up of every deployed plan has finished. Main loop only. */
+  public boolean isWarmedUp() {
+    warmUp.includeCatalog(log.getState().getCatalog());
+    return warmUp.isFinished();
+  }
+
+  /** A cold node that took over key groups at once would delay every window of the cluster. */
+  private boolean isReadyForWork() {
+    if (log.getState().getClusterId() == 0) {
+      return false;
+    }
+    long nowMillis = environment.clock().getMonotonicMillis();
+    startDeadlineMillis = Math.min(startDeadlineMillis, nowMillis + START_TIMEOUT_MILLIS);
+    return nowMillis >= startDeadlineMillis
+        || (isWarmedUp() && environment.jobRunner().getStatus().readyResidentCount() > 0);
   }
 
   /** Returns the pipeline of the current incarnation, or null while the node has none. */

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Combines, merges and encodes synthetic windows of each new table plan, so that the JIT has
@@ -22,13 +23,14 @@ import java.util.concurrent.TimeUnit;
  */
 final class WarmUp {
   private static final ClassLoader NO_UDFS = ClassLoader.getPlatformClassLoader();
-  private static final long STEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long STEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final int PARTIAL_COUNT = 8;
   private static final int RECORDS_PER_PARTIAL = 500;
   private static final int KEY_GROUP_COUNT = 2;
 
   private final Scheduler compute;
   private final int roundCount;
+  private final AtomicInteger runningCount = new AtomicInteger();
   private Catalog catalog = Catalog.EMPTY;
   private Set<TablePlan> warmPlans = Set.of();
 
@@ -46,10 +48,15 @@ final class WarmUp {
     List<TablePlan> plans = current.tables().stream().map(current::getTablePlan).toList();
     for (TablePlan plan : plans) {
       if (!warmPlans.contains(plan)) {
+        runningCount.incrementAndGet();
         compute.execute(() -> runStep(UdfRemover.removeCalls(plan), new ArrayList<>(), 0));
       }
     }
     warmPlans = new HashSet<>(plans);
+  }
+
+  boolean isFinished() {
+    return runningCount.get() == 0;
   }
 
   private void runStep(TablePlan plan, List<ByteBuffer> partials, int step) {
@@ -61,6 +68,8 @@ final class WarmUp {
     }
     if (step + 1 < PARTIAL_COUNT + roundCount) {
       compute.schedule(STEP_INTERVAL_NANOS, () -> runStep(plan, partials, step + 1));
+    } else {
+      runningCount.decrementAndGet();
     }
   }
 

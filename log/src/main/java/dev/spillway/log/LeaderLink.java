@@ -33,6 +33,7 @@ final class LeaderLink {
   private final Supplier<VoterStatus> voterStatus;
   private final BooleanSupplier isDiskFull;
   private Supplier<NodeReport> report = () -> NodeReport.IDLE;
+  private BooleanSupplier isReady = () -> true;
   private NodeReport lastReport = NodeReport.IDLE;
   private List<ProposalQueue> queues = List.of();
   private long token;
@@ -85,7 +86,12 @@ final class LeaderLink {
     this.report = report;
   }
 
+  void setStartCondition(BooleanSupplier isReady) {
+    this.isReady = isReady;
+  }
+
   void openQueues(int incarnation) {
+    isReady = () -> true;
     queues =
         Arrays.stream(ProposalKind.values())
             .map(kind -> new ProposalQueue(incarnation, kind))
@@ -198,6 +204,6 @@ final class LeaderLink {
             .findByNodeId(config.nodeId())
             .map(Member::incarnation)
             .orElse(0);
-    return Optional.of(new Registration(previous, config.addresses()));
+    return Optional.of(new Registration(previous, isReady.getAsBoolean(), config.addresses()));
   }
 }

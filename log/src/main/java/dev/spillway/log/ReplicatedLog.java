@@ -31,6 +31,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -192,6 +193,11 @@ public final class ReplicatedLog {
   /** Sets the source of the reason for refusing new batches, which is asked once per chunk. */
   public void setAdmission(Supplier<Optional<String>> refusalReason) {
     appender.setAdmission(refusalReason);
+  }
+
+  /** Delays the node's first incarnation, and so its first work, until {@code isReady} holds. */
+  public void setStartCondition(BooleanSupplier isReady) {
+    link.setStartCondition(isReady);
   }
 
   public void setReport(Supplier<NodeReport> report) {

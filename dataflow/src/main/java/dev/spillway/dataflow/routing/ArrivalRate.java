@@ -29,9 +29,9 @@ final class ArrivalRate {
   private static final double STALL_SHARE = 0.25;
 
   /** A stall may have held back more than the baseline. */
-private static final double STALL_MARGIN = 1.25;
+  private static final double STALL_MARGIN = 1.25;
 
-private static final double DEFICIT_DECAY = 0.99;
+  private static final double DEFICIT_DECAY = 0.99;
 
   private final double[] recordCounts = new double[SAMPLE_COUNT];
   private int newestIndex;

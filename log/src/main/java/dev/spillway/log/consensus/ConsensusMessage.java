@@ -86,8 +86,7 @@ public sealed interface ConsensusMessage {
           VoterStatus.readFrom(reader),
           NodeReport.readFrom(reader),
           reader.readBoolean(),
-          reader.readOptional(
-              source -> new Registration(source.readVarInt(), NodeAddresses.readFrom(source))),
+          reader.readOptional(Registration::readFrom),
           reader.readList(Proposal::readFrom));
     }
 
@@ -96,18 +95,26 @@ public sealed interface ConsensusMessage {
       writer.writeByte(2).writeLong(token).writeSignedVarLong(wallMillis).writeBoolean(hasLeader);
       voter.writeTo(writer.writeVarLong(entryCount).writeBoolean(needsResend));
       report.writeTo(writer);
-      writer
-          .writeBoolean(isDiskFull)
-          .writeOptional(
-              registration,
-              (value, target) ->
-                  value.addresses().writeTo(target.writeVarInt(value.previousIncarnation())));
+      writer.writeBoolean(isDiskFull).writeOptional(registration, Registration::writeTo);
       writer.writeList(proposals, Proposal::writeTo);
     }
   }
 
-  /** Part of the heartbeats of a node that has no incarnation. */
-  record Registration(int previousIncarnation, NodeAddresses addresses) {}
+  /**
+   * Part of the heartbeats of a node that has no incarnation.
+   *
+   * @param isReady false while the node only wants the feed, and no work yet
+   */
+  record Registration(int previousIncarnation, boolean isReady, NodeAddresses addresses) {
+    private static Registration readFrom(WireReader reader) {
+      return new Registration(
+          reader.readVarInt(), reader.readBoolean(), NodeAddresses.readFrom(reader));
+    }
+
+    private void writeTo(WireWriter writer) {
+      addresses.writeTo(writer.writeVarInt(previousIncarnation).writeBoolean(isReady));
+    }
+  }
 
   /** From the leader: discard any older id and run Raft as a learner under {@code id}. */
   record Invitation(VoterId id) implements ConsensusMessage {

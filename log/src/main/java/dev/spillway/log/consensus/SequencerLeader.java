@@ -4,6 +4,7 @@ import dev.spillway.log.LogConfig;
 import dev.spillway.log.LogEnvironment;
 import dev.spillway.log.consensus.ConsensusMessage.Heartbeat;
 import dev.spillway.log.consensus.ConsensusMessage.LogQuery;
+import dev.spillway.log.consensus.ConsensusMessage.Registration;
 import dev.spillway.log.state.Command;
 import dev.spillway.log.state.Incarnation;
 import dev.spillway.log.state.Member;
@@ -45,6 +46,7 @@ final class SequencerLeader {
   private final Map<String, Long> nextCommandMillis = new HashMap<>();
   private long lastTickMillis;
   private int knownEpoch;
+  private long epochEntryCount;
 
   SequencerLeader(
       LogConfig config,
@@ -96,19 +98,7 @@ final class SequencerLeader {
           .findLive(member.incarnation())
           .ifPresent(incarnation -> accept(session, heartbeat, incarnation));
     } else if (heartbeat.hasLeader() && !heartbeat.needsResend() && state.getClusterId() != 0) {
-      heartbeat
-          .registration()
-          .ifPresent(
-              request -> {
-                session.confirmIncarnation();
-                issue(
-                    "register " + nodeId,
-                    new Command.Register(
-                        nodeId,
-                        heartbeat.token(),
-                        request.previousIncarnation(),
-                        request.addresses()));
-              });
+      heartbeat.registration().ifPresent(request -> register(session, heartbeat, request));
     }
     appender.appendIfDue();
   }
@@ -119,6 +109,18 @@ final class SequencerLeader {
     sessions
         .get(nodeId)
         .raiseIncarnationSilence(timing.nodeTimeoutMillis() - 2 * timing.getHeartbeatMillis());
+  }
+
+  /** A request that predates the last change of membership could bring back a removed node. */
+  private void register(NodeSession session, Heartbeat heartbeat, Registration request) {
+    int nodeId = session.getNodeId();
+    if (request.isReady() && heartbeat.entryCount() >= epochEntryCount) {
+      session.confirmIncarnation();
+      issue(
+          "register " + nodeId,
+          new Command.Register(
+              nodeId, heartbeat.token(), request.previousIncarnation(), request.addresses()));
+    }
   }
 
   private void accept(NodeSession session, Heartbeat heartbeat, Incarnation incarnation) {
@@ -143,6 +145,7 @@ final class SequencerLeader {
     Membership membership = replica.getState().getMembership();
     if (membership.getEpoch() != knownEpoch) {
       knownEpoch = membership.getEpoch();
+      epochEntryCount = replica.getState().getEntryCount();
       membership
           .getMembers()
           .forEach(member -> peers.putIfAbsent(member.nodeId(), member.addresses().internal()));

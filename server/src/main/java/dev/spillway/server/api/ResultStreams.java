@@ -36,7 +36,11 @@ public interface ResultStreams {
 
   /** The receipt of one published window. */
   record Window(
-      long startMillis, long endMillis, long acknowledgedCount, long deadLetterCount, long rowCount) {}
+      long startMillis,
+      long endMillis,
+      long acknowledgedCount,
+      long deadLetterCount,
+      long rowCount) {}
 
   /** Consecutive windows, empty ones included. */
   record WindowPage(WindowRange range, List<Window> windows) {}

@@ -116,6 +116,8 @@ public final class Node implements AutoCloseable {
     scripts.apply(nodeId, access, catalogs);
     service.setUnreadyReason(Optional.of("the resident executor is starting"));
     waitUntil(() -> access.read(_ -> router.getStatus().readyResidentCount() > 0).join());
+    service.setUnreadyReason(Optional.of("the merge is warming up"));
+    waitUntil(() -> access.read(_ -> dataflow.isWarmedUp()).join());
     service.setUnreadyReason(Optional.empty());
     log.getRemoval().join();
   }

@@ -57,7 +57,7 @@ public record Scenario(
             1L << 30,
             pick(random, List.of(8L, 1_000_000L, 1_000_000L)),
             pick(random, List.of(128, 1 << 20, 1 << 20)),
-            0),
+            random.nextInt(50) == 0 ? 1 : 0),
         pickNetwork(random),
         DelayDistribution.uniform(100_000, pick(random, List.of(1, 5)) * MILLISECOND)
             .withStalls(pick(random, List.of(0.0, 0.002)), 400 * MILLISECOND),
