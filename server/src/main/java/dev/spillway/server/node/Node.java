@@ -40,6 +40,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -184,7 +185,8 @@ public final class Node implements AutoCloseable {
         EventLoops.createGroup(
             "kafka",
             Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_KAFKA_LOOP));
-    addResource(kafkaLoops::shutdownGracefully);
+    addResource(
+        () -> kafkaLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).await(2, TimeUnit.SECONDS));
     HttpSettings http =
         HttpSettings.withDefaults(
             new InetSocketAddress(listeners.bindHost(), listeners.httpPort()));
