@@ -1,6 +1,7 @@
 """One run of `spillway load` against a started system, with faults and CPU accounting."""
 
 import json
+import os
 import subprocess
 import sys
 import threading
@@ -12,6 +13,9 @@ from .processes import ProcessTable, format_cpu_list
 from .systems import SPILLWAY, UDF_JAR
 
 SAMPLE_INTERVAL_SECONDS = 0.5
+
+# A heap that grows during the ramp would delay the generator with page faults.
+LOAD_JAVA_OPTIONS = "-XX:InitialRAMPercentage=4 -XX:+AlwaysPreTouch"
 
 
 @dataclass
@@ -49,7 +53,13 @@ def run_trial(system, load_cpus, load_arguments, faults=(), show_progress=False)
     command += ["--workload", system.workload, "--udf-jar", UDF_JAR, "--report", report_file]
     command += [*system.get_load_arguments(), *load_arguments]
     with text_file.open("w") as text:
-        load = subprocess.Popen(map(str, command), stdout=text, stderr=subprocess.PIPE, text=True)
+        load = subprocess.Popen(
+            map(str, command),
+            env=os.environ | {"SPILLWAY_JAVA_OPTS": LOAD_JAVA_OPTIONS},
+            stdout=text,
+            stderr=subprocess.PIPE,
+            text=True,
+        )
     try:
         samples = _supervise_load(load, system, faults, show_progress)
     finally:

@@ -8,6 +8,7 @@ import dev.spillway.cli.client.SqlCommand;
 import dev.spillway.cli.client.StatusCommand;
 import dev.spillway.cli.client.TailCommand;
 import dev.spillway.cli.cluster.ClusterCommand;
+import dev.spillway.cli.load.DemoCommand;
 import dev.spillway.cli.load.LoadCommand;
 import dev.spillway.cli.node.LauncherCommand;
 import dev.spillway.cli.node.NodeCommand;
@@ -30,6 +31,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     mixinStandardHelpOptions = true,
     versionProvider = SpillwayCommand.VersionProvider.class,
     subcommands = {
+      DemoCommand.class,
       ClusterCommand.class,
       NodeCommand.class,
       LauncherCommand.class,

@@ -99,7 +99,6 @@ public final class LoadRun implements Closeable {
     if (target.isPeer()) {
       trailer = new TrailerProducer(target);
     }
-    monitor.scrapeMetrics();
   }
 
   private void createShards() throws IOException {
@@ -132,7 +131,7 @@ public final class LoadRun implements Closeable {
     RunClock runClock = new RunClock(nowNanos + delayMicros * 1000, nowMicros + delayMicros);
     clock = runClock;
     subscribers.forEach(subscriber -> subscriber.start(runClock));
-    monitor.start(runClock);
+    monitor.start(runClock, (long) (spec.rates().warmUpSeconds() * 1e6));
     for (Shard shard : shards) {
       shard.start(runClock);
     }
@@ -185,12 +184,16 @@ public final class LoadRun implements Closeable {
       }
       getClock().sleepUntil(lastEndMicros + ORACLE_DELAY_MICROS);
     }
+    // The idle time while the oracle runs is not part of the nodes' CPU, unless results are late.
+    Map<String, Double> counters = monitor.readCounterIncreases();
+    boolean isLate =
+        !sent.windows().isEmpty() && findLastRowMicros(sent.windows().lastKey()).isEmpty();
     evaluation.checkWindows();
-    monitor.scrapeMetrics();
-    return createReport(sent, evaluation);
+    return createReport(sent, evaluation, isLate ? monitor.readCounterIncreases() : counters);
   }
 
-  private LoadReport createReport(SendSummary sent, Evaluation evaluation) throws IOException {
+  private LoadReport createReport(
+      SendSummary sent, Evaluation evaluation, Map<String, Double> counters) throws IOException {
     var delaysBySecond = evaluation.computeDelays();
     List<LoadReport.WindowFigures> windows = evaluation.getWindowFigures();
     Map<Violations.Kind, Long> violationCounts = violations.getCounts();
@@ -211,7 +214,7 @@ public final class LoadRun implements Closeable {
         sent.maxLagMicros() / 1e3,
         evaluation.getClockOffsets(),
         isExact ? Figures.computePhases(spec.rates(), delaysBySecond, windows) : Map.of(),
-        Figures.computeCluster(spec.rates(), monitor.getSamples(), monitor.getCounterIncreases()),
+        Figures.computeCluster(spec.rates(), monitor.getSamples(), counters),
         Figures.computeSeconds(delaysBySecond, monitor.getSamples()),
         windows);
   }

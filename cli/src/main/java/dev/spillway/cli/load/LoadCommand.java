@@ -25,10 +25,9 @@ import picocli.CommandLine.Spec;
     name = "load",
     mixinStandardHelpOptions = true,
     sortOptions = false,
-    description = {
-      "Run a workload, check every result row and report the delay.",
-      "The exit code is 0 only if every row is right. See docs/benchmarking.md."
-    },
+    abbreviateSynopsis = true,
+    header = "Run a workload, check every result row and report the delay.",
+    description = "The exit code is 0 only if every row is right. See docs/benchmarking.md.%n",
     subcommands = PlotCommand.class)
 public final class LoadCommand implements Callable<Integer> {
   @Spec

@@ -17,7 +17,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "plot",
     mixinStandardHelpOptions = true,
-    description = "Draw the input rate, workers and delay of one or more reports as an SVG image.")
+    header = "Draw the input rate, workers and delay of one or more reports as an SVG image.")
 final class PlotCommand implements Callable<Integer> {
   @Parameters(arity = "1..*", paramLabel = "LABEL=FILE", description = "A JSON report of a run.")
   private Map<String, Path> filesByLabel = new LinkedHashMap<>();

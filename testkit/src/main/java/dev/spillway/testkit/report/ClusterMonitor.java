@@ -8,13 +8,10 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -47,8 +44,7 @@ public final class ClusterMonitor implements AutoCloseable {
     this.target = target;
   }
 
-  /** Reads the counters, from which the run's increases are counted. */
-  public void scrapeMetrics() {
+  private void scrapeMetrics() {
     synchronized (counters) {
       for (int index = 0; index < target.httpAddresses().size(); index++) {
         Optional<String> text = fetchBody(index, "/metrics");
@@ -59,14 +55,15 @@ public final class ClusterMonitor implements AutoCloseable {
     }
   }
 
+  /** Samples the status from now on, and counts the metrics from {@code countFromMicros}. */
   @SuppressWarnings("FutureReturnValueIgnored") // The tasks handle their failures.
-  public void start(RunClock clock) {
+  public void start(RunClock clock, long countFromMicros) {
     if (!target.httpAddresses().isEmpty()) {
       executor.scheduleWithFixedDelay(
           () -> sampleStatus(clock), 0, STATUS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
       executor.scheduleWithFixedDelay(
           this::scrapeMetrics,
-          METRICS_INTERVAL_MILLIS,
+          (countFromMicros - clock.getMicros()) / 1000,
           METRICS_INTERVAL_MILLIS,
           TimeUnit.MILLISECONDS);
     }
@@ -82,10 +79,11 @@ public final class ClusterMonitor implements AutoCloseable {
         : OptionalInt.of(samples.getLast().workerCount());
   }
 
-  /** Returns the increase of each counter series so far, summed over the nodes. */
-  public SortedMap<String, Double> getCounterIncreases() {
+  /** Returns the increase of each counter series until now, summed over the nodes. */
+  public SortedMap<String, Double> readCounterIncreases() {
+    scrapeMetrics();
     synchronized (counters) {
-      return new TreeMap<>(counters.increases);
+      return counters.getIncreases();
     }
   }
 
@@ -133,31 +131,5 @@ public final class ClusterMonitor implements AutoCloseable {
   public void close() {
     executor.shutdownNow();
     client.shutdownNow();
-  }
-
-  /** Sums the increases of Prometheus counters and histograms across restarts of their nodes. */
-  static final class CounterTotals {
-    final Map<String, Double> increases = new HashMap<>();
-    private final Map<Integer, Map<String, Double>> lastValuesByNode = new HashMap<>();
-
-    void addScrape(int nodeIndex, String text) {
-      Map<String, Double> values = new HashMap<>();
-      text.lines()
-          .filter(line -> line.matches("\\w+_(total|bucket|sum|count)(\\{.*})? [-+.\\dEe]+"))
-          .forEach(
-              line -> {
-                int separator = line.lastIndexOf(' ');
-                values.put(
-                    line.substring(0, separator), Double.valueOf(line.substring(separator + 1)));
-              });
-      Map<String, Double> lastValues = lastValuesByNode.put(nodeIndex, values);
-      if (lastValues != null) {
-        values.forEach(
-            (series, value) -> {
-              double last = lastValues.getOrDefault(series, 0.0);
-              increases.merge(series, value >= last ? value - last : value, Double::sum);
-            });
-      }
-    }
   }
 }

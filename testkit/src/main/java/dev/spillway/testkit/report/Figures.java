@@ -13,7 +13,10 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +24,12 @@ import org.jspecify.annotations.Nullable;
 /** Reduces the measurements of a run to the figures of a {@link LoadReport}. */
 public final class Figures {
   private static final double ONSET_SECONDS = 10;
+  private static final Pattern REFUSAL_SERIES =
+      Pattern.compile(
+          "spillway_kafka_produced_batches_total.*\"NOT_ENOUGH_REPLICAS\".*"
+              + "|spillway_http_responses_total.*\"429\".*");
+  private static final Pattern STAGE_BUCKET_SERIES =
+      Pattern.compile("spillway_stage_seconds_bucket(\\{stage=\"(\\w+)\"),le=\"([\\d.]+)\"}");
 
   private Figures() {}
 
@@ -125,8 +134,24 @@ public final class Figures {
         firstWorkerSeconds,
         samples.getLast().workerCount() > 0 ? null : Math.max(0, idleSeconds - burstEndSeconds),
         sumCounters(counters, series -> series.startsWith("process_cpu_seconds_total")),
-        sumCounters(counters, series -> series.matches("spillway_\\w*refus\\w*_total.*")),
+        sumCounters(counters, REFUSAL_SERIES.asMatchPredicate()),
+        computeStageP99Millis(counters),
         counters);
+  }
+
+  private static Map<String, Double> computeStageP99Millis(Map<String, Double> counters) {
+    Map<String, Double> bounds = new TreeMap<>();
+    counters.forEach(
+        (series, count) -> {
+          Matcher bucket = STAGE_BUCKET_SERIES.matcher(series);
+          if (bucket.matches() && count > 0) {
+            String totalSeries = "spillway_stage_seconds_count" + bucket.group(1) + "}";
+            if (count >= 0.99 * counters.getOrDefault(totalSeries, 0.0)) {
+              bounds.merge(bucket.group(2), 1000 * Double.parseDouble(bucket.group(3)), Math::min);
+            }
+          }
+        });
+    return bounds;
   }
 
   private static double sumCounters(Map<String, Double> counters, Predicate<String> isIncluded) {

@@ -73,10 +73,12 @@ public record LoadReport(
       double worstWindowMillis) {}
 
   /**
-   * What the cluster reported about itself.
+   * What the cluster reported about itself. Metrics count from the end of the warm-up.
    *
    * @param collapseSeconds from the end of the last burst until no worker is left; null if one is
    *     left at the end of the run
+   * @param refusalCount the refused Kafka batches and HTTP requests
+   * @param stageP99Millis per stage of the delay budget, the histogram bucket that holds its p99
    * @param counters the increase of every counter and histogram series, summed over the nodes
    */
   public record ClusterFigures(
@@ -86,6 +88,7 @@ public record LoadReport(
       @Nullable Double collapseSeconds,
       double nodeCpuSeconds,
       double refusalCount,
+      Map<String, Double> stageP99Millis,
       Map<String, Double> counters) {}
 
   /** The events that were scheduled in one second, and the most workers during it. */

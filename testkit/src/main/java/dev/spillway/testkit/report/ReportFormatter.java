@@ -7,6 +7,7 @@ import dev.spillway.testkit.report.LoadReport.WindowFigures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.StringJoiner;
 
 /** Formats a {@link LoadReport} as text. The last line is the summary. */
 final class ReportFormatter {
@@ -100,6 +101,11 @@ final class ReportFormatter {
     addLine(
         "nodes:     %.1f CPU-seconds, %.0f refusals",
         cluster.nodeCpuSeconds(), cluster.refusalCount());
+    StringJoiner stages = new StringJoiner(", ");
+    cluster
+        .stageP99Millis()
+        .forEach((stage, millis) -> stages.add(stage + " " + Math.round(millis)));
+    addLine("stages:    p99 at most (ms) %s", stages);
     if (cluster.firstWorkerSeconds() == null) {
       addLine("workers:   none");
       return;

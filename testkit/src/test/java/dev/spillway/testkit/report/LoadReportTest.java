@@ -52,13 +52,32 @@ class LoadReportTest {
 
   @Test
   void sumsCountersAcrossNodesAndRestarts() {
-    ClusterMonitor.CounterTotals totals = new ClusterMonitor.CounterTotals();
+    CounterTotals totals = new CounterTotals();
     totals.addScrape(0, "# HELP a_total\na_total{b=\"c d\"} 10.0\ngauge 5.0");
     totals.addScrape(1, "a_total{b=\"c d\"} 100.0");
     totals.addScrape(0, "a_total{b=\"c d\"} 15.0\ngauge 6.0");
     totals.addScrape(1, "a_total{b=\"c d\"} 2.0");
 
-    assertThat(totals.increases).isEqualTo(Map.of("a_total{b=\"c d\"}", 7.0));
+    assertThat(totals.getIncreases()).isEqualTo(Map.of("a_total{b=\"c d\"}", 7.0));
+  }
+
+  @Test
+  void countsRefusalsAndBoundsStagesFromTheMetrics() {
+    Map<String, Double> counters =
+        Map.of(
+            "spillway_kafka_produced_batches_total{error=\"NONE\"}", 50.0,
+            "spillway_kafka_produced_batches_total{error=\"NOT_ENOUGH_REPLICAS\"}", 3.0,
+            "spillway_http_responses_total{route=\"a\",status=\"429\"}", 4.0,
+            "spillway_stage_seconds_bucket{stage=\"merge\",le=\"0.01\"}", 98.0,
+            "spillway_stage_seconds_bucket{stage=\"merge\",le=\"0.02\"}", 99.0,
+            "spillway_stage_seconds_bucket{stage=\"merge\",le=\"0.05\"}", 100.0,
+            "spillway_stage_seconds_count{stage=\"merge\"}", 100.0);
+
+    LoadReport.ClusterFigures cluster =
+        Figures.computeCluster(RATES, List.of(new StatusSample(0, 0, false)), counters);
+
+    assertThat(cluster.refusalCount()).isEqualTo(7);
+    assertThat(cluster.stageP99Millis()).isEqualTo(Map.of("merge", 20.0));
   }
 
   @Test

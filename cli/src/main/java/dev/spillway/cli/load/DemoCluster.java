@@ -1,0 +1,99 @@
+package dev.spillway.cli.load;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.spillway.cli.Installation;
+import dev.spillway.cli.cluster.PortPlan;
+import dev.spillway.testkit.Target;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.Writer;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A local cluster with the Curio example, on free ports and in a temporary directory. */
+final class DemoCluster implements AutoCloseable {
+  private static final String HOST = "127.0.0.1";
+
+  private final Path directory;
+  private final Process process;
+  private final Target target;
+
+  private DemoCluster(Installation installation, int nodeCount) throws IOException {
+    int kafkaPort = PortPlan.findFreeRange(2 * nodeCount);
+    int httpPort = kafkaPort + nodeCount;
+    directory = Files.createTempDirectory("spillway-demo-");
+    List<String> arguments =
+        List.of(
+            "cluster",
+            "start",
+            "--nodes=" + nodeCount,
+            "--data-dir=" + directory,
+            "--kafka-port=" + kafkaPort,
+            "--http-port=" + httpPort,
+            "--sql=" + installation.getExampleFile("curio.sql"),
+            "--sql=" + installation.getExampleFile("fraud.sql"),
+            "--udf-jar=" + installation.getExampleUdfJar());
+    process = installation.createProcess(arguments).redirectErrorStream(true).start();
+    target =
+        Target.of(
+            listAddresses(kafkaPort, nodeCount).collect(joining(",")),
+            listAddresses(httpPort, nodeCount)
+                .map(address -> URI.create("http://" + address))
+                .toList());
+  }
+
+  /** Returns when the cluster is ready. It is also stopped if this process is interrupted. */
+  static DemoCluster start(Installation installation, int nodeCount) throws IOException {
+    DemoCluster cluster = new DemoCluster(installation, nodeCount);
+    Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
+    BufferedReader output = cluster.process.inputReader();
+    StringBuilder earlierLines = new StringBuilder();
+    for (String line; (line = output.readLine()) != null; ) {
+      if (line.startsWith("ready")) {
+        Thread.startVirtualThread(() -> discardOutput(output));
+        return cluster;
+      }
+      earlierLines.append('\n').append(line);
+    }
+    throw new IOException("the cluster did not start:" + earlierLines);
+  }
+
+  Target getTarget() {
+    return target;
+  }
+
+  private static Stream<String> listAddresses(int firstPort, int count) {
+    return IntStream.range(firstPort, firstPort + count).mapToObj(port -> HOST + ":" + port);
+  }
+
+  /** A full pipe would block the cluster's supervisor. */
+  private static void discardOutput(BufferedReader output) {
+    try {
+      output.transferTo(Writer.nullWriter());
+    } catch (IOException ignored) {
+      // The pipe is closed when the cluster stops.
+    }
+  }
+
+  /** Stops the cluster and deletes its directory. Idempotent. */
+  @Override
+  public synchronized void close() {
+    process.toHandle().destroy();
+    process.onExit().join();
+    if (Files.exists(directory)) {
+      try (Stream<Path> paths = Files.walk(directory)) {
+        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(path);
+        }
+      } catch (IOException e) {
+        System.err.println("cannot delete " + directory + ": " + e);
+      }
+    }
+  }
+}
