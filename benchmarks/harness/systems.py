@@ -77,8 +77,8 @@ class SpillwayCluster:
         self._process.terminate()
         self._process.wait()
         data_directory = self.directory / "data"
-        for log_file in data_directory.glob("*/*.log"):
-            shutil.move(log_file, self.directory / f"{log_file.parent.name}-{log_file.name}")
+        for log_file in data_directory.glob("logs/*"):
+            shutil.move(log_file, self.directory / log_file.name)
         shutil.rmtree(data_directory, ignore_errors=True)
 
     def get_load_arguments(self):

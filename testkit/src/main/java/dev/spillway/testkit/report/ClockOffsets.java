@@ -22,10 +22,11 @@ public record ClockOffsets(long minMicros, long maxMicros, long inconsistentWind
   }
 
   /**
-   * Returns 0 if the acknowledgements agree with equal clocks, or else the middle of the bounds.
+   * Returns 0 if the acknowledgements agree with equal clocks, or else the upper bound, which gives
+   * the longest delay.
    */
   public long computeTypicalMicros() {
-    return minMicros <= 0 && maxMicros >= 0 ? 0 : (minMicros + maxMicros) / 2;
+    return minMicros <= 0 && maxMicros >= 0 ? 0 : maxMicros;
   }
 
   /**

@@ -21,7 +21,7 @@ class ClockOffsetsTest {
 
     ClockOffsets offsets = ClockOffsets.estimate(List.of(typical, stalled, typical));
 
-    assertThat(offsets.computeWindowMicros(stalled)).isEqualTo(40_000);
+    assertThat(offsets.computeWindowMicros(stalled)).isEqualTo(42_000);
   }
 
   @Test
