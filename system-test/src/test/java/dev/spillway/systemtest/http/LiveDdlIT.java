@@ -1,0 +1,100 @@
+package dev.spillway.systemtest.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.spillway.systemtest.LocalCluster;
+import dev.spillway.testkit.LoadRun;
+import dev.spillway.testkit.RunOptions;
+import dev.spillway.testkit.report.LoadReport;
+import dev.spillway.testkit.workload.LoadSpec;
+import dev.spillway.testkit.workload.RateProfile;
+import dev.spillway.testkit.workload.Workload;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Tables and views come and go under load, and the checked views never notice. */
+class LiveDdlIT {
+  private static final String CREATE_VIEW =
+      """
+      CREATE VIEW by_country AS SELECT window_start, country, COUNT(*) AS event_count
+      FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival_time), INTERVAL '%s' SECOND))
+      GROUP BY window_start, window_end, country
+      """;
+
+  @TempDir Path directory;
+
+  @Test
+  void creatingAndDroppingLeavesOtherViewsExact() throws Exception {
+    LoadSpec spec = LoadSpec.of(Workload.COUNTS, 11, RateProfile.constant(3_000, 300));
+    try (LocalCluster cluster = LocalCluster.builder(directory).withCurio().start();
+        LoadRun run = LoadRun.start(spec, cluster.getTarget(), RunOptions.DEFAULT)) {
+      for (String windowSeconds : List.of("0.25", "1", "0.1")) {
+        run.sleepUntilSecond(2);
+        checkViewLifecycle(cluster, windowSeconds);
+        checkTableLifecycle(cluster);
+      }
+      run.stopSending();
+      LoadReport report = run.awaitReport();
+      assertThat(report.check().exact()).as(report::toString).isTrue();
+    }
+  }
+
+  /** From its effective time on, a new view counts exactly the events that an old one does. */
+  private static void checkViewLifecycle(LocalCluster cluster, String windowSeconds)
+      throws Exception {
+    Instant effectiveTime =
+        Orders.getTime(
+            cluster.executeSql(0, CREATE_VIEW.formatted(windowSeconds)), "effective_time");
+    long firstWholeSecond = Math.ceilDiv(effectiveTime.toEpochMilli(), 1000);
+    await().until(() -> Instant.now().getEpochSecond() > firstWholeSecond);
+
+    List<JsonNode> windows = Orders.awaitWindows(cluster, 1, "by_country");
+    assertThat(Orders.getTime(windows.getFirst(), "window_start")).isEqualTo(effectiveTime);
+    Map<Long, Long> countsBySecond =
+        windows.stream()
+            .flatMap(window -> window.path("rows").valueStream())
+            .collect(
+                Collectors.groupingBy(
+                    row -> Orders.getTime(row, "window_start").getEpochSecond(),
+                    Collectors.summingLong(row -> row.path("event_count").asLong())));
+    JsonNode reference =
+        Orders.awaitWindows(cluster, 2, "top_products").stream()
+            .filter(
+                window ->
+                    Orders.getTime(window, "window_start").getEpochSecond() == firstWholeSecond)
+            .findFirst()
+            .orElseThrow();
+    assertThat(countsBySecond)
+        .containsEntry(firstWholeSecond, reference.path("acknowledged_count").asLong());
+
+    cluster.executeSql(2, "DROP VIEW by_country");
+    assertThat(cluster.send(cluster.createRequest(2, "/v1/views/by_country/windows")).statusCode())
+        .isEqualTo(404);
+  }
+
+  /**
+   * A table that is created again shares neither rows nor idempotency keys with its predecessor.
+   */
+  private static void checkTableLifecycle(LocalCluster cluster) throws Exception {
+    Instant effectiveTime = Orders.getTime(cluster.executeSql(1, Orders.SQL), "effective_time");
+    await().until(() -> Instant.now().isAfter(effectiveTime.plusMillis(Orders.WINDOW_MILLIS)));
+    assertThat(
+            Orders.sendEvents(cluster, 0, Orders.formatEvent("a", 5), "Idempotency-Key", "k")
+                .body())
+        .contains("\"duplicate\":false");
+    assertThat(Orders.awaitTotals(cluster, 2)).isEqualTo(Map.of("a", 5L));
+
+    cluster.executeSql(0, "DROP VIEW totals; DROP TABLE orders");
+    assertThat(
+            Orders.sendEvents(cluster, 0, Orders.formatEvent("a", 5), "Idempotency-Key", "k")
+                .statusCode())
+        .isEqualTo(404);
+  }
+}
