@@ -23,7 +23,10 @@ import java.util.function.Supplier;
  * Sends this node's heartbeats and proposals to the leader, and to everyone while it knows none.
  */
 final class LeaderLink {
-  private static final long RESEND_MILLIS = 100;
+  /** A new leader announces itself, so a node need not give up on the old one quickly. */
+  private static final int LEADER_TIMEOUT_FACTOR = 3;
+
+  private static final long RESEND_MILLIS = 200;
   private static final long CATCH_UP_REQUEST_MILLIS = 20;
 
   private final LogConfig config;
@@ -79,7 +82,7 @@ final class LeaderLink {
 
   /** May be called from any thread. */
   boolean hasLeader() {
-    return hasHeardLeaderWithin(config.timing().electionTimeoutMillis());
+    return hasHeardLeaderWithin(LEADER_TIMEOUT_FACTOR * config.timing().electionTimeoutMillis());
   }
 
   void setReport(Supplier<NodeReport> report) {

@@ -47,11 +47,11 @@ public record LogConfig(
       long entryIntervalMillis,
       long electionTimeoutMillis,
       long nodeTimeoutMillis) {
-    public static final Timing DEFAULT = new Timing(10, 5, 240, 300);
+    public static final Timing DEFAULT = new Timing(10, 5, 400, 400);
 
     /** Returns the longest time between a node's messages to the leader. */
     public long getHeartbeatMillis() {
-      return Math.max(1, nodeTimeoutMillis / 8);
+      return Math.max(1, nodeTimeoutMillis / 10);
     }
   }
 

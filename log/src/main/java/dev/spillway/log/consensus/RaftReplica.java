@@ -51,6 +51,7 @@ final class RaftReplica implements StateMachine, Transport {
   private final EntryHistory history = new EntryHistory();
   private SequencerState state = new SequencerState();
   private OptionalLong clockOffsetMillis = OptionalLong.empty();
+  private int previousLeaderId = -1;
   private Runnable onApplied = () -> {};
 
   /**
@@ -169,7 +170,7 @@ final class RaftReplica implements StateMachine, Transport {
       return;
     }
     RaftGroupMembers members = node.getEffectiveMembers();
-    long sinceMillis = environment.clock().getMonotonicMillis() - quorumTimeoutMillis;
+    long sinceMillis = environment.clock().getMonotonicMillis() - getQuorumTimeoutMillis();
     long answeringCount =
         VoterId.castAll(members.getVotingMembers()).stream()
             .filter(
@@ -187,9 +188,12 @@ final class RaftReplica implements StateMachine, Transport {
   }
 
   void receive(RaftMessage message) {
+    if (message instanceof AppendEntriesRequest) {
+      previousLeaderId = ((VoterId) message.getSender()).nodeId();
+    }
     long nowMillis = environment.clock().getMonotonicMillis();
     if (lastReceiveMillis.put((VoterId) message.getSender(), nowMillis) == null) {
-      lastReceiveMillis.values().removeIf(millis -> millis < nowMillis - quorumTimeoutMillis);
+      lastReceiveMillis.values().removeIf(millis -> millis < nowMillis - getQuorumTimeoutMillis());
     }
     if (isAllowed(message)) {
       node.handle(message);
@@ -211,6 +215,15 @@ final class RaftReplica implements StateMachine, Transport {
         && !leader.equals(image.getId())) {
       time.skipTimeout();
     }
+  }
+
+  private long getQuorumTimeoutMillis() {
+    return quorumTimeoutMillis * time.getBackoffFactor();
+  }
+
+  /** Returns the node that last sent this replica entries, or -1. */
+  int getPreviousLeaderId() {
+    return previousLeaderId;
   }
 
   void stop() throws IOException {
@@ -280,8 +293,11 @@ final class RaftReplica implements StateMachine, Transport {
         clockOffsetMillis =
             OptionalLong.of(state.getTimeMillis() - environment.clock().getMonotonicMillis());
         onApplied.run();
-      } else if (operation instanceof RaftLogCodec.NewTerm(int term) && isLeader(term)) {
-        onLeadership.accept(this);
+      } else if (operation instanceof RaftLogCodec.NewTerm(int term)) {
+        time.recordElection();
+        if (isLeader(term)) {
+          onLeadership.accept(this);
+        }
       }
     } catch (RuntimeException | AssertionError e) {
       // MicroRaft would log the failure and continue on a state that has diverged.

@@ -7,6 +7,8 @@ import io.microraft.executor.RaftNodeExecutor;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneOffset;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -27,10 +29,11 @@ final class ScaledTime implements RaftNodeExecutor {
   private final Clock clock;
   private final Scheduler scheduler;
   private final long realNanosPerMilli;
-  private final long originNanos;
+  private final Deque<Long> electionMillis = new ArrayDeque<>();
+  private long lastReadNanos;
 
   /** Starts past the timeout, because MicroRaft takes time 0 for the last heartbeat of a leader. */
-  private long skippedMillis = TIMEOUT_MILLIS;
+  private double scaledMillis = TIMEOUT_MILLIS;
 
   private long lastLeaderMillis;
 
@@ -38,7 +41,7 @@ final class ScaledTime implements RaftNodeExecutor {
     this.clock = clock;
     this.scheduler = scheduler;
     realNanosPerMilli = TimeUnit.MILLISECONDS.toNanos(electionTimeoutMillis) / TIMEOUT_MILLIS;
-    originNanos = clock.getMonotonicNanos();
+    lastReadNanos = clock.getMonotonicNanos();
   }
 
   java.time.Clock createClock() {
@@ -77,11 +80,28 @@ final class ScaledTime implements RaftNodeExecutor {
 
   /** Makes the leader's last heartbeat count as timed out. */
   void skipTimeout() {
-    skippedMillis += TIMEOUT_MILLIS;
+    scaledMillis += TIMEOUT_MILLIS;
+  }
+
+  /** Slows the clock for a while, which lengthens the timeout but not the heartbeat interval. */
+  void recordElection() {
+    electionMillis.add(clock.getMonotonicMillis());
+  }
+
+  /** Returns the factor by which recent elections have lengthened the timeout. */
+  int getBackoffFactor() {
+    long sinceMillis = clock.getMonotonicMillis() - TimeoutBackoff.MEMORY_MILLIS;
+    while (!electionMillis.isEmpty() && electionMillis.getFirst() < sinceMillis) {
+      electionMillis.removeFirst();
+    }
+    return TimeoutBackoff.getFactor(electionMillis.size());
   }
 
   private long getMillis() {
-    return (clock.getMonotonicNanos() - originNanos) / realNanosPerMilli + skippedMillis;
+    long nowNanos = clock.getMonotonicNanos();
+    scaledMillis += (double) (nowNanos - lastReadNanos) / (realNanosPerMilli * getBackoffFactor());
+    lastReadNanos = nowNanos;
+    return (long) scaledMillis;
   }
 
   @Override

@@ -70,12 +70,15 @@ final class SequencerLeader {
     LOGGER.info("node {} leads the sequencer in term {}", config.nodeId(), term);
     replica.setOnApplied(this::onApplied);
     learnAddresses();
-    // Nodes answer the announcement at once, so one that is dead need not get a whole timeout.
-    for (Member member : replica.getState().getMembership().getLiveMembers()) {
-      sessions
-          .get(member.nodeId())
-          .raiseIncarnationSilence(config.timing().nodeTimeoutMillis() / 2);
+    // The previous leader has already been silent for an election timeout, or has exited.
+    if (replica.getPreviousLeaderId() >= 0) {
+      onDisconnect(replica.getPreviousLeaderId());
     }
+    replica
+        .getState()
+        .getMembership()
+        .getLiveMembers()
+        .forEach(member -> sessions.get(member.nodeId()));
     peers.broadcast(PeerChannel.SEQUENCER, feed.encodeStatus());
     lastTickMillis = environment.clock().getMonotonicMillis();
     scheduleTick();
@@ -106,9 +109,17 @@ final class SequencerLeader {
   /** A closed connection usually means an exit. A live node has time for two more heartbeats. */
   void onDisconnect(int nodeId) {
     LogConfig.Timing timing = config.timing();
-    sessions
-        .get(nodeId)
-        .raiseIncarnationSilence(timing.nodeTimeoutMillis() - 2 * timing.getHeartbeatMillis());
+    long silenceMillis = timing.nodeTimeoutMillis() - 2 * timing.getHeartbeatMillis();
+    sessions.get(nodeId).raiseIncarnationSilence(silenceMillis * getBackoffFactor());
+  }
+
+  private int getBackoffFactor() {
+    SequencerState state = replica.getState();
+    long sinceMillis = state.getTimeMillis() - TimeoutBackoff.MEMORY_MILLIS;
+    return TimeoutBackoff.getFactor(
+        state.getMembership().getMembers().stream()
+            .filter(member -> member.sinceMillis() > sinceMillis)
+            .count());
   }
 
   /** A request that predates the last change of membership could bring back a removed node. */
@@ -168,8 +179,9 @@ final class SequencerLeader {
     if (replica.getState().getClusterId() == 0 && voters.isComplete()) {
       initialize();
     }
+    int backoffFactor = getBackoffFactor();
     for (Member member : replica.getState().getMembership().getMembers()) {
-      supervise(member);
+      supervise(member, backoffFactor);
     }
     feed.sendStatusIfIdle(config.timing().electionTimeoutMillis() / 4);
     appender.appendIfDue();
@@ -194,7 +206,7 @@ final class SequencerLeader {
     issue("initialize", new Command.Initialize(random.nextLong() | 1, config.settings(), seeds));
   }
 
-  private void supervise(Member member) {
+  private void supervise(Member member, int backoffFactor) {
     int nodeId = member.nodeId();
     if (member.isDraining()
         && isDue("check " + nodeId, REMOVAL_CHECK_MILLIS)
@@ -213,7 +225,7 @@ final class SequencerLeader {
       return;
     }
     NodeSession session = sessions.get(nodeId);
-    long timeoutMillis = config.timing().nodeTimeoutMillis();
+    long timeoutMillis = config.timing().nodeTimeoutMillis() * backoffFactor;
     if (session.getIncarnationSilenceMillis() >= timeoutMillis) {
       if (issue("fence " + nodeId, new Command.Fence(member.incarnation()))) {
         LOGGER.warn(

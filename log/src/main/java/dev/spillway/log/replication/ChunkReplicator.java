@@ -30,6 +30,11 @@ public final class ChunkReplicator {
   private static final long MAX_RETRY_MILLIS = 1_000;
   private static final long AVOIDANCE_MILLIS = 1_000;
 
+  /** When every transfer is slow, extra copies would only add to the load. */
+  private static final int TYPICAL_DURATION_FACTOR = 4;
+
+  private static final double SAMPLE_WEIGHT = 0.05;
+
   /** Longer chunks get more time, as on a link or disk of 50 MB/s. */
   private static final int BYTES_PER_MILLI = 50_000;
 
@@ -38,6 +43,7 @@ public final class ChunkReplicator {
     final Consumer<ChunkDescriptor> onDurable;
     final List<Integer> waiting = new ArrayList<>();
     final List<Integer> stored = new ArrayList<>();
+    long startMillis;
     long retryMillis;
     long retryAtMillis;
 
@@ -54,6 +60,7 @@ public final class ChunkReplicator {
   private final Map<Long, Transfer> transfers = new LinkedHashMap<>();
   private final Map<Integer, Long> avoidedUntilMillis = new HashMap<>();
   private int rotation;
+  private double typicalMillis;
 
   public ChunkReplicator(
       int localId, Clock clock, ChunkProtocol protocol, Supplier<SequencerState> state) {
@@ -76,8 +83,14 @@ public final class ChunkReplicator {
   /** Keeps trying until {@code chunk} is durable, or until {@link #cancelAll}. */
   public void replicate(DiskRecord chunk, Consumer<ChunkDescriptor> onDurable) {
     Transfer transfer = new Transfer(chunk, onDurable);
-    transfer.retryMillis = FIRST_RETRY_MILLIS + chunk.getSize() / BYTES_PER_MILLI;
-    transfer.retryAtMillis = clock.getMonotonicMillis() + transfer.retryMillis;
+    transfer.startMillis = clock.getMonotonicMillis();
+    transfer.retryMillis =
+        Math.clamp(
+                (long) (TYPICAL_DURATION_FACTOR * typicalMillis),
+                FIRST_RETRY_MILLIS,
+                MAX_RETRY_MILLIS)
+            + chunk.getSize() / BYTES_PER_MILLI;
+    transfer.retryAtMillis = transfer.startMillis + transfer.retryMillis;
     transfers.put(chunk.getKey(), transfer);
     rotation++;
     List<Integer> targets = rankTargets(transfer);
@@ -96,6 +109,10 @@ public final class ChunkReplicator {
     transfer.stored.add(nodeId);
     if (transfer.stored.size() >= getRequiredCopyCount()) {
       transfers.remove(chunkId);
+      typicalMillis +=
+          SAMPLE_WEIGHT
+              * (Math.min(MAX_RETRY_MILLIS, clock.getMonotonicMillis() - transfer.startMillis)
+                  - typicalMillis);
       List<Integer> replicas =
           Stream.concat(transfer.stored.stream(), transfer.waiting.reversed().stream())
               .limit(ChunkTable.REPLICA_COUNT)
