@@ -19,6 +19,7 @@ import dev.spillway.server.kafka.wire.ConnectionLimits;
 import dev.spillway.transport.Address;
 import dev.spillway.transport.netty.EventLoops;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -69,6 +70,8 @@ public final class KafkaServer implements AutoCloseable {
             .group(eventLoops)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.TCP_NODELAY, true)
+            // With a heap of 512 MiB, the default allocator does not pool the read buffers.
+            .childOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
             .childOption(
                 ChannelOption.RECVBUF_ALLOCATOR, new FixedRecvByteBufAllocator(READ_BUFFER_BYTES))
             .childHandler(connections);

@@ -11,6 +11,7 @@ import org.apache.kafka.common.requests.RequestHeader;
 /** One request frame with a parsed header. The body is a heap buffer that is never reused. */
 public final class Request {
   private final RequestHeader header;
+  private final ApiKeys apiKey;
   private final ByteBuffer body;
   private final ClientSession session;
   private boolean responseExpected = true;
@@ -18,6 +19,7 @@ public final class Request {
 
   Request(ByteBuffer frame, ClientSession session) {
     this.header = RequestHeader.parse(frame);
+    this.apiKey = header.apiKey();
     this.body = frame;
     this.session = session;
   }
@@ -28,7 +30,7 @@ public final class Request {
   }
 
   public ApiKeys getApiKey() {
-    return header.apiKey();
+    return apiKey;
   }
 
   public short getVersion() {
