@@ -36,9 +36,11 @@ public final class JavaClient {
   private static Properties createConfig(String brokers) {
     var config = new Properties();
     config.put("bootstrap.servers", brokers);
-    // Leave a silent node after seconds rather than after half a minute.
-    config.put("request.timeout.ms", "2000");
+    // Leave a silent node after a second rather than after half a minute.
+    config.put("request.timeout.ms", "1000");
     config.put("socket.connection.setup.timeout.ms", "1000");
+    config.put("retry.backoff.ms", "20");
+    config.put("reconnect.backoff.ms", "20");
     return config;
   }
 
@@ -46,7 +48,7 @@ public final class JavaClient {
   private static boolean produceLines(Properties config, String table) throws IOException {
     config.put("compression.type", "zstd");
     config.put("linger.ms", "20");
-    config.put("batch.size", "262144");
+    config.put("batch.size", "131072");
     // The outcome of a batch that the client gives up on is unknown, so never give up.
     config.put("delivery.timeout.ms", Integer.toString(Integer.MAX_VALUE));
     var succeeded = new AtomicBoolean(true);

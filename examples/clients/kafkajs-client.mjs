@@ -8,6 +8,9 @@ import kafkajs from 'kafkajs';
 
 const MESSAGES_PER_SEND = 100;
 
+// A request timeout does not make kafkajs refresh its metadata, so only this moves it off a silent node.
+const METADATA_MAX_AGE_MS = 2000;
+
 async function produceLines(kafka, table) {
   const admin = kafka.admin();
   await admin.connect();
@@ -16,6 +19,7 @@ async function produceLines(kafka, table) {
 
   const producer = kafka.producer({
     idempotent: true,
+    metadataMaxAge: METADATA_MAX_AGE_MS,
     createPartitioner: kafkajs.Partitioners.DefaultPartitioner,
     retry: { retries: Number.MAX_SAFE_INTEGER, initialRetryTime: 50, maxRetryTime: 500 },
   });
@@ -42,7 +46,11 @@ async function produceLines(kafka, table) {
 }
 
 async function printRows(kafka, view, groupId) {
-  const consumer = kafka.consumer({ groupId, maxWaitTimeInMs: 50 });
+  const consumer = kafka.consumer({
+    groupId,
+    maxWaitTimeInMs: 50,
+    metadataMaxAge: METADATA_MAX_AGE_MS,
+  });
   await consumer.connect();
   await consumer.subscribe({ topic: view, fromBeginning: true });
   await consumer.run({ eachMessage: async ({ message }) => console.log(String(message.value)) });

@@ -1,0 +1,105 @@
+package dev.spillway.systemtest.kafka;
+
+import static dev.spillway.systemtest.kafka.EventTable.assertCountedOnce;
+import static dev.spillway.systemtest.kafka.EventTable.createEvents;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.spillway.systemtest.LocalCluster;
+import dev.spillway.systemtest.kafka.FaultProxy.Fault;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The documented examples of each client, against three nodes. */
+class KafkaClientsIT {
+  private static final int EVENT_COUNT = 2000;
+  private static final List<String> CODECS = List.of("none", "gzip", "snappy", "lz4", "zstd");
+
+  @TempDir private static Path directory;
+  @AutoClose private static LocalCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster = EventTable.defineCluster(directory).start();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void producesAndConsumesInAGroup(StockClient client) throws Exception {
+    String run = client.name();
+    String brokers = cluster.getBootstrapServers();
+    try (var consumer =
+        new ClientProcess(directory, client.createConsumeCommand(brokers, run), List.of())) {
+      ClientProcess.run(
+          directory, client.createProduceCommand(brokers), createEvents(run, EVENT_COUNT));
+      List<String> rows =
+          await()
+              .atMost(LocalCluster.TIMEOUT)
+              .until(
+                  () ->
+                      consumer.readOutputLines().stream()
+                          .filter(line -> line.contains(run) && line.endsWith("}"))
+                          .toList(),
+                  lines -> lines.size() >= EVENT_COUNT);
+      EventTable.assertIds(rows.stream().map(EventTable::parseRow).toList(), run, EVENT_COUNT);
+    }
+  }
+
+  @Test
+  void countsEveryCodecOfTheJavaClient() {
+    for (String codec : CODECS) {
+      try (var producer =
+          EventTable.createProducer(
+              cluster.getBootstrapServers(), Map.of("compression.type", codec))) {
+        createEvents("java-" + codec, EVENT_COUNT)
+            .forEach(event -> producer.send(new ProducerRecord<>(EventTable.TABLE, event), null));
+      }
+    }
+    CODECS.forEach(codec -> assertCountedOnce(cluster, "java-" + codec, EVENT_COUNT));
+  }
+
+  /** librdkafka silently stops compressing if the advertised versions do not suit a codec. */
+  @Test
+  void librdkafkaUsesEveryCodec() throws Exception {
+    for (String codec : CODECS) {
+      try (var proxy = new FaultProxy(cluster, _ -> Fault.NONE)) {
+        ClientProcess.run(
+            directory,
+            List.of(
+                "kcat",
+                "-P",
+                "-b" + proxy.getBootstrapServers(),
+                "-t" + EventTable.TABLE,
+                "-Xenable.idempotence=true",
+                "-z" + codec),
+            createEvents("kcat-" + codec, EVENT_COUNT));
+        assertThat(proxy.acknowledgedAttempts)
+            .map(attempt -> attempt.batch().compressionType().name)
+            .contains(codec);
+      }
+    }
+    CODECS.forEach(codec -> assertCountedOnce(cluster, "kcat-" + codec, EVENT_COUNT));
+  }
+
+  @Test
+  void refusesLibrdkafkaWithoutIdempotenceAndLogsTheSetting() throws Exception {
+    List<String> command =
+        List.of(
+            "kcat", "-P", "-b", cluster.getBootstrapServers(), "-t", EventTable.TABLE, "-p", "0");
+    try (var producer = new ClientProcess(directory, command, createEvents("refused", 1))) {
+      assertThat(producer.awaitExitCode()).isNotZero();
+      assertThat(producer.readErrors()).containsIgnoringCase("policy violation");
+    }
+    assertThat(cluster.getNode(0).readLog()).contains("enable.idempotence=true");
+    assertCountedOnce(cluster, "refused", 0);
+  }
+}

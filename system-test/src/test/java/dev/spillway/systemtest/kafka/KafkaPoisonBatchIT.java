@@ -1,0 +1,113 @@
+package dev.spillway.systemtest.kafka;
+
+import static dev.spillway.systemtest.kafka.EventTable.createEvent;
+import static dev.spillway.systemtest.kafka.EventTable.sumMember;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.github.luben.zstd.ZstdOutputStream;
+import dev.spillway.server.kafka.wire.BatchLayout;
+import dev.spillway.systemtest.LocalCluster;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A batch with a valid header and invalid content is acknowledged, then dead-lettered whole. */
+class KafkaPoisonBatchIT {
+  private static final int BOMB_MEBIBYTES = 4096;
+
+  @TempDir private Path directory;
+  private long producerId;
+  private int nextSequence;
+
+  @Test
+  void bombAndFalseCountsBecomeDeadLettersAndTheirNeighborsAreCounted() throws Exception {
+    try (LocalCluster cluster = EventTable.defineCluster(directory).start();
+        var node = FrameSocket.connect(cluster.getKafkaPort(0))) {
+      var init = new InitProducerIdRequestData().setTransactionalId(null);
+      var header = new RequestHeader(ApiKeys.INIT_PRODUCER_ID, (short) 1, "test", 0);
+      producerId = ((InitProducerIdResponseData) node.exchange(header, init)).producerId();
+      byte[] bomb = compressZeros();
+      String excluded = createEvent("poison", 99);
+
+      sendBatch(node, createBatch(createEvent("poison", 0)), 1);
+      sendBatch(node, replaceRecords(createBatch(excluded), bomb), 3);
+      sendBatch(node, createBatch(excluded, excluded), 1_000_000);
+      sendBatch(node, createBatch(excluded, excluded, excluded), 2);
+      sendBatch(node, replaceRecords(createBatch(excluded), "not zstd".getBytes(UTF_8)), 4);
+      sendBatch(node, createBatch(createEvent("poison", 1)), 1);
+
+      EventTable.assertCountedOnce(cluster, "poison", 2);
+      assertThat(EventTable.readRows(cluster, "dead_letters", rows -> rows.size() >= 4))
+          .map(row -> row.path("record_count").asInt())
+          .containsExactly(3, 1_000_000, 2, 4);
+      List<JsonNode> receipts = EventTable.readReceipts(cluster);
+      assertThat(sumMember(receipts, "acknowledged_count")).isEqualTo(nextSequence);
+      assertThat(sumMember(receipts, "dead_letter_count")).isEqualTo(nextSequence - 2);
+    }
+  }
+
+  private ByteBuffer createBatch(String... events) {
+    SimpleRecord[] records = new SimpleRecord[events.length];
+    for (int index = 0; index < events.length; index++) {
+      records[index] = new SimpleRecord(events[index].getBytes(UTF_8));
+    }
+    return MemoryRecords.withIdempotentRecords(
+            Compression.zstd().build(), producerId, (short) 0, nextSequence, records)
+        .buffer();
+  }
+
+  private static ByteBuffer replaceRecords(ByteBuffer batch, byte[] records) {
+    return ByteBuffer.allocate(BatchLayout.RECORDS + records.length)
+        .put(batch.limit(BatchLayout.RECORDS))
+        .put(records)
+        .flip();
+  }
+
+  private static byte[] compressZeros() throws IOException {
+    var compressed = new ByteArrayOutputStream();
+    try (var output = new ZstdOutputStream(compressed, 1)) {
+      byte[] zeros = new byte[1 << 20];
+      for (int count = 0; count < BOMB_MEBIBYTES; count++) {
+        output.write(zeros);
+      }
+    }
+    return compressed.toByteArray();
+  }
+
+  private void sendBatch(FrameSocket node, ByteBuffer batch, int declaredCount) throws IOException {
+    batch.putInt(BatchLayout.LENGTH, batch.limit() - BatchLayout.LEADER_EPOCH);
+    batch.putInt(BatchLayout.RECORD_COUNT, declaredCount);
+    batch.putInt(BatchLayout.LAST_OFFSET_DELTA, declaredCount - 1);
+    batch.putInt(BatchLayout.CRC, BatchLayout.computeCrc(batch, BatchLayout.ATTRIBUTES));
+    var partition =
+        new ProduceRequestData.PartitionProduceData()
+            .setRecords(MemoryRecords.readableRecords(batch));
+    var request = new ProduceRequestData().setAcks((short) -1);
+    request
+        .topicData()
+        .add(
+            new ProduceRequestData.TopicProduceData()
+                .setName(EventTable.TABLE)
+                .setPartitionData(List.of(partition)));
+    var header = new RequestHeader(ApiKeys.PRODUCE, (short) 9, "test", 0);
+    var response = (ProduceResponseData) node.exchange(header, request);
+    var verdict = response.responses().iterator().next().partitionResponses().getFirst();
+    assertThat(verdict.baseOffset()).as(verdict.toString()).isEqualTo(nextSequence);
+    nextSequence += declaredCount;
+  }
+}
