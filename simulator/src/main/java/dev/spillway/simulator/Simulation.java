@@ -92,7 +92,11 @@ public final class Simulation {
     return world;
   }
 
-  void formCluster() {
+  Cluster getCluster() {
+    return cluster;
+  }
+
+  private void formCluster() {
     waitUntilResolved(cluster::findUnreadyReason);
     waitUntilResolved(
         () -> {
@@ -104,7 +108,7 @@ public final class Simulation {
         });
   }
 
-  void startClients() {
+  private void startClients() {
     for (int index = 0; index < world.scenario().producerCount(); index++) {
       producers.add(new Producer(world, cluster, index));
     }
@@ -116,7 +120,7 @@ public final class Simulation {
     subscribers.forEach(Subscriber::start);
   }
 
-  void runFor(long millis) {
+  private void runFor(long millis) {
     world.time().runUntil(world.history()::hasViolation, TimeUnit.MILLISECONDS.toNanos(millis));
     world.history().throwIfViolated();
   }

@@ -46,6 +46,13 @@ public final class SimulatorMain {
     return result.failures().isEmpty() ? 0 : 1;
   }
 
+  @Command(name = "scale", description = "Runs a large cluster and prints each node's traffic.")
+  void runAtScale(
+      @Option(names = "--nodes", defaultValue = "64") int nodeCount,
+      @Option(names = "--workers", defaultValue = "2000") int workerCount) {
+    System.out.print(ScaleRun.run(nodeCount, workerCount).formatTable());
+  }
+
   @Command(name = "replay", description = "Runs one seed and prints its faults and node logs.")
   void replaySeed(@Parameters(paramLabel = "SEED") long seed) {
     Scenario scenario = Scenario.fromSeed(seed);

@@ -151,9 +151,12 @@ public final class Consensus implements PeerListener {
     if (replica != null) {
       replica.stepDownWithoutQuorum();
     }
-    if (replica != null || hasLeader.getAsBoolean()) {
+    boolean isReceivingFeed = hasLeader.getAsBoolean();
+    if (replica != null || isReceivingFeed) {
       comparison.reset();
-    } else {
+    }
+    if (!isReceivingFeed) {
+      // A running replica ignores the replies. Its query tells restarted nodes its address.
       LogQuery query = comparison.getQuery(environment.clock().getMonotonicMillis());
       peers.broadcast(PeerChannel.CONSENSUS, query.encode());
     }

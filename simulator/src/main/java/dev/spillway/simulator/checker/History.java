@@ -1,5 +1,6 @@
 package dev.spillway.simulator.checker;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -9,12 +10,12 @@ import org.jspecify.annotations.Nullable;
  * events come from callbacks of production code, which may swallow an exception.
  */
 public final class History {
-  private final List<Checker> checkers;
+  private final List<Checker> checkers = new ArrayList<>();
   private @Nullable InvariantViolation violation;
 
   /** {@code copyCount} is the number of synced copies that an acknowledgement promises. */
   public History(int copyCount) {
-    checkers =
+    checkers.addAll(
         List.of(
             new DurableAcknowledgement(copyCount),
             new SingleCommit(),
@@ -22,7 +23,11 @@ public final class History {
             new OrderedWindows(),
             new RetainedInput(),
             new HonestRefusal(),
-            new NoStaleState());
+            new NoStaleState()));
+  }
+
+  public void addChecker(Checker checker) {
+    checkers.add(checker);
   }
 
   public void record(Consumer<Checker> event) {

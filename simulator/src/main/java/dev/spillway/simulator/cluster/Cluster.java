@@ -102,7 +102,7 @@ public final class Cluster {
         .addExitListener(
             _ -> {
               world.trace("exit", machine);
-              world.runAfter(1, world.pick(List.of(50, 1000, 4000)), () -> startNode(machine));
+              world.runAfter(1, pickMaxRestartMillis(), () -> startNode(machine));
             });
     var _ =
         node.getLog()
@@ -114,6 +114,11 @@ public final class Cluster {
                   world.runAfter(0, 0, node.getProcess()::kill);
                 });
     node.start();
+  }
+
+  /** A few outages last long enough for the node's replicas and vote to be replaced. */
+  private int pickMaxRestartMillis() {
+    return world.random().nextInt(30) == 0 ? 15_000 : world.pick(List.of(50, 1000, 4000));
   }
 
   private LogConfig createConfig(Machine machine) {

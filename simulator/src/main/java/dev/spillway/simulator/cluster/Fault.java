@@ -17,6 +17,8 @@ public enum Fault {
   STEP_CLOCK,
   EMPTY_DISK,
   OLD_DISK,
+  /** Leaves the latest commits only on a leader that is cut off: one voter lags, one rolls back. */
+  STALE_QUORUM,
   FLIP_BITS,
   FILL_DISK,
   /** Kills a worker or a resident executor, or cuts its power. */

@@ -19,6 +19,7 @@ import java.util.random.RandomGenerator;
 public final class FaultInjector {
   private static final int MIN_REDUNDANT_NODE_COUNT = 3;
   private static final int MAX_ADDED_NODE_COUNT = 2;
+  private static final int BOTH_DIRECTIONS = 3;
   private static final long HOUR_MILLIS = 3_600_000;
 
   private final World world;
@@ -91,17 +92,17 @@ public final class FaultInjector {
   private void inject(Fault fault, Machine machine) {
     world.trace(fault.name(), machine);
     faultCount++;
-    isDiskRecovering &= cluster.findUnreadyReason().isPresent();
     switch (fault) {
       case KILL_NODE -> applyToProcess(machine, SimulatedProcess::kill);
       case CUT_POWER -> cutPower(machine);
       case CUT_ALL_POWER -> cluster.getMachines().forEach(this::cutPower);
       case PAUSE_NODE -> applyToProcess(machine, this::pause);
-      case ISOLATE_NODE -> isolate(machine.getNodeId());
+      case ISOLATE_NODE -> isolate(machine, random.nextInt(1, 4));
       case PARTITION -> partition();
       case FALSE_DISCONNECT -> world.network().sendDisconnectHint(pickNodeId(), pickNodeId());
       case STEP_CLOCK -> stepClock();
       case EMPTY_DISK, OLD_DISK, FLIP_BITS -> damageDisk(fault, machine);
+      case STALE_QUORUM -> createStaleQuorum(machine);
       case FILL_DISK -> fillDisk(machine.getDisk());
       case KILL_WORKER -> applyToWorker(this::endProcess);
       case PAUSE_WORKER -> applyToWorker(this::pause);
@@ -138,8 +139,9 @@ public final class FaultInjector {
     repairLater(process::resume);
   }
 
-  private void isolate(int nodeId) {
-    int directions = random.nextInt(1, 4);
+  /** Bit 0 of {@code directions} blocks what the node sends, and bit 1 what it receives. */
+  private void isolate(Machine machine, int directions) {
+    int nodeId = machine.getNodeId();
     for (Machine peer : cluster.getMachines()) {
       if (peer.getNodeId() != nodeId && (directions & 1) != 0) {
         world.network().blockLink(nodeId, peer.getNodeId());
@@ -173,6 +175,7 @@ public final class FaultInjector {
   }
 
   private void damageDisk(Fault fault, Machine machine) {
+    isDiskRecovering &= cluster.findUnreadyReason().isPresent();
     if (isDiskRecovering || world.scenario().nodeCount() < MIN_REDUNDANT_NODE_COUNT) {
       return;
     }
@@ -189,8 +192,24 @@ public final class FaultInjector {
     }
   }
 
+  private void createStaleQuorum(Machine leader) {
+    Machine rolledBack = world.pick(cluster.getMachines());
+    isolate(world.pick(cluster.getMachines()), BOTH_DIRECTIONS);
+    takeBackup(rolledBack);
+    world.runAfter(
+        50,
+        500,
+        () -> {
+          if (isActive) {
+            world.network().healPartitions();
+            isolate(leader, BOTH_DIRECTIONS);
+            damageDisk(Fault.OLD_DISK, rolledBack);
+          }
+        });
+  }
+
   private void takeBackup(Machine machine) {
-    if (faults.contains(Fault.OLD_DISK)) {
+    if (faults.contains(Fault.OLD_DISK) || faults.contains(Fault.STALE_QUORUM)) {
       backups.put(machine.getNodeId(), machine.getDisk().copyDurableContent());
     }
   }

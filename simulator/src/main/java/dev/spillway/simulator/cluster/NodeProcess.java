@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class NodeProcess {
   private static final DelayDistribution LOOP_DELAY = DelayDistribution.uniform(0, 50_000);
   private static final DelayDistribution COMPUTE_DELAY = DelayDistribution.uniform(0, 1_000_000);
+  private static final int MAX_WORKER_COUNT = 10_000;
 
   private final World world;
   private final int nodeId;
@@ -56,8 +57,9 @@ public final class NodeProcess {
     log = new ReplicatedLog(config, createLogEnvironment(machine, network, registry));
     RouterConfig routerConfig =
         RouterConfig.forNodeCores(1)
-            .withWarmUpMillis(0)
-            .withForcedWorkers(world.scenario().forcedWorkerCount());
+            .withWarmUpMillis(1)
+            .withMaxWorkers(MAX_WORKER_COUNT)
+            .withForcedWorkers(world.scenario().workers().forcedCount());
     router =
         new Router(routerConfig, log, machine.getClock(), mainLoop, registry, this::killResident);
     Dataflow.Environment environment =
@@ -114,12 +116,12 @@ public final class NodeProcess {
         });
   }
 
-  SimulatedProcess getProcess() {
+  public SimulatedProcess getProcess() {
     return process;
   }
 
-  Router getRouter() {
-    return router;
+  public int getWorkerCount() {
+    return router.getStatus().workerCount();
   }
 
   Side getWorkerSide() {

@@ -1,6 +1,7 @@
 package dev.spillway.simulator.cluster;
 
 import dev.spillway.dataflow.DataflowConfig;
+import dev.spillway.log.LogConfig;
 import dev.spillway.simulator.environment.DelayDistribution;
 import dev.spillway.simulator.environment.NetworkConditions;
 import java.util.EnumSet;
@@ -13,8 +14,6 @@ import java.util.random.RandomGenerator;
  * The shape of one run. Each seed enables a random subset of the faults, because a fault that is
  * always on can hide the bugs that need its absence.
  *
- * @param taskCpuNanos the CPU time that a worker reports for a task, which drives the scaler
- * @param forcedWorkerCount workers per router that run whatever the load, or 0
  * @param network the conditions until the faults heal
  * @param loadMillis how long producers create batches and faults are injected
  */
@@ -24,8 +23,7 @@ public record Scenario(
     int keyGroupCount,
     int producerCount,
     int batchIntervalMillis,
-    long taskCpuNanos,
-    int forcedWorkerCount,
+    Workers workers,
     int segmentBytes,
     int snapshotInterval,
     DataflowConfig dataflow,
@@ -35,6 +33,40 @@ public record Scenario(
     int faultIntervalMillis,
     int loadMillis) {
   private static final long MILLISECOND = 1_000_000;
+
+  /**
+   * The workers and resident executors.
+   *
+   * @param nanosPerRecord the cost of a record, which is high so that few records make a burst
+   * @param forcedCount the cluster's workers in any burst, or 0 to let the scaler decide
+   */
+  public record Workers(
+      long nanosPerRecord, int slotsPerNode, int forcedCount, DelayDistribution messageDelay) {}
+
+  /** Returns a healthy cluster with the product's default sizes, for measurements. */
+  public static Scenario withoutFaults(
+      int nodeCount,
+      int producerCount,
+      int batchIntervalMillis,
+      Workers workers,
+      DataflowConfig dataflow,
+      int loadMillis) {
+    return new Scenario(
+        0,
+        nodeCount,
+        nodeCount,
+        producerCount,
+        batchIntervalMillis,
+        workers,
+        LogConfig.DEFAULT_SEGMENT_BYTES,
+        LogConfig.DEFAULT_SNAPSHOT_INTERVAL,
+        dataflow,
+        NetworkConditions.RELIABLE,
+        DelayDistribution.uniform(MILLISECOND, 3 * MILLISECOND),
+        Set.of(),
+        loadMillis,
+        loadMillis);
+  }
 
   public static Scenario fromSeed(long seed) {
     RandomGenerator random = new SplittableRandom(seed);
@@ -48,8 +80,11 @@ public record Scenario(
         pick(random, List.of(1, 3, nodeCount)),
         random.nextInt(2, 5),
         pick(random, List.of(40, 100, 400)),
-        pick(random, List.of(100_000L, 10 * MILLISECOND, 60 * MILLISECOND)),
-        pick(random, List.of(0, 0, 2)),
+        new Workers(
+            pick(random, List.of(20_000L, 3 * MILLISECOND, 15 * MILLISECOND)),
+            3,
+            pick(random, List.of(0, 0, 2 * nodeCount)),
+            DelayDistribution.uniform(0, 2 * MILLISECOND).withStalls(0.005, 300 * MILLISECOND)),
         pick(random, List.of(2 << 10, 16 << 10, 1 << 20)),
         pick(random, List.of(32, 128, 8192)),
         new DataflowConfig(
@@ -63,7 +98,7 @@ public record Scenario(
             .withStalls(pick(random, List.of(0.0, 0.002)), 400 * MILLISECOND),
         faults,
         pick(random, List.of(150, 500, 1500)),
-        random.nextInt(2000, 6000));
+        random.nextInt(12) == 0 ? 20_000 : random.nextInt(2000, 6000));
   }
 
   static <T> T pick(RandomGenerator random, List<T> choices) {

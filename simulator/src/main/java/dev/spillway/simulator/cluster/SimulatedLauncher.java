@@ -38,7 +38,7 @@ final class SimulatedLauncher implements ConnectionListener {
     this.hosts = hosts;
     this.process = process;
     this.router = router;
-    slotCount = Math.max(3, world.scenario().forcedWorkerCount());
+    slotCount = world.scenario().workers().slotsPerNode();
     thread.execute(this::sendReport);
     thread.repeat(REPORT_INTERVAL_MILLIS, this::sendReport);
   }

@@ -1,20 +1,21 @@
 package dev.spillway.simulator.cluster;
 
-import dev.spillway.simulator.environment.DelayDistribution;
+import dev.spillway.engine.BatchRange;
 import dev.spillway.simulator.environment.SimulatedConnection;
 import dev.spillway.simulator.environment.SimulatedConnection.Side;
 import dev.spillway.simulator.environment.SimulatedProcess;
 import dev.spillway.transport.Connection;
 import dev.spillway.transport.ConnectionListener;
+import dev.spillway.transport.Scheduler;
 import dev.spillway.worker.WorkerSession;
+import dev.spillway.worker.protocol.RouterMessage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Runs the production {@link WorkerSession} in simulated processes. */
 final class WorkerHosts {
-  private static final DelayDistribution TASK_DELAY =
-      DelayDistribution.uniform(200_000, 8_000_000).withStalls(0.005, 300_000_000);
+  private static final int WARM_UP_RECORD_COUNT = 128;
 
   private final World world;
   private final List<SimulatedProcess> processes = new ArrayList<>();
@@ -30,11 +31,10 @@ final class WorkerHosts {
     processes.add(process);
     process.addExitListener(_ -> processes.remove(process));
     startedCount += isResident ? 0 : 1;
+    Scheduler thread = process.createScheduler(world.scenario().workers().messageDelay());
     Side side =
         new Side(
-            process,
-            process.createScheduler(TASK_DELAY),
-            connection -> new Worker(process, connection, workerId, isResident));
+            process, thread, router -> new Worker(process, thread, router, workerId, isResident));
     world.runAfter(
         100,
         300,
@@ -55,28 +55,49 @@ final class WorkerHosts {
     return startedCount;
   }
 
-  /** Like the real process, a worker exits when its connection closes. */
+  /** Takes the scenario's time for each record, and exits when its connection closes. */
   private final class Worker implements ConnectionListener {
     private final SimulatedProcess process;
+    private final Scheduler thread;
     private final WorkerSession session;
+    private long busyUntilNanos;
+    private long taskNanos;
     private long cpuNanos;
 
-    Worker(SimulatedProcess process, Connection router, long workerId, boolean isResident) {
+    Worker(
+        SimulatedProcess process,
+        Scheduler thread,
+        Connection router,
+        long workerId,
+        boolean isResident) {
       this.process = process;
+      this.thread = thread;
       ClassLoader udfs = WorkerHosts.class.getClassLoader();
-      session =
-          new WorkerSession(
-              workerId,
-              isResident,
-              udfs,
-              () -> cpuNanos += world.scenario().taskCpuNanos(),
-              router);
+      // The session reads the CPU clock before and after each task.
+      session = new WorkerSession(workerId, isResident, udfs, () -> cpuNanos += taskNanos, router);
       session.start();
     }
 
     @Override
     public void onMessage(ByteBuffer message) {
-      session.onMessage(message);
+      long nanosPerRecord = world.scenario().workers().nanosPerRecord();
+      long nowNanos = world.time().getNowNanos();
+      busyUntilNanos = Math.max(busyUntilNanos, nowNanos);
+      long durationNanos;
+      if (RouterMessage.decode(message) instanceof RouterMessage.RunTask task) {
+        durationNanos =
+            nanosPerRecord * task.ranges().stream().mapToLong(BatchRange::recordCount).sum();
+        busyUntilNanos += durationNanos;
+      } else {
+        // A warm-up reports the true cost per record, but its time is part of the start delay.
+        durationNanos = nanosPerRecord * WARM_UP_RECORD_COUNT;
+      }
+      thread.schedule(
+          busyUntilNanos - nowNanos,
+          () -> {
+            taskNanos = durationNanos;
+            session.onMessage(message);
+          });
     }
 
     @Override

@@ -54,6 +54,7 @@ public final class SimulatedConnection implements Connection {
     if (!isClosed && side.process.isAlive()) {
       byte[] frame = SimulatedNetwork.concatenate(parts);
       time.addToFingerprint(frame.length);
+      side.process.getTraffic().addMessage("CONNECTIONS_OUT", frame.length);
       transmit(() -> peer.receive(frame));
     }
   }
@@ -90,6 +91,7 @@ public final class SimulatedConnection implements Connection {
 
   private void receive(byte[] frame) {
     if (!isClosed && listener != null) {
+      side.process.getTraffic().addMessage("CONNECTIONS_IN", frame.length);
       listener.onMessage(ByteBuffer.wrap(frame));
     }
   }

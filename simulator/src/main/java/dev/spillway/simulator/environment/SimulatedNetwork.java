@@ -19,7 +19,6 @@ public final class SimulatedNetwork {
   private final VirtualTime time;
   private final RandomGenerator random;
   private final Map<Integer, Endpoint> endpoints = new TreeMap<>();
-  private final Map<Integer, TrafficCounter> sentTraffic = new HashMap<>();
   private final Set<Link> blockedLinks = new HashSet<>();
   private NetworkConditions conditions = NetworkConditions.RELIABLE;
 
@@ -73,11 +72,6 @@ public final class SimulatedNetwork {
         });
   }
 
-  /** Returns what {@code nodeId} has sent to other nodes, over all its restarts. */
-  public TrafficCounter getSentTraffic(int nodeId) {
-    return sentTraffic.computeIfAbsent(nodeId, _ -> new TrafficCounter());
-  }
-
   long sampleDelayNanos() {
     return conditions.delay().sampleNanos(random);
   }
@@ -108,7 +102,6 @@ public final class SimulatedNetwork {
   private final class Endpoint implements PeerNetwork {
     private final int nodeId;
     private final SimulatedProcess process;
-    private final TrafficCounter traffic;
     private final Map<PeerChannel, Subscription> subscriptions = new EnumMap<>(PeerChannel.class);
 
     /** Per known peer and channel, the time of the last delivery that keeps its order. */
@@ -117,7 +110,6 @@ public final class SimulatedNetwork {
     Endpoint(int nodeId, SimulatedProcess process) {
       this.nodeId = nodeId;
       this.process = process;
-      this.traffic = getSentTraffic(nodeId);
     }
 
     @Override
@@ -141,7 +133,7 @@ public final class SimulatedNetwork {
         deliver(nodeId, channel, frame);
         return;
       }
-      traffic.addMessage(channel, frame.length);
+      process.getTraffic().addMessage(channel.name(), frame.length);
       long[] lastDeliveries = lastDeliveryNanos.get(receiverId);
       if (lastDeliveries == null || sampleEvent(conditions.lossProbability())) {
         return;

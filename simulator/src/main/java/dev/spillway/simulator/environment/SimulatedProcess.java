@@ -15,6 +15,7 @@ public final class SimulatedProcess {
   private final RandomGenerator random;
   private final List<SimulatedScheduler> schedulers = new ArrayList<>();
   private final List<ExitListener> exitListeners = new ArrayList<>();
+  private final TrafficCounter traffic = new TrafficCounter();
   private boolean isAlive = true;
   private boolean isPaused;
 
@@ -40,6 +41,10 @@ public final class SimulatedProcess {
 
   public void addExitListener(ExitListener listener) {
     exitListeners.add(listener);
+  }
+
+  public TrafficCounter getTraffic() {
+    return traffic;
   }
 
   public boolean isAlive() {

@@ -1,33 +1,25 @@
 package dev.spillway.simulator.environment;
 
-import dev.spillway.transport.PeerChannel;
-import java.util.EnumMap;
 import java.util.Map;
+import java.util.TreeMap;
 
-/** Message and byte counts per channel. */
+/** The messages and bytes that one process has exchanged with others, by kind of traffic. */
 public final class TrafficCounter {
-  private final Map<PeerChannel, Totals> totalsByChannel = new EnumMap<>(PeerChannel.class);
+  private final Map<String, Totals> totalsByKind = new TreeMap<>();
 
-  private static final class Totals {
-    long messageCount;
-    long byteCount;
+  /** A number of messages, and their size without transport framing. */
+  public record Totals(long messageCount, long byteCount) {}
+
+  public Map<String, Totals> getTotals() {
+    return totalsByKind;
   }
 
-  public long getMessageCount(PeerChannel channel) {
-    return getTotals(channel).messageCount;
+  public void reset() {
+    totalsByKind.clear();
   }
 
-  public long getByteCount(PeerChannel channel) {
-    return getTotals(channel).byteCount;
-  }
-
-  void addMessage(PeerChannel channel, int length) {
-    Totals totals = getTotals(channel);
-    totals.messageCount++;
-    totals.byteCount += length;
-  }
-
-  private Totals getTotals(PeerChannel channel) {
-    return totalsByChannel.computeIfAbsent(channel, _ -> new Totals());
+  void addMessage(String kind, int length) {
+    Totals old = totalsByKind.getOrDefault(kind, new Totals(0, 0));
+    totalsByKind.put(kind, new Totals(old.messageCount + 1, old.byteCount + length));
   }
 }

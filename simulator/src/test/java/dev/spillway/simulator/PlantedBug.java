@@ -1,0 +1,119 @@
+package dev.spillway.simulator;
+
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeTransform;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.util.function.Consumer;
+
+/** A defect that {@link MutatingClassLoader} writes into the bytecode of one production method. */
+enum PlantedBug {
+  /** Chunks count as durable without an fsync. */
+  ACKNOWLEDGEMENT_BEFORE_FSYNC(
+      "log.storage.SegmentLog", "writeAndSync", replaceCall("sync", CodeBuilder::pop), "I1"),
+
+  /** The sequencer forgets which batches it has stored. */
+  NO_DEDUPLICATION(
+      "log.state.ProducerHistory",
+      "judge",
+      prepend(code -> code.aconst_null().areturn()),
+      "I2: .* committed twice"),
+
+  /** The router takes the partials of both attempts at a hedged task. */
+  PARTIAL_ACCEPTED_TWICE(
+      "dataflow.routing.Ledger",
+      "cover",
+      appendToCall("remove", code -> code.pop().iconst_1()),
+      "I3"),
+
+  /** An owner merges a contribution that it already has. */
+  CONTRIBUTION_ACCEPTED_TWICE(
+      "dataflow.CoverLedger",
+      "accept",
+      appendToCall("add", code -> code.pop().iconst_1()),
+      "records, but its manifest has"),
+
+  /** Windows are published 50 ms before their end. */
+  WINDOW_CLOSED_EARLY(
+      "log.state.WindowTable",
+      "publishWindows",
+      prependToCall("getWindowStart", code -> code.loadConstant(50L).ladd()),
+      "I3|I4"),
+
+  /** Every decided chunk is garbage, whether or not a window still needs it. */
+  INPUT_DELETED_EARLY(
+      "log.state.SequencerState",
+      "isGarbage",
+      replaceCall("contains", code -> code.pop2().pop().iconst_0()),
+      "I5"),
+
+  /** A restarted voter resumes without hearing from enough other disks. */
+  STALE_VOTER(
+      "log.consensus.LogComparison",
+      "isSufficient",
+      prepend(code -> code.iconst_1().ireturn()),
+      "I7");
+
+  final String className;
+  final String methodName;
+
+  /** Matches the failure that must expose the defect. */
+  final String expectedFailurePattern;
+
+  @SuppressWarnings("ImmutableEnumChecker") // The transforms have no state.
+  final CodeTransform transform;
+
+  PlantedBug(
+      String className, String methodName, CodeTransform transform, String expectedFailurePattern) {
+    this.className = "dev.spillway." + className;
+    this.methodName = methodName;
+    this.transform = transform;
+    this.expectedFailurePattern = expectedFailurePattern;
+  }
+
+  private static CodeTransform prepend(Consumer<CodeBuilder> prefix) {
+    return new CodeTransform() {
+      @Override
+      public void atStart(CodeBuilder code) {
+        prefix.accept(code);
+      }
+
+      @Override
+      public void accept(CodeBuilder code, CodeElement element) {
+        code.with(element);
+      }
+    };
+  }
+
+  private static CodeTransform replaceCall(String calleeName, Consumer<CodeBuilder> replacement) {
+    return (code, element) -> {
+      if (isCall(element, calleeName)) {
+        replacement.accept(code);
+      } else {
+        code.with(element);
+      }
+    };
+  }
+
+  private static CodeTransform prependToCall(String calleeName, Consumer<CodeBuilder> prefix) {
+    return (code, element) -> {
+      if (isCall(element, calleeName)) {
+        prefix.accept(code);
+      }
+      code.with(element);
+    };
+  }
+
+  private static CodeTransform appendToCall(String calleeName, Consumer<CodeBuilder> suffix) {
+    return (code, element) -> {
+      code.with(element);
+      if (isCall(element, calleeName)) {
+        suffix.accept(code);
+      }
+    };
+  }
+
+  private static boolean isCall(CodeElement element, String calleeName) {
+    return element instanceof InvokeInstruction call && call.name().equalsString(calleeName);
+  }
+}

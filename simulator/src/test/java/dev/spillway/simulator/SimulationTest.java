@@ -1,0 +1,38 @@
+package dev.spillway.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.spillway.simulator.Simulation.Summary;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+  private static final int SEED_COUNT = 400;
+
+  @Test
+  void everyInvariantHoldsAndTheClusterRecovers() {
+    int threadCount = Math.min(8, Runtime.getRuntime().availableProcessors());
+
+    Campaign.Result result = Campaign.run(0, SEED_COUNT, threadCount, (_, _) -> {});
+
+    assertThat(result.failures()).as("failures by seed; see bin/simulate replay").isEmpty();
+    Summary total = result.total();
+    assertThat(total.faultCount()).isGreaterThan(5L * SEED_COUNT);
+    assertThat(total.batchCount()).isGreaterThan(20L * SEED_COUNT);
+    assertThat(total.refusalCount()).isPositive();
+    assertThat(total.workerCount()).isPositive();
+  }
+
+  @Test
+  void seedDeterminesEveryEvent() {
+    LongStream.range(0, 30)
+        .parallel()
+        .forEach(
+            seed ->
+                assertThat(Simulation.runSeed(seed))
+                    .as("seed %d", seed)
+                    .isEqualTo(Simulation.runSeed(seed)));
+    assertThat(Simulation.runSeed(1).fingerprint())
+        .isNotEqualTo(Simulation.runSeed(2).fingerprint());
+  }
+}
