@@ -9,7 +9,7 @@ import java.security.NoSuchAlgorithmException;
 
 /**
  * HMAC-SHA-256 (RFC 2104) over the JDK's digest, and the kernel's random bytes. {@code Mac} and
- * {@code SecureRandom} would add 50 ms to every worker's start; see journal/transport.md.
+ * {@code SecureRandom} would add about 60 ms to every worker's start; see journal/transport.md.
  */
 final class Hmac {
   private static final int BLOCK_BYTES = 64;
