@@ -44,7 +44,8 @@ class SpillwayCluster:
     node_cpus: list
     worker_cpus: list
     port_base: int
-    cluster_arguments: list = field(default_factory=list)
+    cluster_arguments: list
+    _executor_seconds: dict = field(default_factory=dict)
 
     def __enter__(self):
         command = [SPILLWAY, "cluster", "start", "--nodes", self.node_count]
@@ -93,12 +94,19 @@ class SpillwayCluster:
         return [f"127.0.0.1:{first_port + index}" for index in range(self.node_count)]
 
     def measure_cpu_seconds(self, table):
-        """Returns the CPU time so far by role. Killing a node loses that of its executors."""
+        """Returns the CPU time so far by role. A killed node's executors keep their last value."""
         total = table.sum_tree_seconds(self._process.pid)
         workers = sum(map(table.sum_tree_seconds, self._read_pids("launcher/pid")))
-        node_pids = self._read_pids("node-*/pid")
-        executors = sum(table.sum_tree_seconds(pid) - table.get_own_seconds(pid) for pid in node_pids)
-        return {"nodes": total - workers - executors, "executors": executors, "workers": workers}
+        executors = {
+            pid: table.sum_tree_seconds(pid) - table.get_own_seconds(pid)
+            for pid in self._read_pids("node-*/pid")
+        }
+        self._executor_seconds |= {pid: seconds for pid, seconds in executors.items() if seconds}
+        return {
+            "nodes": total - workers - sum(executors.values()),
+            "executors": sum(self._executor_seconds.values()),
+            "workers": workers,
+        }
 
     def _read_pids(self, pattern):
         texts = (path.read_text() for path in (self.directory / "data").glob(pattern))
@@ -146,6 +154,7 @@ class FlinkCluster:
     cpus: list
     port_base: int
     settings: dict
+    _process_seconds: dict = field(default_factory=dict)
 
     def __enter__(self):
         self._run_script("start")
@@ -171,11 +180,12 @@ class FlinkCluster:
         return ["--peer", "--bootstrap", f"127.0.0.1:{self.port_base + 92}"]
 
     def measure_cpu_seconds(self, table):
-        seconds = {
-            path.name: table.sum_tree_seconds(read_pid(path))
-            for path in (self.directory / "pid").iterdir()
-        }
-        return {"kafka": seconds.pop("kafka"), "flink": sum(seconds.values())}
+        """Returns the CPU time so far by role. A killed process keeps its last value."""
+        for path in (self.directory / "pid").iterdir():
+            if seconds := table.sum_tree_seconds(read_pid(path)):
+                self._process_seconds[path.name] = seconds
+        kafka = self._process_seconds["kafka"]
+        return {"kafka": kafka, "flink": sum(self._process_seconds.values()) - kafka}
 
     def kill_node(self):
         os.kill(read_pid(self.directory / "pid/taskmanager0"), signal.SIGKILL)

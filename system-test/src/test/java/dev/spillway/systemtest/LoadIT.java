@@ -35,7 +35,7 @@ class LoadIT {
         assertThat(first.awaitResult().exitCode()).isZero();
         assertThat(second.awaitResult().exitCode()).isZero();
       }
-      assertExactRun(cluster, options + "--protocol http");
+      assertExactRun(cluster, options + "--protocol http --consumers-per-view 2");
     }
     assertThat(CommandProcess.run(directory, "load", "plot", "HTTP=report.json").exitCode())
         .isZero();

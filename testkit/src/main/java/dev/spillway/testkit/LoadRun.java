@@ -90,8 +90,12 @@ public final class LoadRun implements Closeable {
   private void connect() throws IOException, InterruptedException {
     createShards();
     for (TopicLog log : checker.getLogs()) {
-      subscribers.add(new Subscriber(target, log));
-      subscribers.getLast().seekToEnd(options.stallTimeout());
+      int count = options.consumersPerView();
+      int partitionCount = 1;
+      for (int index = 0; index < Math.min(count, partitionCount); index++) {
+        subscribers.add(new Subscriber(target, log));
+        partitionCount = subscribers.getLast().seekToEnd(index, count, options.stallTimeout());
+      }
     }
     for (Shard shard : shards) {
       shard.awaitReady();

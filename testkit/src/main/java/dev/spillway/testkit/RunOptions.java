@@ -11,15 +11,18 @@ import org.jspecify.annotations.Nullable;
  * @param scorer the fraud model, which the oracle of the fraud workload needs
  * @param stallTimeout how long to wait without progress for metadata, acknowledgements or rows
  * @param remoteGenerators the other generator processes, or null for none
+ * @param consumersPerView how many consumers share the partitions of a topic
  * @param command recorded in the report
  */
 public record RunOptions(
     @Nullable FraudScorer scorer,
     Duration stallTimeout,
     @Nullable RemoteGenerators remoteGenerators,
+    int consumersPerView,
     String command) {
 
-  public static final RunOptions DEFAULT = new RunOptions(null, Duration.ofSeconds(60), null, "");
+  public static final RunOptions DEFAULT =
+      new RunOptions(null, Duration.ofSeconds(60), null, 1, "");
 
   /**
    * Generator processes that join through {@code listener}. The process of the run then sends
@@ -27,15 +30,22 @@ public record RunOptions(
    */
   public record RemoteGenerators(ServerSocket listener, int count) {}
 
+  public RunOptions {
+    if (consumersPerView < 1) {
+      throw new IllegalArgumentException(
+          "consumersPerView must be positive, got " + consumersPerView);
+    }
+  }
+
   public RunOptions withScorer(FraudScorer value) {
-    return new RunOptions(value, stallTimeout, remoteGenerators, command);
+    return new RunOptions(value, stallTimeout, remoteGenerators, consumersPerView, command);
   }
 
   public RunOptions withStallTimeout(Duration value) {
-    return new RunOptions(scorer, value, remoteGenerators, command);
+    return new RunOptions(scorer, value, remoteGenerators, consumersPerView, command);
   }
 
   public RunOptions withRemoteGenerators(RemoteGenerators value) {
-    return new RunOptions(scorer, stallTimeout, value, command);
+    return new RunOptions(scorer, stallTimeout, value, consumersPerView, command);
   }
 }

@@ -51,6 +51,12 @@ public final class LoadCommand implements Callable<Integer> {
               + " (default: ${DEFAULT-VALUE}).")
   private int stallTimeoutSeconds = 120;
 
+  @Option(
+      names = "--consumers-per-view",
+      paramLabel = "N",
+      description = "Consumers that share the partitions of a view (default: ${DEFAULT-VALUE}).")
+  private int consumersPerView = 1;
+
   @Option(names = "--report", paramLabel = "FILE", description = "Also writes the report as JSON.")
   private @Nullable Path reportFile;
 
@@ -92,7 +98,8 @@ public final class LoadCommand implements Callable<Integer> {
     }
     CommandLine commandLine = command.commandLine();
     String arguments = String.join(" ", commandLine.getParseResult().originalArgs());
-    RunOptions options = new RunOptions(scorer, stallTimeout, null, "spillway " + arguments);
+    RunOptions options =
+        new RunOptions(scorer, stallTimeout, null, consumersPerView, "spillway " + arguments);
     try (ServerSocket listener = new ServerSocket()) {
       if (generatorCount > 0) {
         listener.bind(resolveAddress(listenAddress), generatorCount);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -18,8 +19,8 @@ import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /**
- * Reads all partitions of one topic from their current end with an unmodified {@link
- * KafkaConsumer}. Rows are parsed on a second thread, so parsing does not delay their receipt.
+ * Reads partitions of one topic from their current end with an unmodified {@link KafkaConsumer}.
+ * Rows are parsed on a second thread, so parsing does not delay their receipt.
  */
 public final class Subscriber implements AutoCloseable {
   private static final int MAX_POLL_RECORDS = 20_000;
@@ -60,22 +61,29 @@ public final class Subscriber implements AutoCloseable {
             new ByteArrayDeserializer());
   }
 
-  /** Resolves the current end of every partition. */
-  public void seekToEnd(Duration timeout) throws IOException {
+  /**
+   * Assigns the partitions that equal {@code index} modulo {@code count}, and resolves their end.
+   *
+   * @return the number of partitions of the topic
+   */
+  public int seekToEnd(int index, int count, Duration timeout) throws IOException {
     try {
-      List<TopicPartition> partitions =
-          consumer.partitionsFor(log.getTopic(), timeout).stream()
-              .map(info -> new TopicPartition(info.topic(), info.partition()))
-              .toList();
-      if (partitions.isEmpty()) {
+      int partitionCount = consumer.partitionsFor(log.getTopic(), timeout).size();
+      if (partitionCount == 0) {
         throw new IOException(
             "topic " + log.getTopic() + " does not exist; deploy the SQL files of the workload");
       }
+      List<TopicPartition> partitions =
+          IntStream.range(0, partitionCount)
+              .filter(partition -> partition % count == index)
+              .mapToObj(partition -> new TopicPartition(log.getTopic(), partition))
+              .toList();
       consumer.assign(partitions);
       consumer.seekToEnd(partitions);
       for (TopicPartition partition : partitions) {
         consumer.position(partition, timeout);
       }
+      return partitionCount;
     } catch (KafkaException e) {
       throw new IOException("cannot read topic " + log.getTopic() + ": " + e.getMessage(), e);
     }

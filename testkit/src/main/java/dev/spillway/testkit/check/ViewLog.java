@@ -24,7 +24,7 @@ final class ViewLog extends TopicLog {
   private static final class WindowRows {
     final LongStream.Builder values = LongStream.builder();
     long rowCount;
-    long lastRowMicros;
+    long lastRowMicros = Long.MIN_VALUE;
   }
 
   private final View view;
@@ -51,7 +51,7 @@ final class ViewLog extends TopicLog {
     WindowRows rows = windows.computeIfAbsent(parsed.windowStart(), _ -> new WindowRows());
     rows.values.add(row.key()).add(row.first()).add(row.second()).add(row.third());
     rows.rowCount++;
-    rows.lastRowMicros = receivedMicros;
+    rows.lastRowMicros = Math.max(rows.lastRowMicros, receivedMicros);
     // A key outside the range was never sent, and is reported as an unexpected row.
     if (row.key() >= 0 && row.key() <= MAX_KEY) {
       checkPartition((int) row.key(), partition);

@@ -1,6 +1,7 @@
 package dev.spillway.testkit.generator;
 
 import dev.spillway.testkit.RunClock;
+import dev.spillway.testkit.workload.EventGenerator;
 import dev.spillway.testkit.workload.Schedule;
 import java.util.Map;
 
@@ -13,6 +14,7 @@ final class Pacer implements Runnable {
 
   private final Schedule schedule;
   private final RunClock clock;
+  private final long warmUpMicros;
   private final int stride;
   private final EventProducer[] producers;
   private final long[] nextIndexes;
@@ -20,10 +22,11 @@ final class Pacer implements Runnable {
   private volatile long maxLagMicros;
   private volatile boolean isStopped;
 
-  Pacer(Schedule schedule, RunClock clock, int stride, Map<Integer, EventProducer> byIndex) {
-    this.schedule = schedule;
+  Pacer(EventGenerator generator, RunClock clock, Map<Integer, EventProducer> byIndex) {
+    schedule = generator.getSchedule();
+    warmUpMicros = (long) (generator.getSpec().rates().warmUpSeconds() * 1e6);
     this.clock = clock;
-    this.stride = stride;
+    stride = generator.getSpec().producers().count();
     producers = byIndex.values().toArray(EventProducer[]::new);
     nextIndexes = byIndex.keySet().stream().mapToLong(index -> index).toArray();
   }
@@ -37,7 +40,9 @@ final class Pacer implements Runnable {
       while (dueCount < schedule.getEventCount() && !isStopped) {
         clock.sleepUntil(tickMicros + TICK_MICROS);
         long nowMicros = clock.getMicros();
-        maxLagMicros = Math.max(maxLagMicros, nowMicros - tickMicros);
+        if (tickMicros >= warmUpMicros) {
+          maxLagMicros = Math.max(maxLagMicros, nowMicros - tickMicros);
+        }
         // A pacer that is behind catches up in steps, so that its producers advance together.
         tickMicros = Math.min(nowMicros, tickMicros + 20 * TICK_MICROS);
         dueCount = schedule.countDueEvents(tickMicros);

@@ -85,7 +85,7 @@ final class ProducerGroup implements AutoCloseable {
       assignments.get(position++ % pacerCount).put(entry.getKey(), entry.getValue());
     }
     for (Map<Integer, EventProducer> assignment : assignments) {
-      Pacer pacer = new Pacer(generator.getSchedule(), clock, settings.count(), assignment);
+      Pacer pacer = new Pacer(generator, clock, assignment);
       pacers.add(pacer);
       pacerRuns.add(CompletableFuture.runAsync(pacer, threads));
     }
