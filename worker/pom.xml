@@ -17,5 +17,10 @@
       <groupId>dev.spillway</groupId>
       <artifactId>spillway-transport</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.spillway</groupId>
+      <artifactId>spillway-sql</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

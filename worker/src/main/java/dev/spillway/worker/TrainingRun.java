@@ -17,7 +17,7 @@ import java.util.List;
  * profiles that a worker needs, those of the UDFs included.
  */
 final class TrainingRun implements Connection {
-  private static final int TOTAL_WARM_UP_MILLIS = 600;
+  private static final int TOTAL_WARM_UP_MILLIS = 400;
   private static final int TASK_COUNT = 20;
   private static final int TASK_RECORD_COUNT = 500;
   private static final int TASK_TIMEOUT_MILLIS = 10_000;

@@ -135,6 +135,8 @@ public final class WorkerSession implements ConnectionListener {
   /** Returns the lowest CPU time per record of any iteration. */
   private long warmUp(TaskExecutor executor, LoadPlan request) {
     List<BatchRange> input = SyntheticInput.generate(request.plan(), WARM_UP_RECORD_COUNT, 1);
+    // The first run initializes classes, and its duration says nothing about the cost per record.
+    executor.execute(input);
     long nowNanos = cpuNanos.getAsLong();
     long deadlineNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(request.warmUpMillis());
     long lowestNanos = Long.MAX_VALUE;

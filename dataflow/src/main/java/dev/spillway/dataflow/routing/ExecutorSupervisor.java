@@ -26,6 +26,9 @@ final class ExecutorSupervisor {
   /** A longer gap between two checks is a pause of this node, not of its executors. */
   private static final long ROUTER_PAUSE_NANOS = 100 * MILLISECOND;
 
+  /** While no input is waiting, a longer warm-up costs nothing. */
+  private static final int IDLE_WARM_UP_FACTOR = 20;
+
   private static final double SLOWDOWN_MEMORY_SECONDS = 2;
 
   private final RouterConfig config;
@@ -94,10 +97,17 @@ final class ExecutorSupervisor {
   private void sendMissingPlans(RemoteExecutor executor, long nowNanos) {
     for (RoutedPlan plan : plans.getPlans()) {
       if (!executor.hasPlan(plan) && (executor.isResident || plan.hasInput())) {
-        boolean needsWarmUp = plan.isWarmUpSafe() && !executor.isWarm();
-        executor.sendPlan(plan, needsWarmUp ? config.warmUpMillis() : 0, nowNanos);
+        executor.sendPlan(plan, getWarmUpMillis(executor, plan), nowNanos);
       }
     }
+  }
+
+  private int getWarmUpMillis(RemoteExecutor executor, RoutedPlan plan) {
+    if (!plan.isWarmUpSafe() || executor.isWarm()) {
+      return 0;
+    }
+    return config.warmUpMillis()
+        * (plans.getPlans().stream().anyMatch(RoutedPlan::hasInput) ? 1 : IDLE_WARM_UP_FACTOR);
   }
 
   private void evict(RemoteExecutor executor, @Nullable String taskFailureReason) {

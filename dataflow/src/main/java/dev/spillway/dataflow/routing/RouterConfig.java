@@ -20,7 +20,7 @@ public record RouterConfig(
     int warmUpMillis) {
   public static final int DEFAULT_MAX_WORKERS = 400;
 
-  private static final int DEFAULT_WARM_UP_MILLIS = 40;
+  private static final int DEFAULT_WARM_UP_MILLIS = 15;
   private static final int MAX_RESIDENT_COUNT = 8;
 
   public RouterConfig {

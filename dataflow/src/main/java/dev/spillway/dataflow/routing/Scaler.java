@@ -66,12 +66,15 @@ final class Scaler {
     if (meanRate == 0 && load.backlogNanos() == 0) {
       idleUntilNanos = nowNanos;
     }
-    demandCores = Math.max(arrivals.getSustainedRate(), meanRate) * secondsPerRecord;
+    // The fleet holds the highest recent target, so during a burst any noise costs workers.
+    double recentRate =
+        load.isReshaped() ? arrivals.getMeanRate(1_000) : arrivals.getSustainedRate();
+    demandCores = Math.max(recentRate, meanRate) * secondsPerRecord;
     boolean isStartingUp = nowNanos - idleUntilNanos < START_UP_NANOS && !load.isReshaped();
     double limitCores =
         load.localCores() * (isStartingUp ? 2 : load.isReshaped() ? COLLAPSE_SHARE : 1);
     double peakCores =
-        isStartingUp ? 0 : predictPeakCores(secondsPerRecord, limitCores, load.isReshaped());
+        isStartingUp ? 0 : predictPeakCores(secondsPerRecord, load.localCores(), load.isReshaped());
     boolean isOverloaded =
         peakCores > 0
             || demandCores > limitCores
@@ -82,15 +85,15 @@ final class Scaler {
     return getWorkerCount(Math.max(demandCores, peakCores), backlogSeconds);
   }
 
-  /** Returns 0 unless a rise will exceed {@code limitCores} before a worker could be useful. */
-  private double predictPeakCores(double secondsPerRecord, double limitCores, boolean isReshaped) {
+  /** Returns 0 unless a rise will exceed {@code localCores} before a worker could be useful. */
+  private double predictPeakCores(double secondsPerRecord, double localCores, boolean isReshaped) {
     ArrivalRate.Rise rise = arrivals.detectRise();
     if (rise != null && !isReshaped) {
       normalRate = rise.baseline();
     }
     if (rise == null
-        || rise.rate() * secondsPerRecord < MIN_RISE_SHARE * limitCores
-        || extrapolate(rise, LEAD_SECONDS) * secondsPerRecord <= limitCores) {
+        || rise.rate() * secondsPerRecord < MIN_RISE_SHARE * localCores
+        || extrapolate(rise, LEAD_SECONDS) * secondsPerRecord <= localCores) {
       return 0;
     }
     return extrapolate(rise, PEAK_SECONDS) * secondsPerRecord;

@@ -53,7 +53,7 @@ class PoisonTest {
       fixture.getExecutors().forEach(executor -> executor.setPaused(true));
       fixture.time.runFor(10);
       fixture.getExecutors().forEach(FakeExecutor::close);
-      fixture.time.runFor(392);
+      fixture.time.runFor(367);
     }
     fixture.assertExactCoverage();
     assertThat(fixture.cluster.proposedVerdicts).isEmpty();

@@ -98,7 +98,7 @@ public final class Launcher implements AutoCloseable {
 
   private void buildAotCache(List<TablePlan> plans, Address node) {
     try {
-      if (command.buildAotCache(plans, node, config.workerCpus())) {
+      if (command.prepareWorkers(plans, node, config.workerCpus())) {
         LOG.info("Built the workers' AOT cache for {} tables", plans.size());
       }
     } catch (IOException e) {

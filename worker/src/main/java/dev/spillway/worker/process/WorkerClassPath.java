@@ -1,15 +1,8 @@
 package dev.spillway.worker.process;
 
-import com.github.luben.zstd.util.ZstdVersion;
-import java.io.IOException;
-import java.io.InputStream;
 import java.net.URISyntaxException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
-import java.util.Locale;
-import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Finds the few files that a worker loads, among those of the running process. */
@@ -33,26 +26,6 @@ final class WorkerClassPath {
         .map(path -> path.toAbsolutePath().normalize())
         .distinct()
         .toList();
-  }
-
-  /**
-   * Unpacks zstd's native library into {@code directory}. Otherwise each worker would unpack its
-   * own copy at start, and leave it behind when killed.
-   */
-  static Optional<Path> unpackZstdLibrary(Path directory) throws IOException {
-    String system = System.getProperty("os.name").toLowerCase(Locale.ROOT);
-    String fileName = "libzstd-jni-" + ZstdVersion.VERSION + ".so";
-    String resource = "/" + system + "/" + System.getProperty("os.arch") + "/" + fileName;
-    Path library = directory.resolve(fileName);
-    try (InputStream content = ZstdVersion.class.getResourceAsStream(resource)) {
-      if (content == null) {
-        return Optional.empty();
-      }
-      // Always replaced: a power loss may have left a truncated file.
-      Path temporary = Files.createTempFile(directory, "library", ".tmp");
-      Files.copy(content, temporary, StandardCopyOption.REPLACE_EXISTING);
-      return Optional.of(Files.move(temporary, library, StandardCopyOption.ATOMIC_MOVE));
-    }
   }
 
   private static Path findLocation(String className) {

@@ -1,6 +1,8 @@
 package dev.spillway.worker.process;
 
+import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.transport.Address;
 import dev.spillway.transport.Role;
 import dev.spillway.transport.blocking.BlockingConnection;
@@ -32,9 +34,11 @@ public final class WorkerCommand {
           "--enable-native-access=ALL-UNNAMED");
 
   private final List<String> javaCommand = new ArrayList<>();
+  private final List<String> udfOnlyC2Options;
   private final AotCache aotCache;
   private final ClusterSecret secret;
   private final @Nullable Path tlsCaFile;
+  private volatile boolean hasUdfCalls;
 
   /** Prepares {@code cacheDirectory}, which the processes of one host may share. */
   public WorkerCommand(
@@ -46,7 +50,7 @@ public final class WorkerCommand {
     List<Path> classPath = WorkerClassPath.getEntries(udfJars);
     javaCommand.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     javaCommand.addAll(JAVA_OPTIONS);
-    WorkerClassPath.unpackZstdLibrary(directory)
+    BundledFiles.unpackZstdLibrary(directory)
         .ifPresent(library -> javaCommand.add("-DZstdNativePath=" + library));
     String extraOptions = System.getenv().getOrDefault(JAVA_OPTIONS_VARIABLE, "").strip();
     if (!extraOptions.isEmpty()) {
@@ -56,6 +60,11 @@ public final class WorkerCommand {
     javaCommand.add(
         classPath.stream().map(Path::toString).collect(Collectors.joining(File.pathSeparator)));
     aotCache = new AotCache(directory, classPath, javaCommand);
+    udfOnlyC2Options =
+        List.of(
+            "-XX:+UnlockDiagnosticVMOptions",
+            "-XX:-DisplayVMOutput",
+            "-XX:CompilerDirectivesFile=" + BundledFiles.unpackCompilerDirectives(directory));
   }
 
   /**
@@ -65,19 +74,28 @@ public final class WorkerCommand {
    */
   public Process startWorker(long workerId, List<Address> nodes, @Nullable String cpus)
       throws IOException {
-    Process process = startExecutor(getPinning(cpus), "worker", workerId, nodes);
+    // C2 spends over a CPU-second on the engine, at the onset of a burst, to save about 1 us per
+    // record. That pays only if the engine is most of the cost. See journal/worker-start-up.md.
+    List<String> options = hasUdfCalls ? udfOnlyC2Options : List.of();
+    Process process = startExecutor(getPinning(cpus), options, "worker", workerId, nodes);
     process.getOutputStream().close();
     return process;
   }
 
   /** Starts a resident executor at a lower priority than this process, with which it exits. */
   Process startResident(long workerId, Address node) throws IOException {
-    return startExecutor(List.of("nice", "-n", "5"), "resident", workerId, List.of(node));
+    return startExecutor(
+        List.of("nice", "-n", "2"), List.of(), "resident", workerId, List.of(node));
   }
 
-  /** Builds the AOT cache for {@code plans} unless it exists, and returns whether it did. */
-  public boolean buildAotCache(List<TablePlan> plans, Address node, @Nullable String cpus)
+  /**
+   * Tunes later workers for {@code plans}, and builds their AOT cache unless it exists. Returns
+   * whether it built one.
+   */
+  public boolean prepareWorkers(List<TablePlan> plans, Address node, @Nullable String cpus)
       throws IOException, InterruptedException {
+    hasUdfCalls =
+        plans.stream().flatMap(plan -> plan.views().stream()).anyMatch(WorkerCommand::callsUdf);
     return aotCache.build(
         plans,
         (planFile, outputFile) ->
@@ -93,11 +111,16 @@ public final class WorkerCommand {
   }
 
   private Process startExecutor(
-      List<String> prefix, String mode, long workerId, List<Address> nodes) throws IOException {
+      List<String> prefix,
+      List<String> compilerOptions,
+      String mode,
+      long workerId,
+      List<Address> nodes)
+      throws IOException {
     List<String> arguments = new ArrayList<>(List.of(mode, Long.toString(workerId)));
     nodes.forEach(node -> arguments.add(node.toString()));
-    List<String> options =
-        aotCache.findFile().map(file -> "-XX:AOTCache=" + file).stream().toList();
+    List<String> options = new ArrayList<>(compilerOptions);
+    aotCache.findFile().ifPresent(file -> options.add("-XX:AOTCache=" + file));
     return createProcess(prefix, options, arguments).start();
   }
 
@@ -120,6 +143,18 @@ public final class WorkerCommand {
       environment.put(WorkerMain.TLS_CA_FILE_VARIABLE, tlsCaFile.toString());
     }
     return builder;
+  }
+
+  private static boolean callsUdf(ViewDefinition view) {
+    return callsUdf(view.filter())
+        || view.groupKeys().stream().anyMatch(WorkerCommand::callsUdf)
+        || view.aggregates().stream()
+            .anyMatch(aggregate -> callsUdf(aggregate.argument()) || callsUdf(aggregate.filter()));
+  }
+
+  private static boolean callsUdf(Expression expression) {
+    return expression instanceof Expression.UdfCall
+        || expression.arguments().stream().anyMatch(WorkerCommand::callsUdf);
   }
 
   private static List<String> getPinning(@Nullable String cpus) {

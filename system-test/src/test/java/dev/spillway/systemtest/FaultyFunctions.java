@@ -1,0 +1,19 @@
+package dev.spillway.systemtest;
+
+/** A UDF that fails in the way that its argument names. */
+public final class FaultyFunctions {
+  private FaultyFunctions() {}
+
+  public static boolean perform(String command) {
+    while (command.equals("hang")) {
+      Thread.onSpinWait();
+    }
+    switch (command) {
+      case "throw" -> throw new IllegalStateException("requested failure");
+      case "exit" -> System.exit(1);
+      case "halt" -> Runtime.getRuntime().halt(1);
+      default -> {}
+    }
+    return true;
+  }
+}

@@ -1,0 +1,129 @@
+package dev.spillway.systemtest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A UDF that throws, hangs or ends its process costs exactly the record that causes it. */
+class PoisonRecordIT {
+  private static final int GOOD_RECORD_COUNT = 300;
+  private static final String SCRIPT =
+      """
+      CREATE TABLE events (command STRING, arrival AS PROCTIME());
+      CREATE FUNCTION perform AS 'dev.spillway.systemtest.FaultyFunctions.perform';
+      CREATE VIEW totals AS SELECT window_start, COUNT(*) AS event_count
+      FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival), INTERVAL '1' SECOND))
+      WHERE perform(command) GROUP BY window_start, window_end;
+      """;
+
+  @TempDir private static Path directory;
+  private static LocalCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster =
+        LocalCluster.builder(directory)
+            .withSql(SCRIPT)
+            .withOptions("--udf-jar", writeUdfJar().toString())
+            .start();
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "throw, requested failure",
+    "exit, System.exit",
+    "halt, without a report",
+    "hang, longer than 2000 ms"
+  })
+  void deadLettersOnlyTheRecordThatFails(String command, String expectedReason) throws Exception {
+    long nodePid = cluster.getNode(1).getProcess().pid();
+    String goodRecords = "{\"command\":\"none\"}\n".repeat(GOOD_RECORD_COUNT / 2);
+    String poisonRecord = "{\"command\":\"" + command + "\"}";
+    long arrivalMillis = sendEvents(command, goodRecords + poisonRecord + "\n" + goodRecords);
+
+    JsonNode window = awaitWindow(arrivalMillis);
+    assertThat(window.path("acknowledged_count").asInt()).isEqualTo(GOOD_RECORD_COUNT + 1);
+    assertThat(window.path("dead_letter_count").asInt()).isOne();
+    assertThat(window.path("rows").path(0).path("event_count").asInt())
+        .isEqualTo(GOOD_RECORD_COUNT);
+    List<JsonNode> deadLetters = awaitDeadLetters(arrivalMillis);
+    assertThat(deadLetters).hasSize(1);
+    assertThat(deadLetters.getFirst().path("payload").asText()).isEqualTo(poisonRecord);
+    assertThat(deadLetters.getFirst().path("reason").asText()).contains(expectedReason);
+    assertThat(cluster.getNode(1).getProcess().pid()).isEqualTo(nodePid);
+  }
+
+  /** Returns the arrival time, once a node accepts the request. */
+  private static long sendEvents(String idempotencyKey, String body) throws IOException {
+    HttpResponse<String> response =
+        await("an acknowledgement")
+            .atMost(LocalCluster.TIMEOUT)
+            .until(
+                () ->
+                    cluster.send(
+                        cluster
+                            .createRequest(1, "/v1/tables/events/events")
+                            .header("Idempotency-Key", idempotencyKey)
+                            .POST(BodyPublishers.ofString(body))),
+                attempt -> attempt.statusCode() == 200);
+    return getArrivalMillis(new ObjectMapper().readTree(response.body()));
+  }
+
+  private static JsonNode awaitWindow(long timeMillis) {
+    String path = "/v1/views/totals/windows?from=%d&to=%d".formatted(timeMillis, timeMillis + 1);
+    return await("the window")
+        .atMost(LocalCluster.TIMEOUT)
+        .until(() -> cluster.getJson(0, path).path("windows").path(0), JsonNode::isObject);
+  }
+
+  private static List<JsonNode> awaitDeadLetters(long arrivalMillis) {
+    return await("a dead letter")
+        .atMost(LocalCluster.TIMEOUT)
+        .until(
+            () ->
+                cluster
+                    .getJson(0, "/v1/dead-letters")
+                    .path("rows")
+                    .valueStream()
+                    .filter(row -> getArrivalMillis(row) == arrivalMillis)
+                    .toList(),
+            rows -> !rows.isEmpty());
+  }
+
+  private static long getArrivalMillis(JsonNode object) {
+    return Instant.parse(object.path("arrival_time").asText()).toEpochMilli();
+  }
+
+  private static Path writeUdfJar() throws IOException {
+    Path jar = directory.resolve("udf.jar");
+    String entryName = FaultyFunctions.class.getName().replace('.', '/') + ".class";
+    try (JarOutputStream output = new JarOutputStream(Files.newOutputStream(jar));
+        InputStream content = FaultyFunctions.class.getResourceAsStream("/" + entryName)) {
+      output.putNextEntry(new JarEntry(entryName));
+      content.transferTo(output);
+    }
+    return jar;
+  }
+}

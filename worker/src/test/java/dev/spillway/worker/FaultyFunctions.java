@@ -1,0 +1,24 @@
+package dev.spillway.worker;
+
+import java.util.concurrent.locks.LockSupport;
+
+/** A UDF that fails in the way that its argument names. */
+public final class FaultyFunctions {
+  private FaultyFunctions() {}
+
+  public static boolean perform(String action) {
+    while (action.equals("spin")) {
+      Thread.onSpinWait();
+    }
+    while (action.equals("block")) {
+      LockSupport.park();
+    }
+    if (action.equals("exit")) {
+      System.exit(0);
+    }
+    if (action.equals("sleep")) {
+      LockSupport.parkNanos(600_000_000);
+    }
+    return true;
+  }
+}

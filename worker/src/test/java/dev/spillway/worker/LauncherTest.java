@@ -1,0 +1,100 @@
+package dev.spillway.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.spillway.worker.FakeNode.Peer;
+import dev.spillway.worker.launcher.FaultPlan;
+import dev.spillway.worker.launcher.Launcher;
+import dev.spillway.worker.launcher.LauncherConfig;
+import dev.spillway.worker.protocol.LauncherReport;
+import dev.spillway.worker.protocol.LauncherRequest;
+import dev.spillway.worker.protocol.WorkerMessage.Hello;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A launcher with real workers against a scripted router. */
+@Timeout(60)
+class LauncherTest {
+  @TempDir private Path directory;
+  private FakeNode node;
+  private Launcher launcher;
+
+  @AfterEach
+  void stopProcesses() {
+    launcher.close();
+    node.close();
+  }
+
+  @Test
+  void refusesWorkersBeyondItsLimitAndFreesTheSlotOfAKilledOne() throws Exception {
+    Peer link = startLauncher(1, 0);
+    link.connection.send(new LauncherRequest.Launch(List.of(1L, 2L)).encode());
+    assertThat(awaitEndedWorkers(link)).isEqualTo(new LauncherReport(0, List.of(2L)));
+    Peer worker = node.awaitWorker();
+    assertThat(worker.receiveWorkerMessage()).isEqualTo(new Hello(1, false));
+    link.connection.send(new LauncherRequest.Kill(1).encode());
+    assertThat(awaitEndedWorkers(link)).isEqualTo(new LauncherReport(1, List.of(1L)));
+    worker.awaitClose();
+  }
+
+  @Test
+  void cancelsAStartDuringItsDelay() throws Exception {
+    Peer link = startLauncher(1, 600_000);
+    link.connection.send(new LauncherRequest.Launch(List.of(1L)).encode());
+    link.connection.send(new LauncherRequest.Kill(1).encode());
+    assertThat(awaitEndedWorkers(link)).isEqualTo(new LauncherReport(1, List.of(1L)));
+  }
+
+  @Test
+  void dialsANodeThatAnotherHasNamedAndOffersItToWorkers() throws Exception {
+    Peer link = startLauncher(1, 0);
+    try (FakeNode otherNode = new FakeNode()) {
+      var nodes = List.of(node.address, otherNode.address);
+      link.connection.send(new LauncherRequest.Configure(nodes, List.of()).encode());
+      link.connection.send(new LauncherRequest.Launch(List.of(9L)).encode());
+      otherNode.awaitLauncher();
+      node.awaitWorker().connection.close();
+      assertThat(otherNode.awaitWorker().receiveWorkerMessage()).isEqualTo(new Hello(9, false));
+    }
+  }
+
+  @Test
+  void dialsAgainAfterADisconnect() throws Exception {
+    startLauncher(3, 0).connection.close();
+    assertThat(LauncherReport.decode(node.awaitLauncher().receive()).freeSlotCount()).isEqualTo(3);
+  }
+
+  @Test
+  void endsItsWorkersWhenClosed() throws Exception {
+    startLauncher(1, 0).connection.send(new LauncherRequest.Launch(List.of(1L)).encode());
+    node.awaitWorker();
+    List<ProcessHandle> children = ProcessHandle.current().children().toList();
+    launcher.close();
+    assertThat(children).isNotEmpty().noneMatch(ProcessHandle::isAlive);
+  }
+
+  private Peer startLauncher(int maxWorkers, long delayMillis)
+      throws IOException, InterruptedException {
+    node = new FakeNode();
+    LauncherConfig config =
+        new LauncherConfig(
+            List.of(node.address), maxWorkers, null, delayMillis, delayMillis, FaultPlan.NONE);
+    launcher = new Launcher(config, FakeNode.createCommand(List.of(), directory));
+    launcher.start();
+    return node.awaitLauncher();
+  }
+
+  private static LauncherReport awaitEndedWorkers(Peer link) throws InterruptedException {
+    while (true) {
+      LauncherReport report = LauncherReport.decode(link.receive());
+      if (!report.endedWorkerIds().isEmpty()) {
+        return report;
+      }
+    }
+  }
+}

@@ -1,0 +1,186 @@
+package dev.spillway.worker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.spillway.engine.BatchRange;
+import dev.spillway.engine.Partials;
+import dev.spillway.engine.batch.RecordBatchWriter;
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.engine.vector.ByteArena;
+import dev.spillway.sql.SqlPlanner;
+import dev.spillway.transport.security.ClusterSecret;
+import dev.spillway.worker.FakeNode.Peer;
+import dev.spillway.worker.process.ResidentExecutors;
+import dev.spillway.worker.process.WorkerCommand;
+import dev.spillway.worker.protocol.RouterMessage;
+import dev.spillway.worker.protocol.WorkerMessage;
+import dev.spillway.worker.protocol.WorkerMessage.Hello;
+import dev.spillway.worker.protocol.WorkerMessage.TaskCompleted;
+import dev.spillway.worker.protocol.WorkerMessage.TaskFailed;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Real executor processes against a scripted router. */
+class WorkerProcessTest {
+  private static final TablePlan PLAN = compilePlan();
+
+  @TempDir private Path directory;
+  private FakeNode node;
+  private WorkerCommand command;
+  private Process process;
+
+  @BeforeEach
+  void startNode() throws IOException {
+    node = new FakeNode();
+    command = FakeNode.createCommand(List.of(Path.of("target/test-classes")), directory);
+  }
+
+  @AfterEach
+  void stopProcesses() {
+    if (process != null) {
+      process.destroyForcibly();
+    }
+    node.close();
+  }
+
+  @Test
+  void answersTasksInOrderAndExitsWhenRetired() throws Exception {
+    Peer worker = startReadyWorker();
+    sendTask(worker, 1, false, "a", "b", "c");
+    sendTask(worker, 2, true, "d");
+    TaskCompleted first = (TaskCompleted) worker.receiveWorkerMessage();
+    assertThat(first.taskId()).isOne();
+    assertThat(Partials.readRecordCount(first.partial())).isEqualTo(3);
+    assertThat(worker.receiveWorkerMessage()).isEqualTo(new WorkerMessage.TaskStarted(2));
+    assertThat(((TaskCompleted) worker.receiveWorkerMessage()).taskId()).isEqualTo(2);
+    worker.connection.send(new RouterMessage.Retire().encode());
+    assertExited();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"spin, longer than 1000 ms", "block, longer than 1000 ms", "exit, System.exit"})
+  void reportsUserCodeThatEndsIt(String action, String expectedReason) throws Exception {
+    Peer worker = startReadyWorker();
+    sendTask(worker, 7, false, "a", action);
+    TaskFailed failure = (TaskFailed) worker.receiveWorkerMessage();
+    assertThat(failure.taskId()).isEqualTo(7);
+    assertThat(failure.reason()).contains(expectedReason);
+    assertExited();
+  }
+
+  @Test
+  void doesNotBlameARecordForATerminationSignal() throws Exception {
+    Peer worker = startReadyWorker();
+    sendTask(worker, 1, true, "block");
+    worker.receiveWorkerMessage();
+    process.destroy();
+    assertThat(worker.awaitClose()).isEmpty();
+  }
+
+  @Test
+  void doesNotBlameARecordForAPause() throws Exception {
+    Peer worker = startReadyWorker();
+    sendTask(worker, 1, true, "sleep");
+    worker.receiveWorkerMessage();
+    String pause = "sleep 0.3; kill -STOP %d; sleep 2; kill -CONT %d";
+    new ProcessBuilder("sh", "-c", pause.formatted(process.pid(), process.pid())).start().waitFor();
+    assertThat(worker.receiveWorkerMessage()).isInstanceOf(TaskCompleted.class);
+  }
+
+  @Test
+  void reportsAMissingUdfAsAFailureOfThePlan() throws Exception {
+    process =
+        FakeNode.createCommand(List.of(), directory).startWorker(1, List.of(node.address), null);
+    Peer worker = node.awaitWorker();
+    worker.receiveWorkerMessage();
+    worker.connection.send(new RouterMessage.LoadPlan(1, 0, PLAN).encode());
+    var failure = (WorkerMessage.PlanFailed) worker.receiveWorkerMessage();
+    assertThat(failure.isWarmUpFailure()).isFalse();
+    assertThat(failure.reason()).contains("FaultyFunctions");
+  }
+
+  @Test
+  void dialsTheNextNodeAfterACloseAndExitsWhenTheLastIsSilent() throws Exception {
+    try (FakeNode otherNode = new FakeNode()) {
+      process = command.startWorker(5, List.of(node.address, otherNode.address), null);
+      node.awaitWorker().connection.close();
+      assertThat(otherNode.awaitWorker().receiveWorkerMessage()).isEqualTo(new Hello(5, false));
+      assertExited();
+    }
+  }
+
+  @Test
+  void exitsWhenItsCredentialIsRefused() throws Exception {
+    process =
+        new WorkerCommand(List.of(), directory, ClusterSecret.LOOPBACK_DEFAULT, null)
+            .startWorker(1, List.of(node.address), null);
+    assertExited();
+  }
+
+  @Test
+  void replacesAKilledResidentExecutor() throws Exception {
+    Peer replacement;
+    try (ResidentExecutors residents = new ResidentExecutors(command, node.address, 1)) {
+      residents.start();
+      Hello first = (Hello) node.awaitWorker().receiveWorkerMessage();
+      residents.kill(first.workerId());
+      replacement = node.awaitWorker();
+      assertThat(replacement.receiveWorkerMessage())
+          .isEqualTo(new Hello(first.workerId() + 1, true));
+    }
+    replacement.awaitClose();
+  }
+
+  private Peer startReadyWorker() throws Exception {
+    // The training run needs jars, so here this only selects the compiler options.
+    command.prepareWorkers(List.of(PLAN), node.address, null);
+    process = command.startWorker(1, List.of(node.address), null);
+    Peer worker = node.awaitWorker();
+    assertThat(worker.receiveWorkerMessage()).isEqualTo(new Hello(1, false));
+    worker.connection.send(new RouterMessage.LoadPlan(1, 10, PLAN).encode());
+    assertThat(((WorkerMessage.PlanReady) worker.receiveWorkerMessage()).cpuNanosPerRecord())
+        .isPositive();
+    return worker;
+  }
+
+  private void assertExited() throws InterruptedException {
+    assertThat(process.waitFor(FakeNode.TIMEOUT_SECONDS, SECONDS)).isTrue();
+  }
+
+  private static void sendTask(Peer worker, long taskId, boolean isIsolated, String... actions) {
+    RecordBatchWriter writer = new RecordBatchWriter(0);
+    for (String action : actions) {
+      ByteArena value = new ByteArena(64);
+      value.append(("{\"command\":\"" + action + "\"}").getBytes(UTF_8));
+      writer.appendRecord(value);
+    }
+    BatchRange range =
+        new BatchRange(writer.finish(), 0, 0, 0, actions.length, 0, actions.length, null);
+    worker.connection.send(
+        new RouterMessage.RunTask(taskId, 1, 1_000, isIsolated, List.of(range)).encode());
+  }
+
+  private static TablePlan compilePlan() {
+    String script =
+        """
+        CREATE TABLE events (command STRING, arrival AS PROCTIME());
+        CREATE FUNCTION perform AS 'dev.spillway.worker.FaultyFunctions.perform';
+        CREATE VIEW totals AS SELECT window_start, COUNT(*) AS event_count
+        FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival), INTERVAL '1' SECOND))
+        WHERE perform(command) GROUP BY window_start, window_end;
+        """;
+    Catalog catalog =
+        new SqlPlanner(FaultyFunctions.class.getClassLoader()).apply(Catalog.EMPTY, script);
+    return catalog.getTablePlan(catalog.tables().getFirst());
+  }
+}
