@@ -14,6 +14,8 @@ import dev.spillway.server.api.ClusterStatus;
 import dev.spillway.server.api.ClusterView;
 import dev.spillway.server.api.NodeService;
 import dev.spillway.server.api.ResultStreams;
+import dev.spillway.server.kafka.group.GroupCoordinator;
+import dev.spillway.server.kafka.metadata.MetadataCache;
 import dev.spillway.server.kafka.wire.ConnectionLimits;
 import dev.spillway.sql.SqlPlanner;
 import dev.spillway.transport.Address;
@@ -110,6 +112,11 @@ final class FakeCluster implements AutoCloseable {
             limits);
     servers.put(nodeId, server);
     setLive(nodeId, true);
+  }
+
+  GroupCoordinator createCoordinator(int nodeId) {
+    var node = new FakeNode(nodeId);
+    return new GroupCoordinator(node, new MetadataCache(node), eventLoops.next());
   }
 
   void stopNode(int nodeId) {

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -98,6 +100,25 @@ class GroupTest {
           .isEqualTo(offsets);
       admin.deleteConsumerGroups(List.of(GROUP)).all().get();
       assertThat(cluster.values).isEmpty();
+    }
+  }
+
+  @Test
+  void deletesOnlyGroupsWithoutMembersAndRecentCommits() throws Exception {
+    cluster.stopNode(1);
+    try (var consumer = subscribe(RangeAssignor.class);
+        var coordinator = cluster.createCoordinator(0)) {
+      assertThat(consumer.poll(TIMEOUT)).hasSize(2);
+      consumer.commitSync();
+      long nowMillis = System.currentTimeMillis() + Duration.ofDays(8).toMillis();
+      cluster.values.put("kafka/v1/recent/3/0", "1," + nowMillis + ",");
+      cluster.values.put("kafka/v1/expired/3/0", "1," + System.currentTimeMillis() + ",");
+      var expected = new HashMap<>(cluster.values);
+      expected.remove("kafka/v1/expired/3/0");
+      coordinator.deleteExpiredGroups(nowMillis);
+      FakeCluster.waitUntil(() -> !cluster.values.containsKey("kafka/v1/expired/3/0"));
+      assertThat(consumer.committed(Set.of(PARTITION)).get(PARTITION).offset()).isEqualTo(2);
+      assertThat(cluster.values).isEqualTo(expected);
     }
   }
 

@@ -15,6 +15,7 @@ import dev.spillway.log.state.ProducerKey;
 import dev.spillway.server.kafka.wire.BatchLayout;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -155,6 +156,17 @@ class ProduceTest {
     assertRejected(
         patchBatch(b -> b.putShort(BatchLayout.ATTRIBUTES, (short) 7)),
         Errors.UNSUPPORTED_COMPRESSION_TYPE);
+    assertThat(cluster.appends).isEmpty();
+  }
+
+  @Test
+  void disconnectsWithoutAppendingIfARequestNamesTooManyPartitions() throws Exception {
+    var batches = new MemoryRecords[8193];
+    Arrays.fill(batches, createBatch(0, 0, 1, "a"));
+    try (var client = new RawClient(cluster.getPort(0))) {
+      client.send(createProduce(batches), 9);
+      assertThat(client.isClosedByServer()).isTrue();
+    }
     assertThat(cluster.appends).isEmpty();
   }
 

@@ -67,8 +67,13 @@ final class EventTable {
 
   /** Asserts that the view counts the ids of {@code run} below {@code count} once, and no other. */
   static void assertCountedOnce(LocalCluster cluster, String run, int count) {
+    assertIds(readView(cluster), run, count);
+  }
+
+  /** Returns the rows of every event that was acknowledged before this call. */
+  static List<JsonNode> readView(LocalCluster cluster) {
     long rowCount = sumMember(readReceipts(cluster), "row_count");
-    assertIds(readRows(cluster, VIEW, rows -> rows.size() >= rowCount), run, count);
+    return readRows(cluster, VIEW, rows -> rows.size() >= rowCount);
   }
 
   static void assertIds(List<JsonNode> rows, String run, int count) {

@@ -60,11 +60,12 @@ class KafkaClientsIT {
       try (var producer =
           EventTable.createProducer(
               cluster.getBootstrapServers(), Map.of("compression.type", codec))) {
-        createEvents("java-" + codec, EVENT_COUNT)
-            .forEach(event -> producer.send(new ProducerRecord<>(EventTable.TABLE, event), null));
+        for (String event : createEvents("java-" + codec, EVENT_COUNT)) {
+          var _ = producer.send(new ProducerRecord<>(EventTable.TABLE, event));
+        }
       }
     }
-    CODECS.forEach(codec -> assertCountedOnce(cluster, "java-" + codec, EVENT_COUNT));
+    assertCodecsCountedOnce("java-");
   }
 
   /** librdkafka silently stops compressing if the advertised versions do not suit a codec. */
@@ -87,7 +88,7 @@ class KafkaClientsIT {
             .contains(codec);
       }
     }
-    CODECS.forEach(codec -> assertCountedOnce(cluster, "kcat-" + codec, EVENT_COUNT));
+    assertCodecsCountedOnce("kcat-");
   }
 
   @Test
@@ -101,5 +102,10 @@ class KafkaClientsIT {
     }
     assertThat(cluster.getNode(0).readLog()).contains("enable.idempotence=true");
     assertCountedOnce(cluster, "refused", 0);
+  }
+
+  private static void assertCodecsCountedOnce(String runPrefix) {
+    var rows = EventTable.readView(cluster);
+    CODECS.forEach(codec -> EventTable.assertIds(rows, runPrefix + codec, EVENT_COUNT));
   }
 }

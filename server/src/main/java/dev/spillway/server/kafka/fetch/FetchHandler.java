@@ -32,6 +32,7 @@ public final class FetchHandler implements ApiHandler {
     FetchRequestData body = request.parseBody(FetchRequestData::new);
     ClusterMetadata metadata = cache.getMetadata();
     int partitionCount = body.topics().stream().mapToInt(topic -> topic.partitions().size()).sum();
+    Request.checkEntryCount(partitionCount);
     int totalBytes = Math.min(body.maxBytes(), FetchOperation.MAX_RESPONSE_BYTES);
     int bytesPerPartition = Math.max(1, totalBytes / Math.max(1, partitionCount));
     Map<TopicPartition, PartitionRead> reads = new LinkedHashMap<>();

@@ -33,7 +33,9 @@ public final class ListOffsetsHandler implements ApiHandler {
     ClusterMetadata metadata = cache.getMetadata();
     var response = new ListOffsetsResponseData();
     List<CompletableFuture<?>> lookups = new ArrayList<>();
-    for (var topic : request.parseBody(ListOffsetsRequestData::new).topics()) {
+    var topics = request.parseBody(ListOffsetsRequestData::new).topics();
+    Request.checkEntryCount(topics.stream().mapToInt(topic -> topic.partitions().size()).sum());
+    for (var topic : topics) {
       var topicResponse = new ListOffsetsTopicResponse().setName(topic.name());
       response.topics().add(topicResponse);
       for (var partition : topic.partitions()) {

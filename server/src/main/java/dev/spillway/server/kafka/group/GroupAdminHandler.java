@@ -47,12 +47,14 @@ public final class GroupAdminHandler {
 
   public CompletableFuture<DescribeGroupsResponseData> describeGroups(Request request) {
     List<String> groupIds = request.parseBody(DescribeGroupsRequestData::new).groups();
+    Request.checkEntryCount(groupIds.size());
     return mapGroups(groupIds, id -> describeGroup(request.getSession(), id))
         .thenApply(new DescribeGroupsResponseData()::setGroups);
   }
 
   public CompletableFuture<DeleteGroupsResponseData> deleteGroups(Request request) {
     List<String> groupIds = request.parseBody(DeleteGroupsRequestData::new).groupsNames();
+    Request.checkEntryCount(groupIds.size());
     return mapGroups(
             groupIds,
             id ->

@@ -92,7 +92,7 @@ public final class GroupCoordinator implements AutoCloseable {
   }
 
   /** Deletes the groups that have no member and no commit within the retention time. */
-  void deleteExpiredGroups(long nowMillis) {
+  public void deleteExpiredGroups(long nowMillis) {
     long cutoffMillis = nowMillis - OFFSET_RETENTION.toMillis();
     var _ = listGroupIds().thenAccept(ids -> ids.forEach(id -> deleteIfExpired(id, cutoffMillis)));
   }

@@ -74,7 +74,10 @@ public final class ProduceHandler {
     var operation = new ProduceOperation(request, body.acks() != 0, metrics);
     List<ValidBatch> batches = new ArrayList<>();
     ApiException rejection = null;
+    int entryCount = 0;
     for (var topic : body.topicData()) {
+      entryCount += topic.partitionData().size();
+      Request.checkEntryCount(entryCount);
       var partitionResponses = operation.addTopic(topic.name()).partitionResponses();
       for (PartitionProduceData partition : topic.partitionData()) {
         var response = new PartitionProduceResponse().setIndex(partition.index()).setBaseOffset(-1);

@@ -19,6 +19,9 @@ public final class ApiDispatcher implements ApiHandler {
       EnumSet.of(ApiKeys.API_VERSIONS, ApiKeys.SASL_HANDSHAKE, ApiKeys.SASL_AUTHENTICATE);
   private static final int FIRST_MODERN_API_VERSIONS_VERSION = 3;
 
+  /** Requests other than Produce are parsed into objects many times their size. */
+  private static final int MAX_CONTROL_FRAME_BYTES = 1 << 20;
+
   private record Route(short maxVersion, ApiHandler handler) {}
 
   private final Map<ApiKeys, Route> routes = new EnumMap<>(ApiKeys.class);
@@ -51,6 +54,10 @@ public final class ApiDispatcher implements ApiHandler {
     }
     if (!request.getSession().isAuthenticated() && !UNAUTHENTICATED_APIS.contains(key)) {
       throw new InvalidRequestException(key.name + " requires SASL authentication");
+    }
+    if (key != ApiKeys.PRODUCE && request.getFrameLength() > MAX_CONTROL_FRAME_BYTES) {
+      throw new InvalidRequestException(
+          key.name + " request exceeds " + MAX_CONTROL_FRAME_BYTES + " bytes");
     }
     return route.handler().handle(request);
   }

@@ -37,8 +37,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   /** One such frame per connection needs no free memory, so producers cannot delay a Fetch. */
   private static final int MAX_EXEMPT_FRAME_BYTES = 2048;
 
-  private record Exchange(
-      Request request, int frameLength, CompletableFuture<? extends ApiMessage> response) {}
+  private record Exchange(Request request, CompletableFuture<? extends ApiMessage> response) {}
 
   private final Channel channel;
   private final ClientSession session;
@@ -104,7 +103,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     long reservedBytes = frames.getPartialFrameLength();
     frames.releaseBuffers();
     for (Exchange exchange : exchanges) {
-      reservedBytes += exchange.frameLength();
+      reservedBytes += exchange.request().getFrameLength();
       exchange.response().cancel(false);
     }
     exchanges.clear();
@@ -187,7 +186,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     Exchange exchange;
     try {
       var request = new Request(frame, session);
-      exchange = new Exchange(request, frame.capacity(), handler.handle(request));
+      exchange = new Exchange(request, handler.handle(request));
     } catch (RuntimeException e) {
       connections.releaseRequestBytes(frame.capacity());
       throw e;
@@ -209,7 +208,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     try {
       while (!closing && !exchanges.isEmpty() && exchanges.element().response().isDone()) {
         Exchange exchange = exchanges.remove();
-        releasedBytes += exchange.frameLength();
+        releasedBytes += exchange.request().getFrameLength();
         writeResponse(exchange.request(), exchange.response().join());
         if (exchange.request().isLastOfConnection()) {
           closing = true;

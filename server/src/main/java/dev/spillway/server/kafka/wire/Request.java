@@ -3,6 +3,7 @@ package dev.spillway.server.kafka.wire;
 import io.netty.channel.EventLoop;
 import java.nio.ByteBuffer;
 import java.util.function.BiFunction;
+import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Readable;
@@ -10,6 +11,8 @@ import org.apache.kafka.common.requests.RequestHeader;
 
 /** One request frame with a parsed header. The body is a heap buffer that is never reused. */
 public final class Request {
+  private static final int MAX_ENTRY_COUNT = 8192;
+
   private final RequestHeader header;
   private final ApiKeys apiKey;
   private final ByteBuffer body;
@@ -27,6 +30,14 @@ public final class Request {
   /** Parses the body with the constructor of a message class. Call it once. */
   public <T> T parseBody(BiFunction<Readable, Short, T> parser) {
     return parser.apply(new ByteBufferAccessor(body), getVersion());
+  }
+
+  /** Bounds the partitions or groups of a request in which each causes work on the main loop. */
+  public static void checkEntryCount(int count) {
+    if (count > MAX_ENTRY_COUNT) {
+      throw new InvalidRequestException(
+          "a request may name at most " + MAX_ENTRY_COUNT + " partitions or groups");
+    }
   }
 
   public ApiKeys getApiKey() {
@@ -65,6 +76,10 @@ public final class Request {
 
   boolean isResponseExpected() {
     return responseExpected;
+  }
+
+  int getFrameLength() {
+    return body.capacity();
   }
 
   int getCorrelationId() {
