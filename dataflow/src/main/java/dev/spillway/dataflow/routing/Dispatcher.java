@@ -104,7 +104,8 @@ final class Dispatcher {
     if ((executor.isWarm() || executor.isResident) && !attempt.isIsolated) {
       task.ledger.plan.recordTaskCost(result.cpuNanos(), task.recordCount);
     }
-    pool.recordSlowdown(executor.finishAttempt(result.cpuNanos(), nowNanos));
+    pool.recordAttempt(
+        executor, executor.finishAttempt(result.cpuNanos(), nowNanos), result.cpuNanos());
     task.runningAttemptCount--;
     boolean isAccepted = task.ledger.cover(task);
     metrics.recordAttempt(executor, attempt, isAccepted, result.cpuNanos(), busyNanos);
@@ -185,13 +186,13 @@ final class Dispatcher {
   /** Cuts and reads input only for available executors, so a backlog stays on disk. */
   private void cutTasks(Ledger ledger, int reservedCount, long nowNanos) {
     while (ledger.getUncutRecordCount() > 0) {
-      int executorCount =
-          pool.getAvailableCount(ledger.plan, nowNanos) - reservedCount - ledger.loadingTaskCount;
-      if (executorCount <= 0) {
+      if (pool.getAvailableCount(ledger.plan, nowNanos)
+          <= reservedCount + ledger.loadingTaskCount) {
         return;
       }
       long recordCount =
-          TaskSizing.getNextRecordCount(ledger, cluster.getTimeMillis(), executorCount);
+          TaskSizing.getNextRecordCount(
+              ledger, cluster.getTimeMillis(), pool.getExecutors().size());
       if (recordCount == 0) {
         return;
       }

@@ -11,10 +11,13 @@ final class ExecutorPool {
   private static final double MAX_RESIDENT_SLOWDOWN = 1.6;
 
   private static final double SLOWDOWN_SAMPLE_WEIGHT = 0.03;
+  private static final double UTILIZATION_MEMORY_SECONDS = 0.5;
 
   private final List<RemoteExecutor> executors = new ArrayList<>();
   private long taskSequence;
   private double typicalSlowdown = 1;
+  private double recentWorkerCpuNanos;
+  private double recentWorkerNanos;
 
   /** Returns the executors in order of connection. */
   List<RemoteExecutor> getExecutors() {
@@ -55,8 +58,23 @@ final class ExecutorPool {
     return Math.max(1, typicalSlowdown);
   }
 
-  void recordSlowdown(double sample) {
-    typicalSlowdown += SLOWDOWN_SAMPLE_WEIGHT * (sample - typicalSlowdown);
+  void recordAttempt(RemoteExecutor executor, double slowdown, long cpuNanos) {
+    typicalSlowdown += SLOWDOWN_SAMPLE_WEIGHT * (slowdown - typicalSlowdown);
+    recentWorkerCpuNanos += executor.isResident ? 0 : (double) cpuNanos;
+  }
+
+  /** Ages the measurement of {@link #getWorkerUtilization}. */
+  void advance(long elapsedNanos) {
+    double decay = Nanos.getDecay(elapsedNanos, UTILIZATION_MEMORY_SECONDS);
+    recentWorkerCpuNanos *= decay;
+    recentWorkerNanos = (recentWorkerNanos + (double) elapsedNanos * getWorkerCount()) * decay;
+  }
+
+  /** Returns the share of their recent time that workers spent on tasks, or 1 without workers. */
+  double getWorkerUtilization() {
+    return getWorkerCount() == 0 || recentWorkerNanos == 0
+        ? 1
+        : recentWorkerCpuNanos / recentWorkerNanos;
   }
 
   /** Returns how many executors would accept a task of {@code plan} now. */

@@ -24,7 +24,7 @@ final class ExecutorSupervisor {
   private static final Logger LOG = LoggerFactory.getLogger(ExecutorSupervisor.class);
 
   /** A longer gap between two checks is a pause of this node, not of its executors. */
-  private static final long ROUTER_PAUSE_NANOS = 100 * MILLISECOND;
+  private static final long ROUTER_PAUSE_NANOS = 40 * MILLISECOND;
 
   /** While no input is waiting, a longer warm-up costs nothing. */
   private static final int IDLE_WARM_UP_FACTOR = 20;
@@ -73,7 +73,7 @@ final class ExecutorSupervisor {
     long nowNanos = clock.getMonotonicNanos();
     for (RemoteExecutor executor : List.copyOf(pool.getExecutors())) {
       if (elapsedNanos > ROUTER_PAUSE_NANOS) {
-        executor.discountPause(elapsedNanos, nowNanos);
+        executor.discountPause(elapsedNanos - ArrivalRate.SAMPLE_NANOS, nowNanos);
       }
       if (executor.isRetiring && executor.isIdle()) {
         pool.remove(executor);
@@ -84,8 +84,7 @@ final class ExecutorSupervisor {
         evict(executor, null);
       } else {
         if (executor.isResident && executor.isIdle()) {
-          double seconds = Nanos.toSeconds((double) elapsedNanos);
-          executor.decaySlowdown(Math.min(1, seconds / SLOWDOWN_MEMORY_SECONDS));
+          executor.decaySlowdown(Nanos.getDecay(elapsedNanos, SLOWDOWN_MEMORY_SECONDS));
         }
         sendMissingPlans(executor, nowNanos);
         executor.sendHeartbeatIfDue(nowNanos);

@@ -7,6 +7,11 @@ final class Nanos {
 
   private Nanos() {}
 
+  /** Returns the factor by which a sum with time constant {@code memorySeconds} has decayed. */
+  static double getDecay(long elapsedNanos, double memorySeconds) {
+    return StrictMath.exp(-toSeconds((double) elapsedNanos) / memorySeconds);
+  }
+
   static double toSeconds(double nanos) {
     return nanos / SECOND;
   }

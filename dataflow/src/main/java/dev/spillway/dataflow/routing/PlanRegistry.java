@@ -35,7 +35,7 @@ final class PlanRegistry {
 
   /** Ages the input counts, and passes each plan that is no longer needed to the listener. */
   void advance(long elapsedNanos, Consumer<RoutedPlan> removalListener) {
-    double decay = StrictMath.exp(-Nanos.toSeconds((double) elapsedNanos) / INPUT_MEMORY_SECONDS);
+    double decay = Nanos.getDecay(elapsedNanos, INPUT_MEMORY_SECONDS);
     for (var iterator = plans.values().iterator(); iterator.hasNext(); ) {
       RoutedPlan plan = iterator.next();
       plan.recentRecordCount *= decay;

@@ -121,8 +121,8 @@ final class RemoteExecutor {
   }
 
   /** Forgets an old slowdown of an idle executor, which would otherwise never be tried again. */
-  void decaySlowdown(double weight) {
-    slowdown += weight * (1 - slowdown);
+  void decaySlowdown(double decay) {
+    slowdown = 1 + (slowdown - 1) * decay;
   }
 
   boolean hasPlan(RoutedPlan plan) {

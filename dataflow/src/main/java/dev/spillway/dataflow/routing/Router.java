@@ -32,6 +32,9 @@ public final class Router implements JobRunner {
   /** Keeps estimates finite while no executor is usable. */
   private static final double MIN_CAPACITY_CORES = 0.05;
 
+  /** A busy node lowers the local capacity to this share of the configured one at most. */
+  private static final double MIN_LOCAL_SHARE = 0.75;
+
   private final RouterConfig config;
   private final ClusterView cluster;
   private final Clock clock;
@@ -142,6 +145,7 @@ public final class Router implements JobRunner {
     plans.advance(
         elapsedNanos,
         plan -> pool.getExecutors().forEach(executor -> executor.dropPlan(plan, nowNanos)));
+    pool.advance(elapsedNanos);
     supervisor.checkExecutors(elapsedNanos);
     long backlogMillis = estimateBacklogMillis(nowNanos);
     boolean canHedge = config.isHedgingEnabled() && pool.getExecutors().size() > 1;
@@ -188,6 +192,7 @@ public final class Router implements JobRunner {
             plans.getMeanNanosPerRecord(),
             plans.getBacklogNanos(),
             measureLocalCores(nowNanos),
+            pool.getWorkerUtilization(),
             fleet.isReshaped());
     int target = scaler.computeTarget(load, nowNanos);
     fleet.resize(target, nowNanos);
@@ -216,7 +221,7 @@ public final class Router implements JobRunner {
     // A short gap is a restart or a busy node, neither of which is a reason to launch.
     return nowNanos - lastResidentNanos > 2 * SECOND
         ? MIN_CAPACITY_CORES
-        : Math.clamp(cores, config.localCores() * 0.6, config.localCores());
+        : Math.clamp(cores, config.localCores() * MIN_LOCAL_SHARE, config.localCores());
   }
 
   /** Counts starting workers too, so that the onset of a burst does not look like overload. */

@@ -23,8 +23,11 @@ final class Scaler {
 
   private static final double DRAIN_SECONDS = 1;
 
+  /** Below this utilization a backlog is due to the node or the hosts, and launches cannot help. */
+  private static final double BUSY_UTILIZATION = 0.7;
+
   /** The plan collapses only when the demand is this share of the local capacity. */
-  private static final double COLLAPSE_SHARE = 0.7;
+  private static final double COLLAPSE_SHARE = 0.85;
 
   /** For this long after the first input, cost, rate and backlog reflect start-up, not load. */
   private static final long START_UP_NANOS = 4 * SECOND;
@@ -44,9 +47,15 @@ final class Scaler {
    *
    * @param backlogNanos the CPU time of committed input that has no partial yet
    * @param localCores the capacity of the resident executors
+   * @param workerUtilization the share of their time that workers spend on tasks
    * @param isReshaped whether workers are connected or starting
    */
-  record Load(double nanosPerRecord, long backlogNanos, double localCores, boolean isReshaped) {}
+  record Load(
+      double nanosPerRecord,
+      long backlogNanos,
+      double localCores,
+      double workerUtilization,
+      boolean isReshaped) {}
 
   Scaler(ArrivalRate arrivals, long nowNanos) {
     this.arrivals = arrivals;
@@ -82,7 +91,8 @@ final class Scaler {
     if (!isOverloaded || load.nanosPerRecord() < MIN_OFFLOAD_NANOS_PER_RECORD) {
       return 0;
     }
-    return getWorkerCount(Math.max(demandCores, peakCores), backlogSeconds);
+    boolean areWorkersBusy = load.workerUtilization() >= BUSY_UTILIZATION;
+    return getWorkerCount(Math.max(demandCores, peakCores), areWorkersBusy ? backlogSeconds : 0);
   }
 
   /** Returns 0 unless a rise will exceed {@code localCores} before a worker could be useful. */
@@ -107,7 +117,7 @@ final class Scaler {
   private static int getWorkerCount(double cores, double backlogSeconds) {
     double withHeadroom =
         Math.min(Math.ceil(cores / TARGET_UTILIZATION), Math.floor(cores * MAX_WORKERS_PER_CORE));
-    // The limit keeps a backlog that more workers cannot drain from launching ever more of them.
+    // A long backlog at most doubles the workers.
     double drainCores = Math.min(backlogSeconds / DRAIN_SECONDS, Math.max(cores, 2));
     return (int) Math.max(withHeadroom, Math.ceil(cores + drainCores));
   }

@@ -8,19 +8,18 @@ import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
  * work remains when the slice closes.
  */
 final class TaskSizing {
-  static final long FULL_TASK_NANOS = 20 * MILLISECOND;
-
-  private static final long SMALL_TASK_NANOS = 4 * MILLISECOND;
+  private static final long FULL_TASK_NANOS = 40 * MILLISECOND;
+  private static final long SMALL_TASK_NANOS = 6 * MILLISECOND;
 
   /** A task may take this fraction of the time until its slice ends. */
-  private static final int REMAINING_TIME_DIVISOR = 5;
+  private static final int REMAINING_TIME_DIVISOR = 3;
 
   private TaskSizing() {}
 
   /**
    * Returns the record count of the next task of {@code ledger}, or 0 to wait for more input.
    *
-   * @param executorCount the available executors, over which the last input of a slice is spread
+   * @param executorCount the executors over which the last input of a slice is spread
    */
   static long getNextRecordCount(Ledger ledger, long timeMillis, int executorCount) {
     long uncutNanos = ledger.plan.estimateNanos(ledger.getUncutRecordCount());

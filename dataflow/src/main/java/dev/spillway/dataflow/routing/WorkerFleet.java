@@ -78,10 +78,18 @@ final class WorkerFleet {
     launches.checkTimeouts(nowNanos);
     List<RemoteExecutor> workers = pool.getUsableExecutors(false, nowNanos);
     int missingCount = target - workers.size() - launches.getTimelyCount(nowNanos);
-    int allowedCount = limit - pool.getWorkerCount() - launches.getPendingCount();
-    if (Math.min(missingCount, allowedCount) > 0) {
-      launches.launchWorkers(
-          Math.min(missingCount, allowedCount), cluster.getIncarnation(), nowNanos);
+    // When many workers seem stalled at once, the cause is the node or the network, so only a few
+    // are replaced.
+    int stalledCount = pool.getWorkerCount() - workers.size();
+    int unreplacedCount = Math.max(0, stalledCount - 1 - target / 4);
+    int launchCount =
+        Math.min(
+            missingCount - unreplacedCount,
+            limit - pool.getWorkerCount() - launches.getPendingCount());
+    if (launchCount > 0) {
+      launches.launchWorkers(launchCount, cluster.getIncarnation(), nowNanos);
+      // A replacement is kept for the hold time, even if the stalled worker comes back.
+      recordTarget(pool.getWorkerCount() + launches.getTimelyCount(nowNanos), nowNanos);
     }
     retireWorkers(workers, Math.min(limit, recentTargets.getFirst().workerCount()), nowNanos);
   }

@@ -27,10 +27,10 @@ class DispatchTest {
   }
 
   @Test
-  void splitsAHugeBatchIntoTasksOfAboutTwentyMilliseconds() {
+  void splitsAHugeBatchIntoTasksOfAboutFortyMilliseconds() {
     fixture.submitJob(30_000);
     fixture.assertExactCoverage();
-    assertThat(fixture.longestTaskNanos / Nanos.MILLISECOND).isBetween(15L, 30L);
+    assertThat(fixture.longestTaskNanos / Nanos.MILLISECOND).isBetween(30L, 60L);
   }
 
   @Test

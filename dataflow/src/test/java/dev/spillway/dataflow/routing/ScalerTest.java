@@ -126,6 +126,18 @@ class ScalerTest {
   }
 
   @Test
+  void doesNotLaunchForABacklogWhileItsWorkersAreMostlyWaiting() {
+    fixture.enterBurst();
+    int launchCount = launchMillis.size();
+    for (int round = 0; round < 100; round++) {
+      fixture.getExecutors().forEach(executor -> executor.slowdown = 12);
+      fixture.runLoad(PEAK_RATE, 100);
+    }
+    assertThat(fixture.router.getStatus().backlogMillis()).isGreaterThan(1_000);
+    assertThat(launchMillis.size() - launchCount).isLessThan(launchCount);
+  }
+
+  @Test
   void retiresAWorkerFromAnotherNodeThatItDoesNotNeed() {
     fixture.runLoad(NORMAL_RATE, 5_000);
     fixture.connectExecutor(-7, false);
