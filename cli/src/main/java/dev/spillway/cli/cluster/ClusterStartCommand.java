@@ -36,7 +36,7 @@ public final class ClusterStartCommand implements Callable<Integer> {
   @Option(
       names = "--nodes",
       paramLabel = "N",
-      description = "The number of nodes. Default: 3, or that of the cluster in DIR.")
+      description = "The number of nodes. Default: 3, or the number with which DIR was created.")
   private @Nullable Integer nodeCount;
 
   @Option(

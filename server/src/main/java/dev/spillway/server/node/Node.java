@@ -60,8 +60,13 @@ public final class Node implements AutoCloseable {
   private final PrometheusRegistry registry = new PrometheusRegistry();
   private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
 
-  public Node(NodeConfig config) {
+  /** Never closed: the writer threads may use the directory until the process ends. */
+  private final DataDirectory directory;
+
+  /** Locks the data directory for the life of the process. */
+  public Node(NodeConfig config) throws IOException {
     this.config = config;
+    directory = DataDirectory.lock(config.dataDirectory(), "node " + config.log().nodeId());
   }
 
   /**
@@ -72,8 +77,7 @@ public final class Node implements AutoCloseable {
   public void run() throws IOException, InterruptedException {
     int nodeId = config.log().nodeId();
     StartupScripts scripts = new StartupScripts(config.sqlFiles());
-    DataDirectory directory =
-        addResource(DataDirectory.lock(config.dataDirectory(), "node " + nodeId));
+
     JvmMetrics.builder().register(registry);
     ClassLoader udfs = createUdfLoader();
     ResidentExecutors residents =
@@ -83,7 +87,7 @@ public final class Node implements AutoCloseable {
             config.router().residentCount());
     NettyTransport transport = addResource(createTransport());
     Scheduler mainLoop = transport.getMainLoop();
-    ReplicatedLog log = new ReplicatedLog(config.log(), createLogEnvironment(transport, directory));
+    ReplicatedLog log = new ReplicatedLog(config.log(), createLogEnvironment(transport));
     LogAccess access = new LogAccess(log, mainLoop);
     CatalogService catalogs = new CatalogService(access, udfs);
     LogNodeService service = new LogNodeService(log, mainLoop, access, catalogs);
@@ -156,8 +160,7 @@ public final class Node implements AutoCloseable {
         FatalErrors::halt);
   }
 
-  private LogEnvironment createLogEnvironment(NettyTransport transport, DataDirectory directory)
-      throws IOException {
+  private LogEnvironment createLogEnvironment(NettyTransport transport) throws IOException {
     return new LogEnvironment(
         Clock.SYSTEM,
         transport.getPeerNetwork(),

@@ -42,6 +42,9 @@ final class Connector {
     RESOLVER.execute(
         () -> {
           InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
+          if (loop.isShuttingDown()) {
+            return;
+          }
           ClientHandler handler =
               new ClientHandler(new Handshake.Client(credential, attachment), session);
           Channel channel =
