@@ -1,5 +1,8 @@
 package dev.spillway.benchmarks;
 
+import dev.spillway.engine.vector.ByteArena;
+import java.util.function.Supplier;
+
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -33,11 +36,13 @@ public class JsonBenchmark {
   @Param({"COUNTS", "SHUFFLED"})
   public Scenario scenario;
 
-  private List<byte[]> events;
+  private final ByteArena events = new ByteArena(8 << 20);
+private final int[] offsets = new int[EVENT_COUNT + 1];
 
   @Setup
   public void createInput() {
-    events = Stream.generate(scenario.createEventSource()).limit(EVENT_COUNT).toList();
+    Supplier<byte[]> source = scenario.createEventSource();
+for (int index = 0; index < EVENT_COUNT; index++) { events.append(source.get()); offsets[index + 1] = events.getSize(); }
   }
 
   /** A parser that lives for the whole trial and has agreed with Jackson. */
@@ -48,8 +53,8 @@ public class JsonBenchmark {
 
     @Setup
     public void createParser(JsonBenchmark benchmark) throws IOException {
-      extractor = benchmark.library.createExtractor();
-      long expected = benchmark.extractAll(JsonLibrary.JACKSON.createExtractor());
+      extractor = benchmark.library.createExtractor(benchmark.events);
+      long expected = benchmark.extractAll(JsonLibrary.JACKSON.createExtractor(benchmark.events));
       long actual = benchmark.extractAll(extractor);
       if (actual != expected) {
         throw new IllegalStateException("checksum is " + actual + ", expected " + expected);
@@ -71,13 +76,13 @@ public class JsonBenchmark {
   @Measurement(iterations = 1)
   @Fork(5)
   public long parseCold() throws IOException {
-    return extractAll(library.createExtractor());
+    return extractAll(library.createExtractor(events));
   }
 
   private long extractAll(JsonLibrary.Extractor extractor) throws IOException {
     long checksum = 0;
-    for (byte[] event : events) {
-      checksum += extractor.computeChecksum(event);
+    for (int index = 0; index < EVENT_COUNT; index++) {
+      checksum += extractor.computeChecksum(offsets[index], offsets[index + 1] - offsets[index]);
     }
     return checksum;
   }

@@ -1,5 +1,7 @@
 package dev.spillway.benchmarks;
 
+import org.simdjson.JsonValue;
+
 import com.alibaba.fastjson2.JSONReader;
 import com.alibaba.fastjson2.util.Fnv;
 import com.fasterxml.jackson.core.JsonFactory;
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.simdjson.SimdJsonParser;
 import org.simdjson.annotations.JsonFieldName;
 
-/** The parsers under comparison, each through its streaming or on-demand interface. */
+/** The parsers under comparison, each through its fastest interface. */
 public enum JsonLibrary {
   JACKSON,
   FASTJSON2,
@@ -27,15 +29,16 @@ public enum JsonLibrary {
   /** Reads four members of an event. */
   interface Extractor {
     /** Returns the sum of product_id, seller_id, the cents of amount and event_type's length. */
-    long computeChecksum(byte[] event) throws IOException;
+    long computeChecksum(int offset, int length) throws IOException;
   }
 
-  Extractor createExtractor() {
+  /** Every parser reads from one buffer of consecutive events, as after decompression. */
+ Extractor createExtractor(ByteArena events) {
     return switch (this) {
-      case JACKSON -> new JacksonExtractor();
-      case FASTJSON2 -> new FastjsonExtractor();
-      case SIMDJSON -> new SimdjsonExtractor();
-      case SPILLWAY -> new SpillwayExtractor();
+      case JACKSON -> new JacksonExtractor(events);
+      case FASTJSON2 -> new FastjsonExtractor(events);
+      case SIMDJSON -> new SimdjsonExtractor(events);
+      case SPILLWAY -> new SpillwayExtractor(events);
     };
   }
 
@@ -45,11 +48,14 @@ public enum JsonLibrary {
 
   private static final class JacksonExtractor implements Extractor {
     private final JsonFactory factory = new JsonFactory();
+private final ByteArena events;
+
+JacksonExtractor(ByteArena events) { this.events = events; }
 
     @Override
-    public long computeChecksum(byte[] event) throws IOException {
+    public long computeChecksum(int offset, int length) throws IOException {
       long checksum = 0;
-      try (JsonParser parser = factory.createParser(event)) {
+      try (JsonParser parser = factory.createParser(events.getArray(), offset, length)) {
         parser.nextToken();
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
           boolean isNull = parser.nextToken() == JsonToken.VALUE_NULL;
@@ -72,11 +78,14 @@ public enum JsonLibrary {
     private static final long AMOUNT = Fnv.hashCode64("amount");
 
     private final JSONReader.Context context = new JSONReader.Context();
+private final ByteArena events;
+
+FastjsonExtractor(ByteArena events) { this.events = events; }
 
     @Override
-    public long computeChecksum(byte[] event) {
+    public long computeChecksum(int offset, int length) {
       long checksum = 0;
-      try (JSONReader reader = JSONReader.of(event, context)) {
+      try (JSONReader reader = JSONReader.of(events.getArray(), offset, length, context)) {
         reader.nextIfObjectStart();
         while (!reader.nextIfObjectEnd()) {
           long nameHash = reader.readFieldNameHashCode();
@@ -95,47 +104,52 @@ public enum JsonLibrary {
     }
   }
 
-  /** simdjson-java has no decimal type, so the amount is a double. */
-  public record SimdjsonEvent(
-      @JsonFieldName("event_type") String eventType,
-      @JsonFieldName("product_id") long productId,
-      @JsonFieldName("seller_id") long sellerId,
-      @Nullable Double amount) {}
-
+  /** Uses the tape: the schema-based interface reflects on every call, at about 20 µs per event. */
   private static final class SimdjsonExtractor implements Extractor {
-    private final SimdJsonParser parser = new SimdJsonParser(1 << 16, 128);
+    private final SimdJsonParser parser = new SimdJsonParser(4096, 128);
+    private final byte[] paddedEvent = new byte[4096];
+    private final ByteArena events;
+
+    SimdjsonExtractor(ByteArena events) {
+      this.events = events;
+    }
 
     @Override
-    public long computeChecksum(byte[] event) {
-      SimdjsonEvent fields = parser.parse(event, event.length, SimdjsonEvent.class);
-      long cents = fields.amount() == null ? 0 : Math.round(fields.amount() * 100);
-      return fields.eventType().length() + fields.productId() + fields.sellerId() + cents;
+    public long computeChecksum(int offset, int length) {
+      System.arraycopy(events.getArray(), offset, paddedEvent, 0, length);
+      JsonValue event = parser.parse(paddedEvent, length);
+      JsonValue amount = event.get("amount");
+      return event.get("event_type").asString().length()
+          + event.get("product_id").asLong()
+          + event.get("seller_id").asLong()
+          + (amount.isNull() ? 0 : Math.round(amount.asDouble() * 100));
     }
   }
 
-  /** Pays for a copy into the arena, which in an executor is the output of decompression. */
   private static final class SpillwayExtractor implements Extractor {
-    private final ByteArena arena = new ByteArena(1 << 16);
-    private final JsonDecoder decoder = new JsonDecoder(arena);
-    private final ValueVector eventType = bindColumn("event_type", DataType.STRING);
-    private final ValueVector productId = bindColumn("product_id", DataType.BIGINT);
-    private final ValueVector sellerId = bindColumn("seller_id", DataType.BIGINT);
-    private final ValueVector amount = bindColumn("amount", DataType.decimal(12, 2));
+    private final JsonDecoder decoder;
+    private final ValueVector eventType;
+    private final ValueVector productId;
+    private final ValueVector sellerId;
+    private final ValueVector amount;
 
-    private ValueVector bindColumn(String name, DataType type) {
+    SpillwayExtractor(ByteArena events) {
+      decoder = new JsonDecoder(events);
+      eventType = bindColumn(decoder, "event_type", DataType.STRING);
+      productId = bindColumn(decoder, "product_id", DataType.BIGINT);
+      sellerId = bindColumn(decoder, "seller_id", DataType.BIGINT);
+      amount = bindColumn(decoder, "amount", DataType.decimal(12, 2));
+    }
+
+    private static ValueVector bindColumn(JsonDecoder decoder, String name, DataType type) {
       return decoder.bindColumn(new Column(List.of(name), type), 1);
     }
 
     @Override
-    public long computeChecksum(byte[] event) {
-      arena.setSize(0);
-      arena.append(event);
-      decoder.decode(arena.getSliceFrom(0), 0);
+    public long computeChecksum(int offset, int length) {
+      decoder.decode(ByteArena.createSlice(offset, length), 0);
       long cents = amount.isAbsent(0) ? 0 : amount.values[0];
-      return ByteArena.getLength(eventType.values[0])
-          + productId.values[0]
-          + sellerId.values[0]
-          + cents;
+      return ByteArena.getLength(eventType.values[0]) + productId.values[0] + sellerId.values[0] + cents;
     }
   }
 }

@@ -27,6 +27,10 @@ public final class JsonDecoder {
   private static final int MAX_LEARNED_MEMBERS = 2048;
 
   private static final int MAX_LEARNED_NAME_LENGTH = 64;
+  
+  /** One record in this many updates predictions, which wastes little when they keep failing. */
+  private static final int LEARNING_INTERVAL = 16;
+
   private static final int BYTE_ORDER_MARK = 0xBFBBEF;
 
   private final ByteArena arena;
@@ -36,6 +40,8 @@ public final class JsonDecoder {
   private final Member unknownMember = Member.createAnonymous();
 
   private int learnedMemberCount;
+  private int recordCount;
+  private boolean isLearning;
 
   /** The second result of {@link #parseSeparator}. */
   private Member parsedMember = root;
@@ -71,7 +77,7 @@ public final class JsonDecoder {
     for (String name : path) {
       byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
       MemberTable table = member.getChildren();
-      Member child = table.find(Arrays.copyOf(bytes, bytes.length + Long.BYTES), 0, bytes.length);
+      Member child = table.find(Arrays.copyOf(bytes, bytes.length + Member.NAME_PADDING), 0, bytes.length);
       member = child != null ? child : table.add(bytes, 0, bytes.length);
     }
     return member;
@@ -91,7 +97,8 @@ public final class JsonDecoder {
     if (end == arena.getSize()) {
       arena.appendByte(0);
     }
-    byte byteAfterText = bytes[end];
+    isLearning = recordCount++ % LEARNING_INTERVAL == 0;
+ byte byteAfterText = bytes[end];
     bytes[end] = 0;
     try {
       boolean hasMark = (Bytes.getWord(bytes, start) & 0xFFFFFF) == BYTE_ORDER_MARK;
@@ -128,7 +135,7 @@ public final class JsonDecoder {
           return tokenStart + 1;
         }
         int valueStart = parseSeparator(bytes, tokenStart, table, position == start + 1);
-        if (member != unknownMember) {
+        if (isLearning && member != unknownMember) {
           member.recordSuccessor(parsedMember, bytes, position, valueStart - position);
         }
         member = parsedMember;
@@ -153,17 +160,21 @@ public final class JsonDecoder {
     if (bytes[position] != '"') {
       throw new SyntaxException("expected a member name", position);
     }
-    int nameEnd = JsonScanner.skipPlainText(bytes, position + 1);
-    long name = ByteArena.createSlice(position + 1, nameEnd - position - 1);
-    if (bytes[nameEnd] != '"') {
-      nameEnd = JsonScanner.findStringEnd(bytes, nameEnd);
-      name = JsonScanner.unescape(arena, position + 1, nameEnd);
+    Member member = table.findShortName(bytes, position + 1);
+    int nameEnd;
+    if (member != null) {
+      nameEnd = position + 1 + member.nameLength;
+    } else {
+      nameEnd = JsonScanner.findStringEnd(bytes, position + 1);
+      member = findMember(table, bytes, JsonScanner.unescape(arena, position + 1, nameEnd));
     }
-    parsedMember = findMember(table, bytes, ByteArena.getOffset(name), ByteArena.getLength(name));
+    parsedMember = member;
     return skipToken(bytes, JsonScanner.skipWhitespace(bytes, nameEnd + 1), ':', "expected ':'");
   }
 
-  private Member findMember(MemberTable table, byte[] bytes, int offset, int length) {
+  private Member findMember(MemberTable table, byte[] bytes, long name) {
+    int offset = ByteArena.getOffset(name);
+    int length = ByteArena.getLength(name);
     Member member = table.find(bytes, offset, length);
     if (member != null) {
       return member;

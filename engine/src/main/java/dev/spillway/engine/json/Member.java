@@ -12,12 +12,18 @@ import org.jspecify.annotations.Nullable;
  * bytes replaces tokenizing, validating and looking up the next name. It never affects a result.
  */
 final class Member {
+  static final int NAME_PADDING = 2 * Long.BYTES;
+
   private static final int MAX_SEPARATOR_LENGTH = 4 * Long.BYTES;
 
   /** UTF-8, padded for word reads. */
   final byte[] name;
 
   final int nameLength;
+
+  // See MemberTable. No text yields the initial pair, since a zero byte clears the second word.
+  long shortNameLow;
+  long shortNameHigh = 1;
 
   /** The column's name in messages. */
   String columnName = "";
@@ -45,7 +51,7 @@ final class Member {
   private long mask3;
 
   Member(byte[] source, int offset, int length) {
-    name = new byte[length + Long.BYTES];
+    name = new byte[length + NAME_PADDING];
     nameLength = length;
     System.arraycopy(source, offset, name, 0, length);
   }
