@@ -22,7 +22,10 @@ final class DeadLetterEncoder {
   private final ByteArena payloadBytes = new ByteArena(0);
   private RecordBatchWriter writer = new RecordBatchWriter(0);
   private int blockPartition;
-  private long blockOffset;
+  private long blockOffset = -1;
+
+  /** The members that are the same in every row of the block. */
+  private byte[] blockMembers = new byte[0];
 
   DeadLetterEncoder(String tableName) {
     this.tableName = tableName;
@@ -46,6 +49,7 @@ final class DeadLetterEncoder {
       finishBlock();
       blockPartition = range.partition();
       blockOffset = rangeOffset;
+      blockMembers = encodeBlockMembers(range);
     }
     text.setSize(0);
     appendText("{\"table\":", tableName);
@@ -53,11 +57,7 @@ final class DeadLetterEncoder {
     appendNumber(",\"partition\":", range.partition());
     appendNumber(",\"offset\":", range.baseOffset() + recordIndex);
     appendNumber(",\"record_count\":", recordCount);
-    JsonOutput.appendSyntax(text, ",\"arrival_time\":");
-    JsonOutput.appendTimestamp(text, range.arrivalMillis());
-    JsonOutput.appendSyntax(text, ",\"window_start\":");
-    JsonOutput.appendTimestamp(
-        text, Math.floorDiv(range.arrivalMillis(), WINDOW_MILLIS) * WINDOW_MILLIS);
+    text.append(blockMembers);
     appendText(",\"reason\":", reason);
     appendPayload(payload);
     text.appendByte('}');
@@ -67,6 +67,16 @@ final class DeadLetterEncoder {
   DeadLetterBlocks finish() {
     finishBlock();
     return blocks;
+  }
+
+  private byte[] encodeBlockMembers(BatchRange range) {
+    text.setSize(0);
+    JsonOutput.appendSyntax(text, ",\"arrival_time\":");
+    JsonOutput.appendTimestamp(text, range.arrivalMillis());
+    JsonOutput.appendSyntax(text, ",\"window_start\":");
+    JsonOutput.appendTimestamp(
+        text, Math.floorDiv(range.arrivalMillis(), WINDOW_MILLIS) * WINDOW_MILLIS);
+    return text.toArray();
   }
 
   private void finishBlock() {

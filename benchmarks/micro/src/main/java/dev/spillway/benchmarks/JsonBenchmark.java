@@ -1,12 +1,9 @@
 package dev.spillway.benchmarks;
 
 import dev.spillway.engine.vector.ByteArena;
-import java.util.function.Supplier;
-
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.BenchmarkMode;
 import org.openjdk.jmh.annotations.Fork;
@@ -37,12 +34,15 @@ public class JsonBenchmark {
   public Scenario scenario;
 
   private final ByteArena events = new ByteArena(8 << 20);
-private final int[] offsets = new int[EVENT_COUNT + 1];
+  private final int[] offsets = new int[EVENT_COUNT + 1];
 
   @Setup
   public void createInput() {
     Supplier<byte[]> source = scenario.createEventSource();
-for (int index = 0; index < EVENT_COUNT; index++) { events.append(source.get()); offsets[index + 1] = events.getSize(); }
+    for (int index = 0; index < EVENT_COUNT; index++) {
+      events.append(source.get());
+      offsets[index + 1] = events.getSize();
+    }
   }
 
   /** A parser that lives for the whole trial and has agreed with Jackson. */

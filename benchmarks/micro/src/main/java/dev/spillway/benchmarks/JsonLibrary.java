@@ -1,7 +1,5 @@
 package dev.spillway.benchmarks;
 
-import org.simdjson.JsonValue;
-
 import com.alibaba.fastjson2.JSONReader;
 import com.alibaba.fastjson2.util.Fnv;
 import com.fasterxml.jackson.core.JsonFactory;
@@ -16,8 +14,8 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.simdjson.JsonValue;
 import org.simdjson.SimdJsonParser;
-import org.simdjson.annotations.JsonFieldName;
 
 /** The parsers under comparison, each through its fastest interface. */
 public enum JsonLibrary {
@@ -33,7 +31,7 @@ public enum JsonLibrary {
   }
 
   /** Every parser reads from one buffer of consecutive events, as after decompression. */
- Extractor createExtractor(ByteArena events) {
+  Extractor createExtractor(ByteArena events) {
     return switch (this) {
       case JACKSON -> new JacksonExtractor(events);
       case FASTJSON2 -> new FastjsonExtractor(events);
@@ -48,9 +46,11 @@ public enum JsonLibrary {
 
   private static final class JacksonExtractor implements Extractor {
     private final JsonFactory factory = new JsonFactory();
-private final ByteArena events;
+    private final ByteArena events;
 
-JacksonExtractor(ByteArena events) { this.events = events; }
+    JacksonExtractor(ByteArena events) {
+      this.events = events;
+    }
 
     @Override
     public long computeChecksum(int offset, int length) throws IOException {
@@ -78,9 +78,11 @@ JacksonExtractor(ByteArena events) { this.events = events; }
     private static final long AMOUNT = Fnv.hashCode64("amount");
 
     private final JSONReader.Context context = new JSONReader.Context();
-private final ByteArena events;
+    private final ByteArena events;
 
-FastjsonExtractor(ByteArena events) { this.events = events; }
+    FastjsonExtractor(ByteArena events) {
+      this.events = events;
+    }
 
     @Override
     public long computeChecksum(int offset, int length) {
@@ -149,7 +151,10 @@ FastjsonExtractor(ByteArena events) { this.events = events; }
     public long computeChecksum(int offset, int length) {
       decoder.decode(ByteArena.createSlice(offset, length), 0);
       long cents = amount.isAbsent(0) ? 0 : amount.values[0];
-      return ByteArena.getLength(eventType.values[0]) + productId.values[0] + sellerId.values[0] + cents;
+      return ByteArena.getLength(eventType.values[0])
+          + productId.values[0]
+          + sellerId.values[0]
+          + cents;
     }
   }
 }

@@ -57,6 +57,8 @@ public enum Scenario {
   EVENTS_OF_2_KB,
   /** A new member order in every event. */
   SHUFFLED,
+  /** A new member order in every batch, as if each producer had its own. */
+  REORDERED,
   /** One indented member per line. */
   INDENTED,
   /** Every user agent has escapes and non-ASCII text. */
@@ -68,6 +70,7 @@ public enum Scenario {
   private static final String NESTED_ALIASES =
       "event_type AS envelope.body.event_type, product_id AS envelope.body.product_id,"
           + " seller_id AS envelope.body.seller_id, amount AS envelope.body.amount,";
+  private static final int BATCH_SIZE = 200;
   private static final int FIRST_BURST_EVENT = 4_000_000;
 
   TablePlan createPlan() {
@@ -146,22 +149,24 @@ public enum Scenario {
     RateProfile rates = RateProfile.burst(200_000, 3_000_000, 0, 60, 0);
     var generator = new EventGenerator(LoadSpec.of(Workload.COUNTS, 1, rates).withEvents(settings));
     var encoder = new EventEncoder(settings, EPOCH_MILLIS);
-    var random = new SplittableRandom(1);
+
     var nextIndex = new AtomicLong(FIRST_BURST_EVENT);
     return () -> {
-      byte[] event = encoder.encodeEvent(generator.generateEvent(nextIndex.getAndIncrement()));
-      return rewriteEvent(new String(event, UTF_8), random).getBytes(UTF_8);
+      long index = nextIndex.getAndIncrement();
+      byte[] event = encoder.encodeEvent(generator.generateEvent(index));
+      return rewriteEvent(new String(event, UTF_8), index).getBytes(UTF_8);
     };
   }
 
-  private String rewriteEvent(String event, SplittableRandom random) {
+  private String rewriteEvent(String event, long index) {
     return switch (this) {
       case NESTED ->
           "{\"envelope\":{\"hops\":[{\"id\":1,\"ok\":true},{\"id\":2}],\"body\":" + event + "}}";
-      case SHUFFLED -> {
+      case SHUFFLED, REORDERED -> {
         List<String> members =
             Arrays.asList(event.substring(2, event.length() - 1).split(",\"", -1));
-        Collections.shuffle(members, random);
+        Collections.shuffle(
+            members, new SplittableRandom(this == SHUFFLED ? index : index / BATCH_SIZE));
         yield "{\"" + String.join(",\"", members) + "}";
       }
       case INDENTED ->
@@ -178,7 +183,7 @@ public enum Scenario {
 
   /** Encodes events with the Kafka client, and groups the batches into tasks. */
   List<List<BatchRange>> createTasks(int eventCount, int eventsPerTask) {
-    int batchSize = this == BATCHES_OF_10 ? 10 : 200;
+    int batchSize = this == BATCHES_OF_10 ? 10 : BATCH_SIZE;
     Supplier<byte[]> events = createEventSource();
     List<List<BatchRange>> tasks = new ArrayList<>();
     for (int offset = 0; offset < eventCount; offset += batchSize) {

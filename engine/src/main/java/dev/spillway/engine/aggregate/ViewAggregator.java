@@ -2,17 +2,22 @@ package dev.spillway.engine.aggregate;
 
 import dev.spillway.engine.expression.Evaluator;
 import dev.spillway.engine.expression.ExpressionCompiler;
+import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.vector.RowFailures;
 import dev.spillway.engine.vector.Selection;
 import dev.spillway.engine.vector.ValueVector;
+import org.jspecify.annotations.Nullable;
 
 /** The part of a view before the cut: filter, keys, aggregate arguments and partial aggregation. */
 public final class ViewAggregator {
-  private final Evaluator filter;
+  private final @Nullable Evaluator filter;
   private final Evaluator[] keys;
   private final ValueVector[] keyVectors;
-  private final Evaluator[] aggregateFilters;
+
+  /** Null for an aggregate without FILTER, whose rows are {@link #passingRows} itself. */
+  private final @Nullable Evaluator[] aggregateFilters;
+
   private final Evaluator[] aggregateArguments;
   private final Selection[] aggregateRows;
   private final Selection passingRows;
@@ -20,7 +25,8 @@ public final class ViewAggregator {
   private final int[] groupByRow;
 
   public ViewAggregator(ViewDefinition view, ExpressionCompiler compiler, int capacity) {
-    filter = compiler.compile(view.filter());
+    filter = compileFilter(view.filter(), compiler);
+    passingRows = new Selection(capacity);
     keys = compiler.compileAll(view.groupKeys());
     keyVectors = new ValueVector[keys.length];
     int aggregateCount = view.aggregates().size();
@@ -28,11 +34,11 @@ public final class ViewAggregator {
     aggregateArguments = new Evaluator[aggregateCount];
     aggregateRows = new Selection[aggregateCount];
     for (int index = 0; index < aggregateCount; index++) {
-      aggregateFilters[index] = compiler.compile(view.aggregates().get(index).filter());
+      aggregateFilters[index] = compileFilter(view.aggregates().get(index).filter(), compiler);
       aggregateArguments[index] = compiler.compile(view.aggregates().get(index).argument());
-      aggregateRows[index] = new Selection(capacity);
+      aggregateRows[index] =
+          aggregateFilters[index] == null ? passingRows : new Selection(capacity);
     }
-    passingRows = new Selection(capacity);
     failures = new RowFailures(capacity);
     groupByRow = new int[capacity];
   }
@@ -44,13 +50,19 @@ public final class ViewAggregator {
    */
   public RowFailures aggregate(Selection rows, GroupTable table) {
     failures.clear();
-    passingRows.selectTrue(rows, evaluate(filter, rows, "WHERE"));
+    if (filter == null) {
+      passingRows.copyFrom(rows);
+    } else {
+      passingRows.selectTrue(rows, evaluate(filter, rows, "WHERE"));
+    }
     for (int index = 0; index < keys.length; index++) {
       keyVectors[index] = evaluate(keys[index], passingRows, "GROUP BY");
     }
     for (int index = 0; index < aggregateRows.length; index++) {
-      ValueVector condition = evaluate(aggregateFilters[index], passingRows, "FILTER");
-      aggregateRows[index].selectTrue(passingRows, condition);
+      Evaluator condition = aggregateFilters[index];
+      if (condition != null) {
+        aggregateRows[index].selectTrue(passingRows, evaluate(condition, passingRows, "FILTER"));
+      }
       evaluate(aggregateArguments[index], aggregateRows[index], "aggregate argument");
     }
     failures.removeFailedRows(passingRows);
@@ -61,6 +73,14 @@ public final class ViewAggregator {
           index, aggregateArguments[index].getResult(), aggregateRows[index], groupByRow);
     }
     return failures;
+  }
+
+  private static @Nullable Evaluator compileFilter(Expression filter, ExpressionCompiler compiler) {
+    boolean isAlwaysTrue =
+        filter instanceof Expression.Literal literal
+            && literal.value() instanceof Boolean value
+            && value;
+    return isAlwaysTrue ? null : compiler.compile(filter);
   }
 
   private ValueVector evaluate(Evaluator evaluator, Selection selection, String clause) {

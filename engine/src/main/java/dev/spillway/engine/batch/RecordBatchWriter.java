@@ -9,7 +9,7 @@ import java.util.Arrays;
 /** Packs record values into consecutive zstd Kafka record batches, with offsets from 0. */
 public final class RecordBatchWriter {
   /** A batch ends with the record that takes it past this uncompressed size. */
-  private static final int TARGET_BATCH_BYTES = 512 << 10;
+  private static final int TARGET_BATCH_BYTES = 128 << 10;
 
   private static final int MAX_RECORD_OVERHEAD = 20;
   private static final int COMPRESSION_LEVEL = 1;

@@ -122,8 +122,7 @@ public final class ExpressionCompiler {
           NumericFunctions.bindRounding(function, arguments, result);
       case POWER, SQRT, EXP, LN, LOG10 ->
           NumericFunctions.bindDouble(function, first, arguments[arguments.length - 1], result);
-      case REGEXP, REGEXP_EXTRACT, REGEXP_REPLACE ->
-          RegexFunctions.bind(function, arguments, result);
+      case REGEXP, REGEXP_EXTRACT, REGEXP_REPLACE -> RegexFunctions.bind(call, arguments, result);
       default -> StringFunctions.bind(function, arguments, result);
     };
   }

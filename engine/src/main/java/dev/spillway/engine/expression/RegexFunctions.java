@@ -2,6 +2,7 @@ package dev.spillway.engine.expression;
 
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
+import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.vector.DataException;
 import dev.spillway.engine.vector.ValueVector;
@@ -11,7 +12,14 @@ import org.jspecify.annotations.Nullable;
 final class RegexFunctions {
   private RegexFunctions() {}
 
-  static RowFunction bind(ScalarFunction function, ValueVector[] arguments, ValueVector result) {
+  static RowFunction bind(Expression.Call call, ValueVector[] arguments, ValueVector result) {
+    RowFunction function = bindMatcher(call.function(), arguments, result);
+    boolean hasOneVariable = call.arguments().getLast() instanceof Expression.Literal;
+    return hasOneVariable ? new MemoizedFunction(function, arguments[0], result) : function;
+  }
+
+  private static RowFunction bindMatcher(
+      ScalarFunction function, ValueVector[] arguments, ValueVector result) {
     ValueVector input = arguments[0];
     Matcher matcher = Pattern.compile(arguments[1].getString(0)).matcher("");
     return switch (function) {

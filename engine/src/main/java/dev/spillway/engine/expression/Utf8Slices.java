@@ -24,7 +24,7 @@ final class Utf8Slices {
   }
 
   void append(long slice) {
-    arena.append(arena.getArray(), getOffset(slice), getLength(slice));
+    arena.append(arena, slice);
   }
 
   int countCodePoints(long slice) {

@@ -27,7 +27,7 @@ public final class JsonDecoder {
   private static final int MAX_LEARNED_MEMBERS = 2048;
 
   private static final int MAX_LEARNED_NAME_LENGTH = 64;
-  
+
   /** One record in this many updates predictions, which wastes little when they keep failing. */
   private static final int LEARNING_INTERVAL = 16;
 
@@ -77,7 +77,8 @@ public final class JsonDecoder {
     for (String name : path) {
       byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
       MemberTable table = member.getChildren();
-      Member child = table.find(Arrays.copyOf(bytes, bytes.length + Member.NAME_PADDING), 0, bytes.length);
+      Member child =
+          table.find(Arrays.copyOf(bytes, bytes.length + Member.NAME_PADDING), 0, bytes.length);
       member = child != null ? child : table.add(bytes, 0, bytes.length);
     }
     return member;
@@ -98,7 +99,7 @@ public final class JsonDecoder {
       arena.appendByte(0);
     }
     isLearning = recordCount++ % LEARNING_INTERVAL == 0;
- byte byteAfterText = bytes[end];
+    byte byteAfterText = bytes[end];
     bytes[end] = 0;
     try {
       boolean hasMark = (Bytes.getWord(bytes, start) & 0xFFFFFF) == BYTE_ORDER_MARK;

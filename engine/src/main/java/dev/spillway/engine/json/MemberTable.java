@@ -42,7 +42,8 @@ final class MemberTable {
     for (int slot = computeHash(bytes, offset, length) & mask; ; slot = (slot + 1) & mask) {
       Member member = slots[slot];
       if (member == null
-          || (member.nameLength == length && Bytes.isEqual(member.name, 0, bytes, offset, length))) {
+          || (member.nameLength == length
+              && Bytes.isEqual(member.name, 0, bytes, offset, length))) {
         return member;
       }
     }

@@ -10,7 +10,7 @@ import java.math.BigDecimal;
 
 /** Converts JSON numbers to column values. No exact type passes through a double. */
 final class NumberDecoder {
-  private static final int MAX_EXACT_DOUBLE_DIGITS = 15;
+  private static final int SIGNIFICAND_BITS = 53;
 
   private NumberDecoder() {}
 
@@ -24,9 +24,8 @@ final class NumberDecoder {
     int scale = Math.max(fractionEnd - integerEnd - 1, 0);
     int digitCount = integerEnd - integerStart + scale;
     TypeKind kind = vector.type.kind();
-    int maxDigitCount =
-        kind == TypeKind.DOUBLE ? MAX_EXACT_DOUBLE_DIGITS : Decimals.MAX_LONG_DIGITS + 1;
-    if (end != fractionEnd || digitCount > maxDigitCount || scale > Decimals.MAX_LONG_DIGITS) {
+
+    if (end != fractionEnd || digitCount > Decimals.MAX_LONG_DIGITS + 1) {
       decodeText(start, end, vector, row);
       return end;
     }
@@ -34,12 +33,13 @@ final class NumberDecoder {
     if (scale > 0) {
       magnitude = appendDigits(magnitude, bytes, integerEnd + 1, fractionEnd);
     }
-    if (kind == TypeKind.DOUBLE) {
-      // Both operands are exact doubles, so the quotient is correctly rounded.
-      double value = (double) magnitude / (double) Decimals.getPowerOfTen(scale);
-      vector.setDouble(row, isNegative ? -value : value);
-    } else if (magnitude < 0 || (scale > 0 && kind != TypeKind.DECIMAL)) {
+    if (magnitude < 0) {
       // 19 digits fit in 64 unsigned bits, so a negative magnitude is the only sign of overflow.
+      decodeText(start, end, vector, row);
+    } else if (kind == TypeKind.DOUBLE) {
+      double value = convertToDouble(magnitude, scale);
+      vector.setDouble(row, isNegative ? -value : value);
+    } else if (scale > 0 && kind != TypeKind.DECIMAL) {
       decodeText(start, end, vector, row);
     } else if (kind == TypeKind.DECIMAL) {
       vector.setDecimal(row, isNegative ? -magnitude : magnitude, scale);
@@ -47,6 +47,29 @@ final class NumberDecoder {
       vector.setLong(row, isNegative ? -magnitude : magnitude);
     }
     return end;
+  }
+
+  /**
+   * Returns the double nearest to {@code magnitude} divided by 10 to the power of {@code scale}.
+   */
+  private static double convertToDouble(long magnitude, int scale) {
+    if (magnitude < 1L << SIGNIFICAND_BITS) {
+      // Both operands are exact doubles, so the quotient is correctly rounded.
+      return (double) magnitude / (double) Decimals.getPowerOfTen(scale);
+    }
+    // Long division by the power of 5, to two bits more than a double has. The lowest bit then
+    // records any remainder, so that the conversion rounds as the exact quotient would.
+    long divisor = Decimals.getPowerOfTen(scale) >> scale;
+    long quotient = magnitude / divisor;
+    long remainder = magnitude % divisor;
+    int exponent = -scale;
+    while (quotient < 1L << (SIGNIFICAND_BITS + 1)) {
+      int shift = Long.numberOfLeadingZeros(quotient | divisor) - 1;
+      quotient = (quotient << shift) + (remainder << shift) / divisor;
+      remainder = (remainder << shift) % divisor;
+      exponent -= shift;
+    }
+    return Math.scalb((double) (quotient | Long.signum(remainder)), exponent);
   }
 
   private static long appendDigits(long prefix, byte[] bytes, int start, int end) {

@@ -80,6 +80,13 @@ public final class ByteArena {
     size += length;
   }
 
+  /** Appends a slice of {@code source}, which may be this arena, and returns the copy's slice. */
+  public long append(ByteArena source, long slice) {
+    int offset = size;
+    append(source.array, getOffset(slice), getLength(slice));
+    return getSliceFrom(offset);
+  }
+
   /** Appends the remaining bytes of {@code source}, whose position does not change. */
   public void append(ByteBuffer source) {
     source.get(source.position(), reserve(source.remaining()), size, source.remaining());
