@@ -29,7 +29,7 @@ record ClusterLayout(
   static final String HOST = "127.0.0.1";
   static final String NODE_PREFIX = "node-";
 
-  private static final long MIN_HEAP_MEBIBYTES = 384;
+  private static final long MIN_HEAP_MEBIBYTES = 768;
   private static final long MAX_HEAP_MEBIBYTES = 4096;
 
   private static final List<Setting<?>> MANAGED_SETTINGS =
