@@ -1,0 +1,55 @@
+# The Kafka endpoint: making stock clients retry safely and move promptly
+
+## Problem
+
+Any node can store any batch, and the sequencer deduplicates. Stock clients assume one leader per
+partition, refresh their metadata every five minutes, and differ in what they do after an error. The
+endpoint must get exact counts and a quick failover out of them, without opening a batch.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| How does a producer return to a node that rejoined? | `NOT_LEADER_OR_FOLLOWER` with a leader hint, once the membership is 2 s old | Accepting everywhere leaves the node idle for five minutes. Redirecting at once lets two nodes with different views redirect to each other |
+| What does a node without the sequencer answer? | `REQUEST_TIMED_OUT`, then it disconnects, and it refuses Metadata | The code alone prompts no metadata refresh in the Java client. `NOT_LEADER_OR_FOLLOWER` does, but suggests that the batch was not stored |
+| Which clients get zstd results? | Those that sent ApiVersions 3 or later on the connection, and Fetch 10 or later | The Fetch version alone: kafkajs sends 11, as librdkafka 2.0 does. kafkajs also fetches on a second connection that sends no ApiVersions at all |
+| What does the digest cover? | CRC-32C of the stored records, length, count and, for the same clients as above, the create times | kafkajs stamps a retry with a new time. Hashing decoded values would open the batch. Without times, equal batches would look like renumbered ones |
+| Is an offset past the end out of range? | Only after a read barrier through the sequencer | Answering at once resets a consumer that came from a node a few milliseconds ahead. Never answering hangs a consumer with a wrong offset |
+| Where does group state live? | The last stable generation is in the replicated key-value store | In memory only, a failover rejects the members' commits, and they repeat rows |
+| Which SCRAM server? | Ours, on the library's message and key classes | The library's compares the final nonce for equality; older librdkafka prefixes it with the client nonce again |
+
+The rejected options were ruled out by reasoning from the protocol and the clients' code, not by running them.
+
+## Cost of a Produce request
+
+One event loop, 250 loopback connections, 12,500 requests/s with one 5 KB batch each, which is one
+node's share of the full burst. A stand-in for the log completed the appends every 4 ms. The figures
+are the event loop's CPU time per request, system calls included, on two pinned cores of a shared
+machine: two runs of two 3 s samples, alternating.
+
+| Netty allocator | Heap | CPU per request |
+|---|---|---|
+| Adaptive (the default) | 512 MiB | 27.2 to 30.6 µs |
+| Adaptive | 2 GiB | 26.1 to 27.3 µs |
+| Pooled (chosen) | 512 MiB | 26.0 to 26.7 µs |
+
+With the small heap, a profile showed the adaptive allocator creating and zeroing a new 64 KiB buffer
+for every read. About two thirds of the remaining time is the kernel: one read and one write per
+request. In an earlier run a 200-byte batch cost about the same as a 5 KB one (32 against 33 µs), so
+the one copy and the two CRC passes were left alone. Fewer, larger requests are what lowers the cost.
+
+## Wrong guesses and failures
+
+- We expected librdkafka to regroup records when it renumbers them, which would defeat the digest.
+  With 2.0.2 and a steady stream of new records behind the stored batches, every event counted once.
+- The first kafkajs example never left a paused node: a request timeout does not refresh its
+  metadata. A short `metadataMaxAge` was not enough either, because kafkajs asks only connected nodes,
+  and the paused node was its only one. No server behavior can help there. The failover test
+  therefore pauses a node at kafkajs's fourth batch, not its first, and the docs state the limit.
+- The first memory limit stopped reading every socket, so saturating producers could delay a Fetch.
+  One small request per connection is now exempt.
+
+## Open
+
+The leader of a view's partition is not always the node that merged it, so a fetch can need one chunk
+read from a peer (stage `fetch` of `spillway_stage_seconds`). Aligning the two is unmeasured.
