@@ -128,13 +128,24 @@ public final class Cluster {
     return new LogConfig(
         machine.getNodeId(),
         new NodeAddresses(address, address, address),
-        seeds,
+        seeds.containsKey(machine.getNodeId()) ? seeds : listJoinAddresses(machine),
         new ClusterSettings(scenario.keyGroupCount(), PARTITION_COUNT, retentionMillis, 1L << 30),
         LogConfig.Timing.DEFAULT,
         RESERVED_DISK_BYTES,
         scenario.segmentBytes(),
         scenario.snapshotInterval(),
         false);
+  }
+
+  /** An operator gives an added node the addresses of the nodes that are in the cluster now. */
+  private Map<Integer, Address> listJoinAddresses(Machine added) {
+    Map<Integer, Address> addresses = new TreeMap<>(seeds);
+    for (Machine machine : machines) {
+      if (machine.getNodeId() < added.getNodeId()) {
+        addresses.put(machine.getNodeId(), getAddress(machine.getNodeId()));
+      }
+    }
+    return addresses;
   }
 
   private static Address getAddress(int nodeId) {

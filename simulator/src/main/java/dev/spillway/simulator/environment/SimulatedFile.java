@@ -56,8 +56,9 @@ final class SimulatedFile {
         position += length;
       }
     }
-    unsyncedRanges.clear();
     cached = durable.copy();
+    // What has survived is reported by the next sync.
+    unsyncedRanges.removeIf(range -> range.position + range.length > cached.size);
   }
 
   void flipBit(RandomGenerator random) {

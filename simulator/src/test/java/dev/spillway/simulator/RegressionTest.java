@@ -1,0 +1,32 @@
+package dev.spillway.simulator;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Seeds that once failed; journal/simulator.md explains each. A seed fixes the scenario, but its
+ * schedule changes with the code, so defects that a script can reach are also in {@code
+ * LogRecoveryTest}.
+ */
+class RegressionTest {
+  @ParameterizedTest(name = "{1}")
+  @CsvSource({
+    "0, a founder with an empty disk elected itself",
+    "11, MicroRaft read entries that an earlier snapshot had dropped",
+    "74, the same from MicroRaft's backoff timer",
+    "189, a restart waited for a seed that had left",
+    "416, a removed node asked for a new incarnation",
+    "430, a restarted voter did not learn an added voter's address",
+    "481, a restarted node knew only seeds that had left",
+    "577, a leader that only a learner answered did not step down",
+    "582, the same after a power loss",
+    "739, a new learner answered a null leader",
+    "3663, a delayed registration brought back a removed node",
+    "4990, the same after a power loss",
+  })
+  void seedPasses(long seed, String defect) {
+    assertThatCode(() -> Simulation.runSeed(seed)).as(defect).doesNotThrowAnyException();
+  }
+}
