@@ -201,6 +201,32 @@ class AggregationTest {
   }
 
   @Test
+  void cachedRegularExpressionResultsSurviveCollisionsAndEviction() {
+    Expression digits =
+        createCall(
+            DataType.STRING,
+            ScalarFunction.REGEXP_EXTRACT,
+            NAME,
+            createLiteral("^([0-9]*[1-9])-"),
+            createLiteral(1));
+    SplittableRandom random = new SplittableRandom(6);
+    List<String> events = new ArrayList<>();
+    Map<String, Integer> expectedCounts = new TreeMap<>();
+    for (int index = 0; index < 40_000; index++) {
+      int number = random.nextInt(index % 2 == 0 ? 50 : 50_000);
+      events.add("{'name':'" + number + "-" + "x".repeat(300 + number % 250) + "'}");
+      expectedCounts.merge(number % 10 == 0 ? "null" : "'" + number + "'", 1, Integer::sum);
+    }
+
+    Pipeline pipeline =
+        new Pipeline(
+            createPlan(new ViewBuilder(List.of(digits), COUNT_ALL)), events.toArray(String[]::new));
+
+    assertThat(pipeline.getRows(1).stream().sorted().toList())
+        .isEqualTo(formatRows("{'k0':%s,'a0':%d}", expectedCounts));
+  }
+
+  @Test
   void syntheticInputIsValidAndSatisfiesFilters() {
     Expression isPurchase =
         createCall(DataType.BOOLEAN, ScalarFunction.EQUAL, NAME, createLiteral("purchase"));

@@ -21,16 +21,16 @@ import org.openjdk.jmh.annotations.Warmup;
 @State(Scope.Thread)
 @BenchmarkMode(Mode.AverageTime)
 @OutputTimeUnit(TimeUnit.NANOSECONDS)
-@Warmup(iterations = 3, time = 1)
-@Measurement(iterations = 3, time = 1)
-@Fork(1)
+@Warmup(iterations = 2, time = 1)
+@Measurement(iterations = 20, time = 50, timeUnit = TimeUnit.MILLISECONDS)
+@Fork(3)
 @SuppressWarnings("NullAway.Init") // JMH sets the parameters and calls the setup.
 public class JsonBenchmark {
   private static final int EVENT_COUNT = 10_000;
 
   @Param public JsonLibrary library;
 
-  @Param({"COUNTS", "SHUFFLED"})
+  @Param({"COUNTS", "REORDERED", "SHUFFLED"})
   public Scenario scenario;
 
   private final ByteArena events = new ByteArena(8 << 20);

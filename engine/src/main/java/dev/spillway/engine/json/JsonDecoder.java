@@ -21,7 +21,7 @@ import java.util.List;
  * names are matched.
  */
 public final class JsonDecoder {
-  public static final int MAX_DEPTH = 128;
+  static final int MAX_DEPTH = 128;
 
   /** Unbound names are remembered to predict their neighbors; these two limits bound the memory. */
   private static final int MAX_LEARNED_MEMBERS = 2048;

@@ -16,6 +16,21 @@ final class NumberDecoder {
 
   /** Stores the number at {@code start} in a numeric vector and returns the position after it. */
   static int decode(byte[] bytes, int start, ValueVector vector, int row) {
+    long word = Bytes.getWord(bytes, start);
+    int count = JsonScanner.countDigits(word);
+    byte next = bytes[start + count];
+    TypeKind kind = vector.type.kind();
+    // The most common case: an integer from 1 to 99,999,999, which is in range for both types.
+    if ((kind == TypeKind.BIGINT || kind == TypeKind.INT)
+        && bytes[start] > '0'
+        && (next == ',' || next == '}')) {
+      vector.setRaw(row, parseDigits(word, count));
+      return start + count;
+    }
+    return decodeAnyNumber(bytes, start, vector, row);
+  }
+
+  private static int decodeAnyNumber(byte[] bytes, int start, ValueVector vector, int row) {
     boolean isNegative = bytes[start] == '-';
     int integerStart = isNegative ? start + 1 : start;
     int integerEnd = JsonScanner.skipInteger(bytes, integerStart);

@@ -28,6 +28,10 @@ class JsonDecoderTest {
           "long_member_name_2",
           "a name that is longer than a separator",
           "\\u0069",
+          "\\ude00",
+          "fifteen_letters",
+          "sixteen__letters",
+          "8letters",
           "\\u00e9");
   private static final List<String> STRING_PARTS =
       List.of(
@@ -122,6 +126,22 @@ class JsonDecoderTest {
           "{\"k%d\":{\"n%d\":1,\"i\":\"x\"},\"i\":%d,\"row\":{\"r%d\":[],\"i\":7}}"
               .formatted(index, index, index, index);
       assertThat(target.checkRecord(text.getBytes(UTF_8))).isTrue();
+    }
+  }
+
+  @Test
+  void roundsLongDoublesAsTheJdkDoes() {
+    for (int round = 0; round < 50_000; round++) {
+      // An odd multiple of 2^-2 with 54 significant bits is halfway between two doubles.
+      long halfway = ((1L << 53 | random.nextLong(1L << 53) | 1) * 25) + random.nextInt(-1, 2);
+      BigDecimal number =
+          round % 2 == 0
+              ? BigDecimal.valueOf(halfway, 2)
+              : BigDecimal.valueOf(random.nextLong(), random.nextInt(19));
+      String text = number.toPlainString();
+      assertThat(decodeValue("{\"v\":" + text + "}", DataType.DOUBLE).getDouble(0))
+          .as(text)
+          .isEqualTo(Double.parseDouble(text));
     }
   }
 

@@ -22,6 +22,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -51,6 +53,12 @@ public final class JsonFuzzTarget {
                   .maxNumberLength(Integer.MAX_VALUE)
                   .build())
           .build();
+
+  /** Matches each escape sequence in turn; group 1 is an unpaired surrogate. */
+  private static final Pattern ESCAPE =
+      Pattern.compile(
+          "\\\\u[dD][89abAB]\\p{XDigit}{2}\\\\u[dD][c-fC-F]\\p{XDigit}{2}"
+              + "|(\\\\u[dD][89a-fA-F]\\p{XDigit}{2})|\\\\.");
 
   private final ByteArena arena = new ByteArena(16);
   private final JsonDecoder decoder = new JsonDecoder(arena);
@@ -111,7 +119,7 @@ public final class JsonFuzzTarget {
   private static Optional<Map<List<String>, Object>> parseWithJackson(byte[] bytes) {
     Map<List<String>, Object> values = new HashMap<>();
     try {
-      String text = UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+      String text = replaceUnpairedSurrogates(UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)));
       try (JsonParser parser = JACKSON.createParser(text.replaceFirst("^\uFEFF", ""))) {
         require(parser.nextToken() == JsonToken.START_OBJECT);
         readObject(parser, List.of(), values);
@@ -121,6 +129,15 @@ public final class JsonFuzzTarget {
     } catch (IOException | ArithmeticException | NumberFormatException e) {
       return Optional.empty();
     }
+  }
+
+  /** The grammar allows them, and the decoder reads U+FFFD. Jackson refuses them in names. */
+  private static String replaceUnpairedSurrogates(CharSequence text) {
+    return ESCAPE
+        .matcher(text)
+        .replaceAll(
+            match ->
+                match.group(1) != null ? "\\\\ufffd" : Matcher.quoteReplacement(match.group()));
   }
 
   private static void readObject(
@@ -151,7 +168,7 @@ public final class JsonFuzzTarget {
       case BOOLEAN -> parser.getBooleanValue();
       case STRING -> {
         require(token == JsonToken.VALUE_STRING);
-        yield parser.getText().replaceAll("\\p{Cs}", "\uFFFD");
+        yield parser.getText();
       }
       case DOUBLE -> {
         require(token.isNumeric());
