@@ -92,8 +92,9 @@ class WorkerProcessTest {
     Peer worker = startReadyWorker();
     sendTask(worker, 1, true, "sleep");
     worker.receiveWorkerMessage();
-    String pause = "sleep 0.3; kill -STOP %d; sleep 2; kill -CONT %d";
-    new ProcessBuilder("sh", "-c", pause.formatted(process.pid(), process.pid())).start().waitFor();
+    String pause =
+        "sleep 0.3; kill -STOP %d; sleep 2; kill -CONT %d".formatted(process.pid(), process.pid());
+    new ProcessBuilder("sh", "-c", pause).start().waitFor();
     assertThat(worker.receiveWorkerMessage()).isInstanceOf(TaskCompleted.class);
   }
 

@@ -84,9 +84,10 @@ public final class Launcher implements AutoCloseable {
     }
     Set<Address> nodes = new HashSet<>(config.nodes());
     linksByNode.values().forEach(link -> nodes.addAll(link.getLiveNodes()));
-    for (Address node : List.copyOf(linksByNode.keySet())) {
-      if (!nodes.remove(node)) {
-        linksByNode.remove(node).close();
+    for (Map.Entry<Address, NodeLink> entry : Map.copyOf(linksByNode).entrySet()) {
+      if (!nodes.remove(entry.getKey())) {
+        linksByNode.remove(entry.getKey());
+        entry.getValue().close();
       }
     }
     for (Address node : nodes) {
