@@ -151,7 +151,7 @@ final class RaftReplica implements StateMachine, Transport {
    * interval before each snapshot, and fails on those entries if the previous one dropped them.
    */
   void takeSnapshotIfSafe() {
-    long minDistance = snapshotInterval / 10 + SNAPSHOT_MARGIN;
+    long minDistance = snapshotInterval / 10L + SNAPSHOT_MARGIN;
     long index = image.getLastPosition().index();
     if (index - image.getSnapshotIndex() > minDistance
         && index % snapshotInterval > SNAPSHOT_MARGIN

@@ -187,8 +187,8 @@ public final class FaultInjector {
     if (fault == Fault.FLIP_BITS) {
       random.ints(random.nextInt(1, 20)).forEach(_ -> machine.getDisk().flipBit());
     } else {
-      boolean isOld = fault == Fault.OLD_DISK && backup != null;
-      machine.replaceDisk(isOld ? backup : new SimulatedDisk(random));
+      machine.replaceDisk(
+          fault == Fault.OLD_DISK && backup != null ? backup : new SimulatedDisk(random));
     }
   }
 

@@ -123,4 +123,25 @@ class LogRecoveryTest {
     assertThat(cluster.getAnyLog().getVoterIds())
         .containsExactlyInAnyOrderElementsOf(cluster.logs.keySet());
   }
+
+  @Test
+  void resumesFromPowerLossAfterEverySeedHasLeft() {
+    LogCluster cluster = new LogCluster(2, 7);
+    cluster.start(2);
+    cluster.start(3);
+    cluster.waitUntilReady();
+    for (int seedId = 0; seedId < 2; seedId++) {
+      assertThat(cluster.await(cluster.logs.get(3).submit(new Command.Drain(seedId)))).isTrue();
+      cluster.await(cluster.logs.get(seedId).getRemoval());
+      cluster.cutPower(seedId);
+    }
+    cluster.append(10);
+
+    cluster.cutAllPower();
+    cluster.start(2);
+    cluster.start(3);
+
+    cluster.append(1);
+    cluster.assertNothingLost();
+  }
 }
