@@ -9,6 +9,11 @@
   </parent>
   <artifactId>curio-udf</artifactId>
 
+  <properties>
+    <!-- The model stands for a customer's code and is kept as delivered. -->
+    <errorprone.options>-Xplugin:ErrorProne -Xep:OperatorPrecedence:OFF</errorprone.options>
+  </properties>
+
   <build>
     <finalName>curio-udf</finalName>
   </build>

@@ -32,6 +32,9 @@ record ClusterLayout(
   private static final long MIN_HEAP_MEBIBYTES = 768;
   private static final long MAX_HEAP_MEBIBYTES = 4096;
 
+  /** With less, compiling starves the resident executor; see journal/node-jvm-options.md. */
+  private static final double MIN_CORES_FOR_C2 = 2;
+
   private static final List<Setting<?>> MANAGED_SETTINGS =
       List.of(
           Settings.CLUSTER_SEEDS,
@@ -96,6 +99,7 @@ record ClusterLayout(
     return "-Xmx"
         + heapMebibytes
         + "m -XX:ActiveProcessorCount="
-        + Math.max(2, Math.round(getCoresPerNode()));
+        + Math.max(2, Math.round(getCoresPerNode()))
+        + (getCoresPerNode() < MIN_CORES_FOR_C2 ? " -XX:TieredStopAtLevel=1" : "");
   }
 }

@@ -1,0 +1,31 @@
+# Compiler and collector of a node that has one core
+
+Three nodes pinned to three cores were seconds late on a load that should be easy: `counts`, 3,000 to
+45,000 events/s for 14 s, six producers, reshaping off, starting 3 s after `ready`. The first guess was
+the collector, since G1 paused for up to 125 ms. Changing it did not help. CPU time by thread showed the
+cause: the compiler threads had used 9 of a node's 21 CPU-seconds since its start, while the resident
+executor, at a lower priority, waited for the core.
+
+The machine was a shared AMD EPYC with other work on the same cores (load average 25 to 50 on 32), so the
+delays compare options and say nothing about the product. Every run was exact. One entry per run:
+
+| Options | Nodes' CPU-seconds during the load | p99 delay, ms | Longest safepoint, ms |
+|---|---|---|---|
+| G1 | 33.9, 35.9, 35.4, 33.3, 35.7 | 1,144, 2,886, 2,071, 1,534, 2,826 | 125, 76, 80, 78, 72 |
+| ZGC | 35.2, 34.4, 35.9 | 2,337, 2,163, 4,338 | 11, 17, 15 |
+| G1, C2 only for the engine and cryptography | 30.1 | 258 | 93 |
+| G1, C1 only | 23.3, 25.7 | 159, 237 | 89, 55 |
+| G1, C1 only, `-Xms1g` | 25.8 | 323 | 47 |
+| ZGC, C1 only | 24.6 | 380 | 9 |
+
+With C1 alone, compiling took 1.5 s per node, and the main loop used no more CPU than before (4.2 and
+4.7 s against 4.4 and 4.7 s): its time is in system calls and copies, and in this short run much of its
+code was still being profiled for C2.
+
+Chosen: `cluster start` gives C1 alone to nodes with less than two cores each. Larger nodes, and
+`spillway node`, keep C2. Not measured: what C1 costs such a node after many minutes, or at rates where
+merging dominates; the third row is the fallback for that. ZGC cut the pauses at the same CPU time and
+twice the resident memory (530 against 260 MB), but showed no gain in delay here.
+
+An earlier comparison at 225,000 events/s overloaded the three cores with every collector (p99 24 to
+29 s) and showed only the longest pauses: Serial 259 ms, G1 129 ms, ZGC 54 ms.
