@@ -2,6 +2,7 @@ package dev.spillway.log;
 
 import dev.spillway.log.StageMetrics.Stage;
 import dev.spillway.log.consensus.Consensus;
+import dev.spillway.log.consensus.FeedEnvelope;
 import dev.spillway.log.consensus.FeedMessage;
 import dev.spillway.log.consensus.PeerDirectory;
 import dev.spillway.log.consensus.VoterStatus;
@@ -113,7 +114,7 @@ public final class ReplicatedLog {
     diskClusterId = consensus.start();
     Scheduler mainLoop = environment.mainLoop();
     environment.network().listen(PeerChannel.CHUNKS, mainLoop, chunkProtocol);
-    environment.network().listen(PeerChannel.SEQUENCER, mainLoop, this::onFeed);
+    environment.network().listen(PeerChannel.SEQUENCER, mainLoop, (_, bytes) -> onFeed(bytes));
     mainLoop.repeat(Math.max(1, config.timing().getHeartbeatMillis() / 2), this::tick);
     mainLoop.repeat(REPAIR_INTERVAL_MILLIS, this::stepRepair);
   }
@@ -284,11 +285,13 @@ public final class ReplicatedLog {
     return environment.clock().getMonotonicNanos();
   }
 
-  private void onFeed(int senderId, ByteBuffer bytes) {
+  private void onFeed(ByteBuffer bytes) {
     if (removal.isDone()) {
       return;
     }
-    FeedMessage message = FeedMessage.decode(bytes);
+    FeedEnvelope envelope = FeedEnvelope.decode(bytes);
+    envelope.forward(environment.network());
+    FeedMessage message = FeedMessage.decode(envelope.message());
     if (message.entryCount() > state.getEntryCount()) {
       message.snapshot().ifPresent(this::installSnapshot);
     }
@@ -306,7 +309,7 @@ public final class ReplicatedLog {
       voterIds = message.voterIds();
       areVotersSettled = message.areVotersSettled();
     }
-    link.onFeed(senderId, message.term(), message.entryCount() > state.getEntryCount());
+    link.onFeed(envelope.leaderId(), message.term(), message.entryCount() > state.getEntryCount());
   }
 
   private void installSnapshot(ByteBuffer snapshot) {

@@ -1,12 +1,14 @@
 package dev.spillway.log.consensus;
 
+import dev.spillway.log.LogConfig;
 import dev.spillway.log.LogEnvironment;
-import dev.spillway.transport.PeerChannel;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Sends the leader's committed entries to the main loop of every node that is sending heartbeats.
@@ -15,6 +17,10 @@ final class EntryFeed {
   private static final long SNAPSHOT_INTERVAL_MILLIS = 1_000;
   private static final long SUBSCRIPTION_TIMEOUT_MILLIS = 1_000;
 
+  /** Up to this many nodes, the extra hop through a relay would cost more than it saves. */
+  private static final int MAX_DIRECT_COUNT = 12;
+
+  private final LogConfig config;
   private final LogEnvironment environment;
   private final RaftReplica replica;
   private final NodeSessions sessions;
@@ -24,7 +30,12 @@ final class EntryFeed {
   private long lastSendMillis;
 
   EntryFeed(
-      LogEnvironment environment, RaftReplica replica, NodeSessions sessions, VoterManager voters) {
+      LogConfig config,
+      LogEnvironment environment,
+      RaftReplica replica,
+      NodeSessions sessions,
+      VoterManager voters) {
+    this.config = config;
     this.environment = environment;
     this.replica = replica;
     this.sessions = sessions;
@@ -32,7 +43,13 @@ final class EntryFeed {
     term = replica.getNode().getTerm().getTerm();
   }
 
-  ByteBuffer encodeStatus() {
+  /** Tells {@code nodeIds} who leads, whether or not they have sent a heartbeat. */
+  void announce(Set<Integer> nodeIds) {
+    ByteBuffer status = encodeStatus();
+    nodeIds.forEach(nodeId -> send(nodeId, status));
+  }
+
+  private ByteBuffer encodeStatus() {
     return encode(List.of(), Optional.empty());
   }
 
@@ -77,14 +94,27 @@ final class EntryFeed {
 
   private void sendToAll(ByteBuffer message) {
     lastSendMillis = environment.clock().getMonotonicMillis();
+    List<Integer> relayedIds = new ArrayList<>();
+    boolean isRelaying = sessions.getAll().size() > MAX_DIRECT_COUNT;
     for (NodeSession session : sessions.getAll()) {
-      if (session.getSilenceMillis() <= SUBSCRIPTION_TIMEOUT_MILLIS) {
+      if (isRelaying
+          && session.getNodeId() != config.nodeId()
+          && session.findHeartbeat(2 * config.timing().getHeartbeatMillis()).isPresent()) {
+        relayedIds.add(session.getNodeId());
+      } else if (session.getSilenceMillis() <= SUBSCRIPTION_TIMEOUT_MILLIS) {
         send(session.getNodeId(), message);
       }
+    }
+    int groupSize = (int) Math.ceil(Math.sqrt(relayedIds.size()));
+    for (int start = 0; start < relayedIds.size(); start += groupSize) {
+      List<Integer> forwardIds =
+          relayedIds.subList(start + 1, Math.min(start + groupSize, relayedIds.size()));
+      new FeedEnvelope(config.nodeId(), forwardIds, message)
+          .send(environment.network(), relayedIds.get(start));
     }
   }
 
   private void send(int nodeId, ByteBuffer message) {
-    environment.network().send(nodeId, PeerChannel.SEQUENCER, message);
+    new FeedEnvelope(config.nodeId(), List.of(), message).send(environment.network(), nodeId);
   }
 }

@@ -20,11 +20,10 @@ public record FeedMessage(
     long entryCount,
     List<ByteBuffer> entries,
     Optional<ByteBuffer> snapshot) {
-  private static final int FORMAT_VERSION = 1;
 
   public static FeedMessage decode(ByteBuffer bytes) {
     WireReader reader = new WireReader(bytes);
-    reader.readVersion("feed message", FORMAT_VERSION);
+
     return new FeedMessage(
         reader.readVarInt(),
         reader.readList(WireReader::readVarInt),
@@ -37,7 +36,7 @@ public record FeedMessage(
   ByteBuffer encode() {
     WireWriter writer =
         new WireWriter(64 + (entries.isEmpty() ? 0 : entries.getFirst().remaining()));
-    writer.writeByte(FORMAT_VERSION).writeVarInt(term);
+    writer.writeVarInt(term);
     writer.writeList(voterIds, (nodeId, target) -> target.writeVarInt(nodeId));
     writer.writeBoolean(areVotersSettled).writeVarLong(entryCount);
     writer.writeList(entries, (entry, target) -> target.writeBytes(entry));

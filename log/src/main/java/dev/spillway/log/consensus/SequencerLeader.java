@@ -63,7 +63,7 @@ final class SequencerLeader {
     tickMillis = Math.max(1, config.timing().getHeartbeatMillis() / 2);
     voters = new VoterManager(config, environment, replica, sessions);
     appender = new EntryAppender(config, environment, replica, sessions);
-    feed = new EntryFeed(environment, replica, sessions, voters);
+    feed = new EntryFeed(config, environment, replica, sessions, voters);
   }
 
   void start() {
@@ -79,7 +79,7 @@ final class SequencerLeader {
         .getMembership()
         .getLiveMembers()
         .forEach(member -> sessions.get(member.nodeId()));
-    peers.broadcast(PeerChannel.SEQUENCER, feed.encodeStatus());
+    feed.announce(peers.getAddresses().keySet());
     lastTickMillis = environment.clock().getMonotonicMillis();
     scheduleTick();
   }

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Scripted restarts, lost disks and membership changes of the log. */
 class LogRecoveryTest {
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5, 8})
+  @ValueSource(ints = {1, 2, 3, 4, 5, 8, 20})
   void resumesAfterPowerLossOfAllNodes(int nodeCount) {
     LogCluster cluster = new LogCluster(nodeCount, nodeCount);
     for (int round = 0; round < 3; round++) {
@@ -26,7 +26,7 @@ class LogRecoveryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {2, 3, 5, 8})
+  @ValueSource(ints = {2, 3, 5, 8, 16})
   void survivesRollingReplacementOfEveryDisk(int nodeCount) {
     LogCluster cluster = new LogCluster(nodeCount, nodeCount);
     for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
