@@ -119,6 +119,6 @@ final class Scaler {
         Math.min(Math.ceil(cores / TARGET_UTILIZATION), Math.floor(cores * MAX_WORKERS_PER_CORE));
     // A long backlog at most doubles the workers.
     double drainCores = Math.min(backlogSeconds / DRAIN_SECONDS, Math.max(cores, 2));
-    return (int) Math.max(withHeadroom, Math.ceil(cores + drainCores));
+    return Math.max(1, (int) Math.max(withHeadroom, Math.ceil(cores + drainCores)));
   }
 }
