@@ -4,16 +4,16 @@ import dev.spillway.testkit.report.LoadReport.SecondFigures;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
 
 /** Draws the input rate, workers and p99 delay of several runs over time, as one SVG image. */
 public final class ReportPlot {
   private static final int WIDTH = 900;
-  private static final int LEFT = 70;
+  private static final int LEFT = 84;
   private static final int RIGHT = WIDTH - 20;
   private static final int LEGEND_HEIGHT = 40;
   private static final int TITLE_HEIGHT = 36;
@@ -43,7 +43,8 @@ public final class ReportPlot {
     ReportPlot plot = new ReportPlot(reportsByLabel);
     plot.drawLegend();
     plot.drawLinearPanel("Input (events/s)", SecondFigures::eventCount);
-    plot.drawLinearPanel("Workers", second -> Objects.requireNonNullElse(second.workerCount(), 0));
+    plot.drawLinearPanel(
+        "Workers", second -> second.workerCount() == null ? Double.NaN : second.workerCount());
     plot.drawDelayPanel();
     plot.drawTimeAxis();
     return """
@@ -104,7 +105,7 @@ public final class ReportPlot {
     for (Map.Entry<String, LoadReport> entry : reportsByLabel.entrySet()) {
       svg.append("<polyline fill=\"none\" stroke-width=\"1.8\" stroke=\"");
       svg.append(getColor(index++)).append("\" points=\"");
-      for (SecondFigures second : entry.getValue().seconds()) {
+      for (SecondFigures second : selectSeconds(entry.getValue(), value).toList()) {
         svg.append(formatNumber(toX(second.second() + 0.5))).append(',');
         svg.append(formatNumber(toY.applyAsDouble(value.applyAsDouble(second)))).append(' ');
       }
@@ -139,10 +140,18 @@ public final class ReportPlot {
 
   private double findMaximum(ToDoubleFunction<SecondFigures> value) {
     return reportsByLabel.values().stream()
-        .flatMap(report -> report.seconds().stream())
+        .flatMap(report -> selectSeconds(report, value))
         .mapToDouble(value)
         .max()
         .orElse(0);
+  }
+
+  /** Omits the warm-up, which is not timed, and the seconds without a sample. */
+  private static Stream<SecondFigures> selectSeconds(
+      LoadReport report, ToDoubleFunction<SecondFigures> value) {
+    return report.seconds().stream()
+        .filter(second -> second.second() >= report.spec().rates().warmUpSeconds())
+        .filter(second -> !Double.isNaN(value.applyAsDouble(second)));
   }
 
   /** Returns the smallest of 1, 2, 5, 10, 20, ... that is at least {@code minimum}. */
