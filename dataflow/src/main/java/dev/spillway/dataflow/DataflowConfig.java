@@ -6,7 +6,7 @@ package dev.spillway.dataflow;
  * @param maxDelayMillis how long after its end a window may still be waiting for its result
  * @param maxMemoryBytes the memory of this node's aggregate tables and queued contributions
  * @param maxKeysPerWindow the keys that one table of this node may hold for an open window
- * @param maxMessageBytes the size above which an exchange message is split
+ * @param maxMessageBytes the size up to which contributions share an exchange message
  * @param warmUpRoundCount synthetic windows to aggregate for each new table plan
  */
 public record DataflowConfig(

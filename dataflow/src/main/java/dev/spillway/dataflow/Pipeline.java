@@ -31,9 +31,7 @@ final class Pipeline implements Exchange.Receiver {
 
   Pipeline(NodeContext context, DataflowConfig config) {
     this.context = context;
-    exchange =
-        new Exchange(
-            context.environment().network(), context.incarnation(), config.maxMessageBytes());
+    exchange = new Exchange(context.environment().network(), config.maxMessageBytes());
     outbox = new Outbox(context, exchange);
     combineStage = new CombineStage(context, outbox);
     mergeStage = new MergeStage(context, outbox, exchange);

@@ -23,7 +23,7 @@ class ExchangeTest implements PeerNetwork, Exchange.Receiver {
   private final List<ByteBuffer> messages = new ArrayList<>();
   private final List<Contribution> pushed = new ArrayList<>();
   private final List<ContributionId> pulled = new ArrayList<>();
-  private final Exchange exchange = new Exchange(this, 1, MAX_MESSAGE_BYTES);
+  private final Exchange exchange = new Exchange(this, MAX_MESSAGE_BYTES);
 
   @Test
   void smallContributionsShareOneMessage() {
@@ -48,24 +48,14 @@ class ExchangeTest implements PeerNetwork, Exchange.Receiver {
   }
 
   @Test
-  void oversizedContributionIsReassembledFromFragmentsInAnyOrder() {
-    List<Contribution> contributions = createContributions(1, 3500);
+  void oversizedContributionGoesAlone() {
+    List<Contribution> contributions = createContributions(2, 3500);
 
     exchange.push(0, 1, contributions);
-    messages.reversed().forEach(this::receive);
+    messages.forEach(this::receive);
 
-    assertThat(messages).hasSize(4);
+    assertThat(messages).hasSize(2);
     assertThat(pushed).isEqualTo(contributions);
-  }
-
-  @Test
-  void fragmentsOfDifferentMessagesAreNeverJoined() {
-    exchange.push(0, 1, createContributions(2, 1500));
-
-    receive(messages.get(0));
-    receive(messages.get(3));
-
-    assertThat(pushed).isEmpty();
   }
 
   @Test

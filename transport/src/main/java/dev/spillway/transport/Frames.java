@@ -13,6 +13,9 @@ public final class Frames {
   /** The frame limit until the remote side is authenticated. */
   public static final int MAX_HANDSHAKE_BYTES = 1024;
 
+  /** The frame limit to and from a worker or a launcher. */
+  public static final int MAX_CONNECTION_BYTES = 128 << 20;
+
   private Frames() {}
 
   /** Returns the payload length of a frame made of {@code parts}. */

@@ -7,8 +7,8 @@ import java.nio.ByteBuffer;
  * altered. Every method may be called from any thread.
  */
 public interface PeerNetwork {
-  /** The largest message that {@link #send} accepts. */
-  int MAX_MESSAGE_BYTES = 128 << 20;
+  /** The largest message that {@link #send} accepts. A result of one group travels as one. */
+  int MAX_MESSAGE_BYTES = 1 << 30;
 
   void setAddress(int nodeId, Address address);
 

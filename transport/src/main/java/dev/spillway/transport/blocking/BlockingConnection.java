@@ -2,7 +2,6 @@ package dev.spillway.transport.blocking;
 
 import dev.spillway.transport.Address;
 import dev.spillway.transport.Frames;
-import dev.spillway.transport.PeerNetwork;
 import dev.spillway.transport.security.Credential;
 import dev.spillway.transport.security.Handshake;
 import dev.spillway.transport.security.TlsSettings;
@@ -75,7 +74,7 @@ public final class BlockingConnection implements Closeable {
 
   /** Returns the next message in a new heap buffer, or null at the end of the stream. */
   public @Nullable ByteBuffer receive() throws IOException {
-    return receiveFrame(PeerNetwork.MAX_MESSAGE_BYTES);
+    return receiveFrame(Frames.MAX_CONNECTION_BYTES);
   }
 
   /** Sends the concatenation of {@code parts}, whose positions do not change. */

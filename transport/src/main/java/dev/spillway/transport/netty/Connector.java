@@ -94,7 +94,7 @@ final class Connector {
     @Override
     void onHandshakeFrame(Channel channel, ByteBuffer challenge) throws ProtocolException {
       sendHandshakeFrame(channel, handshake.answerChallenge(challenge));
-      markAuthenticated();
+      markAuthenticated(session);
       session.onAuthenticated(channel);
     }
 

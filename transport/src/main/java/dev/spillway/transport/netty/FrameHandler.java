@@ -2,7 +2,6 @@ package dev.spillway.transport.netty;
 
 import dev.spillway.transport.FatalErrors;
 import dev.spillway.transport.Frames;
-import dev.spillway.transport.PeerNetwork;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -25,6 +24,7 @@ abstract class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
 
   private final ByteBuffer header = ByteBuffer.allocate(Frames.HEADER_BYTES);
   private @Nullable ByteBuffer frame;
+  private int maxLength = Frames.MAX_HANDSHAKE_BYTES;
   private volatile boolean authenticated;
 
   /** Handles a frame that arrives before {@link #markAuthenticated}. */
@@ -41,7 +41,8 @@ abstract class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
     var _ = channel.close();
   }
 
-  final void markAuthenticated() {
+  final void markAuthenticated(Session session) {
+    maxLength = session.getMaxMessageBytes();
     authenticated = true;
   }
 
@@ -64,7 +65,6 @@ abstract class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
         if (!fillBuffer(header, input)) {
           return;
         }
-        int maxLength = authenticated ? PeerNetwork.MAX_MESSAGE_BYTES : Frames.MAX_HANDSHAKE_BYTES;
         frame = ByteBuffer.allocate(Frames.checkLength(header.clear().getInt(0), maxLength));
       }
       if (fillBuffer(frame, input)) {

@@ -156,6 +156,11 @@ final class NettyPeerNetwork implements PeerNetwork {
     }
 
     @Override
+    public int getMaxMessageBytes() {
+      return MAX_MESSAGE_BYTES;
+    }
+
+    @Override
     public void onAuthenticated(Channel channel) {
       getOrCreatePeer(hello.senderId(), hello.senderAddress()).changeAddress(hello.senderAddress());
       inbox.addConnection(hello.senderId(), channel);

@@ -55,7 +55,7 @@ final class ServerHandler extends FrameHandler {
       sendChallenge(channel, route.loop, handshake.getChallenge());
     } else {
       handshake.checkResponse(frame);
-      markAuthenticated();
+      markAuthenticated(route.session);
       session = route.session;
       session.onAuthenticated(channel);
     }

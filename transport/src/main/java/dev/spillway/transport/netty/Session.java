@@ -1,5 +1,6 @@
 package dev.spillway.transport.netty;
 
+import dev.spillway.transport.Frames;
 import io.netty.channel.Channel;
 import java.nio.ByteBuffer;
 
@@ -8,6 +9,10 @@ interface Session {
   void onAuthenticated(Channel channel);
 
   void onMessage(Channel channel, ByteBuffer message);
+
+  default int getMaxMessageBytes() {
+    return Frames.MAX_CONNECTION_BYTES;
+  }
 
   /** The channel can take more bytes after it was full. */
   default void onWritable() {}
