@@ -16,6 +16,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.spillway</groupId>
+      <artifactId>spillway-log</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.spillway</groupId>
       <artifactId>spillway-sql</artifactId>
     </dependency>
     <dependency>

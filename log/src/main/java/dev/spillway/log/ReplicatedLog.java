@@ -17,6 +17,7 @@ import dev.spillway.log.state.Membership;
 import dev.spillway.log.state.NodeReport;
 import dev.spillway.log.state.ProposalId;
 import dev.spillway.log.state.ProposalKind;
+import dev.spillway.log.state.PublishedWindows;
 import dev.spillway.log.state.ResultHeader;
 import dev.spillway.log.state.SequencerEntry;
 import dev.spillway.log.state.SequencerState;
@@ -31,6 +32,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -110,6 +112,7 @@ public final class ReplicatedLog {
   public void start() throws IOException {
     config.seeds().forEach(peers::put);
     peers.put(config.nodeId(), config.addresses().internal());
+    listeners.add(new PublicationTimer());
     store.start();
     diskClusterId = consensus.start();
     Scheduler mainLoop = environment.mainLoop();
@@ -339,6 +342,17 @@ public final class ReplicatedLog {
       listeners.forEach(LogListener::onMembershipChanged);
     }
     listeners.forEach(LogListener::onEntryApplied);
+  }
+
+  private final class PublicationTimer implements LogListener {
+    @Override
+    public void onPublished(int streamId, PublishedWindows windows) {
+      if (streamId > 0 && windows.acknowledgedCount() > 0) {
+        stages.record(
+            Stage.PUBLICATION,
+            TimeUnit.MILLISECONDS.toNanos(windows.publishedMillis() - windows.getEndMillis()));
+      }
+    }
   }
 
   private void checkClusterId() {

@@ -30,7 +30,7 @@ public final class StageMetrics {
     RESULT_REPLICATION,
     /** From proposing a result until it commits. */
     RESULT_COMMIT,
-    /** From a window's end until this node sees it published. */
+    /** From a window's end until the timestamp of the entry that publishes it. */
     PUBLICATION,
     /** Reading published rows for a subscriber. */
     FETCH
