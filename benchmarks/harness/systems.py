@@ -90,6 +90,9 @@ class SpillwayCluster:
             ",".join(self._list_addresses(self.port_base + 100)),
         ]
 
+    def get_spare_cpus(self):
+        return self.worker_cpus
+
     def _list_addresses(self, first_port):
         return [f"127.0.0.1:{first_port + index}" for index in range(self.node_count)]
 
@@ -178,6 +181,9 @@ class FlinkCluster:
 
     def get_load_arguments(self):
         return ["--peer", "--bootstrap", f"127.0.0.1:{self.port_base + 92}"]
+
+    def get_spare_cpus(self):
+        return self.cpus[len(self.cpus) // 2 :]
 
     def measure_cpu_seconds(self, table):
         """Returns the CPU time so far by role. A killed process keeps its last value."""

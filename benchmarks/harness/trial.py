@@ -7,12 +7,16 @@ import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass
 
 from .processes import ProcessTable, format_cpu_list
 from .systems import SPILLWAY, UDF_JAR
 
 SAMPLE_INTERVAL_SECONDS = 0.5
+
+# This long after the last event, the oracle may also use the system's spare CPUs.
+UNPIN_DELAY_SECONDS = 2.5
 
 # A heap that grows during the ramp would delay the generator with page faults.
 LOAD_JAVA_OPTIONS = "-XX:InitialRAMPercentage=4 -XX:+AlwaysPreTouch"
@@ -89,6 +93,8 @@ def _supervise_load(load, system, faults, show_progress):
         for line in load.stderr:
             if show_progress or line.startswith("error"):
                 sys.stderr.write(line)
+            if line.startswith("checking") and not has_exited.wait(UNPIN_DELAY_SECONDS):
+                _add_cpus(load.pid, system.get_spare_cpus())
 
     def inject_fault(second, fault):
         if not has_exited.wait(start + second - time.monotonic()):
@@ -110,6 +116,12 @@ def _supervise_load(load, system, faults, show_progress):
     for injection in injections:
         injection.result()
     return samples
+
+
+def _add_cpus(pid, cpus):
+    with suppress(ProcessLookupError):
+        cpu_list = format_cpu_list({*os.sched_getaffinity(pid), *cpus})
+        subprocess.run(["taskset", "-apc", cpu_list, str(pid)], capture_output=True, check=False)
 
 
 def _compute_cpu_cost(report, samples):

@@ -28,10 +28,8 @@ public final class LocalShard implements Shard {
   private final @Nullable FraudScorer scorer;
   private final Duration stallTimeout;
   private final ProducerGroup producers;
-  private final int oracleThreadCount = Runtime.getRuntime().availableProcessors();
   private final ExecutorService oracleThreads =
-      Executors.newFixedThreadPool(
-          oracleThreadCount, Thread.ofPlatform().daemon().name("oracle-", 0).factory());
+      Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().name("oracle-", 0).factory());
   private final Queue<Long> unstartedWindows = new ArrayDeque<>();
   private final Queue<CompletableFuture<WindowTotals>> startedWindows = new ArrayDeque<>();
   private @Nullable RunClock clock;
@@ -107,7 +105,9 @@ public final class LocalShard implements Shard {
   /** Computes a bounded number of windows ahead, so that memory does not grow with the run. */
   private void startWindows() {
     AcknowledgedEvents acknowledged = requireNonNull(events);
-    while (!unstartedWindows.isEmpty() && startedWindows.size() <= oracleThreadCount) {
+    // The processor count grows if the process is unpinned after sending.
+    int threadCount = Runtime.getRuntime().availableProcessors();
+    while (!unstartedWindows.isEmpty() && startedWindows.size() <= threadCount) {
       long windowStart = unstartedWindows.remove();
       startedWindows.add(
           CompletableFuture.supplyAsync(
