@@ -25,6 +25,11 @@ class RegressionTest {
     "739, a new learner answered a null leader",
     "3663, a delayed registration brought back a removed node",
     "4990, the same after a power loss",
+    "101134, a draining node reported ready without its replicas",
+    "125339, a draining learner was promoted after it had left",
+    "127341, a chunk waited for a second copy in a cluster drained to one node",
+    "134315, a dismissed voter was taken for the one lost disk, and commits were lost",
+    "138333, a draining learner left while its promotion was in flight",
   })
   void seedPasses(long seed, String defect) {
     assertThatCode(() -> Simulation.runSeed(seed)).as(defect).doesNotThrowAnyException();

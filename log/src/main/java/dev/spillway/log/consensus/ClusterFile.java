@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Remembers which cluster a disk belongs to, and its nodes. Each change is appended, so a torn
- * write leaves the previous record.
+ * Remembers which cluster a disk belongs to, its nodes, and the last Raft id that was dismissed
+ * from it. Each change is appended, so a torn write leaves the previous record.
  */
 final class ClusterFile {
   private static final String NAME = "cluster";
@@ -20,6 +20,7 @@ final class ClusterFile {
   private final Disk disk;
   private long clusterId;
   private Roster roster;
+  private long dismissedGeneration = -1;
   private long endPosition;
 
   ClusterFile(Disk disk, Map<Integer, Address> seeds) {
@@ -34,7 +35,9 @@ final class ClusterFile {
     try (DiskFile file = disk.open(NAME)) {
       for (DiskRecord record : DiskRecord.readAll(file)) {
         clusterId = record.getKey();
-        roster = Roster.readFrom(new WireReader(record.getContent()));
+        WireReader content = new WireReader(record.getContent());
+        roster = Roster.readFrom(content);
+        dismissedGeneration = content.readSignedVarLong();
         endPosition += record.getSize();
       }
     }
@@ -53,11 +56,24 @@ final class ClusterFile {
   void update(long currentClusterId, Roster current) throws IOException {
     boolean isChanged =
         current.epoch() > roster.epoch() && !current.addresses().equals(roster.addresses());
-    if (currentClusterId == clusterId && !isChanged) {
-      return;
+    if (currentClusterId != clusterId || isChanged) {
+      append(currentClusterId, current, dismissedGeneration);
     }
+  }
+
+  /** Returns the highest generation that is known to have left the Raft group, or -1. */
+  long getDismissedGeneration() {
+    return dismissedGeneration;
+  }
+
+  void recordDismissal(VoterId id) throws IOException {
+    append(clusterId, roster, Math.max(dismissedGeneration, id.generation()));
+  }
+
+  private void append(long currentClusterId, Roster current, long generation) throws IOException {
     WireWriter content = new WireWriter();
     current.writeTo(content);
+    content.writeSignedVarLong(generation);
     DiskRecord record = DiskRecord.create(currentClusterId, List.of(content.toBuffer()));
     try (DiskFile file = disk.open(NAME)) {
       file.write(endPosition, record.bytes());
@@ -66,5 +82,6 @@ final class ClusterFile {
     endPosition += record.getSize();
     clusterId = currentClusterId;
     roster = current;
+    dismissedGeneration = generation;
   }
 }

@@ -123,7 +123,7 @@ public final class Consensus implements PeerListener {
         }
       }
       case Invitation(VoterId id) -> {
-        if (status.id().filter(own -> own.generation() >= id.generation()).isEmpty()) {
+        if (id.generation() > getRetiredGeneration() && !status.id().equals(Optional.of(id))) {
           run(new RaftImage(id), LogPosition.EMPTY);
         }
       }
@@ -189,6 +189,7 @@ public final class Consensus implements PeerListener {
                       image
                           .filter(_ -> query.copySourceId() == config.nodeId())
                           .map(RaftImage::encode),
+                      getRetiredGeneration(),
                       clusterFile.getRoster(),
                       peers.getAddresses());
               environment.network().send(senderId, PeerChannel.CONSENSUS, reply.encode());
@@ -248,12 +249,20 @@ public final class Consensus implements PeerListener {
     if (status.id().equals(Optional.of(id))) {
       stopReplica();
       try {
+        clusterFile.recordDismissal(id);
         RaftFileStore.deleteAll(environment.consensusDisk());
       } catch (IOException e) {
         LOGGER.warn("cannot delete the Raft log of {}: {}", id.getId(), e.toString());
       }
-      setStored(Optional.empty());
+      reloadImage();
     }
+  }
+
+  /** Returns the generation up to which this node's ids have been removed for ever, or -1. */
+  private long getRetiredGeneration() {
+    // A node is invited only while none of its ids is a member.
+    long replacedGeneration = status.id().map(id -> id.generation() - 1).orElse(-1L);
+    return Math.max(replacedGeneration, clusterFile.getDismissedGeneration());
   }
 
   private void stopReplica() {

@@ -151,6 +151,7 @@ public sealed interface ConsensusMessage {
    *
    * @param hasJoined whether the disk has ever belonged to a cluster
    * @param encodedImage the whole log, if the query asked this node for it
+   * @param retiredGeneration the node's ids up to this generation have been removed for ever
    * @param peers the addresses that the answering node knows
    */
   record LogReply(
@@ -160,6 +161,7 @@ public sealed interface ConsensusMessage {
       boolean isRunning,
       Optional<LogSummary> log,
       Optional<ByteBuffer> encodedImage,
+      long retiredGeneration,
       Roster roster,
       Map<Integer, Address> peers)
       implements ConsensusMessage {
@@ -172,6 +174,7 @@ public sealed interface ConsensusMessage {
           reader.readBoolean(),
           reader.readOptional(LogSummary::readFrom),
           reader.readOptional(WireReader::readBuffer),
+          reader.readSignedVarLong(),
           Roster.readFrom(reader),
           Roster.readAddresses(reader));
     }
@@ -186,7 +189,7 @@ public sealed interface ConsensusMessage {
           .writeBoolean(isRunning);
       writer.writeOptional(log, LogSummary::writeTo);
       writer.writeOptional(encodedImage, (image, target) -> target.writeBytes(image));
-      roster.writeTo(writer);
+      roster.writeTo(writer.writeSignedVarLong(retiredGeneration));
       Roster.writeAddresses(peers, writer);
     }
   }

@@ -154,6 +154,9 @@ final class LogComparison {
       LogReply reply = replies.get(voter.nodeId());
       if (reply == null) {
         silentCount++;
+      } else if (voter.generation() <= reply.retiredGeneration()) {
+        // The removal of this voter has committed, so a better log exists.
+        return false;
       } else if (!reply.log().map(LogSummary::id).equals(Optional.of(voter))) {
         lostCount++;
       }

@@ -210,7 +210,7 @@ final class SequencerLeader {
     int nodeId = member.nodeId();
     if (member.isDraining()
         && isDue("check " + nodeId, REMOVAL_CHECK_MILLIS)
-        && !voters.getVoterNodeIds().contains(nodeId)
+        && !voters.hasMemberOn(nodeId)
         && replica.getState().isRemovable(member)) {
       appender.add(new Command.Remove(nodeId));
     }

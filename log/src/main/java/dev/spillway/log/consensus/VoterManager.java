@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,6 +60,13 @@ final class VoterManager {
 
   List<Integer> getVoterNodeIds() {
     return getVoters().stream().map(VoterId::nodeId).toList();
+  }
+
+  /** Returns whether a committed or pending configuration has an id of {@code nodeId}. */
+  boolean hasMemberOn(int nodeId) {
+    return Stream.of(raft.getCommittedMembers(), raft.getEffectiveMembers())
+        .flatMap(members -> VoterId.castAll(members.getMembers()).stream())
+        .anyMatch(id -> id.nodeId() == nodeId);
   }
 
   boolean isComplete() {
@@ -120,7 +128,9 @@ final class VoterManager {
     if (learner == null) {
       return false;
     }
-    if (isSilent(learner) || getInvitationAgeMillis() > LEARNER_TIMEOUT_MILLIS) {
+    if (isSilent(learner)
+        || isDraining(learner.nodeId())
+        || getInvitationAgeMillis() > LEARNER_TIMEOUT_MILLIS) {
       change(learner, MembershipChangeMode.REMOVE_MEMBER);
     } else if (isLearnerCaughtUp) {
       change(learner, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);

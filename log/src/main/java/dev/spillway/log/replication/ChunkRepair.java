@@ -98,7 +98,7 @@ public final class ChunkRepair {
         .forEach(
             chunk -> {
               boolean isListed = chunk.replicas().contains(localId);
-              if (isListed && keptNodeIds.contains(localId) && !store.contains(chunk.chunkId())) {
+              if (isListed && !store.contains(chunk.chunkId())) {
                 nowMissing.add(chunk.chunkId());
                 if (!hasScanned || missing.contains(chunk.chunkId())) {
                   queue.add(chunk.chunkId());

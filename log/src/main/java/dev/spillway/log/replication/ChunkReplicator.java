@@ -107,8 +107,12 @@ public final class ChunkReplicator {
       return;
     }
     transfer.stored.add(nodeId);
-    if (transfer.stored.size() >= getRequiredCopyCount()) {
-      transfers.remove(chunkId);
+    finishIfDurable(transfer);
+  }
+
+  private void finishIfDurable(Transfer transfer) {
+    long chunkId = transfer.chunk.getKey();
+    if (transfer.stored.size() >= getRequiredCopyCount() && transfers.remove(chunkId) != null) {
       typicalMillis +=
           SAMPLE_WEIGHT
               * (Math.min(MAX_RETRY_MILLIS, clock.getMonotonicMillis() - transfer.startMillis)
@@ -133,6 +137,8 @@ public final class ChunkReplicator {
         transfer.waiting.forEach(
             nodeId -> avoidedUntilMillis.put(nodeId, nowMillis + AVOIDANCE_MILLIS));
         retry(transfer);
+        // A drain may have lowered the number of copies to what the chunk has.
+        finishIfDurable(transfer);
       }
     }
   }

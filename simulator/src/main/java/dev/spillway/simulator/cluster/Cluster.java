@@ -141,7 +141,7 @@ public final class Cluster {
   private Map<Integer, Address> listJoinAddresses(Machine added) {
     Map<Integer, Address> addresses = new TreeMap<>(seeds);
     for (Machine machine : machines) {
-      if (machine.getNodeId() < added.getNodeId()) {
+      if (!machine.equals(added)) {
         addresses.put(machine.getNodeId(), getAddress(machine.getNodeId()));
       }
     }
