@@ -2,8 +2,6 @@ package dev.spillway.dataflow;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
-import dev.spillway.transport.PeerChannel;
-import dev.spillway.transport.PeerNetwork;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,12 +11,17 @@ final class Exchange {
   private static final int VERSION = 1;
   private static final Kind[] KINDS = Kind.values();
 
-  private final PeerNetwork network;
+  private final Sender network;
   private final int maxMessageBytes;
 
   private enum Kind {
     PUSH,
     PULL
+  }
+
+  /** Sends the concatenation of {@code parts} as one message, which may be lost. */
+  interface Sender {
+    void send(int nodeId, ByteBuffer... parts);
   }
 
   /** Receives decoded messages. */
@@ -29,7 +32,7 @@ final class Exchange {
     void onPull(int senderId, List<ContributionId> ids);
   }
 
-  Exchange(PeerNetwork network, int maxMessageBytes) {
+  Exchange(Sender network, int maxMessageBytes) {
     this.network = network;
     this.maxMessageBytes = maxMessageBytes;
   }
@@ -59,7 +62,7 @@ final class Exchange {
 
   void pull(int nodeId, List<ContributionId> ids) {
     WireWriter message = startMessage(Kind.PULL).writeList(ids, ContributionId::writeTo);
-    network.send(nodeId, PeerChannel.EXCHANGE, message.toBuffer());
+    network.send(nodeId, message.toBuffer());
   }
 
   /** Decodes {@code message}, or throws {@code FormatException}. */
@@ -80,7 +83,7 @@ final class Exchange {
   }
 
   private void send(int nodeId, List<ByteBuffer> parts) {
-    network.send(nodeId, PeerChannel.EXCHANGE, parts.toArray(ByteBuffer[]::new));
+    network.send(nodeId, parts.toArray(ByteBuffer[]::new));
   }
 
   private static WireWriter startMessage(Kind kind) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -68,8 +69,11 @@ final class MergeStage {
     }
   }
 
-  /** Requests what is overdue, in one message to each node that should have sent it. */
-  void pullOverdueSources() {
+  /**
+   * Requests what is overdue, in one message to each node that should have sent it. Returns those
+   * nodes.
+   */
+  Set<Integer> pullOverdueSources() {
     Assignment assignment = context.getAssignment();
     Map<Integer, List<ContributionId>> idsByNode = new TreeMap<>();
     merges.forEach(
@@ -82,6 +86,7 @@ final class MergeStage {
           }
         });
     idsByNode.forEach(exchange::pull);
+    return idsByNode.keySet();
   }
 
   TableSize getTableSize() {

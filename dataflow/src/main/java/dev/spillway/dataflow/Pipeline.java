@@ -1,6 +1,8 @@
 package dev.spillway.dataflow;
 
 import dev.spillway.log.state.CoverUnit;
+import dev.spillway.log.state.Member;
+import dev.spillway.log.state.Membership;
 import dev.spillway.log.state.Slice;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -12,6 +14,7 @@ final class Pipeline implements Exchange.Receiver {
   private static final long MAX_DEFERRED_BYTES = 64 << 20;
 
   private final NodeContext context;
+  private final Relay relay;
   private final Exchange exchange;
   private final Outbox outbox;
   private final CombineStage combineStage;
@@ -31,7 +34,9 @@ final class Pipeline implements Exchange.Receiver {
 
   Pipeline(NodeContext context, DataflowConfig config) {
     this.context = context;
-    exchange = new Exchange(context.environment().network(), config.maxMessageBytes());
+    Dataflow.Environment environment = context.environment();
+    relay = new Relay(environment.network(), environment.clock(), context::getLeaderId);
+    exchange = new Exchange(relay::send, config.maxMessageBytes());
     outbox = new Outbox(context, exchange);
     combineStage = new CombineStage(context, outbox);
     mergeStage = new MergeStage(context, outbox, exchange);
@@ -69,11 +74,13 @@ final class Pipeline implements Exchange.Receiver {
   void runMaintenance() {
     combineStage.removeCommitted();
     outbox.removeCommitted();
-    mergeStage.pullOverdueSources();
+    mergeStage.pullOverdueSources().forEach(relay::suspectLink);
+    Membership membership = context.getState().getMembership();
+    relay.sendProbes(nodeId -> membership.findByNodeId(nodeId).filter(Member::isLive).isPresent());
   }
 
   void receive(int senderId, ByteBuffer message) {
-    exchange.receive(senderId, message, this);
+    relay.receive(senderId, message, (originId, body) -> exchange.receive(originId, body, this));
   }
 
   @Override

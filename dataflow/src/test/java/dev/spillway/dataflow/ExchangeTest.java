@@ -5,11 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireWriter;
-import dev.spillway.transport.Address;
-import dev.spillway.transport.PeerChannel;
-import dev.spillway.transport.PeerListener;
-import dev.spillway.transport.PeerNetwork;
-import dev.spillway.transport.Scheduler;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +12,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class ExchangeTest implements PeerNetwork, Exchange.Receiver {
+class ExchangeTest implements Exchange.Sender, Exchange.Receiver {
   private static final int MAX_MESSAGE_BYTES = 1000;
 
   private final List<ByteBuffer> messages = new ArrayList<>();
@@ -106,15 +101,9 @@ class ExchangeTest implements PeerNetwork, Exchange.Receiver {
   }
 
   @Override
-  public void send(int nodeId, PeerChannel channel, ByteBuffer... parts) {
+  public void send(int nodeId, ByteBuffer... parts) {
     WireWriter writer = new WireWriter();
     List.of(parts).forEach(writer::writeRaw);
     messages.add(writer.toBuffer());
   }
-
-  @Override
-  public void setAddress(int nodeId, Address address) {}
-
-  @Override
-  public void listen(PeerChannel channel, Scheduler scheduler, PeerListener listener) {}
 }
