@@ -26,6 +26,10 @@ final class Watchdog {
   private final Thread taskThread = Thread.currentThread();
   private volatile @Nullable WorkerSession session;
 
+  Watchdog() {
+    threads.setThreadContentionMonitoringEnabled(true);
+  }
+
   /** Starts to watch the thread that created this object. */
   void start() {
     Thread.ofPlatform().daemon().name("watchdog").start(this::detectHang);
@@ -36,8 +40,13 @@ final class Watchdog {
     this.session = session;
   }
 
+  /**
+   * Returns the task thread's CPU time plus the time for which it has slept or waited. Without the
+   * latter, a UDF that waits would look cheap, and get tasks that exceed their timeout.
+   */
   long getCpuNanos() {
-    return threads.getCurrentThreadCpuTime();
+    long waitedMillis = threads.getThreadInfo(taskThread.threadId()).getWaitedTime();
+    return threads.getCurrentThreadCpuTime() + TimeUnit.MILLISECONDS.toNanos(waitedMillis);
   }
 
   private void detectHang() {
