@@ -1,6 +1,7 @@
 package dev.spillway.server.kafka.fetch;
 
 import dev.spillway.server.api.NodeService;
+import dev.spillway.server.kafka.wire.ClientSession;
 import dev.spillway.server.kafka.wire.Request;
 import io.netty.channel.EventLoop;
 import java.util.List;
@@ -26,10 +27,12 @@ final class FetchOperation {
   private final FetchRequestData body;
   private final List<PartitionRead> partitions;
   private final EventLoop eventLoop;
+  private final ClientSession session;
   private final boolean decompress;
   private boolean reading;
   private boolean publishedDuringRead;
   private boolean timedOut;
+  private boolean resultsDiscarded;
 
   FetchOperation(
       NodeService node, Request request, FetchRequestData body, List<PartitionRead> partitions) {
@@ -37,6 +40,7 @@ final class FetchOperation {
     this.body = body;
     this.partitions = partitions;
     this.eventLoop = request.getEventLoop();
+    this.session = request.getSession();
     this.decompress =
         request.getVersion() < FIRST_VERSION_WITH_ZSTD || !request.getSession().isModernClient();
   }
@@ -65,25 +69,43 @@ final class FetchOperation {
       return;
     }
     reading = true;
-    var reads = partitions.stream().map(p -> p.read(node)).toArray(CompletableFuture<?>[]::new);
-    var _ = CompletableFuture.allOf(reads).thenRunAsync(this::onReadsComplete, eventLoop);
+    int requestedBytes = partitions.stream().mapToInt(PartitionRead::getRequestedBytes).sum();
+    int reservedBytes = session.reserveResponseBytes(requestedBytes);
+    boolean isReduced = reservedBytes < requestedBytes;
+    int partitionBytes = isReduced ? reservedBytes / partitions.size() : reservedBytes;
+    var reads =
+        partitions.stream()
+            .map(partition -> partition.read(node, partitionBytes))
+            .toArray(CompletableFuture<?>[]::new);
+    var _ =
+        CompletableFuture.allOf(reads)
+            .thenRunAsync(() -> onReadsComplete(isReduced), eventLoop)
+            // Queued behind the write of the response, which then counts as unsent.
+            .whenCompleteAsync((_, _) -> session.releaseResponseBytes(reservedBytes), eventLoop);
   }
 
-  private void onReadsComplete() {
+  private void onReadsComplete(boolean isReduced) {
     reading = false;
     long byteCount = partitions.stream().mapToLong(PartitionRead::getByteCount).sum();
     if (timedOut
         || byteCount >= body.minBytes()
+        || (isReduced && byteCount > 0)
         || partitions.stream().anyMatch(PartitionRead::hasError)) {
       sendResponse();
     } else if (publishedDuringRead) {
       readPartitions();
+    } else if (byteCount > 0) {
+      // A poll that waits for minBytes holds no memory. It reads again when it ends.
+      partitions.forEach(PartitionRead::discardResult);
+      resultsDiscarded = true;
     }
   }
 
   private void onTimeout() {
     timedOut = true;
-    if (!reading) {
+    if (resultsDiscarded) {
+      readPartitions();
+    } else if (!reading) {
       sendResponse();
     }
   }

@@ -23,21 +23,27 @@ final class PartitionRead {
   final StreamAccess access;
   private final int partition;
   private final long offset;
-  private final int maxBytes;
+  private final int requestedBytes;
+
+  /** The limit of the latest read. */
+  private int maxBytes;
+
   private FetchResult result = NO_RESULT;
   private Errors error;
 
-  PartitionRead(String topicName, int partition, StreamAccess access, long offset, int maxBytes) {
+  PartitionRead(
+      String topicName, int partition, StreamAccess access, long offset, int requestedBytes) {
     this.topicName = topicName;
     this.partition = partition;
     this.access = access;
     this.offset = offset;
-    this.maxBytes = maxBytes;
+    this.requestedBytes = requestedBytes;
     this.error = access.error();
   }
 
   /** The outcome is visible to whatever depends on the returned future, which never fails. */
-  CompletableFuture<?> read(NodeService node) {
+  CompletableFuture<?> read(NodeService node, int availableBytes) {
+    maxBytes = Math.max(1, Math.min(requestedBytes, availableBytes));
     if (!access.isGranted()) {
       return CompletableFuture.completedFuture(result);
     }
@@ -49,6 +55,14 @@ final class PartitionRead {
               error = failure == null ? checkRange(fetched) : StreamAccess.toError(failure);
               return result;
             });
+  }
+
+  int getRequestedBytes() {
+    return requestedBytes;
+  }
+
+  void discardResult() {
+    result = NO_RESULT;
   }
 
   boolean hasError() {

@@ -12,11 +12,13 @@ import org.jspecify.annotations.Nullable;
 /** What is known about the client of one connection. Only its event loop modifies it. */
 public final class ClientSession {
   private final Channel channel;
+  private final ConnectionSet connections;
   private @Nullable User user;
   private boolean modernClient;
 
-  ClientSession(Channel channel, @Nullable User anonymousUser) {
+  ClientSession(Channel channel, ConnectionSet connections, @Nullable User anonymousUser) {
     this.channel = channel;
+    this.connections = connections;
     this.user = anonymousUser;
   }
 
@@ -43,6 +45,18 @@ public final class ClientSession {
 
   public void setModernClient(boolean modernClient) {
     this.modernClient = modernClient;
+  }
+
+  /**
+   * Reserves memory for a response of {@code maxBytes}, and returns the size that it may have,
+   * which is small while other responses are being read or sent.
+   */
+  public int reserveResponseBytes(int maxBytes) {
+    return connections.reserveResponseBytes(maxBytes);
+  }
+
+  public void releaseResponseBytes(int reservedBytes) {
+    connections.addResponseBytes(-reservedBytes);
   }
 
   public String getHost() {

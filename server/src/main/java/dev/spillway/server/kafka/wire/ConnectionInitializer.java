@@ -81,8 +81,8 @@ public final class ConnectionInitializer extends ChannelInitializer<Channel> {
     if (tls != null) {
       channel.pipeline().addLast(tls.newHandler(channel.alloc()));
     }
-    var session = new ClientSession(channel, security.getAnonymousUser().orElse(null));
     ConnectionSet connections = Objects.requireNonNull(connectionSets.get(channel.eventLoop()));
+    var session = new ClientSession(channel, connections, security.getAnonymousUser().orElse(null));
     channel
         .pipeline()
         .addLast(new ClientConnection(channel, session, handler, connections, limits));

@@ -10,6 +10,9 @@ import java.util.Set;
 final class ConnectionSet {
   private static final Duration STALL_TIMEOUT_UNDER_PRESSURE = Duration.ofSeconds(1);
 
+  /** A response may always have this size, so that no reader waits for another. */
+  private static final int MIN_RESPONSE_BYTES = 128 << 10;
+
   private final Set<ClientConnection> connections = new HashSet<>();
   private final ArrayDeque<ClientConnection> waitingConnections = new ArrayDeque<>();
   private final ConnectionLimits limits;
@@ -52,6 +55,14 @@ final class ConnectionSet {
     while (hasRequestMemory() && !waitingConnections.isEmpty()) {
       waitingConnections.remove().resumeAfterMemoryWait();
     }
+  }
+
+  /** Large responses get half of the limit, which leaves the rest for many small ones. */
+  int reserveResponseBytes(int maxBytes) {
+    long freeBytes = Math.max(MIN_RESPONSE_BYTES, maxResponseBytes / 2 - responseBytes);
+    int reservedBytes = (int) Math.min(maxBytes, freeBytes);
+    responseBytes += reservedBytes;
+    return reservedBytes;
   }
 
   void addResponseBytes(int delta) {
