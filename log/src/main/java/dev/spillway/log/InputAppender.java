@@ -115,7 +115,9 @@ final class InputAppender {
             .result()
             .complete(
                 AppendResult.reject(
-                    Status.UNAVAILABLE, "this node is not in contact with the sequencer"));
+                    Status.UNAVAILABLE,
+                    "this node is not in contact with the sequencer"
+                        + (store.isFull() ? ", and its disk is full" : "")));
       } else if (pendingBatchCount >= MAX_PENDING_BATCHES) {
         arrivals
             .remove()

@@ -49,6 +49,11 @@ public record DiskRecord(ByteBuffer bytes) {
    * @throws FormatException if an intact record has another format version
    */
   public static Optional<DiskRecord> parse(ByteBuffer source, int offset) {
+    return parseHeader(source, offset).filter(DiskRecord::hasIntactContent);
+  }
+
+  /** Returns the record at {@code offset} if its header is intact, whatever its content is. */
+  private static Optional<DiskRecord> parseHeader(ByteBuffer source, int offset) {
     ByteBuffer rest = source.slice(source.position() + offset, source.remaining() - offset);
     if (rest.remaining() < HEADER_BYTES
         || rest.getInt(HEADER_CHECKSUM_OFFSET)
@@ -57,9 +62,7 @@ public record DiskRecord(ByteBuffer bytes) {
     }
     new WireReader(rest).readVersion("disk record", FORMAT_VERSION);
     int length = rest.getInt(LENGTH_OFFSET);
-    if (length < 0
-        || length > rest.remaining() - HEADER_BYTES
-        || rest.getInt(CONTENT_CHECKSUM_OFFSET) != computeChecksum(rest, HEADER_BYTES, length)) {
+    if (length < 0 || length > rest.remaining() - HEADER_BYTES) {
       return Optional.empty();
     }
     return Optional.of(new DiskRecord(rest.slice(0, HEADER_BYTES + length)));
@@ -67,16 +70,25 @@ public record DiskRecord(ByteBuffer bytes) {
 
   /** Returns the records of {@code file} up to the first invalid one. */
   public static List<DiskRecord> readAll(DiskFile file) throws IOException {
+    return readWithDamaged(file).stream().takeWhile(DiskRecord::hasIntactContent).toList();
+  }
+
+  /** Returns the records up to the first invalid header. Their content may be damaged. */
+  static List<DiskRecord> readWithDamaged(DiskFile file) throws IOException {
     ByteBuffer content = file.read(0, Math.toIntExact(file.getSize()));
     List<DiskRecord> records = new ArrayList<>();
     int offset = 0;
-    for (Optional<DiskRecord> next = parse(content, 0);
+    for (Optional<DiskRecord> next = parseHeader(content, 0);
         next.isPresent();
-        next = parse(content, offset)) {
+        next = parseHeader(content, offset)) {
       records.add(next.get());
       offset += next.get().getSize();
     }
     return records;
+  }
+
+  boolean hasIntactContent() {
+    return getChecksum() == computeChecksum(bytes, HEADER_BYTES, getSize() - HEADER_BYTES);
   }
 
   public long getKey() {

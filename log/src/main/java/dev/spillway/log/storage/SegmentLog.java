@@ -70,10 +70,10 @@ final class SegmentLog {
     // What a crashed process wrote may not be durable yet.
     segment.getFile().sync();
     segment.fileBytes = segment.getFile().getSize();
-    for (DiskRecord record : DiskRecord.readAll(segment.getFile())) {
-      if (index.putIfAbsent(
-              record.getKey(), new Location(segment, segment.writePosition, record.getSize()))
-          == null) {
+    // Chunks are independent, so one that is damaged does not invalidate those behind it.
+    for (DiskRecord record : DiskRecord.readWithDamaged(segment.getFile())) {
+      Location location = new Location(segment, segment.writePosition, record.getSize());
+      if (record.hasIntactContent() && index.putIfAbsent(record.getKey(), location) == null) {
         segment.recordCount++;
       }
       segment.writePosition += record.getSize();

@@ -38,4 +38,18 @@ class DiskRecordTest {
       assertThat(DiskRecord.readAll(file)).containsExactly(record, record);
     }
   }
+
+  @Test
+  void findsRecordsBehindDamagedContentOnlyOnRequest(@TempDir Path directory) throws IOException {
+    try (DiskFile file = new FileDisk(directory).open("records")) {
+      file.write(0, record.bytes());
+      file.write(record.getSize(), record.bytes());
+      file.write(DiskRecord.HEADER_BYTES, ByteBuffer.wrap(new byte[] {9}));
+
+      assertThat(DiskRecord.readAll(file)).isEmpty();
+      assertThat(DiskRecord.readWithDamaged(file))
+          .extracting(DiskRecord::hasIntactContent)
+          .containsExactly(false, true);
+    }
+  }
 }
