@@ -8,6 +8,11 @@
   </parent>
   <artifactId>spillway-system-test</artifactId>
 
+  <properties>
+    <!-- Test classes that run at once: one per six cores. Each has its own cluster and ports. -->
+    <system-test.fork-count>0.17C</system-test.fork-count>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.seleniumhq.selenium</groupId>
@@ -64,6 +69,10 @@
       </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
+        <configuration>
+          <forkCount>${system-test.fork-count}</forkCount>
+          <redirectTestOutputToFile>true</redirectTestOutputToFile>
+        </configuration>
         <executions>
           <execution>
             <goals>

@@ -6,15 +6,11 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,7 +37,7 @@ class PoisonRecordIT {
     cluster =
         LocalCluster.builder(directory)
             .withSql(SCRIPT)
-            .withOptions("--udf-jar", writeUdfJar().toString())
+            .withOptions("--udf-jar", UdfJar.write(directory, FaultyFunctions.class).toString())
             .start();
   }
 
@@ -114,16 +110,5 @@ class PoisonRecordIT {
 
   private static long getArrivalMillis(JsonNode object) {
     return Instant.parse(object.path("arrival_time").asText()).toEpochMilli();
-  }
-
-  private static Path writeUdfJar() throws IOException {
-    Path jar = directory.resolve("udf.jar");
-    String entryName = FaultyFunctions.class.getName().replace('.', '/') + ".class";
-    try (JarOutputStream output = new JarOutputStream(Files.newOutputStream(jar));
-        InputStream content = FaultyFunctions.class.getResourceAsStream("/" + entryName)) {
-      output.putNextEntry(new JarEntry(entryName));
-      content.transferTo(output);
-    }
-    return jar;
   }
 }

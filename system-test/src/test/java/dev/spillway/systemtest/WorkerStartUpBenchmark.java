@@ -29,13 +29,13 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Arrays;
-import java.util.stream.DoubleStream;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.DoubleStream;
 
 /**
  * Measures the time from a worker's spawn to useful speed, on the load generator's events. It plays
@@ -44,7 +44,7 @@ import java.util.function.ToDoubleFunction;
 public final class WorkerStartUpBenchmark {
   private static final int RUN_COUNT = 5;
   private static final int TASK_COUNT = 200;
- private static final int EARLY_TASK_COUNT = 50;
+  private static final int EARLY_TASK_COUNT = 50;
   private static final int BATCH_RECORD_COUNT = 40;
   private static final int TASK_BATCH_COUNT = 12;
 
@@ -55,12 +55,16 @@ public final class WorkerStartUpBenchmark {
   private final BlockingQueue<ByteBuffer> messages = new LinkedBlockingQueue<>();
   private final List<List<BatchRange>> tasks = generateTasks();
 
-  /** Times in milliseconds since the spawn; cpuMillis is that of the whole process for all tasks. */
+  /**
+   * Times in milliseconds since the spawn; cpuMillis is that of the whole process for all tasks.
+   */
   private record Run(
       double helloMillis,
       double readyMillis,
       double usefulMillis,
-      double earlyTasksMillis, double cpuMillis, double finalNanosPerRecord) {}
+      double earlyTasksMillis,
+      double cpuMillis,
+      double finalNanosPerRecord) {}
 
   private WorkerStartUpBenchmark() {}
 
@@ -175,7 +179,10 @@ public final class WorkerStartUpBenchmark {
   }
 
   private static String formatValues(List<Run> runs, ToDoubleFunction<Run> getter) {
-    return "%.0f (%.0f)".formatted(getMedian(runs.stream().mapToDouble(getter)), runs.stream().mapToDouble(getter).max().orElseThrow());
+    return "%.0f (%.0f)"
+        .formatted(
+            getMedian(runs.stream().mapToDouble(getter)),
+            runs.stream().mapToDouble(getter).max().orElseThrow());
   }
 
   private static TablePlan compilePlan(Path udfJar, List<String> sqlFiles) throws IOException {

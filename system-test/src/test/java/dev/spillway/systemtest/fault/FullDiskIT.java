@@ -1,0 +1,124 @@
+package dev.spillway.systemtest.fault;
+
+import dev.spillway.systemtest.ManualCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Disks that another program fills: into the reserve, and to the last byte. */
+class FullDiskIT {
+  private static final long DISK_BYTES = 128 << 20;
+  private static final long RESERVED_BYTES = 64 << 20;
+  private static final String CAUSE = "disks are full";
+
+  @TempDir Path directory;
+  private final List<SmallDisk> disks = new ArrayList<>();
+
+  @AfterEach
+  void unmountDisks() throws IOException {
+    for (SmallDisk disk : disks) {
+      disk.close();
+    }
+  }
+
+  @Test
+  void oneFullDiskIsAvoided() throws Exception {
+    try (FaultRun run = new FaultRun(directory, 3)) {
+      mountDisksAndStart(run);
+      ResultHistory history = new ResultHistory(run);
+      int nodeId = run.getLeaderId();
+
+      disks.get(nodeId).fill(0);
+      awaitDiskFull(run, nodeId, true);
+      run.awaitResults("a full disk on the leader");
+      history.assertSameOnEveryNode();
+
+      run.killNodes(List.of(nodeId));
+      run.startNodes(List.of(nodeId));
+      run.awaitResults("a restart on a full disk");
+
+      disks.get(nodeId).free();
+      awaitDiskFull(run, nodeId, false);
+      run.awaitRecovery("the release of the space");
+
+      // The node must be a voter and a replica again, or the cluster would stop here.
+      run.killNodes(run.getNodeIdsExcept(nodeId).subList(0, 1));
+      run.awaitResults("SIGKILL of another node");
+      history.assertSameOnEveryNode();
+      run.assertExact();
+    }
+  }
+
+  @Test
+  void inputIsRefusedWhileEveryDiskIsFull() throws Exception {
+    try (FaultRun run = new FaultRun(directory, 3);
+        ProbeTable probes = new ProbeTable(run, 1)) {
+      mountDisksAndStart(run);
+      ResultHistory history = new ResultHistory(run);
+
+      fillDisks(RESERVED_BYTES / 4);
+      probes.awaitHttpRefusal(CAUSE);
+      probes.awaitKafkaRefusal(CAUSE);
+      awaitAllInputPublished(run);
+      history.assertSameOnEveryNode();
+      freeDisks();
+      run.awaitRecovery("the release of the reserve");
+
+      fillDisks(0);
+      run.awaitValue(
+          "an error that names the disk, since Raft cannot write either",
+          () -> probes.sendRecords(0, 1, 0),
+          response -> response.statusCode() == 503 && response.body().contains("disk is full"));
+      freeDisks();
+      run.awaitRecovery("the release of completely full disks");
+
+      probes.assertOnlyAcknowledgedAreCounted();
+      history.assertSameOnEveryNode();
+      run.assertExact();
+    }
+  }
+
+  private void mountDisksAndStart(FaultRun run) throws Exception {
+    ManualCluster cluster = run.getCluster();
+    cluster.setSetting("log.reserved-disk-bytes", RESERVED_BYTES);
+    for (int nodeId = 0; nodeId < cluster.getNodeCount(); nodeId++) {
+      disks.add(SmallDisk.mount(cluster.getDataDirectory(nodeId), DISK_BYTES));
+    }
+    run.start();
+  }
+
+  private void fillDisks(long freeBytes) throws IOException {
+    for (SmallDisk disk : disks) {
+      disk.fill(freeBytes);
+    }
+  }
+
+  private void freeDisks() throws IOException {
+    for (SmallDisk disk : disks) {
+      disk.free();
+    }
+  }
+
+  /** Windows are published in order, so an empty one shows that the reserve took the others. */
+  private static void awaitAllInputPublished(FaultRun run) {
+    Instant start = Instant.now();
+    run.awaitValue(
+        "an empty window",
+        () -> run.getCluster().getJson(0, "/v1/views/top_products/windows/latest"),
+        window ->
+            window.path("rows").isEmpty()
+                && Instant.parse(window.path("window_start").asText()).isAfter(start));
+  }
+
+  private static void awaitDiskFull(FaultRun run, int nodeId, boolean isFull) {
+    run.awaitStatus(
+        run.getNodeIdsExcept(nodeId).getFirst(),
+        "disk_full = " + isFull,
+        status -> status.path("nodes").path(nodeId).path("disk_full").asBoolean() == isFull);
+  }
+}

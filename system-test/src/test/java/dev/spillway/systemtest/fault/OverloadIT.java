@@ -1,0 +1,95 @@
+package dev.spillway.systemtest.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.spillway.systemtest.UdfJar;
+import dev.spillway.testkit.report.LoadReport;
+import dev.spillway.testkit.workload.Workload;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** More input than the cluster can process or hold. Each node has a heap of 384 MiB. */
+class OverloadIT {
+  private static final int NODE_COUNT = 3;
+  private static final int MAX_DELAY_MILLIS = 3_000;
+
+  /** Each node has one resident executor, and there are no workers. */
+  private static final int CAPACITY = (int) (NODE_COUNT * 1e9 / SlowFunction.CALL_NANOS);
+
+  private static final String SLOW_VIEW =
+      """
+      CREATE FUNCTION look_up_viewer
+      AS 'dev.spillway.systemtest.fault.SlowFunction.lookUpViewer';
+      CREATE VIEW known_viewers AS SELECT window_start, COUNT(*) AS event_count
+      FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival_time), INTERVAL '1' SECOND))
+      WHERE look_up_viewer(viewer_id) GROUP BY window_start, window_end;
+      """;
+
+  @TempDir Path directory;
+
+  @Test
+  void twiceTheCapacityIsRefusedExplicitly() throws Exception {
+    try (FaultRun run = new FaultRun(directory, NODE_COUNT);
+        ProbeTable probes = new ProbeTable(run, 1)) {
+      run.addSql(SLOW_VIEW);
+      run.getCluster().setSetting("sql.udf-jars", UdfJar.write(directory, SlowFunction.class));
+      run.getCluster().setSetting("limits.max-delay-ms", MAX_DELAY_MILLIS);
+      run.startSeeds();
+      run.startLoad(FaultRun.createSpec(Workload.COUNTS, 2 * CAPACITY));
+
+      String cause = "the limit of " + MAX_DELAY_MILLIS + " ms";
+      probes.awaitHttpRefusal(cause);
+      probes.awaitKafkaRefusal(cause);
+      run.awaitResults("the first refusals");
+      run.awaitResults("lasting overload");
+
+      LoadReport report = run.assertExact();
+      assertThat(report.retryCount()).isPositive();
+      probes.assertOnlyAcknowledgedAreCounted();
+      printAcceptedRate(report);
+    }
+  }
+
+  @Test
+  void aWindowWithTooManyKeysOrBytesIsRefusedUntilItEnds() throws Exception {
+    try (FaultRun run = new FaultRun(directory, NODE_COUNT);
+        ProbeTable probes = new ProbeTable(run, 3)) {
+      run.getCluster().setSetting("limits.max-keys-per-window", 2_000);
+      run.getCluster().setSetting("limits.max-memory-bytes", "4 MiB");
+      run.start();
+
+      assertRefused(probes, "limit of 2000 keys", 2_500, 0);
+      run.awaitResults("too many keys");
+      assertRefused(probes, "memory limit", 100, 50_000);
+      run.awaitResults("too many bytes");
+
+      probes.assertOnlyAcknowledgedAreCounted();
+      run.assertExact();
+    }
+  }
+
+  /** Each attempt adds more keys, in case the window has ended since the previous one. */
+  private static void assertRefused(
+      ProbeTable probes, String cause, int recordCount, int idLength) {
+    probes.awaitHttpRefusal(cause, () -> probes.sendRecords(0, recordCount, idLength));
+    probes.awaitKafkaRefusal(
+        cause,
+        () -> {
+          probes.sendRecords(0, recordCount, idLength);
+          return probes.sendKafkaRecord();
+        });
+  }
+
+  private static void printAcceptedRate(LoadReport report) {
+    List<LoadReport.WindowFigures> windows = report.windows();
+    LoadReport.WindowFigures last = windows.getLast();
+    System.out.printf(
+        "processed %.0f events/s of a capacity of %d; longest delay %.0f ms, limit %d ms%n",
+        report.check().eventCount() / (last.endSeconds() + last.delayMillis() / 1e3),
+        CAPACITY,
+        windows.stream().mapToDouble(LoadReport.WindowFigures::delayMillis).max().orElseThrow(),
+        MAX_DELAY_MILLIS);
+  }
+}
