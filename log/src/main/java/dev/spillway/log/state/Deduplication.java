@@ -18,12 +18,12 @@ final class Deduplication {
       new ProducerTable(ProducerKey.Kind.KEYED, 300_000, MIN_AGE, MIN_AGE);
   private final List<ProducerTable> tables = List.of(kafka, sequenced, keyed);
 
-  AppendResult sequence(BatchDescriptor batch, long nextOffset, long nowMillis) {
+  AppendResult sequence(BatchDescriptor batch, int incarnation, long nextOffset, long nowMillis) {
     return switch (batch.key().kind()) {
       case ANONYMOUS -> ProducerTable.admit(batch, nextOffset, nowMillis);
-      case KAFKA -> kafka.sequence(batch, nextOffset, nowMillis);
-      case SEQUENCED -> sequenced.sequence(batch, nextOffset, nowMillis);
-      case KEYED -> keyed.sequence(batch, nextOffset, nowMillis);
+      case KAFKA -> kafka.sequence(batch, incarnation, nextOffset, nowMillis);
+      case SEQUENCED -> sequenced.sequence(batch, incarnation, nextOffset, nowMillis);
+      case KEYED -> keyed.sequence(batch, incarnation, nextOffset, nowMillis);
     };
   }
 

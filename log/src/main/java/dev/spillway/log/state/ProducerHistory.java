@@ -3,6 +3,7 @@ package dev.spillway.log.state;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.log.state.AppendResult.Status;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The latest batches of one producer in one partition, and the rules that judge its next one. */
@@ -10,6 +11,12 @@ final class ProducerHistory {
   /** Clients keep five batches in flight, and the Java client can retry a slightly older one. */
   private static final int KAFKA_BATCH_COUNT = 8;
 
+  private static final int MAX_EARLIER_NODE_COUNT = 2;
+
+  /** Several times the request timeout of any client's defaults. */
+  private static final long EARLIER_BATCH_MILLIS = 300_000;
+
+  private static final long[] NO_BATCHES = {};
   private static final int SEQUENCED_BATCH_COUNT = 32;
   private static final int SEQUENCE_MASK = Integer.MAX_VALUE;
   private static final long GAP_TIMEOUT_MILLIS = 5_000;
@@ -23,6 +30,15 @@ final class ProducerHistory {
   private static final int FIELD_COUNT = 4;
 
   private final long[] ring;
+
+  /**
+   * The ring as it was at the producer's latest changes of node, newest first. A Kafka client sends
+   * any number of batches to a new leader while it waits for the answers of the previous one.
+   */
+  private long[] earlierBatches = NO_BATCHES;
+
+  private int lastIncarnation;
+  private long nodeChangeMillis;
   private int rememberedCount;
   private int nextSlot;
   private int epoch;
@@ -59,10 +75,15 @@ final class ProducerHistory {
   @Nullable AppendResult judge(BatchDescriptor batch, long nowMillis) {
     lastUsedMillis = nowMillis;
     ProducerKey key = batch.key();
+    long[] batches = ring;
     int slot = findSlot(KEY, pack(key));
+    if (slot < 0) {
+      batches = earlierBatches;
+      slot = findSlot(batches, batches.length, KEY, pack(key));
+    }
     if (slot >= 0) {
-      return ring[slot + DIGEST] == batch.digest()
-          ? acknowledge(slot)
+      return batches[slot + DIGEST] == batch.digest()
+          ? acknowledge(batches, slot)
           : AppendResult.reject(Status.CONFLICT, describeConflict(key));
     }
     if (key.epoch() < epoch) {
@@ -86,7 +107,7 @@ final class ProducerHistory {
     ring[slot + KEY] = pack(batch.key());
     advance(batch);
     isEpochConfirmed = false;
-    return acknowledge(slot);
+    return acknowledge(ring, slot);
   }
 
   private AppendResult judgeUnexpectedSequence(ProducerKey key, int expected, long nowMillis) {
@@ -110,7 +131,10 @@ final class ProducerHistory {
             + " is not stored yet");
   }
 
-  void record(BatchDescriptor batch, long baseOffset, long arrivalMillis) {
+  void record(BatchDescriptor batch, int incarnation, long baseOffset, long arrivalMillis) {
+    if (batch.key().kind() == ProducerKey.Kind.KAFKA) {
+      updateEarlierBatches(incarnation, arrivalMillis);
+    }
     ring[nextSlot + KEY] = pack(batch.key());
     ring[nextSlot + DIGEST] = batch.digest();
     ring[nextSlot + OFFSET] = baseOffset;
@@ -121,6 +145,21 @@ final class ProducerHistory {
     isEpochConfirmed = true;
   }
 
+  private void updateEarlierBatches(int incarnation, long nowMillis) {
+    if (earlierBatches.length > 0 && nowMillis - nodeChangeMillis > EARLIER_BATCH_MILLIS) {
+      earlierBatches = NO_BATCHES;
+    }
+    if (incarnation != lastIncarnation && !isUnused()) {
+      int newLength = rememberedCount * FIELD_COUNT;
+      int keptLength = Math.min(earlierBatches.length, (MAX_EARLIER_NODE_COUNT - 1) * ring.length);
+      long[] combined = Arrays.copyOf(ring, newLength + keptLength);
+      System.arraycopy(earlierBatches, 0, combined, newLength, keptLength);
+      earlierBatches = combined;
+      nodeChangeMillis = nowMillis;
+    }
+    lastIncarnation = incarnation;
+  }
+
   private void advance(BatchDescriptor batch) {
     ProducerKey key = batch.key();
     epoch = key.epoch();
@@ -129,16 +168,20 @@ final class ProducerHistory {
   }
 
   private int findSlot(int field, long value) {
-    for (int slot = 0; slot < rememberedCount * FIELD_COUNT; slot += FIELD_COUNT) {
-      if (ring[slot + field] == value) {
+    return findSlot(ring, rememberedCount * FIELD_COUNT, field, value);
+  }
+
+  private static int findSlot(long[] batches, int length, int field, long value) {
+    for (int slot = 0; slot < length; slot += FIELD_COUNT) {
+      if (batches[slot + field] == value) {
         return slot;
       }
     }
     return -1;
   }
 
-  private AppendResult acknowledge(int slot) {
-    return new AppendResult(Status.DUPLICATE, ring[slot + OFFSET], ring[slot + ARRIVAL], "");
+  private static AppendResult acknowledge(long[] batches, int slot) {
+    return new AppendResult(Status.DUPLICATE, batches[slot + OFFSET], batches[slot + ARRIVAL], "");
   }
 
   private static long pack(ProducerKey key) {
@@ -160,11 +203,20 @@ final class ProducerHistory {
     lastUsedMillis = reader.readVarLong();
     gapSinceMillis = reader.readVarLong();
     gapCount = reader.readVarInt();
-    for (int slot = 0; slot < rememberedCount * FIELD_COUNT; slot += FIELD_COUNT) {
-      ring[slot + KEY] = reader.readVarLong();
-      ring[slot + DIGEST] = reader.readLong();
-      ring[slot + OFFSET] = reader.readVarLong();
-      ring[slot + ARRIVAL] = lastUsedMillis - reader.readVarLong();
+    readBatches(reader, ring, rememberedCount * FIELD_COUNT);
+    lastIncarnation = reader.readVarInt();
+    nodeChangeMillis = reader.readVarLong();
+    int earlierLength = reader.readCount();
+    earlierBatches = earlierLength == 0 ? NO_BATCHES : new long[earlierLength];
+    readBatches(reader, earlierBatches, earlierLength);
+  }
+
+  private void readBatches(WireReader reader, long[] batches, int length) {
+    for (int slot = 0; slot < length; slot += FIELD_COUNT) {
+      batches[slot + KEY] = reader.readVarLong();
+      batches[slot + DIGEST] = reader.readLong();
+      batches[slot + OFFSET] = reader.readVarLong();
+      batches[slot + ARRIVAL] = lastUsedMillis - reader.readVarLong();
     }
   }
 
@@ -172,9 +224,16 @@ final class ProducerHistory {
     writer.writeVarInt(rememberedCount).writeVarInt(nextSlot).writeVarInt(epoch);
     writer.writeVarInt(nextSequence).writeBoolean(isEpochConfirmed).writeVarLong(lastUsedMillis);
     writer.writeVarLong(gapSinceMillis).writeVarInt(gapCount);
-    for (int slot = 0; slot < rememberedCount * FIELD_COUNT; slot += FIELD_COUNT) {
-      writer.writeVarLong(ring[slot + KEY]).writeLong(ring[slot + DIGEST]);
-      writer.writeVarLong(ring[slot + OFFSET]).writeVarLong(lastUsedMillis - ring[slot + ARRIVAL]);
+    writeBatches(writer, ring, rememberedCount * FIELD_COUNT);
+    writer.writeVarInt(lastIncarnation).writeVarLong(nodeChangeMillis);
+    writeBatches(writer.writeVarInt(earlierBatches.length), earlierBatches, earlierBatches.length);
+  }
+
+  private void writeBatches(WireWriter writer, long[] batches, int length) {
+    for (int slot = 0; slot < length; slot += FIELD_COUNT) {
+      writer.writeVarLong(batches[slot + KEY]).writeLong(batches[slot + DIGEST]);
+      writer.writeVarLong(batches[slot + OFFSET]);
+      writer.writeVarLong(lastUsedMillis - batches[slot + ARRIVAL]);
     }
   }
 }

@@ -29,8 +29,11 @@ final class ProducerTable {
     maxAgeMillis = maxAge.toMillis();
   }
 
-  /** Judges {@code batch}, and records it at {@code nextOffset} if it is new and not refused. */
-  AppendResult sequence(BatchDescriptor batch, long nextOffset, long nowMillis) {
+  /**
+   * Judges {@code batch}, which {@code incarnation} has received, and records it at {@code
+   * nextOffset} if it is new and not refused.
+   */
+  AppendResult sequence(BatchDescriptor batch, int incarnation, long nextOffset, long nowMillis) {
     boolean isKafka = kind == ProducerKey.Kind.KAFKA;
     Key key = new Key(batch.key().producerId(), batch.tableId(), isKafka ? batch.partition() : 0);
     ProducerHistory history = histories.get(key);
@@ -57,7 +60,7 @@ final class ProducerTable {
     }
     AppendResult result = admit(batch, nextOffset, nowMillis);
     if (!batch.isRefused()) {
-      history.record(batch, nextOffset, nowMillis);
+      history.record(batch, incarnation, nextOffset, nowMillis);
     } else if (history.isUnused() && !isKafka) {
       histories.remove(key);
     }

@@ -210,7 +210,7 @@ public final class SequencerState {
     Map<Integer, List<InputBatch>> batchesByTable = new TreeMap<>();
     int byteOffset = 0;
     for (BatchDescriptor batch : command.batches()) {
-      AppendResult verdict = sequence(batch);
+      AppendResult verdict = sequence(batch, ProposalId.getIncarnation(chunkId));
       verdicts.add(verdict);
       if (verdict.status() == Status.COMMITTED) {
         batchesByTable
@@ -240,7 +240,7 @@ public final class SequencerState {
     return true;
   }
 
-  private AppendResult sequence(BatchDescriptor batch) {
+  private AppendResult sequence(BatchDescriptor batch, int incarnation) {
     TableInput table = windows.findTable(batch.tableId());
     if (table == null || !table.hasPartition(batch.partition())) {
       return AppendResult.reject(
@@ -252,7 +252,7 @@ public final class SequencerState {
               + " does not exist");
     }
     AppendResult verdict =
-        deduplication.sequence(batch, table.getEndOffset(batch.partition()), timeMillis);
+        deduplication.sequence(batch, incarnation, table.getEndOffset(batch.partition()), timeMillis);
     if (verdict.status() == Status.COMMITTED) {
       table.advance(batch.partition(), batch.recordCount());
     }

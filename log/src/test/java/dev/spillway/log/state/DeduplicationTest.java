@@ -70,6 +70,23 @@ class DeduplicationTest {
   }
 
   @Test
+  void remembersTheLastBatchesOfPreviousNodesBehindManyNewerOnes() {
+    AppendResult first = sequencer.append(forKafka(1, 0, 0), 1, 0);
+    for (int sequence = 1; sequence < 100; sequence++) {
+      if (sequence == 5 || sequence == 50) {
+        sequencer.changeNode();
+      }
+      sequencer.timeMillis += 20;
+      sequencer.append(forKafka(1, 0, sequence), 1, sequence);
+    }
+
+    assertThat(sequencer.append(forKafka(1, 0, 0), 1, 0))
+        .isEqualTo(new AppendResult(Status.DUPLICATE, 0, first.arrivalMillis(), ""));
+    assertThat(sequencer.append(forKafka(1, 0, 49), 1, 49).baseOffset()).isEqualTo(49);
+    assertThat(sequencer.state.getEventCount()).isEqualTo(100);
+  }
+
+  @Test
   void sequencesWrap() {
     int sequence = 0;
     for (int index = 0; index < 2_200; index++) {

@@ -9,6 +9,7 @@ import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.transport.Address;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -22,6 +23,7 @@ final class SequencerFixture {
   final List<AppendResult> verdicts = new ArrayList<>();
   long timeMillis = 1_000_000;
   private final long[] counters = new long[ProposalKind.COUNT];
+  private int incarnation = 1;
 
   SequencerFixture(ViewDefinition... views) {
     Address address = new Address("localhost", 1);
@@ -61,8 +63,17 @@ final class SequencerFixture {
     apply(List.of());
   }
 
+  /** Registers another node, which proposes everything from now on. */
+  void changeNode() {
+    Address address = new Address("localhost", 1);
+    NodeAddresses addresses = new NodeAddresses(address, address, address);
+    applyAsLeader(new Command.Register(incarnation, 1, 0, addresses));
+    incarnation++;
+    Arrays.fill(counters, 0);
+  }
+
   long allocateId(ProposalKind kind) {
-    return ProposalId.create(1, kind, ++counters[kind.getIndex()]);
+    return ProposalId.create(incarnation, kind, ++counters[kind.getIndex()]);
   }
 
   AppendResult append(ProducerKey key, int recordCount, long digest) {
