@@ -51,6 +51,11 @@ record AdmissionControl(DataflowConfig config) {
           "results are delayed by %d ms, above the limit of %d ms"
               .formatted(windowDelayMillis, config.maxDelayMillis()));
     }
+    return findBacklogReason(backlogMillis);
+  }
+
+  /** Returns why a router that needs {@code backlogMillis} for its input should get no more. */
+  Optional<String> findBacklogReason(long backlogMillis) {
     if (backlogMillis > BACKLOG_SHARE * config.maxDelayMillis()) {
       return Optional.of(
           "a backlog of %d ms would delay results past the limit of %d ms"

@@ -39,6 +39,7 @@ public final class Dataflow {
   private final AdmissionControl admission;
   private final WarmUp warmUp;
   private @Nullable Pipeline pipeline;
+  private @Nullable BacklogSample backlogSample;
   private long startDeadlineMillis = Long.MAX_VALUE;
   private volatile Optional<String> refusalReason = Optional.empty();
   private volatile NodeReport report = NodeReport.IDLE;
@@ -59,6 +60,9 @@ public final class Dataflow {
       Scheduler compute,
       ClassLoader udfs) {}
 
+  /** The router's status when this node's first {@code recordCount} records had reached it. */
+  private record BacklogSample(RouterStatus router, long recordCount) {}
+
   public Dataflow(DataflowConfig config, Environment environment, PrometheusRegistry registry) {
     this.config = config;
     this.environment = environment;
@@ -71,7 +75,7 @@ public final class Dataflow {
   /** Attaches to the log and the network. Call once, on the main loop. */
   public void start() {
     log.addListener(new StateObserver());
-    log.setAdmission(() -> refusalReason);
+    log.setAdmission(() -> refusalReason.or(this::findBacklogReason));
     log.setReport(() -> report);
     log.setStartCondition(this::isReadyForWork);
     environment.network().listen(PeerChannel.EXCHANGE, environment.mainLoop(), this::receive);
@@ -138,6 +142,7 @@ public final class Dataflow {
 
   private void updateAdmission(TableSize tables) {
     RouterStatus router = environment.jobRunner().getStatus();
+    backlogSample = new BacklogSample(router, log.getSequencedRecordCount());
     String overloadReason = admission.findOverloadReason(log.getNodeId(), tables);
     report =
         new NodeReport(
@@ -151,6 +156,20 @@ public final class Dataflow {
     metrics.memoryBytes.set((double) tables.memoryBytes());
     metrics.windowDelaySeconds.set(windowDelayMillis / 1e3);
     metrics.refusing.set(refusalReason.isPresent() ? 1 : 0);
+  }
+
+  /**
+   * Includes the records admitted since the last sample. When a refusal ends, producers send all
+   * that they have buffered at once, which can be many times the limit.
+   */
+  private Optional<String> findBacklogReason() {
+    if (backlogSample == null) {
+      return Optional.empty();
+    }
+    RouterStatus router = backlogSample.router();
+    long newRecordCount = log.getQueuedRecordCount() - backlogSample.recordCount();
+    return admission.findBacklogReason(
+        router.backlogMillis() + (long) (newRecordCount * router.millisPerRecord()));
   }
 
   private long getOldestWindowDelayMillis() {

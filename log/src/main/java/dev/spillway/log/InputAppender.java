@@ -47,6 +47,7 @@ final class InputAppender {
     final List<BatchDescriptor> batches = new ArrayList<>();
     String refusalReason = "";
     int byteCount;
+    long admittedRecordCount;
     long proposedNanos;
   }
 
@@ -62,6 +63,7 @@ final class InputAppender {
   private final AtomicLong queuedRecordCount = new AtomicLong();
   private final Map<Long, PendingChunk> pendingChunks = new LinkedHashMap<>();
   private Supplier<Optional<String>> admission = Optional::empty;
+  private long sequencedRecordCount;
   private long pendingBytes;
   private int pendingBatchCount;
   private volatile long lastSealNanos;
@@ -90,6 +92,10 @@ final class InputAppender {
 
   long getQueuedRecordCount() {
     return queuedRecordCount.get();
+  }
+
+  long getSequencedRecordCount() {
+    return sequencedRecordCount;
   }
 
   /** Wakes the main loop once per chunk, not once per batch. The endpoints bound the queue. */
@@ -138,7 +144,6 @@ final class InputAppender {
     boolean isRefused = !chunk.refusalReason.isEmpty();
     stages.record(Stage.CHUNK_LINGER, lastSealNanos - arrivals.element().nanos());
     List<ByteBuffer> parts = new ArrayList<>();
-    long recordCount = 0;
     while (!arrivals.isEmpty()
         && chunk.byteCount < TARGET_CHUNK_BYTES
         && chunk.batches.size() < MAX_CHUNK_BATCHES) {
@@ -156,7 +161,13 @@ final class InputAppender {
               length));
       chunk.byteCount += length;
       parts.add(batch.batch());
-      recordCount += batch.recordCount();
+      if (!isRefused) {
+        chunk.admittedRecordCount += batch.recordCount();
+        queuedRecordCount.addAndGet(batch.recordCount());
+        if (admission.get().isPresent()) {
+          break;
+        }
+      }
     }
     ProposalQueue.Slot slot = link.getQueue(ProposalKind.INPUT).reserve();
     pendingChunks.put(slot.id, chunk);
@@ -166,7 +177,6 @@ final class InputAppender {
       propose(slot, chunk, new ChunkDescriptor(slot.id, 0, 0, List.of()));
       return;
     }
-    queuedRecordCount.addAndGet(recordCount);
     DiskRecord record = DiskRecord.create(slot.id, parts);
     store.cache(record);
     long sealNanos = lastSealNanos;
@@ -192,6 +202,7 @@ final class InputAppender {
 
   void onBatchesSequenced(long chunkId, List<AppendResult> verdicts) {
     PendingChunk chunk = Objects.requireNonNull(pendingChunks.remove(chunkId));
+    sequencedRecordCount += chunk.admittedRecordCount;
     pendingBytes -= chunk.byteCount;
     pendingBatchCount -= chunk.batches.size();
     stages.record(
@@ -218,6 +229,7 @@ final class InputAppender {
   void reset(String cause) {
     failPending(cause);
     pendingChunks.clear();
+    sequencedRecordCount = queuedRecordCount.get();
     pendingBytes = 0;
     pendingBatchCount = 0;
   }

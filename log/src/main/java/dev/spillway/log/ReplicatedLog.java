@@ -182,6 +182,11 @@ public final class ReplicatedLog {
     return appender.getQueuedRecordCount();
   }
 
+  /** Returns the part of {@link #getQueuedRecordCount} that no longer waits for the sequencer. */
+  public long getSequencedRecordCount() {
+    return appender.getSequencedRecordCount();
+  }
+
   /** Returns a number that no node has returned before. May be called from any thread. */
   public OptionalLong allocateProducerId() {
     long current = incarnation;
@@ -194,7 +199,7 @@ public final class ReplicatedLog {
     listeners.add(listener);
   }
 
-  /** Sets the source of the reason for refusing new batches, which is asked once per chunk. */
+  /** Sets the source of the reason for refusing new batches, which is asked after each batch. */
   public void setAdmission(Supplier<Optional<String>> refusalReason) {
     appender.setAdmission(refusalReason);
   }

@@ -20,8 +20,9 @@ import java.util.stream.Stream;
 public final class ManualCluster extends TestCluster {
   private static final String LOOPBACK_HOST = "127.0.0.1";
 
-  /** A small heap turns unbounded memory into an exit. */
-  private static final String JAVA_OPTIONS = "-Xms64m -Xmx384m -Xmn48m -XX:ActiveProcessorCount=2";
+  /** A small heap turns unbounded memory into an exit. Without C2, a short run takes less CPU. */
+  private static final String JAVA_OPTIONS =
+      "-Xms64m -Xmx384m -Xmn48m -XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1";
 
   private final Map<String, Process> processes = new TreeMap<>();
   private final Map<String, Object> settings = new TreeMap<>();

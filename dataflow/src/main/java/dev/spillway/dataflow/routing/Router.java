@@ -133,6 +133,7 @@ public final class Router implements JobRunner {
         fleet.isReshaped(),
         estimateBacklogMillis(clock.getMonotonicNanos()),
         plans.getBacklogRecordCount(),
+        plans.getMeanNanosPerRecord() / estimateCores(clock.getMonotonicNanos()) / MILLISECOND,
         (int) readyResidentCount,
         scaler.getDemandCores());
   }
@@ -224,8 +225,12 @@ public final class Router implements JobRunner {
         : Math.clamp(cores, config.localCores() * MIN_LOCAL_SHARE, config.localCores());
   }
 
-  /** Counts starting workers too, so that the onset of a burst does not look like overload. */
   private long estimateBacklogMillis(long nowNanos) {
+    return (long) (plans.getBacklogNanos() / estimateCores(nowNanos) / MILLISECOND);
+  }
+
+  /** Counts starting workers too, so that the onset of a burst does not look like overload. */
+  private double estimateCores(long nowNanos) {
     double cores = launches.getTimelyCount(nowNanos);
     double residentCores = 0;
     for (RemoteExecutor executor : pool.getExecutors()) {
@@ -233,8 +238,7 @@ public final class Router implements JobRunner {
       residentCores += executor.isResident ? speed : 0;
       cores += executor.isResident ? 0 : speed;
     }
-    cores += Math.max(residentCores, config.localCores() / 2);
-    return (long) (plans.getBacklogNanos() / cores / MILLISECOND);
+    return cores + Math.max(residentCores, config.localCores() / 2);
   }
 
   private final class ProcessListener implements ExecutorSupervisor.Listener {

@@ -7,6 +7,7 @@ package dev.spillway.dataflow.routing;
  * @param isReshaped whether the burst plan is in effect: workers are connected or starting
  * @param backlogMillis estimated time to compute all committed input that has no partial yet
  * @param backlogRecordCount committed records that have no partial yet
+ * @param millisPerRecord what each further record adds to {@code backlogMillis}
  * @param readyResidentCount resident executors that are connected and warmed up
  * @param demandCores cores that the current arrival rate needs
  */
@@ -15,5 +16,6 @@ public record RouterStatus(
     boolean isReshaped,
     long backlogMillis,
     long backlogRecordCount,
+    double millisPerRecord,
     int readyResidentCount,
     double demandCores) {}

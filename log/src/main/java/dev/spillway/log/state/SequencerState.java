@@ -252,7 +252,8 @@ public final class SequencerState {
               + " does not exist");
     }
     AppendResult verdict =
-        deduplication.sequence(batch, incarnation, table.getEndOffset(batch.partition()), timeMillis);
+        deduplication.sequence(
+            batch, incarnation, table.getEndOffset(batch.partition()), timeMillis);
     if (verdict.status() == Status.COMMITTED) {
       table.advance(batch.partition(), batch.recordCount());
     }
