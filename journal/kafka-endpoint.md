@@ -48,6 +48,10 @@ the one copy and the two CRC passes were left alone. Fewer, larger requests are 
   therefore pauses a node at kafkajs's fourth batch, not its first, and the docs state the limit.
 - The first memory limit stopped reading every socket, so saturating producers could delay a Fetch.
   One small request per connection is now exempt.
+- A batch that falsely declared a million records made a cold node estimate a backlog of 38 s and
+  refuse the next batch. The poison test now retries a refusal, as clients do.
+- The refusal test first used 1 s windows, and stopped seeing refusals when tasks became larger: light
+  input is aggregated just before its window closes, too late for the key limit. It uses 4 s windows.
 
 ## Open
 

@@ -29,18 +29,27 @@ final class EventTable {
   static final String VIEW = "event_counts";
 
   private static final ObjectMapper JSON = new ObjectMapper();
-  private static final String SQL =
-      """
-      CREATE TABLE events (run STRING, id INT, arrival AS PROCTIME());
-      CREATE VIEW event_counts AS SELECT window_start, run, id, COUNT(*) AS event_count
-      FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival), INTERVAL '1' SECOND))
-      GROUP BY window_start, window_end, run, id;
-      """;
 
   private EventTable() {}
 
   static LocalCluster.Builder defineCluster(Path directory) throws IOException {
-    return LocalCluster.builder(directory).withSql(SQL).withOptions("--max-workers", "0");
+    return defineCluster(directory, 1);
+  }
+
+  static LocalCluster.Builder defineCluster(Path directory, int windowSeconds) throws IOException {
+    return LocalCluster.builder(directory)
+        .withSql(createSql(windowSeconds))
+        .withOptions("--max-workers", "0");
+  }
+
+  private static String createSql(int windowSeconds) {
+    return """
+      CREATE TABLE events (run STRING, id INT, arrival AS PROCTIME());
+      CREATE VIEW event_counts AS SELECT window_start, run, id, COUNT(*) AS event_count
+      FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival), INTERVAL '%d' SECOND))
+      GROUP BY window_start, window_end, run, id;
+      """
+        .formatted(windowSeconds);
   }
 
   static String createEvent(String run, int id) {
@@ -84,11 +93,11 @@ final class EventTable {
         .isEqualTo(IntStream.range(0, count).boxed().toList());
   }
 
-  /** Returns the view's receipts, up to a window that starts after this call. */
+  /** Returns the view's receipts, up to a window that ends after this call. */
   static List<JsonNode> readReceipts(LocalCluster cluster) {
     Instant now = Instant.now();
     Predicate<JsonNode> isLater =
-        row -> Instant.parse(row.path("window_start").asText()).isAfter(now);
+        row -> Instant.parse(row.path("window_end").asText()).isAfter(now);
     return readRows(cluster, "window_receipts", rows -> rows.stream().anyMatch(isLater));
   }
 
