@@ -2,10 +2,7 @@ package dev.spillway.dataflow;
 
 import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.Expression;
-import dev.spillway.engine.plan.NamedExpression;
-import dev.spillway.engine.plan.SortKey;
 import dev.spillway.engine.plan.TablePlan;
-import dev.spillway.engine.plan.TopK;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.util.List;
 
@@ -31,17 +28,9 @@ final class UdfRemover {
         rewritePredicate(view.filter()),
         view.groupKeys().stream().map(UdfRemover::rewrite).toList(),
         aggregates,
-        rewritePredicate(view.having()),
-        view.topK().map(UdfRemover::rewrite),
-        view.outputs().stream()
-            .map(output -> new NamedExpression(output.name(), rewrite(output.expression())))
-            .toList());
-  }
-
-  private static TopK rewrite(TopK topK) {
-    List<SortKey> sortKeys =
-        topK.sortKeys().stream().filter(key -> !callsUdf(key.expression())).toList();
-    return new TopK(topK.partitionKeys(), sortKeys, topK.limit(), rewritePredicate(topK.filter()));
+        view.having(),
+        view.topK(),
+        view.outputs());
   }
 
   private static Aggregate rewrite(Aggregate aggregate) {

@@ -136,7 +136,13 @@ final class Expressions {
       roots.add(aggregate.argument());
       roots.add(aggregate.filter());
     }
-    roots.add(view.having());
+    roots.addAll(listGroupRoots(view));
+    return roots;
+  }
+
+  /** Returns the roots of the expressions that run after the aggregate. */
+  static List<Expression> listGroupRoots(ViewDefinition view) {
+    List<Expression> roots = new ArrayList<>(List.of(view.having()));
     if (view.topK().isPresent()) {
       roots.add(view.topK().get().filter());
       view.topK().get().sortKeys().forEach(key -> roots.add(key.expression()));

@@ -106,7 +106,18 @@ final class ViewBuilder {
             Optional.ofNullable(ranking).map(rank -> rank.toTopK(Expressions.conjoin(rankFilters))),
             outputs);
     SizeLimit.check(source, Expressions.listRoots(view));
+    refuseUdfAfterAggregate(source, view);
     return view;
+  }
+
+  /** These expressions run inside a node, which a function that hangs or exits would stop. */
+  private static void refuseUdfAfterAggregate(SqlNode source, ViewDefinition view) {
+    if (Expressions.listGroupRoots(view).stream()
+        .anyMatch(root -> Expressions.contains(root, Expression.UdfCall.class::isInstance))) {
+      throw new SqlException(
+          source,
+          "a user-defined function cannot run after the aggregate; call it in WHERE, in GROUP BY or in the argument of an aggregate");
+    }
   }
 
   /** Before aggregation the runtime knows only the arrival time, from which the bounds follow. */

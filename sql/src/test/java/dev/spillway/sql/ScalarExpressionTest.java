@@ -1,6 +1,7 @@
 package dev.spillway.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,11 +76,6 @@ class ScalarExpressionTest {
       k = NULL --> null
       NULL --> null
       window_end --> "2027-01-09T00:00:00Z"
-      addLength(1, s) --> 6
-      addLength(1, tag) --> 0
-      addLength(k, s) --> null
-      halveAmount(amount) --> 5.125000000000000000
-      addDay(ts) --> "1970-01-01T23:59:58.750Z"
       """)
   void evaluatesBeforeAndAfterAggregation(String expression, String expectedJson) {
     LocalPipeline.Result expected =
@@ -107,9 +103,7 @@ class ScalarExpressionTest {
         "CAST(amount AS DECIMAL(3, 2))",
         "CAST(s AS INT)",
         "CAST(b AS DECIMAL(38, 0)) * b * b",
-        "LPAD(s, i, '.')",
-        "requirePositive(-b)",
-        "addLength(b, s)"
+        "LPAD(s, i, '.')"
       })
   void failureIsDeadLetterBeforeAggregationAndNullAfter(String expression) {
     assertThat(evaluateOnRecord(expression))
@@ -120,6 +114,30 @@ class ScalarExpressionTest {
         .singleElement()
         .asString()
         .startsWith("{\"x\":null,\"_error\":\"column x: ");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "-->",
+      textBlock =
+          """
+      addLength(1, s) --> 6
+      addLength(1, tag) --> 0
+      addLength(k, s) --> null
+      halveAmount(amount) --> 5.125000000000000000
+      addDay(ts) --> "1970-01-01T23:59:58.750Z"
+      """)
+  void callsUdfBeforeAggregationAndRefusesItAfter(String expression, String expectedJson) {
+    assertThat(evaluateOnRecord(expression))
+        .isEqualTo(new LocalPipeline.Result(List.of("{\"x\":" + expectedJson + "}"), 0));
+    assertThatThrownBy(() -> evaluateOnGroup(expression))
+        .hasMessageContaining("cannot run after the aggregate");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"requirePositive(-b)", "addLength(b, s)"})
+  void udfFailureIsDeadLetter(String expression) {
+    assertThat(evaluateOnRecord(expression)).isEqualTo(new LocalPipeline.Result(List.of(), 1));
   }
 
   private static LocalPipeline.Result evaluateOnRecord(String expression) {
