@@ -46,6 +46,12 @@ the one copy and the two CRC passes were left alone. Fewer, larger requests are 
   metadata. A short `metadataMaxAge` was not enough either, because kafkajs asks only connected nodes,
   and the paused node was its only one. No server behavior can help there. The failover test
   therefore pauses a node at kafkajs's fourth batch, not its first, and the docs state the limit.
+- The first Java example set both backoffs to 20 ms and neither maximum. In one failover test it
+  stayed on a paused node for 86 s, until the test ended. The election had taken 2.6 s, so the other
+  nodes had refused Metadata and disconnected. The likely mechanism: the client waits for a node that
+  is connecting rather than dial another, and its 20 ms reconnect always came before the next metadata
+  attempt. With a silent socket and a 3 s outage, 3 of 3 producers were still stuck after 20 s. With
+  `retry.backoff.max.ms=200` and `reconnect.backoff.max.ms=500`, 3 of 3 recovered in 1.8 s.
 - The first memory limit stopped reading every socket, so saturating producers could delay a Fetch.
   One small request per connection is now exempt.
 - A batch that falsely declared a million records made a cold node estimate a backlog of 38 s and

@@ -41,6 +41,9 @@ public final class JavaClient {
     config.put("socket.connection.setup.timeout.ms", "1000");
     config.put("retry.backoff.ms", "20");
     config.put("reconnect.backoff.ms", "20");
+    // The second must exceed the first, or reconnects to a silent node can starve metadata updates.
+    config.put("retry.backoff.max.ms", "200");
+    config.put("reconnect.backoff.max.ms", "500");
     return config;
   }
 
