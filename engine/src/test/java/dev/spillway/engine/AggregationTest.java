@@ -17,6 +17,7 @@ import static dev.spillway.engine.plan.AggregateFunction.SUM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import dev.spillway.codec.FormatException;
 import dev.spillway.engine.Plans.ViewBuilder;
 import dev.spillway.engine.plan.Aggregate;
@@ -25,6 +26,7 @@ import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
+import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -224,6 +226,25 @@ class AggregationTest {
 
     assertThat(pipeline.getRows(1).stream().sorted().toList())
         .isEqualTo(formatRows("{'k0':%s,'a0':%d}", expectedCounts));
+  }
+
+  @Test
+  void executionAllocatesPerGroupAndBatchButNotPerEvent() {
+    String event = "{'id':7,'name':'a\\tb','amount':1.25,'score':0.12345678901234567,'x':[{}]}";
+    List<BatchRange> ranges =
+        Collections.nCopies(50, createRange(0, 0, Collections.nCopies(2000, event)));
+    Expression isOther =
+        createCall(DataType.BOOLEAN, ScalarFunction.NOT_EQUAL, NAME, createLiteral("purchase"));
+    TablePlan plan =
+        createPlan(new ViewBuilder(List.of(ID, NAME), ALL_AGGREGATES).setFilter(isOther));
+    TaskExecutor executor = new TaskExecutor(plan, Pipeline.UDFS);
+    executor.execute(ranges);
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long bytesBefore = threads.getCurrentThreadAllocatedBytes();
+
+    executor.execute(ranges);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - bytesBefore).isLessThan(2 * 100_000);
   }
 
   @Test
