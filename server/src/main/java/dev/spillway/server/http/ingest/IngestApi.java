@@ -76,7 +76,8 @@ public final class IngestApi {
     try (InputStream input = encoding.open(request.getBody(), MAX_BODY_BYTES)) {
       EventBatch events =
           EventBatch.encode(
-              isDeclaredLines ? EventReader.forLines(input) : EventReader.detectFormat(input));
+              isDeclaredLines ? EventReader.forLines(input) : EventReader.detectFormat(input),
+              request.getBody().length);
       if (events.eventCount() == 0) {
         throw ApiException.forInvalidRequest("the body holds no events");
       }

@@ -9,10 +9,15 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a sequence of JSON values. Each element of a top-level array is an event of its own. */
 final class JsonValueReader implements EventReader {
+  /** The parts of Jackson's messages that address a Java programmer. */
+  private static final Pattern PARSER_INTERNALS =
+      Pattern.compile(" ?\\([^(]*\\[Source:.*|: enable `.*|, from `[^`]*`");
+
   private final JsonParser parser;
   private final long firstLineNumber;
   private final ByteArrayOutputStream event = new ByteArrayOutputStream();
@@ -62,7 +67,7 @@ final class JsonValueReader implements EventReader {
       return ByteBuffer.wrap(event.toByteArray());
     } catch (JsonProcessingException e) {
       long errorLine = firstLineNumber - 1 + parser.currentLocation().getLineNr();
-      String cause = e.getOriginalMessage().replaceAll("\\s*\\([^(]*\\[Source:.*", "");
+      String cause = PARSER_INTERNALS.matcher(e.getOriginalMessage()).replaceAll("");
       throw new IOException("invalid JSON on line " + errorLine + ": " + cause, e);
     }
   }
