@@ -63,7 +63,7 @@ function createPlotOptions(color, minAxisValue) {
   return {
     width: 300,
     height: CHART_HEIGHT,
-    padding: [10, 4, 0, 0],
+    padding: [10, 26, 0, 0],
     legend: { show: false },
     cursor: { y: false, drag: { x: false }, sync: { key: "activity" } },
     scales: {

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Tables and views come and go under load, and the checked views never notice. */
 class LiveDdlIT {
+  @SuppressWarnings("InlineFormatString") // too long to read inside the call
   private static final String CREATE_VIEW =
       """
       CREATE VIEW by_country AS SELECT window_start, country, COUNT(*) AS event_count
