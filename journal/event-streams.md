@@ -17,7 +17,7 @@ code as following. Each subscriber is a virtual thread; 900 of them cost 0.04 co
 
 ## Measurements
 
-One node on 2 cores of a machine whose load average was 30 to 90; a Kafka burst of 150,000 events/s with uniform keys (140,000 rows per window);
+One node on 2 cores of a machine whose load average was 30 to 90, with the node and the subscribers at nice -15; a Kafka burst of 150,000 events/s with uniform keys (140,000 rows per window);
 450 top-k, 440 filtered, 10 full and 100 stalled subscribers. Window end to last byte, p50/p99 in ms, alternating runs of 20 windows.
 
 | Variant | Top-k | Filtered |
