@@ -96,7 +96,9 @@ record ClusterLayout(
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
     long heapMebibytes =
         Math.clamp(totalMebibytes * 2 / 5 / maxNodeCount, MIN_HEAP_MEBIBYTES, MAX_HEAP_MEBIBYTES);
-    return "-Xmx"
+    return "-Xms"
+        + MIN_HEAP_MEBIBYTES
+        + "m -Xmx"
         + heapMebibytes
         + "m -XX:ActiveProcessorCount="
         + Math.max(2, Math.round(getCoresPerNode()))
