@@ -20,6 +20,7 @@
     <module>examples/curio</module>
     <module>cli</module>
     <module>system-test</module>
+    <module>promise-check</module>
     <module>benchmarks/micro</module>
   </modules>
 

@@ -1,0 +1,70 @@
+package dev.spillway.promisecheck.history;
+
+import curio.FraudModel;
+import java.math.BigDecimal;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/** Derives every event from a seed, a request id and an index, so a history stores only those. */
+public record Workload(long seed) {
+  public static final String TABLE = "events";
+  public static final int EVENTS_PER_REQUEST = 60;
+
+  private static final int PRODUCT_COUNT = 500;
+  private static final int VIEWER_COUNT = 4096;
+  private static final int BAD_EVENT_INTERVAL = 1000;
+  private static final int SCORES_PER_EVENT = 8;
+  private static final String USER_AGENT = "Mozilla/5.0";
+  private static final int[] RISK_BY_VIEWER =
+      IntStream.range(0, VIEWER_COUNT).map(Workload::computeRisk).toArray();
+
+  /** A bad event is truncated JSON or has a wrong type, and must become a dead letter. */
+  public record Event(
+      long requestId, int index, int productId, int cents, int viewerId, boolean isBad) {
+    public int getRisk() {
+      return RISK_BY_VIEWER[viewerId];
+    }
+
+    public String toJson() {
+      String prefix = "{\"request_id\":" + requestId + ",\"event_bit\":" + (1L << index);
+      if (isBad && cents % 2 == 0) {
+        return prefix + ",\"product_id\":";
+      }
+      String amount = isBad ? "\"free\"" : BigDecimal.valueOf(cents, 2).toPlainString();
+      return prefix
+          + ",\"product_id\":"
+          + productId
+          + ",\"amount\":"
+          + amount
+          + ",\"viewer_id\":"
+          + viewerId
+          + ",\"ip\":\""
+          + formatIp(viewerId)
+          + "\",\"user_agent\":\""
+          + USER_AGENT
+          + "\"}";
+    }
+  }
+
+  public Event createEvent(long requestId, int index) {
+    var random = new SplittableRandom(seed + requestId * EVENTS_PER_REQUEST + index);
+    double rank = random.nextDouble();
+    return new Event(
+        requestId,
+        index,
+        (int) (rank * rank * rank * PRODUCT_COUNT),
+        random.nextInt(100_000),
+        random.nextInt(VIEWER_COUNT),
+        random.nextInt(BAD_EVENT_INTERVAL) == 0);
+  }
+
+  private static String formatIp(int viewerId) {
+    return "192.0.2." + viewerId % 256;
+  }
+
+  private static int computeRisk(int viewerId) {
+    return IntStream.range(0, SCORES_PER_EVENT)
+        .map(dwell -> FraudModel.computeScore(viewerId, formatIp(viewerId), USER_AGENT, dwell))
+        .sum();
+  }
+}

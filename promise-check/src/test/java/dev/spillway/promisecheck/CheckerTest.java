@@ -1,0 +1,331 @@
+package dev.spillway.promisecheck;
+
+import static dev.spillway.promisecheck.SampleHistory.HORIZON;
+import static dev.spillway.promisecheck.SampleHistory.START;
+import static dev.spillway.promisecheck.SampleHistory.createAcknowledgement;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.spillway.promisecheck.check.Checker;
+import dev.spillway.promisecheck.check.Promise;
+import dev.spillway.promisecheck.history.Entry;
+import dev.spillway.promisecheck.history.HistoryFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Plants one defect at a time in a correct history, and expects the matching violation. */
+class CheckerTest {
+  private static final String EVERY_READER = "";
+  private static final String FULL_MASK = "\"event_count\":60,\"event_mask\":" + ((1L << 60) - 1);
+
+  record Defect(Promise promise, String description, Consumer<List<Entry>> mutation) {
+    @Override
+    public String toString() {
+      return promise + ": " + description;
+    }
+  }
+
+  static Stream<Defect> listDefects() {
+    return Stream.of(
+            listEventDefects(), listResultDefects(), listReaderDefects(), listRecoveryDefects())
+        .flatMap(List::stream);
+  }
+
+  private static List<Defect> listEventDefects() {
+    return List.of(
+        new Defect(
+            Promise.NO_LOSS,
+            "a request is missing",
+            append(createAcknowledgement(2, START + 1200))),
+        new Defect(
+            Promise.NO_LOSS,
+            "one event is missing",
+            replaceText(
+                "request_events",
+                FULL_MASK,
+                "\"event_count\":59,\"event_mask\":" + ((1L << 60) - 2))),
+        new Defect(
+            Promise.NO_LOSS,
+            "a dead letter is missing",
+            editRows(EVERY_READER, "dead_letters", List::clear)),
+        new Defect(
+            Promise.NO_DUPLICATE,
+            "one event replaces another",
+            replaceText(
+                "request_events",
+                FULL_MASK,
+                "\"event_count\":60,\"event_mask\":" + ((1L << 60) - 2))),
+        new Defect(
+            Promise.NO_DUPLICATE,
+            "a request is in two windows",
+            replaceText("request_events", "\"request_id\":3", "\"request_id\":1")),
+        new Defect(
+            Promise.NO_DUPLICATE,
+            "a dead letter repeats",
+            editRows(EVERY_READER, "dead_letters", rows -> repeatRow(rows, rows.getLast()))),
+        new Defect(
+            Promise.ACKNOWLEDGED_WINDOW,
+            "the next window",
+            append(createAcknowledgement(3, START + 1499))),
+        new Defect(
+            Promise.STABLE_ACKNOWLEDGEMENT,
+            "a retry has another time",
+            append(createAcknowledgement(0, START + 101))),
+        new Defect(
+            Promise.STABLE_ACKNOWLEDGEMENT,
+            "offsets overlap",
+            append(new Entry.Acknowledgement(3, 0, 60, 0, 119, START + 1700, START))),
+        new Defect(
+            Promise.REFUSED_NOT_COUNTED,
+            "every attempt was refused",
+            entries -> entries.remove(new Entry.Failure(3, false, "503", START))),
+        new Defect(
+            Promise.REFUSED_NOT_COUNTED,
+            "never sent",
+            replaceText("request_events", "\"request_id\":3", "\"request_id\":9")),
+        new Defect(
+            Promise.ATOMIC_REQUEST,
+            "a part is stored",
+            replaceText(
+                "request_events", "3," + FULL_MASK, "3,\"event_count\":2,\"event_mask\":3")),
+        new Defect(
+            Promise.DEAD_LETTERS,
+            "wrong offset",
+            replaceText("dead_letters", "\"offset\":5", "\"offset\":6")),
+        new Defect(
+            Promise.DEAD_LETTERS,
+            "changed payload",
+            replaceText("dead_letters", "product_id", "product")),
+        new Defect(
+            Promise.DEAD_LETTERS,
+            "a bad event is counted",
+            replaceText(
+                "request_events",
+                "\"event_count\":59,\"event_mask\":" + ((1L << 60) - 1 - 32),
+                FULL_MASK)));
+  }
+
+  private static List<Defect> listResultDefects() {
+    return List.of(
+        new Defect(
+            Promise.EXACT_RESULTS,
+            "wrong sum",
+            replaceText("product_totals", "\"revenue\":", "\"revenue\":1")),
+        new Defect(
+            Promise.EXACT_RESULTS,
+            "wrong rank",
+            replaceText("top_products", "\"row_num\":10", "\"row_num\":9")),
+        new Defect(
+            Promise.EXACT_RESULTS,
+            "a window is skipped",
+            editRows(EVERY_READER, "risk_totals", List::removeLast)),
+        new Defect(
+            Promise.EMITTED_ONCE,
+            "a row repeats",
+            editRows(EVERY_READER, "risk_totals", rows -> repeatRow(rows, rows.getLast()))),
+        new Defect(
+            Promise.WINDOW_ORDER,
+            "an old window follows",
+            editRows(EVERY_READER, "risk_totals", rows -> repeatRow(rows, rows.getFirst()))),
+        new Defect(
+            Promise.WINDOW_ORDER,
+            "wrong timestamp",
+            editRows(
+                EVERY_READER,
+                "risk_totals",
+                rows -> rows.replaceAll(row -> new Entry.Row(row.offset(), START, row.json())))),
+        new Defect(
+            Promise.WINDOW_ORDER,
+            "a key changes partition",
+            entries ->
+                entries.add(
+                    new Entry.Fetch(
+                        "REREAD", "risk_totals", 1, findRows(entries, "risk_totals"), HORIZON))),
+        new Defect(
+            Promise.RECEIPTS,
+            "an empty window has none",
+            editRows(EVERY_READER, "window_receipts", rows -> rows.remove(1))),
+        new Defect(
+            Promise.RECEIPTS,
+            "the last is missing",
+            editRows(EVERY_READER, "window_receipts", List::removeLast)),
+        new Defect(
+            Promise.RECEIPTS,
+            "wrong row_count",
+            replaceText("window_receipts", "\"row_count\":10", "\"row_count\":9")),
+        new Defect(
+            Promise.RECEIPTS,
+            "wrong processed_count",
+            replaceText("window_receipts", "\"processed_count\":59", "\"processed_count\":60")));
+  }
+
+  private static List<Defect> listReaderDefects() {
+    return List.of(
+        new Defect(
+            Promise.STABLE_OFFSETS,
+            "a node has other bytes",
+            editRows(
+                "REREAD",
+                "risk_totals",
+                rows ->
+                    rows.replaceAll(
+                        row -> new Entry.Row(row.offset(), row.timestamp(), row.json() + " ")))),
+        new Defect(
+            Promise.CONTIGUOUS_READS,
+            "a gap",
+            editRows("ASSIGNED", "top_products", rows -> rows.remove(3))),
+        new Defect(
+            Promise.CONTIGUOUS_READS,
+            "a repeat",
+            editRows("GROUP", "top_products", rows -> rows.add(rows.getLast()))),
+        new Defect(
+            Promise.CONTIGUOUS_READS,
+            "a node lacks the end",
+            editRows("REREAD", "top_products", List::removeLast)),
+        new Defect(
+            Promise.GROUP_OFFSETS,
+            "resumes after an unread row",
+            editRows("GROUP", "top_products", List::removeFirst)),
+        new Defect(
+            Promise.GROUP_OFFSETS,
+            "a commit is lost",
+            entries -> entries.addFirst(new Entry.Commit("top_products", 0, 1))),
+        new Defect(
+            Promise.WHOLE_WINDOWS,
+            "rows are missing",
+            entries ->
+                entries.replaceAll(
+                    entry ->
+                        entry instanceof Entry.Window window
+                            ? new Entry.Window(
+                                window.reader(),
+                                window.view(),
+                                window.json().replaceFirst("\\[.*]", "[]"),
+                                HORIZON)
+                            : entry)),
+        new Defect(
+            Promise.STREAM_ORDER, "a gap", entries -> entries.remove(findWindowIndex(entries) + 1)),
+        new Defect(
+            Promise.STREAM_ORDER,
+            "the first window is missing",
+            entries -> entries.remove(findWindowIndex(entries))),
+        new Defect(
+            Promise.STREAM_ORDER,
+            "a repeat",
+            entries ->
+                entries.add(findWindowIndex(entries), entries.get(findWindowIndex(entries)))));
+  }
+
+  private static List<Defect> listRecoveryDefects() {
+    return List.of(
+        new Defect(
+            Promise.RECOVERY,
+            "a request never completes",
+            append(new Entry.Request(4, "kafka", START))),
+        new Defect(
+            Promise.RECOVERY,
+            "an undocumented answer",
+            append(new Entry.ClientError("http", "500"))),
+        new Defect(
+            Promise.RECOVERY,
+            "a long stall",
+            entries -> entries.set(entries.size() - 1, new Entry.End(HORIZON, START + 31_000))));
+  }
+
+  @Test
+  void acceptsCorrectHistoryAfterFileRoundTrip(@TempDir Path directory) throws IOException {
+    Path path = directory.resolve("history.zst");
+    try (var file = new HistoryFile(path)) {
+      SampleHistory.createEntries().forEach(file::append);
+    }
+    List<Entry> entries = HistoryFile.read(path);
+    assertThat(entries).isEqualTo(SampleHistory.createEntries());
+    assertThat(Checker.checkHistory(entries).getViolatedPromises()).isEmpty();
+  }
+
+  @Test
+  void rejectsUnfinishedHistory() {
+    List<Entry> entries = SampleHistory.createEntries();
+    entries.removeLast();
+    assertThatThrownBy(() -> Checker.checkHistory(entries)).hasMessageContaining("no End entry");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listDefects")
+  void detectsDefect(Defect defect) {
+    List<Entry> entries = SampleHistory.createEntries();
+    defect.mutation().accept(entries);
+    assertThat(Checker.checkHistory(entries).getViolatedPromises()).contains(defect.promise());
+  }
+
+  @Test
+  void hasDefectForEveryPromise() {
+    assertThat(listDefects().map(Defect::promise)).containsAll(Arrays.asList(Promise.values()));
+  }
+
+  private static Consumer<List<Entry>> append(Entry entry) {
+    return entries -> entries.add(entry);
+  }
+
+  private static Consumer<List<Entry>> replaceText(String topic, String oldText, String newText) {
+    return editRows(
+        EVERY_READER,
+        topic,
+        rows ->
+            rows.replaceAll(
+                row ->
+                    new Entry.Row(
+                        row.offset(), row.timestamp(), row.json().replace(oldText, newText))));
+  }
+
+  private static Consumer<List<Entry>> editRows(
+      String reader, String topic, Consumer<List<Entry.Row>> edit) {
+    return entries -> {
+      entries.replaceAll(
+          entry -> {
+            if (entry instanceof Entry.Fetch fetch
+                && fetch.topic().equals(topic)
+                && fetch.reader().startsWith(reader)) {
+              var rows = new ArrayList<>(fetch.rows());
+              edit.accept(rows);
+              return new Entry.Fetch(
+                  fetch.reader(), topic, fetch.partition(), rows, fetch.timeMillis());
+            }
+            return entry;
+          });
+      entries.removeIf(entry -> entry instanceof Entry.Fetch fetch && fetch.rows().isEmpty());
+    };
+  }
+
+  private static void repeatRow(List<Entry.Row> rows, Entry.Row row) {
+    rows.add(new Entry.Row(rows.size(), row.timestamp(), row.json()));
+  }
+
+  private static List<Entry.Row> findRows(List<Entry> entries, String topic) {
+    return entries.stream()
+        .flatMap(
+            entry ->
+                entry instanceof Entry.Fetch fetch && fetch.topic().equals(topic)
+                    ? Stream.of(fetch.rows())
+                    : Stream.empty())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static int findWindowIndex(List<Entry> entries) {
+    return IntStream.range(0, entries.size())
+        .filter(index -> entries.get(index) instanceof Entry.Window)
+        .findFirst()
+        .orElseThrow();
+  }
+}

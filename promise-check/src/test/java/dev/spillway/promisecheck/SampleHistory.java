@@ -1,0 +1,173 @@
+package dev.spillway.promisecheck;
+
+import static dev.spillway.promisecheck.history.Workload.EVENTS_PER_REQUEST;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import dev.spillway.promisecheck.history.Entry;
+import dev.spillway.promisecheck.history.Entry.ReaderKind;
+import dev.spillway.promisecheck.history.View;
+import dev.spillway.promisecheck.history.Workload;
+import dev.spillway.promisecheck.history.Workload.Event;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * The history of a correct cluster. Requests 0 (HTTP, with a bad event) and 1 (Kafka) are
+ * acknowledged, 2 is refused, and 3 (HTTP) has an unknown outcome but is counted.
+ */
+final class SampleHistory {
+  static final long START = 1_800_000_000_000L;
+  static final long HORIZON = START + 3000;
+  static final Map<Long, Long> ARRIVALS =
+      Map.of(0L, START + 100, 1L, START + 1100, 3L, START + 1700);
+  static final Workload WORKLOAD =
+      LongStream.iterate(0, seed -> seed + 1)
+          .mapToObj(Workload::new)
+          .filter(workload -> workload.createEvent(0, 5).isBad())
+          .findFirst()
+          .orElseThrow();
+
+  private final List<Entry> entries = new ArrayList<>();
+  private final Map<String, List<Entry.Row>> topics = new TreeMap<>();
+
+  static List<Entry> createEntries() {
+    var sample = new SampleHistory();
+    sample.addRequests();
+    for (View view : View.values()) {
+      sample.entries.add(new Entry.Reader(view.getTopic(), ReaderKind.STREAM));
+      for (long start = START; start < HORIZON; start += view.getWindowMillis()) {
+        sample.addWindow(view, start);
+      }
+    }
+    listEvents(START, HORIZON).stream().filter(Event::isBad).forEach(sample::addDeadLetter);
+    for (ReaderKind kind : List.of(ReaderKind.ASSIGNED, ReaderKind.GROUP, ReaderKind.REREAD)) {
+      sample.entries.add(new Entry.Reader(kind.name(), kind));
+      sample.topics.forEach(
+          (topic, rows) ->
+              sample.entries.add(new Entry.Fetch(kind.name(), topic, 0, rows, HORIZON)));
+    }
+    sample.entries.add(new Entry.End(HORIZON, HORIZON));
+    return sample.entries;
+  }
+
+  static Entry.Acknowledgement createAcknowledgement(long requestId, long arrivalMillis) {
+    return new Entry.Acknowledgement(
+        requestId, 0, EVENTS_PER_REQUEST, 0, requestId * EVENTS_PER_REQUEST, arrivalMillis, START);
+  }
+
+  private void addRequests() {
+    entries.addAll(
+        List.of(
+            new Entry.Start(Entry.FORMAT_VERSION, WORKLOAD.seed(), START),
+            new Entry.Request(0, "http", START),
+            new Entry.Failure(0, true, "429", START),
+            createAcknowledgement(0, ARRIVALS.get(0L)),
+            new Entry.Request(1, "kafka", START),
+            createAcknowledgement(1, ARRIVALS.get(1L)),
+            new Entry.Request(2, "http", START),
+            new Entry.Failure(2, true, "429", START),
+            new Entry.Abandonment(2),
+            new Entry.Request(3, "http", START),
+            new Entry.Failure(3, false, "503", START),
+            new Entry.Failure(3, true, "429", START),
+            new Entry.Abandonment(3)));
+  }
+
+  private void addWindow(View view, long start) {
+    long end = start + view.getWindowMillis();
+    List<Event> events = listEvents(start, end);
+    List<Event> goodEvents = events.stream().filter(event -> !event.isBad()).toList();
+    String bounds =
+        "{\"window_start\":\"%s\",\"window_end\":\"%s\","
+            .formatted(Instant.ofEpochMilli(start), Instant.ofEpochMilli(end));
+    List<String> rows =
+        createRows(view, goodEvents).stream().map(members -> bounds + members + "}").toList();
+    rows.forEach(row -> addRow(view.getTopic(), end - 1, row));
+    String counts =
+        bounds
+            + "\"view\":\"%s\",\"acknowledged_count\":%d,\"dead_letter_count\":%d,\"row_count\":%d,"
+                .formatted(
+                    view.getTopic(), events.size(), events.size() - goodEvents.size(), rows.size());
+    addRow(View.RECEIPTS, end - 1, counts + "\"processed_count\":" + goodEvents.size() + "}");
+    entries.add(new Entry.Window(view.getTopic(), view, counts + "\"rows\":" + rows + "}", end));
+  }
+
+  private static List<String> createRows(View view, List<Event> events) {
+    if (events.isEmpty()) {
+      return List.of();
+    }
+    List<List<Event>> products =
+        events.stream()
+            .collect(groupingBy(Event::productId, TreeMap::new, toList()))
+            .values()
+            .stream()
+            .sorted(Comparator.comparingInt(group -> -group.size()))
+            .toList();
+    return switch (view) {
+      case REQUEST_EVENTS ->
+          List.of(
+              "\"request_id\":%d,\"event_count\":%d,\"event_mask\":%d"
+                  .formatted(
+                      events.getFirst().requestId(),
+                      events.size(),
+                      events.stream().mapToLong(event -> 1L << event.index()).sum()));
+      case PRODUCT_TOTALS ->
+          products.stream()
+              .map(
+                  group ->
+                      formatProduct(group)
+                          + ",\"revenue\":"
+                          + BigDecimal.valueOf(group.stream().mapToLong(Event::cents).sum(), 2))
+              .toList();
+      case TOP_PRODUCTS ->
+          IntStream.rangeClosed(1, 10)
+              .mapToObj(rank -> formatProduct(products.get(rank - 1)) + ",\"row_num\":" + rank)
+              .toList();
+      case RISK_TOTALS ->
+          List.of(
+              "\"event_count\":%d,\"risk\":%d"
+                  .formatted(events.size(), events.stream().mapToLong(Event::getRisk).sum()));
+    };
+  }
+
+  private static String formatProduct(List<Event> group) {
+    return "\"product_id\":" + group.getFirst().productId() + ",\"event_count\":" + group.size();
+  }
+
+  private void addDeadLetter(Event event) {
+    Instant arrival = Instant.ofEpochMilli(ARRIVALS.get(event.requestId()));
+    addRow(
+        View.DEAD_LETTERS,
+        START,
+        "{\"window_start\":\"%s\",\"arrival_time\":\"%s\",\"partition\":0,\"offset\":%d,\"payload\":\"%s\"}"
+            .formatted(
+                Instant.ofEpochSecond(arrival.getEpochSecond()),
+                arrival,
+                event.requestId() * EVENTS_PER_REQUEST + event.index(),
+                event.toJson().replace("\"", "\\\"")));
+  }
+
+  private void addRow(String topic, long timestamp, String json) {
+    List<Entry.Row> rows = topics.computeIfAbsent(topic, _ -> new ArrayList<>());
+    rows.add(new Entry.Row(rows.size(), timestamp, json));
+  }
+
+  private static List<Event> listEvents(long start, long end) {
+    return ARRIVALS.keySet().stream()
+        .sorted()
+        .filter(requestId -> ARRIVALS.get(requestId) >= start && ARRIVALS.get(requestId) < end)
+        .flatMap(
+            requestId ->
+                IntStream.range(0, EVENTS_PER_REQUEST)
+                    .mapToObj(index -> WORKLOAD.createEvent(requestId, index)))
+        .toList();
+  }
+}
