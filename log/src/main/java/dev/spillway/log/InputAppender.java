@@ -40,15 +40,25 @@ final class InputAppender {
   /** Past this many unacknowledged batches, even a refusal cannot be sequenced. */
   private static final int MAX_PENDING_BATCHES = 100_000;
 
+  private static final String DISKS_FULL_REASON = "the nodes' disks are full";
+  private static final long DISKS_FULL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private record Arrival(ProducerBatch batch, CompletableFuture<AppendResult> result, long nanos) {}
 
   private static final class PendingChunk {
     final List<CompletableFuture<AppendResult>> results = new ArrayList<>();
     final List<BatchDescriptor> batches = new ArrayList<>();
+    final ProposalQueue.Slot slot;
+    final long sealNanos;
     String refusalReason = "";
     int byteCount;
     long admittedRecordCount;
     long proposedNanos;
+
+    PendingChunk(ProposalQueue.Slot slot, long sealNanos) {
+      this.slot = slot;
+      this.sealNanos = sealNanos;
+    }
   }
 
   private final LogEnvironment environment;
@@ -139,7 +149,8 @@ final class InputAppender {
   }
 
   private void sealChunk() {
-    PendingChunk chunk = new PendingChunk();
+    ProposalQueue.Slot slot = link.getQueue(ProposalKind.INPUT).reserve();
+    PendingChunk chunk = new PendingChunk(slot, lastSealNanos);
     chunk.refusalReason = findRefusalReason().orElse("");
     boolean isRefused = !chunk.refusalReason.isEmpty();
     stages.record(Stage.CHUNK_LINGER, lastSealNanos - arrivals.element().nanos());
@@ -169,22 +180,20 @@ final class InputAppender {
         }
       }
     }
-    ProposalQueue.Slot slot = link.getQueue(ProposalKind.INPUT).reserve();
     pendingChunks.put(slot.id, chunk);
     pendingBytes += chunk.byteCount;
     pendingBatchCount += chunk.batches.size();
     if (isRefused) {
-      propose(slot, chunk, new ChunkDescriptor(slot.id, 0, 0, List.of()));
+      proposeRefusal(chunk);
       return;
     }
     DiskRecord record = DiskRecord.create(slot.id, parts);
     store.cache(record);
-    long sealNanos = lastSealNanos;
     replicator.replicate(
         record,
         descriptor -> {
-          propose(slot, chunk, descriptor);
-          stages.record(Stage.INPUT_REPLICATION, chunk.proposedNanos - sealNanos);
+          propose(chunk, descriptor);
+          stages.record(Stage.INPUT_REPLICATION, chunk.proposedNanos - chunk.sealNanos);
         });
   }
 
@@ -192,12 +201,34 @@ final class InputAppender {
     if (pendingBytes >= MAX_STORED_BYTES) {
       return Optional.of((MAX_STORED_BYTES >> 20) + " MiB of input are waiting for replication");
     }
-    return replicator.hasDiskSpace() ? admission.get() : Optional.of("the nodes' disks are full");
+    return replicator.hasDiskSpace() ? admission.get() : Optional.of(DISKS_FULL_REASON);
   }
 
-  private void propose(ProposalQueue.Slot slot, PendingChunk chunk, ChunkDescriptor descriptor) {
+  /**
+   * Refuses the chunks that were admitted just before the disks filled. Chunks are sequenced in
+   * order, so they would otherwise keep every later producer from its refusal.
+   */
+  void refuseUnstorableChunks() {
+    if (replicator.hasDiskSpace()) {
+      return;
+    }
+    long sealedBeforeNanos = environment.clock().getMonotonicNanos() - DISKS_FULL_TIMEOUT_NANOS;
+    for (PendingChunk chunk : pendingChunks.values()) {
+      if (chunk.sealNanos - sealedBeforeNanos < 0 && replicator.cancel(chunk.slot.id)) {
+        chunk.refusalReason = DISKS_FULL_REASON;
+        chunk.batches.replaceAll(BatchDescriptor::toRefused);
+        proposeRefusal(chunk);
+      }
+    }
+  }
+
+  private void proposeRefusal(PendingChunk chunk) {
+    propose(chunk, new ChunkDescriptor(chunk.slot.id, 0, 0, List.of()));
+  }
+
+  private void propose(PendingChunk chunk, ChunkDescriptor descriptor) {
     chunk.proposedNanos = environment.clock().getMonotonicNanos();
-    link.propose(slot, new Command.CommitInput(descriptor, chunk.batches));
+    link.propose(chunk.slot, new Command.CommitInput(descriptor, chunk.batches));
   }
 
   void onBatchesSequenced(long chunkId, List<AppendResult> verdicts) {

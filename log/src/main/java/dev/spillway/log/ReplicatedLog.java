@@ -418,6 +418,7 @@ public final class ReplicatedLog {
     }
     link.tick();
     replicator.retryOverdue();
+    appender.refuseUnstorableChunks();
     fetcher.retryOverdue();
     boolean isServing = isServing();
     if (wasServing && !isServing && incarnation != 0) {

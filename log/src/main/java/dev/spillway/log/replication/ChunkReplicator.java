@@ -143,6 +143,11 @@ public final class ChunkReplicator {
     }
   }
 
+  /** Returns false if the chunk is already durable. Otherwise it is never reported as durable. */
+  public boolean cancel(long chunkId) {
+    return transfers.remove(chunkId) != null;
+  }
+
   public void cancelAll() {
     transfers.clear();
   }

@@ -12,6 +12,10 @@ import dev.spillway.codec.WireWriter;
 public record BatchDescriptor(
     int tableId, int partition, ProducerKey key, int recordCount, long digest, int length) {
 
+  public BatchDescriptor toRefused() {
+    return new BatchDescriptor(tableId, partition, key, recordCount, digest, 0);
+  }
+
   boolean isRefused() {
     return length == 0;
   }

@@ -1,5 +1,7 @@
 package dev.spillway.systemtest.fault;
 
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
 import dev.spillway.systemtest.ManualCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -15,6 +17,14 @@ class FullDiskIT {
   private static final long DISK_BYTES = 128 << 20;
   private static final long RESERVED_BYTES = 64 << 20;
   private static final String CAUSE = "disks are full";
+
+  private static final String LARGE_STATEMENT =
+      """
+      CREATE VIEW long_definition AS SELECT window_start, COUNT(*) AS probe_count
+      FROM TABLE(TUMBLE(TABLE probes, DESCRIPTOR(arrival), INTERVAL '1' SECOND))
+      WHERE id <> '%s' GROUP BY window_start, window_end
+      """
+          .formatted("x".repeat(300_000));
 
   @TempDir Path directory;
   private final List<SmallDisk> disks = new ArrayList<>();
@@ -69,7 +79,16 @@ class FullDiskIT {
       freeDisks();
       run.awaitRecovery("the release of the reserve");
 
+      // Input that is admitted before the nodes notice cannot be stored. The Raft files still have
+      // preallocated space, so refusals can be sequenced until a large entry exhausts it.
       fillDisks(0);
+      run.awaitValue(
+          "an answer that names the full disks",
+          () -> probes.sendRecords(0, 1, 0),
+          response -> response.body().contains(CAUSE) || response.body().contains("disk is full"));
+      assertThatIOException()
+          .isThrownBy(() -> run.getCluster().executeSql(0, LARGE_STATEMENT))
+          .withMessageContaining("503");
       run.awaitValue(
           "an error that names the disk, since Raft cannot write either",
           () -> probes.sendRecords(0, 1, 0),

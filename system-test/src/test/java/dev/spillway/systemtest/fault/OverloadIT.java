@@ -7,6 +7,7 @@ import dev.spillway.testkit.report.LoadReport;
 import dev.spillway.testkit.workload.Workload;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -15,7 +16,7 @@ class OverloadIT {
   private static final int NODE_COUNT = 3;
   private static final int MAX_DELAY_MILLIS = 3_000;
 
-  /** Each node has one resident executor, and there are no workers. */
+  /** Each node has one resident executor, and there are no workers. This is an upper bound. */
   private static final int CAPACITY = (int) (NODE_COUNT * 1e9 / SlowFunction.CALL_NANOS);
 
   private static final String SLOW_VIEW =
@@ -85,10 +86,15 @@ class OverloadIT {
   private static void printAcceptedRate(LoadReport report) {
     List<LoadReport.WindowFigures> windows = report.windows();
     LoadReport.WindowFigures last = windows.getLast();
+    double busySeconds =
+        report.cluster().counters().entrySet().stream()
+            .filter(entry -> entry.getKey().startsWith("spillway_router_task_cpu_seconds_total"))
+            .mapToDouble(Map.Entry::getValue)
+            .sum();
     System.out.printf(
-        "processed %.0f events/s of a capacity of %d; longest delay %.0f ms, limit %d ms%n",
+        "processed %.0f events/s of a capacity of %.0f; longest delay %.0f ms, limit %d ms%n",
         report.check().eventCount() / (last.endSeconds() + last.delayMillis() / 1e3),
-        CAPACITY,
+        NODE_COUNT * report.check().eventCount() / busySeconds,
         windows.stream().mapToDouble(LoadReport.WindowFigures::delayMillis).max().orElseThrow(),
         MAX_DELAY_MILLIS);
   }
