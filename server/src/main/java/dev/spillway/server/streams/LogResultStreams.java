@@ -14,7 +14,6 @@ import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -166,7 +165,7 @@ public final class LogResultStreams implements ResultStreams {
   }
 
   private <T> CompletableFuture<T> callOnMainLoop(Supplier<CompletableFuture<T>> call) {
-    return CompletableFuture.supplyAsync(call, mainLoop).thenCompose(Function.identity());
+    return CompletableFuture.completedFuture(call).thenComposeAsync(Supplier::get, mainLoop);
   }
 
   private ResultStream getStream(int streamId, int partition) {

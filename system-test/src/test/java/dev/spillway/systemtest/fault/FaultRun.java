@@ -24,7 +24,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
@@ -42,7 +42,7 @@ final class FaultRun implements AutoCloseable {
   private static final int LOAD_SECONDS = 1_800;
 
   private final ManualCluster cluster;
-  private final SortedSet<Integer> runningNodeIds = new TreeSet<>();
+  private final NavigableSet<Integer> runningNodeIds = new TreeSet<>();
   private final List<String> sqlFiles = new ArrayList<>();
   private int laterNodeCount;
   private LoadRun load;

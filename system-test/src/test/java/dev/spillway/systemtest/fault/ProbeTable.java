@@ -31,6 +31,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
  * acknowledged records and none of the refused ones.
  */
 final class ProbeTable implements Closeable {
+  @SuppressWarnings("InlineFormatString") // too long to read inside the call
   private static final String SCRIPT =
       """
       CREATE TABLE probes (id STRING, arrival AS PROCTIME())
