@@ -49,7 +49,6 @@ public final class Dataflow {
    *
    * @param mainLoop the scheduler of {@code log} and {@code jobRunner}
    * @param compute combines, merges and encodes
-   * @param udfs loads the functions that views call after their aggregate
    */
   public record Environment(
       ReplicatedLog log,
@@ -57,8 +56,7 @@ public final class Dataflow {
       PeerNetwork network,
       Clock clock,
       Scheduler mainLoop,
-      Scheduler compute,
-      ClassLoader udfs) {}
+      Scheduler compute) {}
 
   /** The router's status when this node's first {@code recordCount} records had reached it. */
   private record BacklogSample(RouterStatus router, long recordCount) {}

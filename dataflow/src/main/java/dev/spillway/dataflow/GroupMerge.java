@@ -121,7 +121,7 @@ final class GroupMerge {
 
   private void merge(ByteBuffer rows) {
     if (merger == null) {
-      merger = new WindowMerger(plan, target.outputId(), context.environment().udfs());
+      merger = new WindowMerger(plan, target.outputId());
     }
     if (target.isRanking()) {
       merger.addCandidates(rows);

@@ -4,6 +4,7 @@ import dev.spillway.engine.Combiner;
 import dev.spillway.engine.SyntheticInput;
 import dev.spillway.engine.TaskExecutor;
 import dev.spillway.engine.WindowMerger;
+import dev.spillway.engine.expression.ExpressionCompiler;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Distribution;
 import dev.spillway.engine.plan.TablePlan;
@@ -22,7 +23,6 @@ import java.util.concurrent.atomic.AtomicInteger;
  * windows pass between steps.
  */
 final class WarmUp {
-  private static final ClassLoader NO_UDFS = ClassLoader.getPlatformClassLoader();
   private static final long STEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final int PARTIAL_COUNT = 8;
   private static final int RECORDS_PER_PARTIAL = 500;
@@ -61,7 +61,7 @@ final class WarmUp {
 
   private void runStep(TablePlan plan, List<ByteBuffer> partials, int step) {
     if (step < PARTIAL_COUNT) {
-      TaskExecutor executor = new TaskExecutor(plan, NO_UDFS);
+      TaskExecutor executor = new TaskExecutor(plan, ExpressionCompiler.NO_UDFS);
       partials.add(executor.execute(SyntheticInput.generate(plan, RECORDS_PER_PARTIAL, step)));
     } else {
       runWindow(plan, partials);
@@ -78,13 +78,13 @@ final class WarmUp {
     partials.forEach(combiner::add);
     for (Output output : Output.listAll(plan)) {
       ByteBuffer rows = combiner.split(output.id(), output.getKeyGroupCount(KEY_GROUP_COUNT))[0];
-      WindowMerger merger = new WindowMerger(plan, output.id(), NO_UDFS);
+      WindowMerger merger = new WindowMerger(plan, output.id());
       // The first contribution inserts every key, and the second finds every key.
       merger.add(rows);
       merger.add(rows);
       if (output.distribution() == Distribution.TOP_K) {
         ByteBuffer candidates = merger.selectCandidates(0, output.windowMillis());
-        merger = new WindowMerger(plan, output.id(), NO_UDFS);
+        merger = new WindowMerger(plan, output.id());
         merger.addCandidates(candidates);
       }
       merger.finish(0, output.windowMillis());

@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WindowMerger {
   private final int outputId;
-  private final ClassLoader udfs;
 
   /** Null for the dead letters. */
   private final @Nullable ViewDefinition view;
@@ -30,9 +29,8 @@ public final class WindowMerger {
   private long omittedGroupCount;
   private boolean hasCandidates;
 
-  public WindowMerger(TablePlan plan, int outputId, ClassLoader udfs) {
+  public WindowMerger(TablePlan plan, int outputId) {
     this.outputId = outputId;
-    this.udfs = udfs;
     view = plan.views().stream().filter(other -> other.id() == outputId).findAny().orElse(null);
     if (view == null && outputId != -plan.table().id()) {
       throw new IllegalArgumentException(
@@ -72,7 +70,7 @@ public final class WindowMerger {
       throw new IllegalStateException("the dead letters have no top-k");
     }
     GroupTable table = (GroupTable) state;
-    ViewFinalizer finalizer = new ViewFinalizer(view, table, udfs, windowStart, windowEnd);
+    ViewFinalizer finalizer = new ViewFinalizer(view, table, windowStart, windowEnd);
     ByteBuffer groups = table.encodeGroups(finalizer.selectCandidates());
     long omittedCount = finalizer.getUnlistedOmissionCount();
     return new Contribution(outputId, recordCount, deadLetterCount, omittedCount, groups).encode();
@@ -102,7 +100,7 @@ public final class WindowMerger {
     if (view == null) {
       ((DeadLetterBlocks) state).writeRows(writer);
     } else if (state.getKeyCount() > 0) {
-      new ViewFinalizer(view, (GroupTable) state, udfs, windowStart, windowEnd)
+      new ViewFinalizer(view, (GroupTable) state, windowStart, windowEnd)
           .writeRows(writer, omittedGroupCount);
     }
     return new EncodedResult(

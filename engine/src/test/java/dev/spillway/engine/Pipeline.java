@@ -84,7 +84,7 @@ final class Pipeline {
   /** Returns one result per result group. */
   List<EncodedResult> finishOutput(int outputId, int keyGroupCount) {
     List<WindowMerger> mergers =
-        Stream.generate(() -> new WindowMerger(plan, outputId, UDFS)).limit(keyGroupCount).toList();
+        Stream.generate(() -> new WindowMerger(plan, outputId)).limit(keyGroupCount).toList();
     for (Combiner combiner : combiners) {
       ByteBuffer[] contributions = combiner.split(outputId, keyGroupCount);
       for (int keyGroup = 0; keyGroup < keyGroupCount; keyGroup++) {
@@ -92,7 +92,7 @@ final class Pipeline {
       }
     }
     if (outputId > 0 && plan.views().get(outputId - 1).getDistribution() == Distribution.TOP_K) {
-      WindowMerger ranker = new WindowMerger(plan, outputId, UDFS);
+      WindowMerger ranker = new WindowMerger(plan, outputId);
       for (WindowMerger merger : mergers) {
         ranker.addCandidates(merger.selectCandidates(WINDOW_START, WINDOW_START + 1000));
       }

@@ -94,7 +94,7 @@ final class LocalPipeline {
     int keyGroupCount = view.getDistribution() == Distribution.SINGLE ? 1 : 1 + random.nextInt(8);
     List<WindowMerger> mergers = merge(view.id(), keyGroupCount);
     if (view.getDistribution() == Distribution.TOP_K) {
-      WindowMerger ranker = new WindowMerger(plan, view.id(), UDFS);
+      WindowMerger ranker = new WindowMerger(plan, view.id());
       mergers.forEach(
           merger -> ranker.addCandidates(merger.selectCandidates(WINDOW_START, windowEnd)));
       mergers = List.of(ranker);
@@ -129,7 +129,7 @@ final class LocalPipeline {
 
   private List<WindowMerger> merge(int outputId, int keyGroupCount) {
     List<WindowMerger> mergers =
-        Stream.generate(() -> new WindowMerger(plan, outputId, UDFS)).limit(keyGroupCount).toList();
+        Stream.generate(() -> new WindowMerger(plan, outputId)).limit(keyGroupCount).toList();
     Collections.shuffle(nodes, random);
     for (Combiner node : nodes) {
       ByteBuffer[] contributions = node.split(outputId, keyGroupCount);

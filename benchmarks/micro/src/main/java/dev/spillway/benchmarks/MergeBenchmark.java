@@ -78,7 +78,7 @@ public class MergeBenchmark {
       ByteBuffer[] contributions = combiner.split(view.id(), KEY_GROUP_COUNT);
       contributionsByView.add(contributions);
       for (ByteBuffer contribution : contributions) {
-        WindowMerger merger = new WindowMerger(plan, view.id(), UDFS);
+        WindowMerger merger = new WindowMerger(plan, view.id());
         merger.add(contribution);
         (view.getDistribution() == Distribution.TOP_K ? topKMergers : keyedMergers).add(merger);
       }
@@ -104,7 +104,7 @@ public class MergeBenchmark {
   public void merge(Counter counter) {
     for (int index = 0; index < plan.views().size(); index++) {
       for (ByteBuffer contribution : contributionsByView.get(index)) {
-        WindowMerger merger = new WindowMerger(plan, plan.views().get(index).id(), UDFS);
+        WindowMerger merger = new WindowMerger(plan, plan.views().get(index).id());
         merger.add(contribution);
         counter.rows += merger.getKeyCount();
       }

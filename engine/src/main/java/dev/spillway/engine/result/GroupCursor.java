@@ -29,7 +29,7 @@ final class GroupCursor {
   private int literalBytes = -1;
 
   GroupCursor(
-      ViewDefinition view, GroupTable table, ClassLoader udfs, long windowStart, long windowEnd) {
+      ViewDefinition view, GroupTable table, long windowStart, long windowEnd) {
     this.table = table;
     this.windowStart = windowStart;
     this.windowEnd = windowEnd;
@@ -42,7 +42,7 @@ final class GroupCursor {
             .toArray(ValueVector[]::new);
     rowNumbers = createVector(DataType.BIGINT);
     rows = new Selection(capacity);
-    compiler = new ExpressionCompiler(arena, capacity, udfs, this::getInput);
+    compiler = new ExpressionCompiler(arena, capacity, ExpressionCompiler.NO_UDFS, this::getInput);
   }
 
   /**

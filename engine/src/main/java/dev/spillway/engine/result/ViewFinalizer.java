@@ -32,12 +32,12 @@ public final class ViewFinalizer {
   private String firstOmissionReason = "";
 
   public ViewFinalizer(
-      ViewDefinition view, GroupTable table, ClassLoader udfs, long windowStart, long windowEnd) {
+      ViewDefinition view, GroupTable table, long windowStart, long windowEnd) {
     this.view = view;
     this.table = table;
     this.windowStart = windowStart;
     this.windowEnd = windowEnd;
-    cursor = new GroupCursor(view, table, udfs, windowStart, windowEnd);
+    cursor = new GroupCursor(view, table, windowStart, windowEnd);
     having = cursor.compiler.compile(view.having());
     failures = new RowFailures(cursor.capacity);
   }

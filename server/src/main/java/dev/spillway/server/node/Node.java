@@ -79,7 +79,6 @@ public final class Node implements AutoCloseable {
     StartupScripts scripts = new StartupScripts(config.sqlFiles());
 
     JvmMetrics.builder().register(registry);
-    ClassLoader udfs = createUdfLoader();
     ResidentExecutors residents =
         new ResidentExecutors(
             config.process().createWorkerCommand(),
@@ -89,7 +88,7 @@ public final class Node implements AutoCloseable {
     Scheduler mainLoop = transport.getMainLoop();
     ReplicatedLog log = new ReplicatedLog(config.log(), createLogEnvironment(transport));
     LogAccess access = new LogAccess(log, mainLoop);
-    CatalogService catalogs = new CatalogService(access, udfs);
+    CatalogService catalogs = new CatalogService(access, createUdfLoader());
     LogNodeService service = new LogNodeService(log, mainLoop, access, catalogs);
     Router router =
         new Router(config.router(), log, Clock.SYSTEM, mainLoop, registry, residents::kill);
@@ -102,8 +101,7 @@ public final class Node implements AutoCloseable {
                 transport.getPeerNetwork(),
                 Clock.SYSTEM,
                 mainLoop,
-                startThread("compute"),
-                udfs),
+                startThread("compute")),
             registry);
     // Whatever can fail comes before the log starts, so that a failed start fences no incarnation.
     startEndpoints(service);

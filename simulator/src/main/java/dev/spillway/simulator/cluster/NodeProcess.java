@@ -69,8 +69,7 @@ public final class NodeProcess {
             network,
             machine.getClock(),
             mainLoop,
-            process.createScheduler(COMPUTE_DELAY),
-            NodeProcess.class.getClassLoader());
+            process.createScheduler(COMPUTE_DELAY));
     dataflow = new Dataflow(world.scenario().dataflow(), environment, registry);
   }
 
