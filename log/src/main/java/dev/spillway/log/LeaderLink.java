@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -128,6 +129,13 @@ final class LeaderLink {
                 }
               });
     }
+  }
+
+  /** Proposes a command that needs no chunk, and returns whether the sequencer accepted it. */
+  CompletableFuture<Boolean> proposeCommand(Command command) {
+    ProposalQueue.Slot slot = getQueue(ProposalKind.COMMAND).reserve();
+    propose(slot, command);
+    return slot.outcome;
   }
 
   /** Notes a feed message that has been applied as far as it could be. */

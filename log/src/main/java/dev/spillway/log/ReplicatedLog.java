@@ -44,7 +44,6 @@ import org.slf4j.LoggerFactory;
  * of the {@link SequencerState}. Methods and futures run on the main loop unless stated otherwise.
  */
 public final class ReplicatedLog {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicatedLog.class);
   private static final long REPAIR_INTERVAL_MILLIS = 250;
 
   /**
@@ -66,18 +65,10 @@ public final class ReplicatedLog {
   private final ChunkRepair repair;
   private final LeaderLink link;
   private final InputAppender appender;
-  private final List<LogListener> listeners = new CopyOnWriteArrayList<>();
-  private final CompletableFuture<Void> removal = new CompletableFuture<>();
+  private final ResultCommitter results;
+  private final FeedFollower follower;
   private final AtomicInteger producerCount = new AtomicInteger();
-  private SequencerState state = new SequencerState();
-  private Membership membership = Membership.EMPTY;
-  private List<Integer> voterIds = List.of();
-  private boolean areVotersSettled;
-  private long diskClusterId;
-  private long clockOffsetMillis;
   private boolean wasServing;
-  private boolean hasRegistered;
-  private volatile int incarnation;
   private volatile Optional<String> startUpObstacle = Optional.of("the node is starting");
 
   public ReplicatedLog(LogConfig config, LogEnvironment environment) {
@@ -106,18 +97,20 @@ public final class ReplicatedLog {
             config, environment, peers, this::getState, consensus::getStatus, store::isFull);
     appender =
         new InputAppender(config, environment, link, store, replicator, stages, this::isServing);
+    results = new ResultCommitter(environment.clock(), link, store, replicator, stages);
+    follower = new FeedFollower(nodeId, environment, peers, consensus, link, appender, replicator);
   }
 
   /** Reads the disks on the calling thread, which may be any, and then joins the cluster. */
   public void start() throws IOException {
     config.seeds().forEach(peers::put);
     peers.put(config.nodeId(), config.addresses().internal());
-    listeners.add(new PublicationTimer());
+    addListener(new PublicationTimer(stages));
     store.start();
-    diskClusterId = consensus.start();
+    follower.setDiskClusterId(consensus.start());
     Scheduler mainLoop = environment.mainLoop();
     environment.network().listen(PeerChannel.CHUNKS, mainLoop, chunkProtocol);
-    environment.network().listen(PeerChannel.SEQUENCER, mainLoop, (_, bytes) -> onFeed(bytes));
+    environment.network().listen(PeerChannel.SEQUENCER, mainLoop, (_, bytes) -> follower.onFeed(bytes));
     mainLoop.repeat(Math.max(1, config.timing().getHeartbeatMillis() / 2), this::tick);
     mainLoop.repeat(REPAIR_INTERVAL_MILLIS, this::stepRepair);
   }
@@ -128,7 +121,7 @@ public final class ReplicatedLog {
 
   /** Returns the current state. A reset may replace the object. */
   public SequencerState getState() {
-    return state;
+    return follower.getState();
   }
 
   public StageMetrics getStages() {
@@ -137,12 +130,12 @@ public final class ReplicatedLog {
 
   /** Returns 0 while this node has none. May be called from any thread. */
   public int getIncarnation() {
-    return incarnation;
+    return follower.getIncarnation();
   }
 
   /** Returns whether this node has an incarnation and hears a leader. Any thread may call. */
   public boolean isServing() {
-    return incarnation != 0
+    return getIncarnation() != 0
         && link.hasHeardLeaderWithin(
             SERVING_TIMEOUT_FACTOR * config.timing().electionTimeoutMillis());
   }
@@ -163,18 +156,17 @@ public final class ReplicatedLog {
   }
 
   public List<Integer> getVoterIds() {
-    return voterIds;
+    return follower.getVoterIds();
   }
 
   /** Estimates the sequencer's present time. It is low by the time that a commit takes. */
   public long getClusterTimeMillis() {
-    return Math.max(
-        state.getTimeMillis(), environment.clock().getMonotonicMillis() + clockOffsetMillis);
+    return follower.getClusterTimeMillis();
   }
 
   /** Returns a future that completes when this node has been drained and removed. */
   public CompletableFuture<Void> getRemoval() {
-    return removal;
+    return follower.getRemoval();
   }
 
   /** Returns the records admitted so far, committed or not. May be called from any thread. */
@@ -189,14 +181,14 @@ public final class ReplicatedLog {
 
   /** Returns a number that no node has returned before. May be called from any thread. */
   public OptionalLong allocateProducerId() {
-    long current = incarnation;
+    long current = getIncarnation();
     return current == 0
         ? OptionalLong.empty()
         : OptionalLong.of(current << 32 | Integer.toUnsignedLong(producerCount.incrementAndGet()));
   }
 
   public void addListener(LogListener listener) {
-    listeners.add(listener);
+    follower.addListener(listener);
   }
 
   /** Sets the source of the reason for refusing new batches, which is asked after each batch. */
@@ -227,40 +219,14 @@ public final class ReplicatedLog {
       return CompletableFuture.failedFuture(
           new UnavailableException("the node cannot reach the sequencer"));
     }
-    return propose(command);
+    return link.proposeCommand(command);
   }
 
   /** Replicates and commits a result, retrying until that is done or the node is reset. */
   public void commitResult(WindowResult result) {
-    if (incarnation == 0) {
-      return;
+    if (getIncarnation() != 0) {
+      results.commit(result);
     }
-    ResultHeader header =
-        new ResultHeader(
-            result.outputId(),
-            result.windowStartMillis(),
-            result.group(),
-            result.rowCount(),
-            result.recordCount(),
-            result.deadLetterCount());
-    if (result.rowCount() == 0) {
-      var _ = propose(new Command.CommitResult(header, Optional.empty()));
-      return;
-    }
-    ProposalQueue.Slot slot = link.getQueue(ProposalKind.RESULT).reserve();
-    DiskRecord chunk = DiskRecord.create(slot.id, List.of(result.batches()));
-    store.cache(chunk);
-    long startNanos = getNanos();
-    replicator.replicate(
-        chunk,
-        descriptor -> {
-          long durableNanos = getNanos();
-          stages.record(Stage.RESULT_REPLICATION, durableNanos - startNanos);
-          var _ =
-              slot.outcome.thenRun(
-                  () -> stages.record(Stage.RESULT_COMMIT, getNanos() - durableNanos));
-          link.propose(slot, new Command.CommitResult(header, Optional.of(descriptor)));
-        });
   }
 
   /**
@@ -279,141 +245,12 @@ public final class ReplicatedLog {
             });
   }
 
-  private CompletableFuture<Boolean> propose(Command command) {
-    ProposalQueue.Slot slot = link.getQueue(ProposalKind.COMMAND).reserve();
-    link.propose(slot, command);
-    return slot.outcome;
-  }
-
   private boolean hasLeader() {
     return link.hasLeader();
   }
 
-  private long getNanos() {
-    return environment.clock().getMonotonicNanos();
-  }
-
-  private void onFeed(ByteBuffer bytes) {
-    if (removal.isDone()) {
-      return;
-    }
-    FeedEnvelope envelope = FeedEnvelope.decode(bytes);
-    envelope.forward(environment.network());
-    FeedMessage message = FeedMessage.decode(envelope.message());
-    if (message.entryCount() > state.getEntryCount()) {
-      message.snapshot().ifPresent(this::installSnapshot);
-    }
-    long number = message.entryCount() - message.entries().size();
-    for (ByteBuffer entry : message.entries()) {
-      if (number++ == state.getEntryCount() && !removal.isDone()) {
-        apply(SequencerEntry.decode(entry));
-      }
-    }
-    if (removal.isDone()) {
-      // A heartbeat would now ask for a new incarnation, and so add the node again.
-      return;
-    }
-    if (message.entryCount() >= state.getEntryCount()) {
-      voterIds = message.voterIds();
-      areVotersSettled = message.areVotersSettled();
-    }
-    link.onFeed(envelope.leaderId(), message.term(), message.entryCount() > state.getEntryCount());
-  }
-
-  private void installSnapshot(ByteBuffer snapshot) {
-    state = SequencerState.decodeSnapshot(snapshot);
-    reset("the node fell too far behind the sequencer");
-    finishUpdate();
-  }
-
-  private void apply(SequencerEntry entry) {
-    EntryEffects effects =
-        new EntryEffects(incarnation, appender, link, environment.clock().getMonotonicMillis());
-    state.apply(entry, effects);
-    effects.completeProposals();
-    if (incarnation != 0 && state.getNodes().findLive(incarnation).isEmpty()) {
-      reset("the node was suspected of failure");
-    }
-    effects.notifyInput(listeners);
-    finishUpdate();
-    effects.notifyPublications(listeners);
-  }
-
-  private void finishUpdate() {
-    clockOffsetMillis = state.getTimeMillis() - environment.clock().getMonotonicMillis();
-    checkClusterId();
-    if (state.getMembership().getEpoch() != membership.getEpoch()) {
-      updateMembership();
-      listeners.forEach(LogListener::onMembershipChanged);
-    }
-    listeners.forEach(LogListener::onEntryApplied);
-  }
-
-  private final class PublicationTimer implements LogListener {
-    @Override
-    public void onPublished(int streamId, PublishedWindows windows) {
-      if (streamId > 0 && windows.acknowledgedCount() > 0) {
-        stages.record(
-            Stage.PUBLICATION,
-            TimeUnit.MILLISECONDS.toNanos(windows.publishedMillis() - windows.getEndMillis()));
-      }
-    }
-  }
-
-  private void checkClusterId() {
-    long clusterId = state.getClusterId();
-    if (clusterId != 0 && clusterId != diskClusterId) {
-      if (diskClusterId != 0) {
-        throw new IllegalStateException(
-            "the data directory belongs to cluster %016x, but the seeds form cluster %016x"
-                .formatted(diskClusterId, clusterId));
-      }
-      diskClusterId = clusterId;
-    }
-  }
-
-  private void updateMembership() {
-    boolean wasOwnMember = findOwnMember().isPresent();
-    membership = state.getMembership();
-    consensus.recordCluster(state.getClusterId(), membership);
-    for (Member member : membership.getLiveMembers()) {
-      if (member.nodeId() != config.nodeId()) {
-        peers.put(member.nodeId(), member.addresses().internal());
-      }
-    }
-    Member own = findOwnMember().orElse(null);
-    if (own == null && wasOwnMember && hasRegistered) {
-      LOGGER.info("node {} has left the cluster", config.nodeId());
-      removal.complete(null);
-    } else if (own != null && own.token() == link.getToken() && incarnation == 0) {
-      if (own.isLive()) {
-        LOGGER.info("node {} has incarnation {}", config.nodeId(), own.incarnation());
-        link.openQueues(own.incarnation());
-        incarnation = own.incarnation();
-        hasRegistered = true;
-      } else {
-        reset("the node was suspected of failure while it registered");
-      }
-    }
-  }
-
-  private Optional<Member> findOwnMember() {
-    return membership.findByNodeId(config.nodeId());
-  }
-
-  private void reset(String cause) {
-    if (incarnation != 0) {
-      LOGGER.warn("node {} gives up incarnation {}: {}", config.nodeId(), incarnation, cause);
-    }
-    incarnation = 0;
-    replicator.cancelAll();
-    appender.reset(cause);
-    link.closeQueues(new UnavailableException(cause));
-    listeners.forEach(LogListener::onReset);
-  }
-
   private void tick() {
-    if (removal.isDone()) {
+    if (getRemoval().isDone()) {
       return;
     }
     link.tick();
@@ -421,7 +258,7 @@ public final class ReplicatedLog {
     appender.refuseUnstorableChunks();
     fetcher.retryOverdue();
     boolean isServing = isServing();
-    if (wasServing && !isServing && incarnation != 0) {
+    if (wasServing && !isServing && getIncarnation() != 0) {
       String cause = "the node lost contact with the sequencer";
       appender.failPending(cause);
       link.getQueue(ProposalKind.COMMAND).failAll(new UnavailableException(cause));
@@ -437,8 +274,8 @@ public final class ReplicatedLog {
 
   private Optional<String> findStartUpObstacle() {
     VoterStatus voter = consensus.getStatus();
-    boolean isVoter = voterIds.contains(config.nodeId());
-    if (!areVotersSettled || isVoter != voter.isRunning() || isVoter != voter.id().isPresent()) {
+    boolean isVoter = getVoterIds().contains(config.nodeId());
+    if (!follower.areVotersSettled() || isVoter != voter.isRunning() || isVoter != voter.id().isPresent()) {
       return Optional.of("the Raft group is replacing a voter");
     }
     return repair.isRestored()

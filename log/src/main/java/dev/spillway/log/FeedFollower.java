@@ -1,0 +1,220 @@
+package dev.spillway.log;
+
+import dev.spillway.log.StageMetrics.Stage;
+import dev.spillway.log.consensus.Consensus;
+import dev.spillway.log.consensus.FeedEnvelope;
+import dev.spillway.log.consensus.FeedMessage;
+import dev.spillway.log.consensus.PeerDirectory;
+import dev.spillway.log.consensus.VoterStatus;
+import dev.spillway.log.replication.ChunkFetcher;
+import dev.spillway.log.replication.ChunkProtocol;
+import dev.spillway.log.replication.ChunkRepair;
+import dev.spillway.log.replication.ChunkReplicator;
+import dev.spillway.log.state.AppendResult;
+import dev.spillway.log.state.Command;
+import dev.spillway.log.state.Member;
+import dev.spillway.log.state.Membership;
+import dev.spillway.log.state.NodeReport;
+import dev.spillway.log.state.ProposalId;
+import dev.spillway.log.state.ProposalKind;
+import dev.spillway.log.state.PublishedWindows;
+import dev.spillway.log.state.ResultHeader;
+import dev.spillway.log.state.SequencerEntry;
+import dev.spillway.log.state.SequencerState;
+import dev.spillway.log.storage.ChunkStore;
+import dev.spillway.log.storage.DiskRecord;
+import dev.spillway.transport.PeerChannel;
+import dev.spillway.transport.Scheduler;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies the leader's feed to this node's copy of the {@link SequencerState}, tells the listeners,
+ * and begins and ends this node's incarnation as the membership dictates. Main loop only.
+ */
+final class FeedFollower {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FeedFollower.class);
+
+  private final int nodeId;
+  private final LogEnvironment environment;
+  private final PeerDirectory peers;
+  private final Consensus consensus;
+  private final LeaderLink link;
+  private final InputAppender appender;
+  private final ChunkReplicator replicator;
+  private final List<LogListener> listeners = new CopyOnWriteArrayList<>();
+  private final CompletableFuture<Void> removal = new CompletableFuture<>();
+  private SequencerState state = new SequencerState();
+  private Membership membership = Membership.EMPTY;
+  private List<Integer> voterIds = List.of();
+  private boolean areVotersSettled;
+  private long diskClusterId;
+  private long clockOffsetMillis;
+  private boolean hasRegistered;
+  private volatile int incarnation;
+
+  FeedFollower(int nodeId, LogEnvironment environment, PeerDirectory peers, Consensus consensus, LeaderLink link, InputAppender appender, ChunkReplicator replicator) {
+    this.nodeId = nodeId;
+    this.environment = environment;
+    this.peers = peers;
+    this.consensus = consensus;
+    this.link = link;
+    this.appender = appender;
+    this.replicator = replicator;
+  }
+
+  /** Sets the cluster that the data directory belongs to, or 0 if it belongs to none yet. */
+  void setDiskClusterId(long diskClusterId) {
+    this.diskClusterId = diskClusterId;
+  }
+
+  void addListener(LogListener listener) {
+    listeners.add(listener);
+  }
+
+  SequencerState getState() {
+    return state;
+  }
+
+  /** May be called from any thread. */
+  int getIncarnation() {
+    return incarnation;
+  }
+
+  List<Integer> getVoterIds() {
+    return voterIds;
+  }
+
+  boolean areVotersSettled() {
+    return areVotersSettled;
+  }
+
+  long getClusterTimeMillis() {
+    return Math.max(
+        state.getTimeMillis(), environment.clock().getMonotonicMillis() + clockOffsetMillis);
+  }
+
+  CompletableFuture<Void> getRemoval() {
+    return removal;
+  }
+
+  void onFeed(ByteBuffer bytes) {
+    if (removal.isDone()) {
+      return;
+    }
+    FeedEnvelope envelope = FeedEnvelope.decode(bytes);
+    envelope.forward(environment.network());
+    FeedMessage message = FeedMessage.decode(envelope.message());
+    if (message.entryCount() > state.getEntryCount()) {
+      message.snapshot().ifPresent(this::installSnapshot);
+    }
+    long number = message.entryCount() - message.entries().size();
+    for (ByteBuffer entry : message.entries()) {
+      if (number++ == state.getEntryCount() && !removal.isDone()) {
+        apply(SequencerEntry.decode(entry));
+      }
+    }
+    if (removal.isDone()) {
+      // A heartbeat would now ask for a new incarnation, and so add the node again.
+      return;
+    }
+    if (message.entryCount() >= state.getEntryCount()) {
+      voterIds = message.voterIds();
+      areVotersSettled = message.areVotersSettled();
+    }
+    link.onFeed(envelope.leaderId(), message.term(), message.entryCount() > state.getEntryCount());
+  }
+
+  private void installSnapshot(ByteBuffer snapshot) {
+    state = SequencerState.decodeSnapshot(snapshot);
+    reset("the node fell too far behind the sequencer");
+    finishUpdate();
+  }
+
+  private void apply(SequencerEntry entry) {
+    EntryEffects effects =
+        new EntryEffects(incarnation, appender, link, environment.clock().getMonotonicMillis());
+    state.apply(entry, effects);
+    effects.completeProposals();
+    if (incarnation != 0 && state.getNodes().findLive(incarnation).isEmpty()) {
+      reset("the node was suspected of failure");
+    }
+    effects.notifyInput(listeners);
+    finishUpdate();
+    effects.notifyPublications(listeners);
+  }
+
+  private void finishUpdate() {
+    clockOffsetMillis = state.getTimeMillis() - environment.clock().getMonotonicMillis();
+    checkClusterId();
+    if (state.getMembership().getEpoch() != membership.getEpoch()) {
+      updateMembership();
+      listeners.forEach(LogListener::onMembershipChanged);
+    }
+    listeners.forEach(LogListener::onEntryApplied);
+  }
+
+  private void checkClusterId() {
+    long clusterId = state.getClusterId();
+    if (clusterId != 0 && clusterId != diskClusterId) {
+      if (diskClusterId != 0) {
+        throw new IllegalStateException(
+            "the data directory belongs to cluster %016x, but the seeds form cluster %016x"
+                .formatted(diskClusterId, clusterId));
+      }
+      diskClusterId = clusterId;
+    }
+  }
+
+  private void updateMembership() {
+    boolean wasOwnMember = findOwnMember().isPresent();
+    membership = state.getMembership();
+    consensus.recordCluster(state.getClusterId(), membership);
+    for (Member member : membership.getLiveMembers()) {
+      if (member.nodeId() != nodeId) {
+        peers.put(member.nodeId(), member.addresses().internal());
+      }
+    }
+    Member own = findOwnMember().orElse(null);
+    if (own == null && wasOwnMember && hasRegistered) {
+      LOGGER.info("node {} has left the cluster", nodeId);
+      removal.complete(null);
+    } else if (own != null && own.token() == link.getToken() && incarnation == 0) {
+      if (own.isLive()) {
+        LOGGER.info("node {} has incarnation {}", nodeId, own.incarnation());
+        link.openQueues(own.incarnation());
+        incarnation = own.incarnation();
+        hasRegistered = true;
+      } else {
+        reset("the node was suspected of failure while it registered");
+      }
+    }
+  }
+
+  private Optional<Member> findOwnMember() {
+    return membership.findByNodeId(nodeId);
+  }
+
+  private void reset(String cause) {
+    if (incarnation != 0) {
+      LOGGER.warn("node {} gives up incarnation {}: {}", nodeId, incarnation, cause);
+    }
+    incarnation = 0;
+    replicator.cancelAll();
+    appender.reset(cause);
+    link.closeQueues(new UnavailableException(cause));
+    listeners.forEach(LogListener::onReset);
+  }
+
+}
