@@ -4,7 +4,6 @@ import dev.spillway.engine.Combiner;
 import dev.spillway.engine.SyntheticInput;
 import dev.spillway.engine.TaskExecutor;
 import dev.spillway.engine.WindowMerger;
-import dev.spillway.engine.expression.ExpressionCompiler;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Distribution;
 import dev.spillway.engine.plan.TablePlan;
@@ -61,7 +60,7 @@ final class WarmUp {
 
   private void runStep(TablePlan plan, List<ByteBuffer> partials, int step) {
     if (step < PARTIAL_COUNT) {
-      TaskExecutor executor = new TaskExecutor(plan, ExpressionCompiler.NO_UDFS);
+      TaskExecutor executor = new TaskExecutor(plan, ClassLoader.getPlatformClassLoader());
       partials.add(executor.execute(SyntheticInput.generate(plan, RECORDS_PER_PARTIAL, step)));
     } else {
       runWindow(plan, partials);

@@ -1,6 +1,8 @@
 package dev.spillway.log;
 
 import dev.spillway.log.StageMetrics.Stage;
+import dev.spillway.log.config.LogConfig;
+import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.replication.ChunkReplicator;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.AppendResult.Status;

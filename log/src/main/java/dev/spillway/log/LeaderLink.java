@@ -1,5 +1,7 @@
 package dev.spillway.log;
 
+import dev.spillway.log.config.LogConfig;
+import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.consensus.ConsensusMessage.Heartbeat;
 import dev.spillway.log.consensus.ConsensusMessage.Registration;
 import dev.spillway.log.consensus.PeerDirectory;

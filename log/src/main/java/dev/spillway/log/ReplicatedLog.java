@@ -1,9 +1,8 @@
 package dev.spillway.log;
 
-import dev.spillway.log.StageMetrics.Stage;
+import dev.spillway.log.config.LogConfig;
+import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.consensus.Consensus;
-import dev.spillway.log.consensus.FeedEnvelope;
-import dev.spillway.log.consensus.FeedMessage;
 import dev.spillway.log.consensus.PeerDirectory;
 import dev.spillway.log.consensus.VoterStatus;
 import dev.spillway.log.replication.ChunkFetcher;
@@ -12,14 +11,9 @@ import dev.spillway.log.replication.ChunkRepair;
 import dev.spillway.log.replication.ChunkReplicator;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.Command;
-import dev.spillway.log.state.Member;
-import dev.spillway.log.state.Membership;
 import dev.spillway.log.state.NodeReport;
 import dev.spillway.log.state.ProposalId;
 import dev.spillway.log.state.ProposalKind;
-import dev.spillway.log.state.PublishedWindows;
-import dev.spillway.log.state.ResultHeader;
-import dev.spillway.log.state.SequencerEntry;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.storage.ChunkStore;
 import dev.spillway.log.storage.DiskRecord;
@@ -31,13 +25,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One node's access to the log: it appends input, commits results, reads chunks, and keeps a copy
@@ -110,7 +100,9 @@ public final class ReplicatedLog {
     follower.setDiskClusterId(consensus.start());
     Scheduler mainLoop = environment.mainLoop();
     environment.network().listen(PeerChannel.CHUNKS, mainLoop, chunkProtocol);
-    environment.network().listen(PeerChannel.SEQUENCER, mainLoop, (_, bytes) -> follower.onFeed(bytes));
+    environment
+        .network()
+        .listen(PeerChannel.SEQUENCER, mainLoop, (_, bytes) -> follower.onFeed(bytes));
     mainLoop.repeat(Math.max(1, config.timing().getHeartbeatMillis() / 2), this::tick);
     mainLoop.repeat(REPAIR_INTERVAL_MILLIS, this::stepRepair);
   }
@@ -275,7 +267,9 @@ public final class ReplicatedLog {
   private Optional<String> findStartUpObstacle() {
     VoterStatus voter = consensus.getStatus();
     boolean isVoter = getVoterIds().contains(config.nodeId());
-    if (!follower.areVotersSettled() || isVoter != voter.isRunning() || isVoter != voter.id().isPresent()) {
+    if (!follower.areVotersSettled()
+        || isVoter != voter.isRunning()
+        || isVoter != voter.id().isPresent()) {
       return Optional.of("the Raft group is replacing a voter");
     }
     return repair.isRestored()

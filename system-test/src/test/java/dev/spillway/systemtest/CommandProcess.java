@@ -2,7 +2,7 @@ package dev.spillway.systemtest;
 
 import static org.awaitility.Awaitility.await;
 
-import dev.spillway.cli.Installation;
+import dev.spillway.cli.installation.Installation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

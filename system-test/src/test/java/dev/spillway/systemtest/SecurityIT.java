@@ -6,7 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.spillway.testkit.LoadRun;
 import dev.spillway.testkit.RunOptions;
-import dev.spillway.testkit.Target;
+import dev.spillway.testkit.context.Target;
 import dev.spillway.testkit.workload.LoadSpec;
 import dev.spillway.testkit.workload.RateProfile;
 import dev.spillway.testkit.workload.Workload;

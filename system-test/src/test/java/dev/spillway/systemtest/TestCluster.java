@@ -4,7 +4,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.spillway.testkit.Target;
+import dev.spillway.testkit.context.Target;
 import dev.spillway.transport.security.TlsSettings;
 import java.io.IOException;
 import java.net.URI;

@@ -2,6 +2,7 @@ package dev.spillway.testkit;
 
 import dev.spillway.testkit.check.ResultChecker;
 import dev.spillway.testkit.check.ResultChecker.CheckedWindow;
+import dev.spillway.testkit.context.RunClock;
 import dev.spillway.testkit.generator.DelayHistograms;
 import dev.spillway.testkit.generator.SendSummary.WindowAcks;
 import dev.spillway.testkit.generator.Shard;

@@ -6,6 +6,8 @@ import dev.spillway.testkit.check.ResultChecker;
 import dev.spillway.testkit.check.Subscriber;
 import dev.spillway.testkit.check.TopicLog;
 import dev.spillway.testkit.check.Violations;
+import dev.spillway.testkit.context.RunClock;
+import dev.spillway.testkit.context.Target;
 import dev.spillway.testkit.generator.LocalShard;
 import dev.spillway.testkit.generator.RemoteShard;
 import dev.spillway.testkit.generator.SendSummary;

@@ -1,6 +1,6 @@
 package dev.spillway.cli.cluster;
 
-import dev.spillway.cli.Installation;
+import dev.spillway.cli.installation.Installation;
 import dev.spillway.cli.node.ParentWatch;
 import dev.spillway.server.config.Configuration;
 import dev.spillway.server.config.ConfigurationException;

@@ -2,9 +2,9 @@ package dev.spillway.cli.load;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.spillway.cli.Installation;
 import dev.spillway.cli.cluster.PortPlan;
-import dev.spillway.testkit.Target;
+import dev.spillway.cli.installation.Installation;
+import dev.spillway.testkit.context.Target;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Writer;

@@ -1,6 +1,6 @@
 package dev.spillway.cli.load;
 
-import dev.spillway.cli.Installation;
+import dev.spillway.cli.installation.Installation;
 import dev.spillway.testkit.RunOptions;
 import dev.spillway.testkit.oracle.FraudScorer;
 import dev.spillway.testkit.report.LoadReport;

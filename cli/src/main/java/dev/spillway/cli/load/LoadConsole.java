@@ -1,9 +1,9 @@
 package dev.spillway.cli.load;
 
 import dev.spillway.testkit.LoadRun;
-import dev.spillway.testkit.RunClock;
 import dev.spillway.testkit.RunOptions;
-import dev.spillway.testkit.Target;
+import dev.spillway.testkit.context.RunClock;
+import dev.spillway.testkit.context.Target;
 import dev.spillway.testkit.report.LoadReport;
 import dev.spillway.testkit.workload.LoadSpec;
 import dev.spillway.testkit.workload.Schedule;

@@ -1,6 +1,6 @@
 package dev.spillway.cli.load;
 
-import dev.spillway.testkit.Target;
+import dev.spillway.testkit.context.Target;
 import java.io.IOException;
 import java.io.Reader;
 import java.net.URI;

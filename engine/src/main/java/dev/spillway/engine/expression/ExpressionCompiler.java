@@ -20,9 +20,6 @@ import java.util.function.Function;
  * <p>Compiling appends literals to the arena, so the owner must never truncate below them.
  */
 public final class ExpressionCompiler {
-  /** The class loader for expressions that call no user-defined function. */
-  public static final ClassLoader NO_UDFS = ClassLoader.getPlatformClassLoader();
-
   private final ByteArena arena;
   private final int capacity;
   private final ClassLoader udfs;

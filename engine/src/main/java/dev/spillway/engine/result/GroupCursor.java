@@ -13,6 +13,9 @@ import dev.spillway.engine.vector.ValueVector;
 final class GroupCursor {
   private static final int MAX_BATCH_ROWS = 512;
 
+  /** The planner refuses user-defined functions in group expressions. */
+  private static final ClassLoader NO_UDFS = ClassLoader.getPlatformClassLoader();
+
   final int capacity;
   final ExpressionCompiler compiler;
   final ValueVector[] keys;
@@ -28,8 +31,7 @@ final class GroupCursor {
   private final long windowEnd;
   private int literalBytes = -1;
 
-  GroupCursor(
-      ViewDefinition view, GroupTable table, long windowStart, long windowEnd) {
+  GroupCursor(ViewDefinition view, GroupTable table, long windowStart, long windowEnd) {
     this.table = table;
     this.windowStart = windowStart;
     this.windowEnd = windowEnd;
@@ -42,7 +44,7 @@ final class GroupCursor {
             .toArray(ValueVector[]::new);
     rowNumbers = createVector(DataType.BIGINT);
     rows = new Selection(capacity);
-    compiler = new ExpressionCompiler(arena, capacity, ExpressionCompiler.NO_UDFS, this::getInput);
+    compiler = new ExpressionCompiler(arena, capacity, NO_UDFS, this::getInput);
   }
 
   /**

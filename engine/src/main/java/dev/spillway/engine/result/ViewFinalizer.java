@@ -31,8 +31,7 @@ public final class ViewFinalizer {
   private int firstOmittedGroup = -1;
   private String firstOmissionReason = "";
 
-  public ViewFinalizer(
-      ViewDefinition view, GroupTable table, long windowStart, long windowEnd) {
+  public ViewFinalizer(ViewDefinition view, GroupTable table, long windowStart, long windowEnd) {
     this.view = view;
     this.table = table;
     this.windowStart = windowStart;

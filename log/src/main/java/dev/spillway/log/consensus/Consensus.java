@@ -1,7 +1,7 @@
 package dev.spillway.log.consensus;
 
-import dev.spillway.log.LogConfig;
-import dev.spillway.log.LogEnvironment;
+import dev.spillway.log.config.LogConfig;
+import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.consensus.ConsensusMessage.Dismissal;
 import dev.spillway.log.consensus.ConsensusMessage.Heartbeat;
 import dev.spillway.log.consensus.ConsensusMessage.Invitation;

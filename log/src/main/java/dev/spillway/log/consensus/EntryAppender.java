@@ -1,7 +1,7 @@
 package dev.spillway.log.consensus;
 
-import dev.spillway.log.LogConfig;
-import dev.spillway.log.LogEnvironment;
+import dev.spillway.log.config.LogConfig;
+import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.state.Command;
 import dev.spillway.log.state.Proposal;
 import dev.spillway.log.state.ProposalId;

@@ -1,7 +1,7 @@
 package dev.spillway.log.consensus;
 
 import dev.spillway.codec.WireReader;
-import dev.spillway.log.LogConfig;
+import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.consensus.ConsensusMessage.LogQuery;
 import dev.spillway.log.consensus.ConsensusMessage.LogReply;
 import java.util.Collections;

@@ -1,6 +1,6 @@
 package dev.spillway.log.replication;
 
-import dev.spillway.log.LogEnvironment;
+import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.state.ChunkDescriptor;
 import dev.spillway.log.state.ChunkTable;
 import dev.spillway.log.state.Command;

@@ -1,7 +1,7 @@
 package dev.spillway.log.storage;
 
-import dev.spillway.log.LogConfig;
-import dev.spillway.log.LogEnvironment;
+import dev.spillway.log.config.LogConfig;
+import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.state.ProposalId;
 import dev.spillway.log.state.ProposalKind;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package dev.spillway.log.storage;
 
-import dev.spillway.log.LogEnvironment;
+import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.state.ProposalId;
 import dev.spillway.transport.DiskFile;
 import java.io.IOException;

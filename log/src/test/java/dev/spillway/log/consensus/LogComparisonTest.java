@@ -2,7 +2,7 @@ package dev.spillway.log.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.spillway.log.LogConfig;
+import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.consensus.ConsensusMessage.LogQuery;
 import dev.spillway.log.consensus.ConsensusMessage.LogReply;
 import dev.spillway.log.state.NodeAddresses;

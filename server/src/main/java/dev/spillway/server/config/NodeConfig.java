@@ -2,7 +2,7 @@ package dev.spillway.server.config;
 
 import dev.spillway.dataflow.DataflowConfig;
 import dev.spillway.dataflow.routing.RouterConfig;
-import dev.spillway.log.LogConfig;
+import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.state.ClusterSettings;
 import dev.spillway.server.api.ClientSecurity;
 import dev.spillway.transport.Address;

@@ -2,8 +2,8 @@ package dev.spillway.server.node;
 
 import dev.spillway.dataflow.Dataflow;
 import dev.spillway.dataflow.routing.Router;
-import dev.spillway.log.LogEnvironment;
 import dev.spillway.log.ReplicatedLog;
+import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.server.config.ListenerConfig;
 import dev.spillway.server.config.NodeConfig;
 import dev.spillway.server.http.HttpEndpoint;

@@ -2,9 +2,9 @@ package dev.spillway.simulator.checker;
 
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.PublishedWindows;
+import dev.spillway.simulator.cluster.Schema;
 import dev.spillway.simulator.workload.Batch;
 import dev.spillway.simulator.workload.Batch.Event;
-import dev.spillway.simulator.workload.Schema;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

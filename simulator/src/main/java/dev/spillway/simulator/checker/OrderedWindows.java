@@ -2,8 +2,8 @@ package dev.spillway.simulator.checker;
 
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.PublishedWindows;
+import dev.spillway.simulator.cluster.Schema;
 import dev.spillway.simulator.workload.Batch;
-import dev.spillway.simulator.workload.Schema;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,10 +1,9 @@
 package dev.spillway.simulator.cluster;
 
-import dev.spillway.log.LogConfig;
+import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.state.ClusterSettings;
 import dev.spillway.log.state.Command;
 import dev.spillway.log.state.NodeAddresses;
-import dev.spillway.simulator.workload.Schema;
 import dev.spillway.transport.Address;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package dev.spillway.simulator.cluster;
 
 import dev.spillway.dataflow.DataflowConfig;
-import dev.spillway.log.LogConfig;
+import dev.spillway.log.config.LogConfig;
 import dev.spillway.simulator.environment.DelayDistribution;
 import dev.spillway.simulator.environment.NetworkConditions;
 import java.util.EnumSet;

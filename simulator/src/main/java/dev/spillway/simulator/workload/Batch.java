@@ -2,6 +2,7 @@ package dev.spillway.simulator.workload;
 
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.state.ProducerKey;
+import dev.spillway.simulator.cluster.Schema;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

@@ -3,10 +3,10 @@ package dev.spillway.simulator.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.engine.plan.Catalog;
-import dev.spillway.log.LogConfig;
-import dev.spillway.log.LogEnvironment;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.ReplicatedLog;
+import dev.spillway.log.config.LogConfig;
+import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.ClusterSettings;
 import dev.spillway.log.state.Command;

@@ -10,7 +10,7 @@ import dev.spillway.systemtest.ManualCluster;
 import dev.spillway.systemtest.TestCluster;
 import dev.spillway.testkit.LoadRun;
 import dev.spillway.testkit.RunOptions;
-import dev.spillway.testkit.Target;
+import dev.spillway.testkit.context.Target;
 import dev.spillway.testkit.oracle.FraudScorer;
 import dev.spillway.testkit.report.LoadReport;
 import dev.spillway.testkit.workload.EventSettings;

@@ -1,7 +1,7 @@
 package dev.spillway.testkit.check;
 
-import dev.spillway.testkit.RunClock;
-import dev.spillway.testkit.Target;
+import dev.spillway.testkit.context.RunClock;
+import dev.spillway.testkit.context.Target;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

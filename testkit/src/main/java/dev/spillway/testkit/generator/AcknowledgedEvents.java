@@ -2,7 +2,7 @@ package dev.spillway.testkit.generator;
 
 import static java.util.stream.Collectors.groupingBy;
 
-import dev.spillway.testkit.RunClock;
+import dev.spillway.testkit.context.RunClock;
 import dev.spillway.testkit.generator.AckLog.Range;
 import dev.spillway.testkit.generator.SendSummary.WindowAcks;
 import dev.spillway.testkit.oracle.FraudScorer;

@@ -1,6 +1,6 @@
 package dev.spillway.testkit.generator;
 
-import dev.spillway.testkit.RunClock;
+import dev.spillway.testkit.context.RunClock;
 
 /** One client of the ingest protocol. It retries until an event is acknowledged or rejected. */
 interface EventProducer extends AutoCloseable {

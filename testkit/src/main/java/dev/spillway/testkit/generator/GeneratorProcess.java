@@ -1,7 +1,7 @@
 package dev.spillway.testkit.generator;
 
-import dev.spillway.testkit.RunClock;
-import dev.spillway.testkit.Target;
+import dev.spillway.testkit.context.RunClock;
+import dev.spillway.testkit.context.Target;
 import dev.spillway.testkit.oracle.FraudScorer;
 import java.io.IOException;
 import java.net.InetSocketAddress;

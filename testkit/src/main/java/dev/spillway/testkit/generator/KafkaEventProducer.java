@@ -3,8 +3,8 @@ package dev.spillway.testkit.generator;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
-import dev.spillway.testkit.RunClock;
-import dev.spillway.testkit.Target;
+import dev.spillway.testkit.context.RunClock;
+import dev.spillway.testkit.context.Target;
 import dev.spillway.testkit.workload.Event;
 import dev.spillway.testkit.workload.EventEncoder;
 import dev.spillway.testkit.workload.EventGenerator;

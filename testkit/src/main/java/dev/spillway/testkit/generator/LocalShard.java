@@ -2,8 +2,8 @@ package dev.spillway.testkit.generator;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.spillway.testkit.RunClock;
-import dev.spillway.testkit.Target;
+import dev.spillway.testkit.context.RunClock;
+import dev.spillway.testkit.context.Target;
 import dev.spillway.testkit.oracle.FraudScorer;
 import dev.spillway.testkit.oracle.WindowTotals;
 import dev.spillway.testkit.workload.EventEncoder;

@@ -1,6 +1,6 @@
 package dev.spillway.testkit.generator;
 
-import dev.spillway.testkit.RunClock;
+import dev.spillway.testkit.context.RunClock;
 import dev.spillway.testkit.workload.EventGenerator;
 import dev.spillway.testkit.workload.Schedule;
 import java.util.Map;

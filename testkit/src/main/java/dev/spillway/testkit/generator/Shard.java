@@ -1,6 +1,6 @@
 package dev.spillway.testkit.generator;
 
-import dev.spillway.testkit.RunClock;
+import dev.spillway.testkit.context.RunClock;
 import dev.spillway.testkit.oracle.WindowTotals;
 import java.io.Closeable;
 import java.io.IOException;

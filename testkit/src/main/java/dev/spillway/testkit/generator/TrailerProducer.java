@@ -2,7 +2,7 @@ package dev.spillway.testkit.generator;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.spillway.testkit.Target;
+import dev.spillway.testkit.context.Target;
 import dev.spillway.testkit.workload.ProducerSettings;
 import dev.spillway.testkit.workload.Workload;
 import java.time.Duration;

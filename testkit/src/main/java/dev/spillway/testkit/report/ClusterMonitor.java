@@ -2,8 +2,8 @@ package dev.spillway.testkit.report;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.spillway.testkit.RunClock;
-import dev.spillway.testkit.Target;
+import dev.spillway.testkit.context.RunClock;
+import dev.spillway.testkit.context.Target;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpResponse;

@@ -3,7 +3,7 @@ package dev.spillway.testkit.generator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import dev.spillway.testkit.RunClock;
+import dev.spillway.testkit.context.RunClock;
 import dev.spillway.testkit.generator.AckLog.Range;
 import dev.spillway.testkit.generator.SendSummary.WindowAcks;
 import dev.spillway.testkit.workload.EventGenerator;

@@ -1,4 +1,4 @@
-package dev.spillway.simulator.workload;
+package dev.spillway.simulator.cluster;
 
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.simulator.workload.Batch.Event;

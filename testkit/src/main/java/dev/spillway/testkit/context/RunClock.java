@@ -1,4 +1,4 @@
-package dev.spillway.testkit;
+package dev.spillway.testkit.context;
 
 import java.util.concurrent.locks.LockSupport;
 

@@ -1,4 +1,4 @@
-package dev.spillway.testkit;
+package dev.spillway.testkit.context;
 
 import java.net.URI;
 import java.net.http.HttpRequest;

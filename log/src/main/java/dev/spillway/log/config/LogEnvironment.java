@@ -1,4 +1,4 @@
-package dev.spillway.log;
+package dev.spillway.log.config;
 
 import dev.spillway.transport.Clock;
 import dev.spillway.transport.Disk;

@@ -1,4 +1,4 @@
-package dev.spillway.log;
+package dev.spillway.log.config;
 
 import dev.spillway.log.state.ClusterSettings;
 import dev.spillway.log.state.NodeAddresses;

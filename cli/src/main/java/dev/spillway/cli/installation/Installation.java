@@ -1,4 +1,4 @@
-package dev.spillway.cli;
+package dev.spillway.cli.installation;
 
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,0 +1,184 @@
+package dev.spillway.systemtest.architecture;
+
+import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import dev.spillway.engine.aggregate.KeyIndex;
+import dev.spillway.transport.Clock;
+import dev.spillway.transport.ExecutorScheduler;
+import dev.spillway.transport.FileDisk;
+import java.io.File;
+import java.io.FileInputStream;
+import java.io.FileOutputStream;
+import java.io.ObjectInputStream;
+import java.io.ObjectOutputStream;
+import java.io.PrintStream;
+import java.io.RandomAccessFile;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.Timer;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Checks the dependency rules of docs/architecture.md against the compiled classes. */
+class ArchitectureTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("dev.spillway");
+
+  /** The code that the simulator replays from a seed. */
+  private static final String[] DETERMINISTIC_PACKAGES =
+      expandPackages("codec.. engine.. log.. dataflow.. worker.protocol");
+
+  private static final DescribedPredicate<JavaClass> INPUT_OUTPUT =
+      resideInAnyPackage(
+              "java.net..",
+              "javax.net..",
+              "java.nio.channels..",
+              "java.nio.file..",
+              "io.netty..",
+              "dev.spillway.transport.netty",
+              "dev.spillway.transport.blocking")
+          .or(
+              belongToAnyOf(
+                  File.class,
+                  FileInputStream.class,
+                  FileOutputStream.class,
+                  RandomAccessFile.class,
+                  PrintStream.class,
+                  ProcessBuilder.class,
+                  FileDisk.class));
+
+  private static final DescribedPredicate<JavaClass> THREADS =
+      belongToAnyOf(
+          Thread.class,
+          Timer.class,
+          Executors.class,
+          ExecutorService.class,
+          ForkJoinPool.class,
+          LockSupport.class,
+          ExecutorScheduler.class);
+
+  private static final Set<String> CLOCK_AND_RANDOM_MEMBERS =
+      Set.of(
+          "java.lang.System.nanoTime()",
+          "java.lang.System.currentTimeMillis()",
+          "java.lang.Math.random()",
+          "java.util.Random.<init>()",
+          "java.util.SplittableRandom.<init>()",
+          "java.util.UUID.randomUUID()",
+          Clock.class.getName() + ".SYSTEM");
+
+  @ParameterizedTest
+  @CsvSource({
+    "codec,     ''",
+    "engine,    codec",
+    "sql,       codec engine.plan",
+    "transport, codec",
+    "log,       codec transport engine.plan",
+    "worker,    codec transport.. engine engine.plan",
+    "dataflow,  codec transport engine engine.plan log log.state worker.protocol",
+    "server,    codec transport.. engine.plan sql log log.config log.state dataflow.. worker..",
+    "testkit,   ''",
+    "cli,       transport.. worker.launcher server.. testkit..",
+  })
+  void moduleUsesOnlyTheListedPackages(String module, String allowedPackages) {
+    classes()
+        .that()
+        .resideInAnyPackage(expandPackages(module + ".."))
+        .should()
+        .onlyDependOnClassesThat(
+            DescribedPredicate.not(resideInAPackage("dev.spillway.."))
+                .or(resideInAnyPackage(expandPackages(module + ".. " + allowedPackages))))
+        .check(CLASSES);
+  }
+
+  @Test
+  void packagesHaveNoCycles() {
+    slices().matching("dev.spillway.(**)").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void endpointsReachTheNodeOnlyThroughItsInterfaces() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(expandPackages("server.kafka.. server.http.."))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(expandPackages("server.node server.streams server.config dataflow.."))
+        .check(CLASSES);
+  }
+
+  @Test
+  void deterministicCodeUsesNoFileSocketOrThread() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(DETERMINISTIC_PACKAGES)
+        .should()
+        .dependOnClassesThat(INPUT_OUTPUT.or(THREADS))
+        .check(CLASSES);
+  }
+
+  /** The seed of {@link KeyIndex} is exempt, because no output depends on it. */
+  @Test
+  void deterministicCodeUsesNoSystemClockOrUnseededRandom() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(DETERMINISTIC_PACKAGES)
+        .and()
+        .doNotBelongToAnyOf(KeyIndex.class)
+        .should()
+        .accessTargetWhere(describe("it is nondeterministic", ArchitectureTest::isNondeterministic))
+        .check(CLASSES);
+  }
+
+  /** A rule that matches no access at all would pass without checking anything. */
+  @Test
+  void clockRuleRecognizesTheExemptAccess() {
+    assertThat(CLASSES.get(KeyIndex.class).getAccessesFromSelf())
+        .filteredOn(ArchitectureTest::isNondeterministic)
+        .hasSize(1);
+  }
+
+  @Test
+  void nothingUsesJavaSerialization() {
+    noClasses()
+        .should()
+        .dependOnClassesThat(belongToAnyOf(ObjectInputStream.class, ObjectOutputStream.class))
+        .check(CLASSES);
+  }
+
+  private static boolean isNondeterministic(JavaAccess<?> access) {
+    JavaClass owner = access.getTargetOwner();
+    return CLOCK_AND_RANDOM_MEMBERS.contains(access.getTarget().getFullName())
+        || (owner.getPackageName().equals("java.time") && access.getName().matches("now|system.*"))
+        || Stream.of(ThreadLocalRandom.class, SecureRandom.class).anyMatch(owner::isEquivalentTo);
+  }
+
+  private static String[] expandPackages(String relativeNames) {
+    return Arrays.stream(relativeNames.strip().split(" +", -1))
+        .map(name -> "dev.spillway." + name)
+        .toArray(String[]::new);
+  }
+}
