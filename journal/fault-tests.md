@@ -27,7 +27,7 @@ No run had a lost, repeated or wrong result. These are the other failures.
 | `PartitionIT` | No window for 90 s while two followers could not reach each other | Both reached the leader, so neither was fenced | `Relay` sends the exchange through the leader. Fencing one of them was not built: it would register again at once |
 | `MisbehavingClientIT` | A node exited with OutOfMemoryError | 100 fetches of 8 MiB were read before any counted against the limit | A fetch reserves memory first, and gets 128 KiB when half of the limit is taken |
 | `OverloadIT` | Executors were ended again and again; results were 63 s late at a limit of 3 s | Cost was CPU time, so a waiting UDF looked 40 times cheaper, and its tasks timed out | Cost includes waiting time. A UDF that blocks in a system call is still underestimated |
-| `OverloadIT` | After that fix, a window still waited 52 s | When a refusal ended, producers sent their whole buffers within one 50 ms sample of the backlog | Admission counts each admitted batch at once. The longest delay became 5 to 6 s |
+| `OverloadIT` | After that fix, a window still waited 52 s | When a refusal ended, producers sent their whole buffers within one 50 ms sample of the backlog | Admission counts each admitted batch at once. The longest delay became 5.0, 5.9 and 11.8 s in three runs |
 | `MembershipIT` | 32 events were counted once, but acknowledged without their arrival time | Inferred, not traced: the Java client sends on to a new leader while a request to the old one times out, so its retry was older than the 8 remembered batches | The last 8 batches on each of the two previous nodes are kept too. `DeduplicationTest` has the case; the system test meets it only by chance |
 | Reading, for `FullDiskIT` | Requests would wait instead of being refused | A chunk admitted just before the disks filled could not be stored, and blocked the refusals behind it | It is refused after 1 s |
 | Reading, for `DamagedDiskIT` | One flipped bit on each replica could lose a chunk | Loading a segment stopped at the first damaged record | It continues after damaged content. A damaged header still ends the segment: searching for the next one could take an event's bytes for a record |
@@ -55,9 +55,17 @@ takes 1 to 2 s without any fault.
 | A full disk on the leader | 2.1 s |
 | Four of five nodes started after SIGKILL of all, with the JVMs' start | 18.5 s |
 
-In the overload test, 6,000 events/s were offered to executors whose measured capacity was 1,929 events/s.
-The cluster processed 1,637 events/s, or 85%. The longest window took 5.9 s at a limit of 3 s. One batch is
-admitted whole, and here a batch can be seconds of work.
+The overload test offers 6,000 events/s with a delay limit of 3 s. Capacity is measured from the
+executors' task time. A likely cause of the remaining overshoot is that a batch is admitted whole, and here
+one batch can be seconds of work.
+
+| Capacity (events/s) | Processed | Longest delay |
+|---|---|---|
+| 1,929 | 1,637 (85%) | 5.9 s |
+| 1,718 | 1,357 (79%) | 11.8 s |
+
+With five classes at once under the same load, the 14 fault tests took 3.5 minutes, and all system tests
+6.6 minutes, both with the build.
 
 ## Open
 
