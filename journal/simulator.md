@@ -1,0 +1,68 @@
+# The simulator, and what it found
+
+## Design
+
+One event queue, one seeded generator, and the production classes behind their `Clock`, `Scheduler`,
+`PeerNetwork`, `Connection` and `Disk` interfaces. A seed simulates about 9 s and takes about 70 ms of one
+core. Its profile is flat (no method above 5%), so we did not tune it.
+
+- **Each seed enables a random subset of the faults.** With all of them on, the cluster is rarely ready, and
+  disk faults, which wait for that, rarely happen.
+- **A logged exception fails the run.** MicroRaft catches everything. The most frequent defect below was
+  visible only in its log.
+- **Bugs are planted in bytecode**, in a private class loader. Decorators can reach only the interfaces, and
+  a stale voter or an early close lies behind none of them.
+- **Time passes between tasks, not inside them.** A blocking fsync takes none, so power can also be cut at
+  the n-th disk operation.
+
+The planted stale voter was the hardest to find: 3 of 600 seeds. A composite fault that builds the
+situation (one voter lags, one rolls back, the leader is cut off) did not clearly raise that: 1 of 200.
+
+## Defects
+
+| Seed | Defect | Fix |
+|---|---|---|
+| 134315 | **Lost commits.** After a drain, a dismissed voter had deleted its log. The comparison took it for the one lost disk, while another disk was damaged and two voters lagged | A node remembers its dismissal, and a log that still lists it is known to be stale |
+| 0 | **Lost commits.** A founder with an empty disk was its own quorum, and elected itself | A blank log has no voters; a sole voter that is behind copies the best log |
+| 101134 | **Lost chunk.** A draining node with an old disk reported ready without its replicas, so a second disk was allowed to fail | It restores them like any node |
+| 11, 74 (4% of seeds) | MicroRaft keeps a tenth of the snapshot interval before a snapshot, and moves the log's head backwards if the previous snapshot is nearer. It then reads null entries | The extra snapshot for a learner is taken only far from the others |
+| 577, 582 | MicroRaft counts learners in its quorum check. A leader that could not commit stayed, so restarted voters never compared logs | Our own check, on voters only |
+| 189 | With two voters, a restart waited for every seed, also for one that had been drained | Nodes store the current node list |
+| 481, 430 | A restarted node knew no address of any current voter | The same list; leaderless voters and the leader announce their address |
+| 416, 3663, 4990 | A removed node came back as a dead member, through its last heartbeat or a delayed first one | A registration must have seen the latest membership |
+| 125339, 138333 | A draining learner left, was promoted, and was then missing from every quorum | No promotion while draining, no removal while a member |
+| 127341 | A chunk waited for a second copy in a cluster drained to one node | The copy count is checked again at each retry |
+| 739 | A new learner answered a null leader | The answer is dropped |
+
+Two more came from reading the code around those: if a learner held the best log, or the holder's disk was
+lost after the comparison, no voter could pass the floor. The voters now copy the log, or compare again.
+
+All defects were in the log, and all but two in Raft membership and recovery. None was found in the router,
+the merge or the engine. Most of them need a drain together with another fault.
+
+## False alarms
+
+Five failures were the simulator's own. The I5 checker judged an entry before its publications were
+reported, and missed publications that reached every node inside a snapshot. The I3 checker compared a half-read
+window of a dropped view. The I1 checker did not see writes that survived a power loss and were synced after
+the restart. An added node was given only addresses of nodes that then left.
+
+## Runs
+
+| Seeds | Failed | |
+|---|---|---|
+| 600 | 37 | The first run with correct I5 ordering |
+| 5,000 | 2 | After the snapshot, quorum and seed fixes |
+| 20,000 | 3 | All false alarms |
+| About 45,000 | 8 | Stopped early: two false alarms, and six seeds for the four defects with six-digit seeds above |
+| 100,000 | 0 | New seeds, after those fixes |
+
+The rate of defects fell with each tenfold longer run, but did not reach zero until the last, and the worst
+one took 34,000 seeds. A longer run may find more.
+
+At 64 nodes the first run showed the leader sending 14,500 messages and 25 MB of entries a second. With relays,
+no node sends more than 1,900 and 3.2 MB.
+
+A seed fixes the scenario, but any change of the code changes the schedule. So `RegressionTest` is weak
+protection, and the defects that a script can reach have their own tests in `LogRecoveryTest` and
+`LogComparisonTest`.
