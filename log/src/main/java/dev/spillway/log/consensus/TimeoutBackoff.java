@@ -9,7 +9,7 @@ final class TimeoutBackoff {
   /** How long a fence, a registration or an election counts as recent. */
   static final long MEMORY_MILLIS = 15_000;
 
-  private static final int MAX_DOUBLINGS = 3;
+  private static final int MAX_DOUBLINGS = 2;
 
   private TimeoutBackoff() {}
 
