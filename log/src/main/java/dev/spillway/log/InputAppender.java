@@ -69,7 +69,7 @@ final class InputAppender {
   private final ChunkReplicator replicator;
   private final StageMetrics stages;
   private final BooleanSupplier isServing;
-  private final long intervalNanos;
+  private final ChunkTimer timer;
   private final Queue<Arrival> arrivals = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isSealScheduled = new AtomicBoolean();
   private final AtomicLong queuedRecordCount = new AtomicLong();
@@ -78,7 +78,8 @@ final class InputAppender {
   private long sequencedRecordCount;
   private long pendingBytes;
   private int pendingBatchCount;
-  private volatile long lastSealNanos;
+  private long lastSealNanos;
+  private volatile long nextSealNanos;
 
   InputAppender(
       LogConfig config,
@@ -94,8 +95,8 @@ final class InputAppender {
     this.replicator = replicator;
     this.stages = stages;
     this.isServing = isServing;
-    intervalNanos = TimeUnit.MILLISECONDS.toNanos(config.timing().chunkIntervalMillis());
-    lastSealNanos = environment.clock().getMonotonicNanos() - intervalNanos;
+    timer = new ChunkTimer(environment.clock(), config.timing().chunkIntervalMillis());
+    nextSealNanos = environment.clock().getMonotonicNanos();
   }
 
   void setAdmission(Supplier<Optional<String>> admission) {
@@ -116,15 +117,14 @@ final class InputAppender {
     CompletableFuture<AppendResult> result = new CompletableFuture<>();
     arrivals.add(new Arrival(batch, result, nowNanos));
     if (!isSealScheduled.get() && isSealScheduled.compareAndSet(false, true)) {
-      environment
-          .mainLoop()
-          .schedule(Math.max(0, lastSealNanos + intervalNanos - nowNanos), this::sealArrivals);
+      environment.mainLoop().schedule(Math.max(0, nextSealNanos - nowNanos), this::sealArrivals);
     }
     return result;
   }
 
   private void sealArrivals() {
     lastSealNanos = environment.clock().getMonotonicNanos();
+    nextSealNanos = timer.computeNextSealNanos();
     isSealScheduled.set(false);
     while (!arrivals.isEmpty()) {
       if (!isServing.getAsBoolean()) {

@@ -37,8 +37,9 @@ public record LogConfig(
   /**
    * Intervals and timeouts, in milliseconds.
    *
-   * @param chunkIntervalMillis the least time between a node's input chunks
-   * @param entryIntervalMillis the least time between sequencer entries that carry only input
+   * @param chunkIntervalMillis the time between a busy node's input chunks
+   * @param entryIntervalMillis the longest time that input waits for other nodes' input to share
+   *     its entry
    * @param electionTimeoutMillis the silence after which voters replace the leader
    * @param nodeTimeoutMillis the silence after which the leader fences a node
    */

@@ -31,7 +31,7 @@ final class EntryAppender {
   private final RaftReplica replica;
   private final NodeSessions sessions;
   private final int term;
-  private final long intervalNanos;
+  private final InputRound round;
   private final ArrayDeque<Proposal> queue = new ArrayDeque<>();
   private boolean hasUrgentProposal;
   private boolean isInFlight;
@@ -46,7 +46,10 @@ final class EntryAppender {
     this.replica = replica;
     this.sessions = sessions;
     term = replica.getNode().getTerm().getTerm();
-    intervalNanos = TimeUnit.MILLISECONDS.toNanos(config.timing().entryIntervalMillis());
+    round =
+        new InputRound(
+            TimeUnit.MILLISECONDS.toNanos(config.timing().entryIntervalMillis()),
+            TimeUnit.MILLISECONDS.toNanos(config.timing().chunkIntervalMillis()) * 3 / 2);
     earliestAppendNanos = environment.clock().getMonotonicNanos();
     lastAppendNanos = earliestAppendNanos - MAX_IDLE_NANOS;
   }
@@ -54,7 +57,12 @@ final class EntryAppender {
   /** Queues a proposal. {@link #appendIfDue} must follow. */
   void add(Proposal proposal) {
     queue.add(proposal);
-    hasUrgentProposal |= ProposalId.getKind(proposal.id()) != ProposalKind.INPUT;
+    if (ProposalId.getKind(proposal.id()) == ProposalKind.INPUT) {
+      round.addProposal(
+          ProposalId.getIncarnation(proposal.id()), environment.clock().getMonotonicNanos());
+    } else {
+      hasUrgentProposal = true;
+    }
   }
 
   void add(Command command) {
@@ -86,8 +94,10 @@ final class EntryAppender {
     long boundaryMillis = state.getWindows().getNextBoundary(state.getTimeMillis());
     long boundaryNanos =
         TimeUnit.MILLISECONDS.toNanos(Math.min(boundaryMillis, timeMillis + 1_000) - timeMillis);
-    long gapNanos = queue.isEmpty() ? MAX_IDLE_NANOS : hasUrgentProposal ? 0 : intervalNanos;
-    return Math.min(boundaryNanos, lastAppendNanos + gapNanos - nowNanos);
+    if (queue.isEmpty()) {
+      return Math.min(boundaryNanos, lastAppendNanos + MAX_IDLE_NANOS - nowNanos);
+    }
+    return hasUrgentProposal ? 0 : Math.min(boundaryNanos, round.getWaitNanos(nowNanos));
   }
 
   private void setTimer(long nowNanos, long waitNanos) {
@@ -113,6 +123,7 @@ final class EntryAppender {
       byteCount += proposals.getLast().command().remaining();
     }
     hasUrgentProposal = !queue.isEmpty();
+    round.close();
     isInFlight = true;
     lastAppendNanos = nowNanos;
     ByteBuffer entry = new SequencerEntry(Math.max(0, timeMillis), proposals).encode();
@@ -127,6 +138,7 @@ final class EntryAppender {
     isInFlight = false;
     if (failure != null) {
       queue.clear();
+      round.close();
       sessions.getAll().forEach(NodeSession::forgetQueued);
       earliestAppendNanos = environment.clock().getMonotonicNanos() + RETRY_NANOS;
     }

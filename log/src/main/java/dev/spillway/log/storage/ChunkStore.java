@@ -20,6 +20,9 @@ public final class ChunkStore {
   private static final long FREE_SPACE_INTERVAL_MILLIS = 200;
   private static final long FAILURE_MEMORY_MILLIS = 1_000;
 
+  /** Nodes seal input at the same moment. This lets the peers' chunks join the local one's sync. */
+  private static final long INPUT_LINGER_NANOS = 600_000;
+
   private final LogConfig config;
   private final LogEnvironment environment;
   private final SegmentLog input;
@@ -32,9 +35,16 @@ public final class ChunkStore {
   public ChunkStore(LogConfig config, LogEnvironment environment) {
     this.config = config;
     this.environment = environment;
-    input = new SegmentLog(environment, environment.inputWriter(), "input-", config.segmentBytes());
+    input =
+        new SegmentLog(
+            environment,
+            environment.inputWriter(),
+            "input-",
+            config.segmentBytes(),
+            INPUT_LINGER_NANOS);
     results =
-        new SegmentLog(environment, environment.resultWriter(), "result-", config.segmentBytes());
+        new SegmentLog(
+            environment, environment.resultWriter(), "result-", config.segmentBytes(), 0);
   }
 
   /** Reads the disk on the calling thread. */

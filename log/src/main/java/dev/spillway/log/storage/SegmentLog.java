@@ -40,6 +40,7 @@ final class SegmentLog {
   private final Executor writer;
   private final String prefix;
   private final int segmentBytes;
+  private final long lingerNanos;
   private final Map<Long, Location> index = new LinkedHashMap<>();
   private final Map<Long, Write> writes = new LinkedHashMap<>();
   private final ArrayDeque<Segment> spareSegments = new ArrayDeque<>();
@@ -49,11 +50,18 @@ final class SegmentLog {
   private boolean isWriting;
   private OptionalLong lastFailureMillis = OptionalLong.empty();
 
-  SegmentLog(LogEnvironment environment, Executor writer, String prefix, int segmentBytes) {
+  /** An idle log waits {@code lingerNanos} for more chunks before it writes. */
+  SegmentLog(
+      LogEnvironment environment,
+      Executor writer,
+      String prefix,
+      int segmentBytes,
+      long lingerNanos) {
     this.environment = environment;
     this.writer = writer;
     this.prefix = prefix;
     this.segmentBytes = segmentBytes;
+    this.lingerNanos = lingerNanos;
   }
 
   /** Indexes the intact records of the existing files, on the calling thread. */
@@ -112,15 +120,18 @@ final class SegmentLog {
     } else if (queuedBytes < MAX_QUEUED_BYTES) {
       writes.put(record.getKey(), new Write(record, new ArrayList<>(List.of(onDurable))));
       queuedBytes += record.getSize();
-      startWriting();
+      if (!isWriting) {
+        isWriting = true;
+        environment.mainLoop().schedule(lingerNanos, this::startWriting);
+      }
     }
   }
 
   private void startWriting() {
-    if (isWriting || writes.isEmpty()) {
+    isWriting = !writes.isEmpty();
+    if (!isWriting) {
       return;
     }
-    isWriting = true;
     List<Write> batch = List.copyOf(writes.values());
     List<Location> locations = new ArrayList<>(batch.size());
     batch.forEach(write -> locations.add(allocate(write.record().getSize())));
@@ -187,7 +198,6 @@ final class SegmentLog {
       closeCurrent();
       lastFailureMillis = OptionalLong.of(environment.clock().getMonotonicMillis());
     }
-    isWriting = false;
     startWriting();
     if (isDurable) {
       batch.forEach(write -> write.onDurable().forEach(Runnable::run));
