@@ -37,10 +37,9 @@ record Assignment(SequencerState state) {
     return window.getResultGroupCount() == 1 ? 0 : target.group();
   }
 
-  /** Each output starts on another node, so outputs with one group do not share an owner. */
   Member getOwner(MergeTarget target) {
-    int firstIndex = Math.abs(target.outputId()) * (getKeyGroupCount() + 1);
-    return state.getMembership().getOwner(firstIndex + target.group());
+    int ownerIndex = state.getSettings().getMergeOwnerIndex(target.outputId(), target.group());
+    return state.getMembership().getOwner(ownerIndex);
   }
 
   /** Returns the node that computes {@code source}, which must come from {@link #listParts}. */

@@ -2,6 +2,7 @@ package dev.spillway.dataflow;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.log.state.ClusterSettings;
 
 /**
  * One merge of one window: a key group, or the second stage of an overall top-k.
@@ -9,8 +10,7 @@ import dev.spillway.codec.WireWriter;
  * @param group the key group, or {@link #RANKING_GROUP}
  */
 record MergeTarget(int outputId, long windowStartMillis, int group) {
-  /** Stands for the merge that ranks the candidates of all key groups. */
-  static final int RANKING_GROUP = -1;
+  static final int RANKING_GROUP = ClusterSettings.RANKING_GROUP;
 
   boolean isRanking() {
     return group == RANKING_GROUP;

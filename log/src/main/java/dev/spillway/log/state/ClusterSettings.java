@@ -16,6 +16,8 @@ import java.time.Duration;
  */
 public record ClusterSettings(
     int keyGroupCount, int partitionCount, long retentionMillis, long retentionBytes) {
+  /** Stands for the merge that ranks the candidates of all key groups of an overall top-k. */
+  public static final int RANKING_GROUP = -1;
 
   /** Returns the defaults for a cluster that starts with {@code nodeCount} nodes. */
   public static ClusterSettings forNodeCount(int nodeCount) {
@@ -25,6 +27,20 @@ public record ClusterSettings(
   /** Returns the number of result groups, and so of Kafka partitions, of {@code view}. */
   public int getResultGroupCount(ViewDefinition view) {
     return view.getDistribution() == Distribution.KEYED ? keyGroupCount : 1;
+  }
+
+  /**
+   * Returns the {@link Membership#getOwner} index of the node that merges {@code keyGroup}. Each
+   * output starts on another node, so outputs with one group do not share an owner.
+   */
+  public int getMergeOwnerIndex(int outputId, int keyGroup) {
+    return Math.abs(outputId) * (keyGroupCount + 1) + keyGroup;
+  }
+
+  /** Returns the owner index of the node that commits partition 0 of {@code view}. */
+  public int getFirstResultOwnerIndex(ViewDefinition view) {
+    return getMergeOwnerIndex(
+        view.id(), view.getDistribution() == Distribution.TOP_K ? RANKING_GROUP : 0);
   }
 
   static ClusterSettings readFrom(WireReader reader) {

@@ -22,7 +22,13 @@ public record ClusterMetadata(ClusterView view, Map<String, Topic> topics, long 
     return view.isServing() && !view.membership().getLiveMembers().isEmpty();
   }
 
-  public Member getLeader(int partition) {
+  /** A view's partition is led by the node that merges it, which has its latest rows in memory. */
+  public Member getLeader(Topic topic, int partition) {
+    return view.membership().getOwner(topic.firstOwnerIndex() + partition);
+  }
+
+  /** Returns the leader of {@code partition} of any table. */
+  public Member getTableLeader(int partition) {
     return view.membership().getOwner(partition);
   }
 

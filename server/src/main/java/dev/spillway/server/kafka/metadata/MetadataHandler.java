@@ -83,7 +83,7 @@ public final class MetadataHandler implements ApiHandler {
     var description =
         new MetadataResponseTopic().setName(topic.name()).setTopicId(metadata.getTopicId(topic));
     for (int partition = 0; partition < topic.partitionCount(); partition++) {
-      int leaderId = metadata.getLeader(partition).nodeId();
+      int leaderId = metadata.getLeader(topic, partition).nodeId();
       description
           .partitions()
           .add(

@@ -11,8 +11,9 @@ import java.util.Map;
  * A table, view or system stream as Kafka clients see it.
  *
  * @param id the table id or stream id
+ * @param firstOwnerIndex the owner index of the leader of partition 0; the others follow it
  */
-public record Topic(String name, int id, Kind kind, int partitionCount) {
+public record Topic(String name, int id, Kind kind, int partitionCount, int firstOwnerIndex) {
   /** What clients may do with a topic. */
   public enum Kind {
     /** Idempotent producers may write. */
@@ -31,14 +32,16 @@ public record Topic(String name, int id, Kind kind, int partitionCount) {
     Map<String, Topic> topics = new LinkedHashMap<>();
     for (TableDefinition table : cluster.catalog().tables()) {
       Kind kind = table.atLeastOnce() ? Kind.AT_LEAST_ONCE_TABLE : Kind.TABLE;
-      new Topic(table.name(), table.id(), kind, cluster.settings().partitionCount()).addTo(topics);
+      new Topic(table.name(), table.id(), kind, cluster.settings().partitionCount(), 0)
+          .addTo(topics);
     }
     for (ViewDefinition view : cluster.catalog().views()) {
       int partitionCount = cluster.settings().getResultGroupCount(view);
-      new Topic(view.name(), view.id(), Kind.STREAM, partitionCount).addTo(topics);
+      int ownerIndex = cluster.settings().getFirstResultOwnerIndex(view);
+      new Topic(view.name(), view.id(), Kind.STREAM, partitionCount, ownerIndex).addTo(topics);
     }
-    new Topic("dead_letters", ResultStreams.DEAD_LETTERS, Kind.STREAM, 1).addTo(topics);
-    new Topic("window_receipts", ResultStreams.WINDOW_RECEIPTS, Kind.STREAM, 1).addTo(topics);
+    new Topic("dead_letters", ResultStreams.DEAD_LETTERS, Kind.STREAM, 1, 0).addTo(topics);
+    new Topic("window_receipts", ResultStreams.WINDOW_RECEIPTS, Kind.STREAM, 1, 0).addTo(topics);
     return topics;
   }
 

@@ -118,10 +118,10 @@ public final class ProduceHandler {
       int partition = entry.batch().partition();
       if (followsRedirects
           && metadata.isServing()
-          && !metadata.isLocal(metadata.getLeader(partition))
+          && !metadata.isLocal(metadata.getTableLeader(partition))
           && System.nanoTime() - metadata.epochSinceNanos() > REDIRECT_DELAY.toNanos()) {
         operation.redirectPartition(
-            entry.response(), metadata.getLeader(partition), metadata.getLeaderEpoch());
+            entry.response(), metadata.getTableLeader(partition), metadata.getLeaderEpoch());
       } else {
         operation.awaitVerdict(entry.response(), node.append(entry.batch()));
       }
