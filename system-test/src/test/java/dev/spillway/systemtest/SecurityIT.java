@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.errors.AuthorizationException;
@@ -35,6 +36,8 @@ class SecurityIT {
   private static final String FIXTURE_TOKEN = ClusterSecret.generateText();
   private static final String READER_TOKEN = ClusterSecret.generateText();
   private static final String PASSWORD = ClusterSecret.generateText();
+  private static final Pattern WORKER_CPU_TIME =
+      Pattern.compile("task_cpu_seconds_total\\{executor=\"worker\"} [0.]*[1-9]");
 
   @TempDir static Path directory;
   private static TlsSettings tls;
@@ -61,6 +64,9 @@ class SecurityIT {
         LocalCluster.builder(directory)
             .withCurio()
             .withTls(tls)
+            // Any load exceeds this capacity, so workers start.
+            .withSetting("node.cores", 0.01)
+            .withOptions("--max-workers", "3")
             .withToken(FIXTURE_TOKEN)
             .withSetting("user.shop.password", PASSWORD)
             .withSetting("user.shop.rights", "produce,read")
@@ -78,9 +84,14 @@ class SecurityIT {
   }
 
   @Test
-  void aLoadOverTlsAndScramIsExact() throws Exception {
-    LoadSpec spec = LoadSpec.of(Workload.COUNTS, 1, RateProfile.constant(1_000, 300));
+  void aLoadOverTlsAndScramRunsOnWorkersAndIsExact() throws Exception {
+    LoadSpec spec = LoadSpec.of(Workload.COUNTS, 1, RateProfile.constant(20_000, 300));
     try (LoadRun run = LoadRun.start(spec, createTarget("shop", PASSWORD), RunOptions.DEFAULT)) {
+      await()
+          .atMost(LocalCluster.TIMEOUT)
+          .until(
+              () -> cluster.send(cluster.createRequest(0, "/metrics")).body(),
+              WORKER_CPU_TIME.asPredicate());
       ClusterLifecycleIT.assertExactAfterMoreInput(cluster, run);
     }
   }

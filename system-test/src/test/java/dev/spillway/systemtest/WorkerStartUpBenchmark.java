@@ -81,7 +81,7 @@ public final class WorkerStartUpBenchmark {
     TransportSettings settings = new TransportSettings(0, address, address, secret, null);
     try (NettyTransport transport =
         new NettyTransport(settings, new PrometheusRegistry(), Throwable::printStackTrace)) {
-      transport.bind(benchmark::accept, benchmark::accept);
+      transport.bind((connection, _) -> benchmark.accept(connection), benchmark::accept);
       if (arguments[3].equals("aot")) {
         command.prepareWorkers(List.of(plan), address, null);
       }

@@ -41,7 +41,7 @@ final class FakeNode implements AutoCloseable {
     TransportSettings settings = new TransportSettings(0, address, address, SECRET, null);
     transport = new NettyTransport(settings, new PrometheusRegistry(), Throwable::printStackTrace);
     transport.bind(
-        connection -> new Peer(connection).addTo(workers),
+        (connection, _) -> new Peer(connection).addTo(workers),
         connection -> new Peer(connection).addTo(launchers));
   }
 

@@ -6,6 +6,7 @@ import dev.spillway.codec.FormatException;
 import dev.spillway.transport.Clock;
 import dev.spillway.transport.Connection;
 import dev.spillway.transport.ConnectionListener;
+import dev.spillway.transport.WorkerIdentity;
 import dev.spillway.worker.protocol.WorkerMessage;
 import dev.spillway.worker.protocol.WorkerMessage.Hello;
 import dev.spillway.worker.protocol.WorkerMessage.PlanFailed;
@@ -64,8 +65,8 @@ final class ExecutorSupervisor {
     this.listener = listener;
   }
 
-  ConnectionListener accept(Connection connection) {
-    return new Session(connection);
+  ConnectionListener accept(Connection connection, WorkerIdentity identity) {
+    return new Session(connection, identity);
   }
 
   /** Sends plans and heartbeats, and removes the executors that are retired or unresponsive. */
@@ -173,10 +174,12 @@ final class ExecutorSupervisor {
 
   private final class Session implements ConnectionListener {
     private final Connection connection;
+    private final WorkerIdentity identity;
     private @Nullable RemoteExecutor executor;
 
-    Session(Connection connection) {
+    Session(Connection connection, WorkerIdentity identity) {
       this.connection = connection;
+      this.identity = identity;
     }
 
     @Override
@@ -213,6 +216,15 @@ final class ExecutorSupervisor {
       if (!(message instanceof Hello(long workerId, boolean isResident))) {
         throw new FormatException("the first message is not a hello");
       }
+      // An eviction kills the process with this id, and each connection counts as capacity.
+      WorkerIdentity claimed = new WorkerIdentity(workerId, isResident);
+      if (!claimed.equals(identity)) {
+        throw new FormatException("its hello claims to come from " + claimed);
+      }
+      if (pool.getExecutors().stream()
+          .anyMatch(other -> other.workerId == workerId && other.isResident == isResident)) {
+        throw new FormatException("it is already connected");
+      }
       long nowNanos = clock.getMonotonicNanos();
       RemoteExecutor joined = new RemoteExecutor(workerId, isResident, connection, nowNanos);
       pool.add(joined);
@@ -222,8 +234,7 @@ final class ExecutorSupervisor {
     }
 
     private void reject(FormatException cause) {
-      LOG.warn(
-          "Disconnecting {}: {}", executor == null ? "an executor" : executor, cause.getMessage());
+      LOG.warn("Disconnecting {}: {}", identity, cause.getMessage());
       if (executor == null) {
         connection.close();
       } else {

@@ -5,6 +5,7 @@ import static dev.spillway.dataflow.routing.Nanos.SECOND;
 
 import dev.spillway.codec.FormatException;
 import dev.spillway.transport.Connection;
+import dev.spillway.transport.WorkerIdentity;
 import dev.spillway.worker.protocol.RouterMessage;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -210,6 +211,6 @@ final class RemoteExecutor {
 
   @Override
   public String toString() {
-    return (isResident ? "resident executor " : "worker ") + workerId;
+    return new WorkerIdentity(workerId, isResident).toString();
   }
 }

@@ -11,6 +11,7 @@ import dev.spillway.transport.Clock;
 import dev.spillway.transport.Connection;
 import dev.spillway.transport.ConnectionListener;
 import dev.spillway.transport.Scheduler;
+import dev.spillway.transport.WorkerIdentity;
 import dev.spillway.worker.protocol.LauncherRequest;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.ArrayList;
@@ -99,8 +100,8 @@ public final class Router implements JobRunner {
   }
 
   /** Returns the listener for an authenticated connection from a worker or resident executor. */
-  public ConnectionListener acceptWorker(Connection connection) {
-    return supervisor.accept(connection);
+  public ConnectionListener acceptWorker(Connection connection, WorkerIdentity identity) {
+    return supervisor.accept(connection, identity);
   }
 
   /** Returns the listener for an authenticated connection from a launcher process. */

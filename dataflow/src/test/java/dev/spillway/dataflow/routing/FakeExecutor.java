@@ -6,6 +6,7 @@ import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.BatchRange;
 import dev.spillway.transport.Connection;
 import dev.spillway.transport.ConnectionListener;
+import dev.spillway.transport.WorkerIdentity;
 import dev.spillway.worker.protocol.MessageParts;
 import dev.spillway.worker.protocol.RouterMessage;
 import dev.spillway.worker.protocol.RouterMessage.LoadPlan;
@@ -40,7 +41,7 @@ final class FakeExecutor implements Connection {
     this.fixture = fixture;
     this.workerId = workerId;
     this.isResident = isResident;
-    router = fixture.router.acceptWorker(this);
+    router = fixture.router.acceptWorker(this, new WorkerIdentity(workerId, isResident));
     reply(new WorkerMessage.Hello(workerId, isResident));
   }
 

@@ -109,7 +109,15 @@ public final class Node implements AutoCloseable {
         .thenRunAsync(dataflow::start, mainLoop)
         .join();
     log.start();
-    transport.bind(router::acceptWorker, router::acceptLauncher);
+    transport.bind(
+        (connection, identity) -> {
+          if (identity.isResident() && !residents.hasStarted(identity.workerId())) {
+            LOG.warn("Disconnecting {}: this node did not start it", identity);
+            connection.close();
+          }
+          return router.acceptWorker(connection, identity);
+        },
+        router::acceptLauncher);
     addResource(residents).start();
     addResource(() -> service.stopServing(DRAIN_TIMEOUT));
     LOG.info("Node {} listens on {}", nodeId, config.listeners().advertised());

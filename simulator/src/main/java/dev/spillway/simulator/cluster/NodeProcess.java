@@ -18,6 +18,7 @@ import dev.spillway.simulator.environment.SimulatedConnection.Side;
 import dev.spillway.simulator.environment.SimulatedProcess;
 import dev.spillway.transport.PeerNetwork;
 import dev.spillway.transport.Scheduler;
+import dev.spillway.transport.WorkerIdentity;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -123,8 +124,8 @@ public final class NodeProcess {
     return router.getStatus().workerCount();
   }
 
-  Side getWorkerSide() {
-    return new Side(process, mainLoop, router::acceptWorker);
+  Side getWorkerSide(WorkerIdentity identity) {
+    return new Side(process, mainLoop, connection -> router.acceptWorker(connection, identity));
   }
 
   Side getLauncherSide() {

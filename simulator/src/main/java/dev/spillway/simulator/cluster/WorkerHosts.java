@@ -7,6 +7,7 @@ import dev.spillway.simulator.environment.SimulatedProcess;
 import dev.spillway.transport.Connection;
 import dev.spillway.transport.ConnectionListener;
 import dev.spillway.transport.Scheduler;
+import dev.spillway.transport.WorkerIdentity;
 import dev.spillway.worker.WorkerSession;
 import dev.spillway.worker.protocol.RouterMessage;
 import java.nio.ByteBuffer;
@@ -40,7 +41,11 @@ final class WorkerHosts {
         300,
         () -> {
           if (process.isAlive()) {
-            SimulatedConnection.connect(world.time(), world.network(), side, node.getWorkerSide());
+            SimulatedConnection.connect(
+                world.time(),
+                world.network(),
+                side,
+                node.getWorkerSide(new WorkerIdentity(workerId, isResident)));
           }
         });
     return process;

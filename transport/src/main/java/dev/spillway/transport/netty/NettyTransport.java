@@ -6,6 +6,7 @@ import dev.spillway.transport.ExecutorScheduler;
 import dev.spillway.transport.PeerNetwork;
 import dev.spillway.transport.Role;
 import dev.spillway.transport.Scheduler;
+import dev.spillway.transport.WorkerIdentity;
 import dev.spillway.transport.security.TlsSettings;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import javax.net.ssl.SSLContext;
@@ -76,14 +78,17 @@ public final class NettyTransport implements AutoCloseable {
    * on the main loop for each process that has authenticated.
    */
   public void bind(
-      Function<Connection, ConnectionListener> workerAcceptor,
+      BiFunction<Connection, WorkerIdentity, ConnectionListener> workerAcceptor,
       Function<Connection, ConnectionListener> launcherAcceptor)
       throws IOException {
     ServerHandler.RouteFinder routeFinder =
         handshake ->
             switch (handshake.getClientRole()) {
               case NODE -> peerNetwork.findRoute(PeerHello.readFrom(handshake.readAttachment()));
-              case WORKER -> createMainLoopRoute(workerAcceptor);
+              case WORKER -> {
+                WorkerIdentity identity = handshake.getWorkerIdentity();
+                yield createMainLoopRoute(connection -> workerAcceptor.apply(connection, identity));
+              }
               case LAUNCHER -> createMainLoopRoute(launcherAcceptor);
             };
     ServerBootstrap bootstrap =

@@ -2,8 +2,12 @@ package dev.spillway.transport.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.spillway.codec.FormatException;
+import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.transport.Role;
+import dev.spillway.transport.WorkerIdentity;
+import java.net.ProtocolException;
 import java.util.HexFormat;
 
 /** The secret that nodes and launchers share. Every credential is derived from it. */
@@ -43,8 +47,20 @@ public final class ClusterSecret {
   }
 
   /** Returns a credential with which one worker can act as itself and as nothing else. */
-  public Credential createWorkerCredential() {
-    return deriveCredential(Role.WORKER, HexFormat.of().formatHex(Hmac.generateRandomBytes(12)));
+  public Credential createWorkerCredential(WorkerIdentity identity) {
+    WireWriter subject = new WireWriter().writeLong(identity.workerId());
+    subject.writeBoolean(identity.isResident()).writeBytes(Hmac.generateRandomBytes(12));
+    return deriveCredential(Role.WORKER, HexFormat.of().formatHex(subject.toArray()));
+  }
+
+  /** Reverses {@link #createWorkerCredential}. */
+  static WorkerIdentity parseWorkerSubject(String subject) throws ProtocolException {
+    try {
+      WireReader reader = new WireReader(HexFormat.of().parseHex(subject));
+      return new WorkerIdentity(reader.readLong(), reader.readBoolean());
+    } catch (FormatException | IllegalArgumentException e) {
+      throw new ProtocolException("the subject of the worker credential is malformed");
+    }
   }
 
   Credential deriveCredential(Role role, String subject) {

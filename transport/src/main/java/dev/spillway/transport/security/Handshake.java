@@ -4,6 +4,7 @@ import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.transport.Role;
+import dev.spillway.transport.WorkerIdentity;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -98,6 +99,11 @@ public final class Handshake {
 
     public Role getClientRole() {
       return credential.role;
+    }
+
+    /** Requires the role {@link Role#WORKER}. */
+    public WorkerIdentity getWorkerIdentity() throws ProtocolException {
+      return ClusterSecret.parseWorkerSubject(credential.subject);
     }
 
     public WireReader readAttachment() {

@@ -28,6 +28,8 @@ public final class InternalPortFuzzTest {
             handshake -> {
               if (handshake.getClientRole() == Role.NODE) {
                 PeerHello.readFrom(handshake.readAttachment());
+              } else if (handshake.getClientRole() == Role.WORKER) {
+                handshake.getWorkerIdentity();
               }
               return new ServerHandler.Route(channel.eventLoop(), session);
             });

@@ -12,6 +12,7 @@ import dev.spillway.transport.PeerChannel;
 import dev.spillway.transport.PeerListener;
 import dev.spillway.transport.PeerNetwork;
 import dev.spillway.transport.Role;
+import dev.spillway.transport.WorkerIdentity;
 import dev.spillway.transport.blocking.BlockingConnection;
 import dev.spillway.transport.security.ClusterSecret;
 import dev.spillway.transport.security.TlsSettings;
@@ -211,7 +212,8 @@ class NettyTransportTest {
   }
 
   private BlockingConnection connectWorker(TestNode node, ClusterSecret secret) throws IOException {
-    return BlockingConnection.connect(node.address, secret.createWorkerCredential(), getCaFile());
+    return BlockingConnection.connect(
+        node.address, secret.createWorkerCredential(new WorkerIdentity(1, false)), getCaFile());
   }
 
   private Path getCaFile() {
@@ -286,7 +288,7 @@ class NettyTransportTest {
       network.listen(PeerChannel.CHUNKS, transport.getMainLoop(), this);
       network.listen(PeerChannel.EXCHANGE, thread, this);
       transport.bind(
-          connection -> {
+          (connection, _) -> {
             workerConnections.add(connection);
             return workers;
           },

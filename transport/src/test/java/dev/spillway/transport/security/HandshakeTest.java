@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.spillway.transport.Role;
+import dev.spillway.transport.WorkerIdentity;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
@@ -11,24 +12,27 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class HandshakeTest {
+  private static final WorkerIdentity WORKER = new WorkerIdentity(7, false);
+
   private final ClusterSecret secret = ClusterSecret.of(ClusterSecret.generateText() + "\r\n");
 
   @Test
   void authenticatesBothSidesAndCarriesTheAttachment() throws Exception {
-    Credential credential = Credential.decode(secret.createWorkerCredential().encode());
+    Credential credential = Credential.decode(secret.createWorkerCredential(WORKER).encode());
     Handshake.Client client = new Handshake.Client(credential, new byte[] {42});
     Handshake.Server server = new Handshake.Server(secret, client.getHello());
 
     server.checkResponse(client.answerChallenge(server.getChallenge()));
 
     assertThat(server.getClientRole()).isEqualTo(Role.WORKER);
+    assertThat(server.getWorkerIdentity()).isEqualTo(WORKER);
     assertThat(server.readAttachment().readByte()).isEqualTo(42);
   }
 
   @ParameterizedTest
   @EnumSource(names = {"NODE", "LAUNCHER"})
   void aWorkerKeyProvesNoOtherRole(Role claimedRole) {
-    Credential worker = secret.createWorkerCredential();
+    Credential worker = secret.createWorkerCredential(WORKER);
     Handshake.Client client = createClient(new Credential(claimedRole, worker.subject, worker.key));
     assertThatThrownBy(() -> runHandshake(client, client.getHello()))
         .hasMessageContaining("authentication failed");
@@ -53,8 +57,17 @@ class HandshakeTest {
   }
 
   @Test
+  void aWorkerKeyProvesNoOtherIdentity() {
+    byte[] key = secret.createWorkerCredential(WORKER).key;
+    String subject = secret.createWorkerCredential(new WorkerIdentity(7, true)).subject;
+    Handshake.Client client = createClient(new Credential(Role.WORKER, subject, key));
+    assertThatThrownBy(() -> runHandshake(client, client.getHello()))
+        .isInstanceOf(ProtocolException.class);
+  }
+
+  @Test
   void refusesEveryAlteredOrTruncatedHello() {
-    Handshake.Client client = createClient(secret.createWorkerCredential());
+    Handshake.Client client = createClient(secret.createWorkerCredential(WORKER));
     for (int index = 0; index < client.getHello().remaining(); index++) {
       ByteBuffer truncated = client.getHello().limit(index);
       assertThatThrownBy(() -> runHandshake(client, truncated))

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,7 +24,11 @@ public final class ResidentExecutors implements AutoCloseable {
   private final Address node;
   private final List<Thread> supervisors = new ArrayList<>();
   private final Map<Long, Process> processesByWorkerId = new ConcurrentHashMap<>();
-  private final AtomicLong lastWorkerId = new AtomicLong();
+
+  /** Random, so that the credential of another node's resident executor names none of these. */
+  private final long baseWorkerId = ThreadLocalRandom.current().nextLong(1L << 30) * 1_000_000;
+
+  private final AtomicLong lastWorkerId = new AtomicLong(baseWorkerId);
 
   /** Prepares {@code count} executors for the node whose internal address is {@code node}. */
   public ResidentExecutors(WorkerCommand command, Address node, int count) {
@@ -37,6 +42,11 @@ public final class ResidentExecutors implements AutoCloseable {
 
   public void start() {
     supervisors.forEach(Thread::start);
+  }
+
+  /** Returns whether this node has started a resident executor with {@code workerId}. */
+  public boolean hasStarted(long workerId) {
+    return workerId > baseWorkerId && workerId <= lastWorkerId.get();
   }
 
   /** Kills the executor with {@code workerId}, if it is running. A new one replaces it. */

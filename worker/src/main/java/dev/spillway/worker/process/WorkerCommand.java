@@ -5,6 +5,7 @@ import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.transport.Address;
 import dev.spillway.transport.Role;
+import dev.spillway.transport.WorkerIdentity;
 import dev.spillway.transport.blocking.BlockingConnection;
 import dev.spillway.transport.security.ClusterSecret;
 import dev.spillway.worker.WorkerMain;
@@ -32,6 +33,9 @@ public final class WorkerCommand {
           "-XX:-UsePerfData",
           "-Djdk.util.jar.enableMultiRelease=false",
           "--enable-native-access=ALL-UNNAMED");
+
+  /** No launched worker has this id. */
+  private static final WorkerIdentity TRAINING_IDENTITY = new WorkerIdentity(0, false);
 
   private final List<String> javaCommand = new ArrayList<>();
   private final List<String> udfOnlyC2Options;
@@ -77,7 +81,8 @@ public final class WorkerCommand {
     // C2 spends over a CPU-second on the engine, at the onset of a burst, to save about 1 us per
     // record. That pays only if the engine is most of the cost. See journal/worker-start-up.md.
     List<String> options = hasUdfCalls ? udfOnlyC2Options : List.of();
-    Process process = startExecutor(getPinning(cpus), options, "worker", workerId, nodes);
+    Process process =
+        startExecutor(getPinning(cpus), options, new WorkerIdentity(workerId, false), nodes);
     process.getOutputStream().close();
     return process;
   }
@@ -85,7 +90,7 @@ public final class WorkerCommand {
   /** Starts a resident executor at a lower priority than this process, with which it exits. */
   Process startResident(long workerId, Address node) throws IOException {
     return startExecutor(
-        List.of("nice", "-n", "2"), List.of(), "resident", workerId, List.of(node));
+        List.of("nice", "-n", "2"), List.of(), new WorkerIdentity(workerId, true), List.of(node));
   }
 
   /**
@@ -100,6 +105,7 @@ public final class WorkerCommand {
         plans,
         (planFile, outputFile) ->
             createProcess(
+                TRAINING_IDENTITY,
                 getPinning(cpus),
                 List.of("-XX:AOTCacheOutput=" + outputFile),
                 List.of("training", planFile.toString(), node.toString())));
@@ -113,19 +119,19 @@ public final class WorkerCommand {
   private Process startExecutor(
       List<String> prefix,
       List<String> compilerOptions,
-      String mode,
-      long workerId,
+      WorkerIdentity identity,
       List<Address> nodes)
       throws IOException {
-    List<String> arguments = new ArrayList<>(List.of(mode, Long.toString(workerId)));
+    String mode = identity.isResident() ? "resident" : "worker";
+    List<String> arguments = new ArrayList<>(List.of(mode, Long.toString(identity.workerId())));
     nodes.forEach(node -> arguments.add(node.toString()));
     List<String> options = new ArrayList<>(compilerOptions);
     aotCache.findFile().ifPresent(file -> options.add("-XX:AOTCache=" + file));
-    return createProcess(prefix, options, arguments).start();
+    return createProcess(identity, prefix, options, arguments).start();
   }
 
   private ProcessBuilder createProcess(
-      List<String> prefix, List<String> options, List<String> arguments) {
+      WorkerIdentity identity, List<String> prefix, List<String> options, List<String> arguments) {
     List<String> command = new ArrayList<>(prefix);
     command.addAll(javaCommand);
     command.addAll(options);
@@ -138,7 +144,8 @@ public final class WorkerCommand {
     Map<String, String> environment = builder.environment();
     // The parent's settings may include the cluster secret, which user code must not see.
     environment.keySet().removeIf(name -> name.startsWith("SPILLWAY_"));
-    environment.put(WorkerMain.CREDENTIAL_VARIABLE, secret.createWorkerCredential().encode());
+    environment.put(
+        WorkerMain.CREDENTIAL_VARIABLE, secret.createWorkerCredential(identity).encode());
     if (tlsCaFile != null) {
       environment.put(WorkerMain.TLS_CA_FILE_VARIABLE, tlsCaFile.toString());
     }
