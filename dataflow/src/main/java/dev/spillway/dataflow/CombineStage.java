@@ -12,6 +12,7 @@ import java.util.Map;
 final class CombineStage {
   private final NodeContext context;
   private final Outbox outbox;
+  private final long maxKeysPerWindow;
 
   /** A finished job stays until its slice is done, so that it is not opened again. */
   private final Map<JobKey, UnitJob> jobs = new LinkedHashMap<>();
@@ -20,7 +21,8 @@ final class CombineStage {
 
   private record JobKey(int tableId, UnitPart part) {}
 
-  CombineStage(NodeContext context, Outbox outbox) {
+  CombineStage(NodeContext context, Outbox outbox, long maxKeysPerWindow) {
+    this.maxKeysPerWindow = maxKeysPerWindow;
     this.context = context;
     this.outbox = outbox;
   }
@@ -82,7 +84,7 @@ final class CombineStage {
     JobKey key = new JobKey(slice.tableId(), part);
     UnitJob job = jobs.get(key);
     if (job == null) {
-      job = new UnitJob(context, outbox, slice, unit, part);
+      job = new UnitJob(context, outbox, slice, unit, part, maxKeysPerWindow);
       jobs.put(key, job);
       openJobs.add(job);
     }

@@ -38,7 +38,7 @@ final class Pipeline implements Exchange.Receiver {
     relay = new Relay(environment.network(), environment.clock(), context::getLeaderId);
     exchange = new Exchange(relay::send, config.maxMessageBytes());
     outbox = new Outbox(context, exchange);
-    combineStage = new CombineStage(context, outbox);
+    combineStage = new CombineStage(context, outbox, config.maxKeysPerWindow());
     mergeStage = new MergeStage(context, outbox, exchange);
   }
 

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes one cover unit or lane: feeds the router, combines its partials, splits the table. */
 final class UnitJob implements JobListener {
+  private static final int FLUSHES_PER_KEY_LIMIT = 4;
+
   private final NodeContext context;
   private final Outbox outbox;
   private final Slice slice;
@@ -26,6 +28,13 @@ final class UnitJob implements JobListener {
   /** Whether the job began after its slice had closed, which only a failure causes. */
   private final boolean isRecovery;
 
+  /**
+   * Keys are counted only once their records are aggregated, and a record adds at most one key per
+   * view. So that the key limit takes effect within the slice, no more records wait for a task.
+   */
+  private final long flushRecordCount;
+
+  private long unflushedRecordCount;
   private DelayTrace trace;
   private int nextChunkIndex;
   private boolean isClosed;
@@ -35,12 +44,20 @@ final class UnitJob implements JobListener {
 
   private volatile TableSize tableSize = TableSize.EMPTY;
 
-  UnitJob(NodeContext context, Outbox outbox, Slice slice, CoverUnit unit, UnitPart part) {
+  UnitJob(
+      NodeContext context,
+      Outbox outbox,
+      Slice slice,
+      CoverUnit unit,
+      UnitPart part,
+      long maxKeyCount) {
     this.context = context;
     this.outbox = outbox;
     this.slice = slice;
     this.unit = unit;
     this.part = part;
+    flushRecordCount =
+        maxKeyCount / FLUSHES_PER_KEY_LIMIT / Math.max(1, slice.plan().views().size());
     trace = DelayTrace.startAt(slice.endMillis(), context.getNodeId());
     isRecovery = slice.isClosed();
     if (isRecovery) {
@@ -56,7 +73,12 @@ final class UnitJob implements JobListener {
       InputChunk chunk = chunks.get(nextChunkIndex++);
       if (part.isWhole() || chunk.getLane() == part.lane()) {
         job.addChunk(chunk);
+        unflushedRecordCount += chunk.recordCount();
       }
+    }
+    if (unflushedRecordCount > flushRecordCount) {
+      unflushedRecordCount = 0;
+      job.flush();
     }
   }
 

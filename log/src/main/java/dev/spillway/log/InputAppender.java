@@ -9,6 +9,7 @@ import dev.spillway.log.state.AppendResult.Status;
 import dev.spillway.log.state.BatchDescriptor;
 import dev.spillway.log.state.ChunkDescriptor;
 import dev.spillway.log.state.Command;
+import dev.spillway.log.state.InputBatch;
 import dev.spillway.log.state.ProposalKind;
 import dev.spillway.log.storage.ChunkStore;
 import dev.spillway.log.storage.DiskRecord;
@@ -175,8 +176,9 @@ final class InputAppender {
       chunk.byteCount += length;
       parts.add(batch.batch());
       if (!isRefused) {
-        chunk.admittedRecordCount += batch.recordCount();
-        queuedRecordCount.addAndGet(batch.recordCount());
+        int recordCount = InputBatch.getPlausibleRecordCount(batch.recordCount(), length);
+        chunk.admittedRecordCount += recordCount;
+        queuedRecordCount.addAndGet(recordCount);
         if (admission.get().isPresent()) {
           break;
         }

@@ -7,6 +7,9 @@ public interface Job {
   /** Adds the batches of {@code chunk}. Not allowed after {@link #close}. */
   void addChunk(InputChunk chunk);
 
+  /** Runs the input added so far without waiting until it fills a task. */
+  void flush();
+
   /** Declares that no more input follows. Idempotent. */
   void close();
 

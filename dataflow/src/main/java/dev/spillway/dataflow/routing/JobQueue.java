@@ -71,6 +71,12 @@ final class JobQueue {
     }
 
     @Override
+    public void flush() {
+      ledger.requestFlush();
+      changeListener.run();
+    }
+
+    @Override
     public void close() {
       ledger.close(clock.getMonotonicNanos());
       changeListener.run();

@@ -41,6 +41,11 @@ final class Ledger {
   private final Set<Task> openTasks = new HashSet<>();
   private long uncutRecordCount;
   private long uncoveredRecordCount;
+
+  /** The uncovered records, without those that a batch declares and is too short to hold. */
+  private long backlogRecordCount;
+
+  private boolean isFlushRequested;
   private boolean isClosed;
   private long closeNanos;
 
@@ -56,9 +61,22 @@ final class Ledger {
     if (chunk.recordCount() > 0) {
       uncutChunks.add(chunk);
       uncutRecordCount += chunk.recordCount();
-      addUncovered(chunk.recordCount());
-      plan.recentRecordCount += (double) chunk.recordCount();
+      long plausibleCount = 0;
+      for (InputBatch batch : chunk.getBatches()) {
+        plausibleCount += batch.getPlausibleRecordCount();
+      }
+      addUncovered(chunk.recordCount(), plausibleCount);
+      plan.recentRecordCount += (double) plausibleCount;
     }
+  }
+
+  void requestFlush() {
+    isFlushRequested = uncutRecordCount > 0;
+  }
+
+  /** Returns whether uncut records may wait for more input to fill their task. */
+  boolean canWaitForInput() {
+    return !isClosed && !isFlushRequested;
   }
 
   void close(long nowNanos) {
@@ -106,6 +124,7 @@ final class Ledger {
       uncutRecordCount -= range.recordCount();
       byteCount += range.batch().length();
     }
+    isFlushRequested &= uncutRecordCount > 0;
     return openTask(ranges);
   }
 
@@ -136,13 +155,17 @@ final class Ledger {
     if (!openTasks.remove(task)) {
       return false;
     }
-    addUncovered(-task.recordCount);
+    long plausibleCount = 0;
+    for (RecordRange range : task.ranges) {
+      plausibleCount += range.getPlausibleRecordCount();
+    }
+    addUncovered(-task.recordCount, -plausibleCount);
     return true;
   }
 
   /** Drops whatever remains. Called once, when the job is covered or cancelled. */
   void release() {
-    addUncovered(-uncoveredRecordCount);
+    addUncovered(-uncoveredRecordCount, -backlogRecordCount);
     uncutRecordCount = 0;
     uncutChunks.clear();
     uncutRanges.clear();
@@ -170,8 +193,9 @@ final class Ledger {
     return task;
   }
 
-  private void addUncovered(long recordCount) {
+  private void addUncovered(long recordCount, long plausibleCount) {
     uncoveredRecordCount += recordCount;
-    plan.backlogRecordCount += recordCount;
+    backlogRecordCount += plausibleCount;
+    plan.backlogRecordCount += plausibleCount;
   }
 }

@@ -13,6 +13,13 @@ record RecordRange(ChunkContent chunk, InputBatch batch, int firstRecord, int re
     return batch.baseOffset() + firstRecord;
   }
 
+  /** Returns this range's share of the batch's plausible count. The shares add up exactly. */
+  long getPlausibleRecordCount() {
+    long batchCount = batch.getPlausibleRecordCount();
+    return batchCount * (firstRecord + recordCount) / batch.recordCount()
+        - batchCount * firstRecord / batch.recordCount();
+  }
+
   /** Returns the first {@code count} records. */
   RecordRange getPrefix(int count) {
     return new RecordRange(chunk, batch, firstRecord, count);

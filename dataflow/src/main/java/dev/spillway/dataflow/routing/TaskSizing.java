@@ -29,7 +29,8 @@ final class TaskSizing {
             Math.min(remainingMillis, 1_000) * MILLISECOND / REMAINING_TIME_DIVISOR,
             SMALL_TASK_NANOS,
             FULL_TASK_NANOS);
-    if (ledger.getUncutRecordCount() == 0 || (uncutNanos < thresholdNanos && !ledger.isClosed())) {
+    if (ledger.getUncutRecordCount() == 0
+        || (uncutNanos < thresholdNanos && ledger.canWaitForInput())) {
       return 0;
     }
     long taskNanos = Math.clamp(uncutNanos / executorCount, thresholdNanos, FULL_TASK_NANOS);

@@ -3,7 +3,14 @@ package dev.spillway.dataflow.routing;
 import static dev.spillway.dataflow.routing.RouterFixture.CONFIG;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.log.state.InputBatch;
+import dev.spillway.log.state.InputChunk;
+import dev.spillway.transport.Connection;
+import dev.spillway.transport.WorkerIdentity;
+import dev.spillway.worker.protocol.WorkerMessage.Hello;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** Task cutting, ordering and acceptance. All times are virtual. */
@@ -39,6 +46,61 @@ class DispatchTest {
     fixture.submitJob(100_000_000);
     fixture.assertExactCoverage();
     assertThat(fixture.attemptCount).isLessThanOrEqualTo(64);
+  }
+
+  @Test
+  void estimatesTheBacklogFromTheRecordsThatABatchCanHold() {
+    Job job = fixture.openJob(0);
+    job.addChunk(InputChunk.create(1, 0, List.of(new InputBatch(0, 100, 0, 0, 1_000_000))));
+    assertThat(fixture.router.getStatus().backlogRecordCount()).isEqualTo(100);
+    assertThat(fixture.router.getStatus().backlogMillis()).isLessThan(10);
+  }
+
+  @Test
+  void runsFlushedInputAtOnceAndLetsLaterInputWaitAgain() {
+    Job job = fixture.openJob(fixture.time.getWallMillis() + 10_000);
+    job.addChunk(fixture.createChunk(10));
+    fixture.time.runFor(100);
+    assertThat(fixture.attemptCount).isZero();
+    job.flush();
+    fixture.time.runFor(100);
+    job.addChunk(fixture.createChunk(10));
+    fixture.time.runFor(100);
+    assertThat(fixture.attemptCount).isEqualTo(1);
+  }
+
+  @Test
+  void closesAConnectionThatClaimsTheIdentityOfAnotherExecutor() {
+    List<FakeExecutor> residents = fixture.getExecutors();
+    long residentId = residents.getFirst().workerId;
+    assertHelloIsRefused(new WorkerIdentity(77, false), new Hello(78, false));
+    assertHelloIsRefused(new WorkerIdentity(77, false), new Hello(residentId, true));
+    assertHelloIsRefused(new WorkerIdentity(residentId, false), new Hello(residentId, true));
+    assertThat(fixture.getExecutors()).isEqualTo(residents);
+  }
+
+  @Test
+  void acceptsOneConnectionPerCredential() {
+    long residentId = fixture.getExecutors().getFirst().workerId;
+    assertHelloIsRefused(new WorkerIdentity(residentId, true), new Hello(residentId, true));
+  }
+
+  private void assertHelloIsRefused(WorkerIdentity identity, Hello hello) {
+    AtomicBoolean isClosed = new AtomicBoolean();
+    Connection connection =
+        new Connection() {
+          @Override
+          public void send(ByteBuffer... parts) {
+            throw new AssertionError(identity + " received a message after " + hello);
+          }
+
+          @Override
+          public void close() {
+            isClosed.set(true);
+          }
+        };
+    fixture.router.acceptWorker(connection, identity).onMessage(hello.encode()[0]);
+    assertThat(isClosed).isTrue();
   }
 
   @Test

@@ -19,6 +19,8 @@ import java.util.stream.IntStream;
 
 /** The log as the first of eight nodes sees it, with one table of one partition. */
 final class FakeCluster implements ClusterView {
+  private static final byte[] CHUNK = new byte[RouterFixture.MAX_BATCH_BYTES];
+
   static final int NODE_COUNT = 8;
   static final TablePlan PLAN =
       new TablePlan(new TableDefinition(1, "events", "", false, List.of(), List.of()), List.of());
@@ -80,9 +82,9 @@ final class FakeCluster implements ClusterView {
     }
     CompletableFuture<ByteBuffer> read = new CompletableFuture<>();
     if (readCount++ % 2 == 0) {
-      read.complete(ByteBuffer.allocate(1));
+      read.complete(ByteBuffer.wrap(CHUNK));
     } else {
-      time.schedule(100_000, () -> read.complete(ByteBuffer.allocate(1)));
+      time.schedule(100_000, () -> read.complete(ByteBuffer.wrap(CHUNK)));
     }
     return read;
   }

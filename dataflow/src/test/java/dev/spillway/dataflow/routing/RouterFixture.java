@@ -24,6 +24,9 @@ final class RouterFixture {
   static final int PEAK_RATE = 15 * NORMAL_RATE;
   static final RouterConfig CONFIG = RouterConfig.forNodeCores(4);
 
+  /** A batch has one byte per record, up to this size. */
+  static final int MAX_BATCH_BYTES = 50_000;
+
   private static final int STEP_MILLIS = 5;
   private static final int BATCH_RECORD_COUNT = 16;
 
@@ -91,7 +94,8 @@ final class RouterFixture {
   InputChunk createChunk(int... recordCounts) {
     List<InputBatch> batches = new ArrayList<>();
     for (int recordCount : recordCounts) {
-      batches.add(new InputBatch(0, 1, 0, nextOffset, recordCount));
+      batches.add(
+          new InputBatch(0, Math.min(recordCount, MAX_BATCH_BYTES), 0, nextOffset, recordCount));
       nextOffset += recordCount;
     }
     return InputChunk.create(nextOffset, time.getWallMillis(), batches);

@@ -6,6 +6,19 @@ import dev.spillway.codec.WireWriter;
 /** A committed batch: where it lies in its chunk, and the offsets of its records. */
 public record InputBatch(
     int byteOffset, int length, int partition, long baseOffset, int recordCount) {
+  /**
+   * Bounds the unverified {@code declaredCount} of a batch of {@code length} bytes, for estimates
+   * of work. Each record has its own offset delta, so even equal records take about a byte after
+   * compression. A denser batch is still processed in full.
+   */
+  public static int getPlausibleRecordCount(int declaredCount, int length) {
+    return Math.min(declaredCount, length);
+  }
+
+  public int getPlausibleRecordCount() {
+    return getPlausibleRecordCount(recordCount, length);
+  }
+
   static InputBatch readFrom(WireReader reader) {
     return new InputBatch(
         reader.readVarInt(),

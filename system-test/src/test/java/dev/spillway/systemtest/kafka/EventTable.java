@@ -33,23 +33,16 @@ final class EventTable {
   private EventTable() {}
 
   static LocalCluster.Builder defineCluster(Path directory) throws IOException {
-    return defineCluster(directory, 1);
+    return LocalCluster.builder(directory).withSql(createSql()).withOptions("--max-workers", "0");
   }
 
-  static LocalCluster.Builder defineCluster(Path directory, int windowSeconds) throws IOException {
-    return LocalCluster.builder(directory)
-        .withSql(createSql(windowSeconds))
-        .withOptions("--max-workers", "0");
-  }
-
-  private static String createSql(int windowSeconds) {
+  private static String createSql() {
     return """
       CREATE TABLE events (run STRING, id INT, arrival AS PROCTIME());
       CREATE VIEW event_counts AS SELECT window_start, run, id, COUNT(*) AS event_count
-      FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival), INTERVAL '%d' SECOND))
+      FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival), INTERVAL '1' SECOND))
       GROUP BY window_start, window_end, run, id;
-      """
-        .formatted(windowSeconds);
+      """;
   }
 
   static String createEvent(String run, int id) {

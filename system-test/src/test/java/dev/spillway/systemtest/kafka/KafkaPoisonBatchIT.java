@@ -4,7 +4,6 @@ import static dev.spillway.systemtest.kafka.EventTable.createEvent;
 import static dev.spillway.systemtest.kafka.EventTable.sumMember;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.github.luben.zstd.ZstdOutputStream;
@@ -21,7 +20,6 @@ import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.RequestHeader;
@@ -91,7 +89,7 @@ class KafkaPoisonBatchIT {
     return compressed.toByteArray();
   }
 
-  private void sendBatch(FrameSocket node, ByteBuffer batch, int declaredCount) {
+  private void sendBatch(FrameSocket node, ByteBuffer batch, int declaredCount) throws IOException {
     batch.putInt(BatchLayout.LENGTH, batch.limit() - BatchLayout.LEADER_EPOCH);
     batch.putInt(BatchLayout.RECORD_COUNT, declaredCount);
     batch.putInt(BatchLayout.LAST_OFFSET_DELTA, declaredCount - 1);
@@ -107,19 +105,8 @@ class KafkaPoisonBatchIT {
                 .setName(EventTable.TABLE)
                 .setPartitionData(List.of(partition)));
     var header = new RequestHeader(ApiKeys.PRODUCE, (short) 9, "test", 0);
-    // A declared count enters the backlog estimate, so a false one can cause a brief refusal.
-    var verdict =
-        await()
-            .atMost(LocalCluster.TIMEOUT)
-            .until(
-                () ->
-                    ((ProduceResponseData) node.exchange(header, request))
-                        .responses()
-                        .iterator()
-                        .next()
-                        .partitionResponses()
-                        .getFirst(),
-                response -> response.errorCode() != Errors.NOT_ENOUGH_REPLICAS.code());
+    var response = (ProduceResponseData) node.exchange(header, request);
+    var verdict = response.responses().iterator().next().partitionResponses().getFirst();
     assertThat(verdict.baseOffset()).as(verdict.toString()).isEqualTo(nextSequence);
     nextSequence += declaredCount;
   }

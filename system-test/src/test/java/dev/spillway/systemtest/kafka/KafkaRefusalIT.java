@@ -16,18 +16,13 @@ class KafkaRefusalIT {
   private static final String REFUSAL_METRIC =
       "spillway_kafka_produced_batches_total{error=\"NOT_ENOUGH_REPLICAS\"}";
 
-  /**
-   * Light input is aggregated late in each second, so a 1 s window closes before its keys count.
-   */
-  private static final int WINDOW_SECONDS = 4;
-
   @TempDir private Path directory;
 
   @Test
   void producerRetriesRefusedBatchesUntilTheyAreCounted() throws Exception {
     var eventCount = new AtomicInteger();
     try (LocalCluster cluster =
-        EventTable.defineCluster(directory, WINDOW_SECONDS)
+        EventTable.defineCluster(directory)
             .withSetting("limits.max-keys-per-window", 500)
             .start()) {
       try (var producer =
