@@ -22,5 +22,11 @@
       <artifactId>spillway-sql</artifactId>
       <scope>test</scope>
     </dependency>
+    <!-- Runs the fuzz targets; see docs/security.md. -->
+    <dependency>
+      <groupId>com.code-intelligence</groupId>
+      <artifactId>jazzer</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Real executor processes against a scripted router. */
 class WorkerProcessTest {
-  private static final TablePlan PLAN = compilePlan();
+  static final TablePlan PLAN = compilePlan();
 
   @TempDir private Path directory;
   private FakeNode node;

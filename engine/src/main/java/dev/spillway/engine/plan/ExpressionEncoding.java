@@ -85,9 +85,17 @@ final class ExpressionEncoding {
       case BOOLEAN -> reader.readBoolean();
       case INT, BIGINT, TIMESTAMP -> reader.readSignedVarLong();
       case DOUBLE -> reader.readDouble();
-      case DECIMAL -> new BigDecimal(reader.readString());
+      case DECIMAL -> parseDecimal(reader.readString());
       case STRING -> reader.readString();
       case ROW -> throw new FormatException("a ROW literal must be NULL");
     };
+  }
+
+  private static BigDecimal parseDecimal(String text) {
+    try {
+      return new BigDecimal(text);
+    } catch (NumberFormatException e) {
+      throw new FormatException("DECIMAL literal '" + text + "' is not a number");
+    }
   }
 }

@@ -89,6 +89,22 @@ public sealed interface RouterMessage {
       }
     }
 
+    private static BatchRange readRange(WireReader descriptors, WireReader batches) {
+      try {
+        return new BatchRange(
+            batches.readRaw(descriptors.readVarInt()),
+            descriptors.readVarInt(),
+            descriptors.readVarLong(),
+            descriptors.readVarLong(),
+            descriptors.readVarInt(),
+            descriptors.readVarInt(),
+            descriptors.readVarInt(),
+            descriptors.readBoolean() ? descriptors.readString() : null);
+      } catch (IllegalArgumentException e) {
+        throw new FormatException("invalid record range: " + e.getMessage());
+      }
+    }
+
     private static RunTask readFrom(WireReader reader) {
       long taskId = reader.readVarLong();
       int planId = reader.readVarInt();
@@ -98,16 +114,7 @@ public sealed interface RouterMessage {
       WireReader descriptors = new WireReader(reader.readBuffer());
       List<BatchRange> ranges = new ArrayList<>(rangeCount);
       for (int index = 0; index < rangeCount; index++) {
-        ranges.add(
-            new BatchRange(
-                reader.readRaw(descriptors.readVarInt()),
-                descriptors.readVarInt(),
-                descriptors.readVarLong(),
-                descriptors.readVarLong(),
-                descriptors.readVarInt(),
-                descriptors.readVarInt(),
-                descriptors.readVarInt(),
-                descriptors.readBoolean() ? descriptors.readString() : null));
+        ranges.add(readRange(descriptors, reader));
       }
       return new RunTask(taskId, planId, timeoutMillis, isIsolated, ranges);
     }

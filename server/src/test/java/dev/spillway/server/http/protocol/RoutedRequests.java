@@ -1,0 +1,18 @@
+package dev.spillway.server.http.protocol;
+
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
+
+/** Builds requests without a connection. */
+public final class RoutedRequests {
+  private RoutedRequests() {}
+
+  /** Returns the request that a handler of {@code router} receives for a GET of {@code uri}. */
+  public static Request createGet(Router router, String uri) {
+    var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/").setUri(uri);
+    Router.Match match = router.match(head);
+    return new Request(
+        match.pathParameter(), match.query(), head.headers(), new byte[0], Runnable::run);
+  }
+}
