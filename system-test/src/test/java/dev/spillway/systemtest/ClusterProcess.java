@@ -97,12 +97,6 @@ public final class ClusterProcess {
     return copy;
   }
 
-  /** Kills the node, which comes back with the result of {@link #copyDisk}. */
-  public void killAndRestore(Path copy) throws IOException {
-    killAndWipe();
-    Files.move(copy, getDirectory());
-  }
-
   /** {@code signal} is a name without the SIG prefix. */
   public static void sendSignal(ProcessHandle process, String signal)
       throws IOException, InterruptedException {

@@ -42,7 +42,7 @@ public final class LocalCluster extends TestCluster {
             "--kafka-port=" + getKafkaPort(0),
             "--http-port=" + getHttpPort(0)));
     arguments.addAll(settings.options);
-    supervisor = CommandProcess.start(settings.directory, settings.javaOptions, arguments);
+    supervisor = CommandProcess.start(settings.directory, "", arguments);
     try {
       supervisor.awaitLine("ready");
     } catch (RuntimeException | AssertionError e) {
@@ -71,7 +71,6 @@ public final class LocalCluster extends TestCluster {
     private final Path directory;
     private final List<String> options = new ArrayList<>();
     private int nodeCount = 3;
-    private String javaOptions = "";
     private String token;
     private Path caFile;
 
@@ -111,12 +110,6 @@ public final class LocalCluster extends TestCluster {
     /** Adds arguments of {@code cluster start}, such as {@code --max-workers 0}. */
     public Builder withOptions(String... arguments) {
       options.addAll(List.of(arguments));
-      return this;
-    }
-
-    /** Sets JVM options of the supervisor, the nodes and the launcher. */
-    public Builder withJavaOptions(String text) {
-      javaOptions = text;
       return this;
     }
 

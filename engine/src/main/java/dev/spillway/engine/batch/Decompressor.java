@@ -3,6 +3,7 @@ package dev.spillway.engine.batch;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import dev.spillway.codec.BatchFormat;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.DataException;
 import java.io.ByteArrayInputStream;

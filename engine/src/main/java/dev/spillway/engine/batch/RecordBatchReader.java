@@ -1,5 +1,6 @@
 package dev.spillway.engine.batch;
 
+import dev.spillway.codec.BatchFormat;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.DataException;
 import java.nio.ByteBuffer;

@@ -2,6 +2,7 @@ package dev.spillway.engine.batch;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
+import dev.spillway.codec.BatchFormat;
 import dev.spillway.engine.vector.ByteArena;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

@@ -2,6 +2,7 @@ package dev.spillway.engine.batch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.codec.BatchFormat;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.DataException;
 import java.nio.ByteBuffer;

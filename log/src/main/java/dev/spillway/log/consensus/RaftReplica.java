@@ -107,10 +107,6 @@ final class RaftReplica implements StateMachine, Transport {
     return node;
   }
 
-  RaftImage getImage() {
-    return image;
-  }
-
   SequencerState getState() {
     return state;
   }

@@ -8,11 +8,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.spillway.codec.BatchFormat;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.AppendResult.Status;
 import dev.spillway.log.state.ProducerKey;
-import dev.spillway.server.kafka.wire.BatchLayout;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -143,18 +143,18 @@ class ProduceTest {
   @Test
   void rejectsMalformedBatches() throws Exception {
     MemoryRecords corrupt = createBatch(0, 0, 1, "a");
-    corrupt.buffer().put(BatchLayout.RECORDS + 2, (byte) 99);
+    corrupt.buffer().put(BatchFormat.HEADER_BYTES + 2, (byte) 99);
     assertRejected(corrupt, Errors.CORRUPT_MESSAGE);
     assertRejected(MemoryRecords.EMPTY, Errors.INVALID_RECORD);
-    assertRejected(patchBatch(b -> b.put(BatchLayout.MAGIC, (byte) 1)), Errors.INVALID_RECORD);
-    assertRejected(patchBatch(b -> b.putInt(BatchLayout.LENGTH, 50)), Errors.INVALID_RECORD);
-    assertRejected(patchBatch(b -> b.putInt(BatchLayout.RECORD_COUNT, 0)), Errors.INVALID_RECORD);
-    assertRejected(patchBatch(b -> b.putInt(BatchLayout.RECORD_COUNT, 2)), Errors.INVALID_RECORD);
-    assertRejected(patchBatch(b -> b.putInt(BatchLayout.BASE_SEQUENCE, -1)), Errors.INVALID_RECORD);
+    assertRejected(patchBatch(b -> b.put(BatchFormat.MAGIC, (byte) 1)), Errors.INVALID_RECORD);
+    assertRejected(patchBatch(b -> b.putInt(BatchFormat.LENGTH, 50)), Errors.INVALID_RECORD);
+    assertRejected(patchBatch(b -> b.putInt(BatchFormat.RECORD_COUNT, 0)), Errors.INVALID_RECORD);
+    assertRejected(patchBatch(b -> b.putInt(BatchFormat.RECORD_COUNT, 2)), Errors.INVALID_RECORD);
+    assertRejected(patchBatch(b -> b.putInt(BatchFormat.BASE_SEQUENCE, -1)), Errors.INVALID_RECORD);
     assertRejected(
-        patchBatch(b -> b.putInt(BatchLayout.RECORD_COUNT, 1 << 30)), Errors.MESSAGE_TOO_LARGE);
+        patchBatch(b -> b.putInt(BatchFormat.RECORD_COUNT, 1 << 30)), Errors.MESSAGE_TOO_LARGE);
     assertRejected(
-        patchBatch(b -> b.putShort(BatchLayout.ATTRIBUTES, (short) 7)),
+        patchBatch(b -> b.putShort(BatchFormat.ATTRIBUTES, (short) 7)),
         Errors.UNSUPPORTED_COMPRESSION_TYPE);
     assertThat(cluster.appends).isEmpty();
   }
@@ -225,7 +225,7 @@ class ProduceTest {
   private static MemoryRecords patchBatch(Consumer<ByteBuffer> patch) {
     ByteBuffer bytes = createBatch(0, 0, 1, "a").buffer();
     patch.accept(bytes);
-    bytes.putInt(BatchLayout.CRC, BatchLayout.computeCrc(bytes, BatchLayout.ATTRIBUTES));
+    bytes.putInt(BatchFormat.CHECKSUM, BatchFormat.computeChecksum(bytes));
     return MemoryRecords.readableRecords(bytes);
   }
 

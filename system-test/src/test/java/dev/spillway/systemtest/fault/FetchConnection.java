@@ -1,13 +1,12 @@
 package dev.spillway.systemtest.fault;
 
+import dev.spillway.systemtest.FrameSocket;
 import dev.spillway.systemtest.TestCluster;
 import java.io.Closeable;
-import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -27,12 +26,14 @@ final class FetchConnection implements Closeable {
   private static final int MAX_BYTES = 8 << 20;
   private static final RequestHeader HEADER = new RequestHeader(ApiKeys.FETCH, VERSION, "test", 0);
 
-  private final Socket socket = new Socket();
+  private final FrameSocket frames;
 
   FetchConnection(int port) throws IOException {
+    Socket socket = new Socket();
     socket.setReceiveBufferSize(64 << 10);
     socket.setSoTimeout((int) TestCluster.TIMEOUT.toMillis());
     socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+    frames = new FrameSocket(socket);
   }
 
   void sendRequest(TopicPartition partition, long offset) throws IOException {
@@ -45,23 +46,13 @@ final class FetchConnection implements Closeable {
         new FetchTopic().setTopic(partition.topic()).setPartitions(List.of(position));
     FetchRequestData request =
         new FetchRequestData().setMaxBytes(MAX_BYTES).setTopics(List.of(topic));
-    ByteBuffer bytes = new FetchRequest(request, VERSION).serializeWithHeader(HEADER);
-    socket
-        .getOutputStream()
-        .write(
-            ByteBuffer.allocate(Integer.BYTES + bytes.remaining())
-                .putInt(bytes.remaining())
-                .put(bytes)
-                .array());
+    frames.writeFrame(new FetchRequest(request, VERSION).serializeWithHeader(HEADER));
   }
 
   /** Throws {@link IOException} also for an error code in the response. */
   PartitionData receiveResponse() throws IOException {
-    DataInputStream input = new DataInputStream(socket.getInputStream());
-    byte[] bytes = new byte[input.readInt()];
-    input.readFully(bytes);
     FetchResponse response =
-        (FetchResponse) AbstractResponse.parseResponse(ByteBuffer.wrap(bytes), HEADER);
+        (FetchResponse) AbstractResponse.parseResponse(frames.readFrame(), HEADER);
     PartitionData partition = response.data().responses().getFirst().partitions().getFirst();
     if (partition.errorCode() != Errors.NONE.code()) {
       throw new IOException("Fetch failed with " + Errors.forCode(partition.errorCode()));
@@ -71,6 +62,6 @@ final class FetchConnection implements Closeable {
 
   @Override
   public void close() throws IOException {
-    socket.close();
+    frames.close();
   }
 }

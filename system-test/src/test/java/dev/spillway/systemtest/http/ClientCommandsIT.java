@@ -3,8 +3,9 @@ package dev.spillway.systemtest.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.spillway.systemtest.ClientProcess;
+import dev.spillway.systemtest.ClientProcess.Result;
 import dev.spillway.systemtest.LocalCluster;
-import dev.spillway.systemtest.http.ClientProcess.Result;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -38,7 +39,7 @@ class ClientCommandsIT {
   private static ClientProcess start(String... arguments) throws IOException {
     String urls =
         cluster.getHttpUris().stream().map(Object::toString).collect(Collectors.joining(","));
-    return new ClientProcess(
+    return ClientProcess.startSpillway(
         directory, Map.of("SPILLWAY_URL", urls, "SPILLWAY_TOKEN", TOKEN), arguments);
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.spillway.systemtest.ClientProcess;
 import dev.spillway.systemtest.LocalCluster;
 import java.io.IOException;
 import java.net.http.HttpResponse;
@@ -87,7 +88,7 @@ class HttpFailoverIT {
   private ClientProcess startTail(LocalCluster cluster) throws IOException {
     String urls =
         cluster.getHttpUris().stream().map(Object::toString).collect(Collectors.joining(","));
-    return new ClientProcess(
+    return ClientProcess.startSpillway(
         directory,
         Map.of("SPILLWAY_URL", urls),
         "tail",

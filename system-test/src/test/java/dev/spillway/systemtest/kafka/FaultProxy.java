@@ -1,5 +1,6 @@
 package dev.spillway.systemtest.kafka;
 
+import dev.spillway.systemtest.FrameSocket;
 import dev.spillway.systemtest.LocalCluster;
 import java.io.IOException;
 import java.net.InetAddress;

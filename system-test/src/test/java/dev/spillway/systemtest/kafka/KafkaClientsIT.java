@@ -5,6 +5,7 @@ import static dev.spillway.systemtest.kafka.EventTable.createEvents;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.spillway.systemtest.ClientProcess;
 import dev.spillway.systemtest.LocalCluster;
 import dev.spillway.systemtest.kafka.FaultProxy.Fault;
 import java.io.IOException;
@@ -38,7 +39,7 @@ class KafkaClientsIT {
     String run = client.name();
     String brokers = cluster.getBootstrapServers();
     try (var consumer =
-        new ClientProcess(directory, client.createConsumeCommand(brokers, run), List.of())) {
+        ClientProcess.start(directory, client.createConsumeCommand(brokers, run), List.of())) {
       ClientProcess.run(
           directory, client.createProduceCommand(brokers), createEvents(run, EVENT_COUNT));
       List<String> rows =
@@ -46,7 +47,7 @@ class KafkaClientsIT {
               .atMost(LocalCluster.TIMEOUT)
               .until(
                   () ->
-                      consumer.readOutputLines().stream()
+                      consumer.readLines().stream()
                           .filter(line -> line.contains(run) && line.endsWith("}"))
                           .toList(),
                   lines -> lines.size() >= EVENT_COUNT);
@@ -96,9 +97,10 @@ class KafkaClientsIT {
     List<String> command =
         List.of(
             "kcat", "-P", "-b", cluster.getBootstrapServers(), "-t", EventTable.TABLE, "-p", "0");
-    try (var producer = new ClientProcess(directory, command, createEvents("refused", 1))) {
-      assertThat(producer.awaitExitCode()).isNotZero();
-      assertThat(producer.readErrors()).containsIgnoringCase("policy violation");
+    try (var producer = ClientProcess.start(directory, command, createEvents("refused", 1))) {
+      var result = producer.awaitResult();
+      assertThat(result.exitCode()).isNotZero();
+      assertThat(result.errors()).containsIgnoringCase("policy violation");
     }
     assertThat(cluster.getNode(0).readLog()).contains("enable.idempotence=true");
     assertCountedOnce(cluster, "refused", 0);

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.spillway.systemtest.ClientProcess;
 import dev.spillway.systemtest.LocalCluster;
 import dev.spillway.systemtest.kafka.FaultProxy.Attempt;
 import dev.spillway.systemtest.kafka.FaultProxy.Fault;

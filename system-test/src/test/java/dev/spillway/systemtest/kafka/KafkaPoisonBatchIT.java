@@ -7,7 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.github.luben.zstd.ZstdOutputStream;
-import dev.spillway.server.kafka.wire.BatchLayout;
+import dev.spillway.codec.BatchFormat;
+import dev.spillway.systemtest.FrameSocket;
 import dev.spillway.systemtest.LocalCluster;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -72,8 +73,8 @@ class KafkaPoisonBatchIT {
   }
 
   private static ByteBuffer replaceRecords(ByteBuffer batch, byte[] records) {
-    return ByteBuffer.allocate(BatchLayout.RECORDS + records.length)
-        .put(batch.limit(BatchLayout.RECORDS))
+    return ByteBuffer.allocate(BatchFormat.HEADER_BYTES + records.length)
+        .put(batch.limit(BatchFormat.HEADER_BYTES))
         .put(records)
         .flip();
   }
@@ -90,10 +91,10 @@ class KafkaPoisonBatchIT {
   }
 
   private void sendBatch(FrameSocket node, ByteBuffer batch, int declaredCount) throws IOException {
-    batch.putInt(BatchLayout.LENGTH, batch.limit() - BatchLayout.LEADER_EPOCH);
-    batch.putInt(BatchLayout.RECORD_COUNT, declaredCount);
-    batch.putInt(BatchLayout.LAST_OFFSET_DELTA, declaredCount - 1);
-    batch.putInt(BatchLayout.CRC, BatchLayout.computeCrc(batch, BatchLayout.ATTRIBUTES));
+    batch.putInt(BatchFormat.LENGTH, batch.limit() - BatchFormat.LEADER_EPOCH);
+    batch.putInt(BatchFormat.RECORD_COUNT, declaredCount);
+    batch.putInt(BatchFormat.LAST_OFFSET_DELTA, declaredCount - 1);
+    batch.putInt(BatchFormat.CHECKSUM, BatchFormat.computeChecksum(batch));
     var partition =
         new ProduceRequestData.PartitionProduceData()
             .setRecords(MemoryRecords.readableRecords(batch));

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.spillway.systemtest.ClientProcess;
 import dev.spillway.systemtest.LocalCluster;
 import dev.spillway.systemtest.kafka.FaultProxy.Fault;
 import dev.spillway.systemtest.kafka.FaultProxy.FaultPlan;
@@ -121,8 +122,9 @@ class KafkaRetryIT {
     try (var proxy = new FaultProxy(cluster, plan)) {
       List<String> command = new ArrayList<>(List.of("sh", "-c", PACED_INPUT_SCRIPT, "sh"));
       command.addAll(StockClient.KCAT.createProduceCommand(proxy.getBootstrapServers(), "-K|"));
-      try (var producer = new ClientProcess(directory, command, lines)) {
-        assertThat(producer.awaitExitCode()).isNotZero();
+      try (var producer = ClientProcess.start(directory, command, lines)) {
+        var result = producer.awaitResult();
+        assertThat(result.exitCode()).isNotZero();
       }
       assertThat(proxy.acknowledgedAttempts)
           .map(attempt -> (int) attempt.batch().producerEpoch())

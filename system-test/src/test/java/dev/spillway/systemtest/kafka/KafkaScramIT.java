@@ -2,6 +2,7 @@ package dev.spillway.systemtest.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.systemtest.ClientProcess;
 import dev.spillway.systemtest.LocalCluster;
 import java.nio.file.Path;
 import java.util.List;
@@ -24,9 +25,10 @@ class KafkaScramIT {
             .start()) {
       List<String> events = EventTable.createEvents("scram", 10);
       ClientProcess.run(directory, createCommand(cluster, PASSWORD), events);
-      try (var producer = new ClientProcess(directory, createCommand(cluster, "wrong"), events)) {
-        assertThat(producer.awaitExitCode()).isNotZero();
-        assertThat(producer.readErrors()).contains("the user name or password is wrong");
+      try (var producer = ClientProcess.start(directory, createCommand(cluster, "wrong"), events)) {
+        var result = producer.awaitResult();
+        assertThat(result.exitCode()).isNotZero();
+        assertThat(result.errors()).contains("the user name or password is wrong");
       }
     }
   }

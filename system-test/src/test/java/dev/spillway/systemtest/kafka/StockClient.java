@@ -1,5 +1,6 @@
 package dev.spillway.systemtest.kafka;
 
+import dev.spillway.systemtest.ClientProcess;
 import dev.spillway.systemtest.CommandProcess;
 import java.io.File;
 import java.nio.file.Files;

@@ -26,10 +26,6 @@ public record EventSettings(Keys keys, int productCount, int paddingBytes, int b
     checkRange("badRecordInterval", badRecordInterval, 0, Integer.MAX_VALUE);
   }
 
-  public EventSettings withBadRecordInterval(int interval) {
-    return new EventSettings(keys, productCount, paddingBytes, interval);
-  }
-
   static void checkRange(String name, int value, int minimum, int maximum) {
     if (value < minimum || value > maximum) {
       throw new IllegalArgumentException(

@@ -1,6 +1,6 @@
 package dev.spillway.server.kafka.fetch;
 
-import dev.spillway.server.kafka.wire.BatchLayout;
+import dev.spillway.codec.BatchFormat;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -21,7 +21,7 @@ final class BatchDecompressor {
     int sourceIndex = 0;
     for (var batch : MemoryRecords.readableRecords(source).batches()) {
       int startIndex = output.position();
-      output.write(source.slice(sourceIndex, BatchLayout.RECORDS));
+      output.write(source.slice(sourceIndex, BatchFormat.HEADER_BYTES));
       sourceIndex += batch.sizeInBytes();
       try (InputStream records =
           ((DefaultRecordBatch) batch).recordInputStream(BufferSupplier.NO_CACHING)) {
@@ -38,9 +38,9 @@ final class BatchDecompressor {
   }
 
   private static void rewriteHeader(ByteBuffer batch) {
-    int attributes = batch.getShort(BatchLayout.ATTRIBUTES) & ~BatchLayout.CODEC_MASK;
-    batch.putInt(BatchLayout.LENGTH, batch.limit() - BatchLayout.LEADER_EPOCH);
-    batch.putShort(BatchLayout.ATTRIBUTES, (short) attributes);
-    batch.putInt(BatchLayout.CRC, BatchLayout.computeCrc(batch, BatchLayout.ATTRIBUTES));
+    int attributes = batch.getShort(BatchFormat.ATTRIBUTES) & ~BatchFormat.CODEC_MASK;
+    batch.putInt(BatchFormat.LENGTH, batch.limit() - BatchFormat.LEADER_EPOCH);
+    batch.putShort(BatchFormat.ATTRIBUTES, (short) attributes);
+    batch.putInt(BatchFormat.CHECKSUM, BatchFormat.computeChecksum(batch));
   }
 }

@@ -1,8 +1,8 @@
 package dev.spillway.server.kafka.produce;
 
+import dev.spillway.codec.BatchFormat;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.state.ProducerKey;
-import dev.spillway.server.kafka.wire.BatchLayout;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
@@ -26,32 +26,32 @@ final class ProducedBatch {
    */
   ProducedBatch(ByteBuffer bytes) {
     this.bytes = bytes;
-    if (bytes.limit() < BatchLayout.RECORDS
-        || bytes.get(BatchLayout.MAGIC) != RecordBatch.MAGIC_VALUE_V2
-        || bytes.getInt(BatchLayout.LENGTH) != bytes.limit() - BatchLayout.LEADER_EPOCH) {
+    if (bytes.limit() < BatchFormat.HEADER_BYTES
+        || bytes.get(BatchFormat.MAGIC) != RecordBatch.MAGIC_VALUE_V2
+        || bytes.getInt(BatchFormat.LENGTH) != bytes.limit() - BatchFormat.LEADER_EPOCH) {
       throw Errors.INVALID_RECORD.exception("expected exactly one record batch with magic 2");
     }
-    if (bytes.getInt(BatchLayout.CRC) != BatchLayout.computeCrc(bytes, BatchLayout.ATTRIBUTES)) {
+    if (bytes.getInt(BatchFormat.CHECKSUM) != BatchFormat.computeChecksum(bytes)) {
       throw Errors.CORRUPT_MESSAGE.exception("the record batch does not match its CRC");
     }
-    validateAttributes(bytes.getShort(BatchLayout.ATTRIBUTES));
+    validateAttributes(bytes.getShort(BatchFormat.ATTRIBUTES));
     validateCounts();
   }
 
   boolean isIdempotent() {
-    return bytes.getLong(BatchLayout.PRODUCER_ID) >= 0;
+    return bytes.getLong(BatchFormat.PRODUCER_ID) >= 0;
   }
 
   int getRecordCount() {
-    return bytes.getInt(BatchLayout.RECORD_COUNT);
+    return bytes.getInt(BatchFormat.RECORD_COUNT);
   }
 
   ProducerKey getProducerKey() {
     return isIdempotent()
         ? ProducerKey.forKafka(
-            bytes.getLong(BatchLayout.PRODUCER_ID),
-            bytes.getShort(BatchLayout.PRODUCER_EPOCH),
-            bytes.getInt(BatchLayout.BASE_SEQUENCE))
+            bytes.getLong(BatchFormat.PRODUCER_ID),
+            bytes.getShort(BatchFormat.PRODUCER_EPOCH),
+            bytes.getInt(BatchFormat.BASE_SEQUENCE))
         : ProducerKey.ANONYMOUS;
   }
 
@@ -62,11 +62,11 @@ final class ProducedBatch {
    *     renumbered batch from a later one with equal values. Records store only timestamp deltas
    */
   long computeDigest(boolean includeTimestamps) {
-    long digest = Integer.toUnsignedLong(BatchLayout.computeCrc(bytes, BatchLayout.RECORDS));
+    long digest = Integer.toUnsignedLong(BatchFormat.computeRecordsCrc(bytes));
     digest = mixHash(digest | (long) bytes.limit() << Integer.SIZE, getRecordCount());
     if (includeTimestamps) {
-      digest = mixHash(digest, bytes.getLong(BatchLayout.BASE_TIMESTAMP));
-      digest = mixHash(digest, bytes.getLong(BatchLayout.MAX_TIMESTAMP));
+      digest = mixHash(digest, bytes.getLong(BatchFormat.BASE_TIMESTAMP));
+      digest = mixHash(digest, bytes.getLong(BatchFormat.MAX_TIMESTAMP));
     }
     return digest;
   }
@@ -79,7 +79,7 @@ final class ProducedBatch {
     if ((attributes & TRANSACTIONAL_AND_CONTROL_FLAGS) != 0) {
       throw Errors.INVALID_RECORD.exception(NO_TRANSACTIONS);
     }
-    int codec = attributes & BatchLayout.CODEC_MASK;
+    int codec = attributes & BatchFormat.CODEC_MASK;
     if (codec > CompressionType.ZSTD.id) {
       throw Errors.UNSUPPORTED_COMPRESSION_TYPE.exception("unknown compression codec " + codec);
     }
@@ -96,15 +96,15 @@ final class ProducedBatch {
                   ProducerBatch.MAX_RECORD_COUNT,
                   ProducerBatch.MAX_BYTES));
     }
-    int lastOffsetDelta = bytes.getInt(BatchLayout.LAST_OFFSET_DELTA);
+    int lastOffsetDelta = bytes.getInt(BatchFormat.LAST_OFFSET_DELTA);
     if (recordCount < 1 || lastOffsetDelta != recordCount - 1) {
       throw Errors.INVALID_RECORD.exception(
           "the batch declares %d records and a last offset delta of %d"
               .formatted(recordCount, lastOffsetDelta));
     }
     if (isIdempotent()
-        && (bytes.getShort(BatchLayout.PRODUCER_EPOCH) < 0
-            || bytes.getInt(BatchLayout.BASE_SEQUENCE) < 0)) {
+        && (bytes.getShort(BatchFormat.PRODUCER_EPOCH) < 0
+            || bytes.getInt(BatchFormat.BASE_SEQUENCE) < 0)) {
       throw Errors.INVALID_RECORD.exception("the producer epoch or base sequence is negative");
     }
   }

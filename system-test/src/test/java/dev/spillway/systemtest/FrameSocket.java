@@ -1,4 +1,4 @@
-package dev.spillway.systemtest.kafka;
+package dev.spillway.systemtest;
 
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -12,45 +12,45 @@ import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.requests.ResponseHeader;
 
 /** A blocking socket that carries Kafka frames. */
-final class FrameSocket implements AutoCloseable {
+public final class FrameSocket implements AutoCloseable {
   private final Socket socket;
   private final DataInputStream input;
 
-  FrameSocket(Socket socket) throws IOException {
+  public FrameSocket(Socket socket) throws IOException {
     this.socket = socket;
     socket.setTcpNoDelay(true);
     input = new DataInputStream(socket.getInputStream());
   }
 
-  static FrameSocket connect(int port) throws IOException {
+  public static FrameSocket connect(int port) throws IOException {
     return new FrameSocket(new Socket(InetAddress.getLoopbackAddress(), port));
   }
 
-  ByteBuffer readFrame() throws IOException {
+  public ByteBuffer readFrame() throws IOException {
     byte[] frame = new byte[input.readInt()];
     input.readFully(frame);
     return ByteBuffer.wrap(frame);
   }
 
   /** Sends a request frame and waits for its response. */
-  ApiMessage exchange(ByteBuffer request) throws IOException {
+  public ApiMessage exchange(ByteBuffer request) throws IOException {
     writeFrame(request.duplicate());
     return AbstractResponse.parseResponse(readFrame(), RequestHeader.parse(request.duplicate()))
         .data();
   }
 
-  ApiMessage exchange(RequestHeader header, ApiMessage body) throws IOException {
+  public ApiMessage exchange(RequestHeader header, ApiMessage body) throws IOException {
     return exchange(
         RequestUtils.serialize(header.data(), header.headerVersion(), body, header.apiVersion()));
   }
 
-  void writeResponse(RequestHeader request, ApiMessage body) throws IOException {
+  public void writeResponse(RequestHeader request, ApiMessage body) throws IOException {
     ResponseHeader header = request.toResponseHeader();
     writeFrame(
         RequestUtils.serialize(header.data(), header.headerVersion(), body, request.apiVersion()));
   }
 
-  private void writeFrame(ByteBuffer payload) throws IOException {
+  public void writeFrame(ByteBuffer payload) throws IOException {
     ByteBuffer frame = ByteBuffer.allocate(Integer.BYTES + payload.remaining());
     frame.putInt(payload.remaining()).put(payload);
     socket.getOutputStream().write(frame.array());
