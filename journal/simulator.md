@@ -42,16 +42,23 @@ the merge or the engine. Most of them need a drain together with another fault.
 
 ## False alarms
 
-Five failures were the simulator's own. The I5 checker judged an entry before its publications were
-reported, and missed publications that reached every node inside a snapshot. The I3 checker compared a half-read
-window of a dropped view. The I1 checker did not see writes that survived a power loss and were synced after
+Five failures were the simulator's own. `RetainedInput` judged an entry before its publications were
+reported, and missed publications that reached every node inside a snapshot. `ExactResults` compared a half-read
+window of a dropped view. `DurableAcknowledgement` did not see writes that survived a power loss and were synced after
 the restart. An added node was given only addresses of nodes that then left.
+
+A separate review of these changes found one looser than necessary: for a half-read window of a dropped view,
+`ExactResults` also skipped the receipt's counts, which do not depend on what was read. It checks them again,
+and still rejects any wrong or repeated row of such a window. The other four changes precede the checkers' first
+commit, so only their result could be reviewed. It requires what the table in `docs/simulator.md` says, and the
+planted bugs still fail it. `RetainedInput` asks for garbage at every eighth entry, so it can miss a chunk that is
+garbage too early for fewer entries than that, unless its last copy is deleted.
 
 ## Runs
 
 | Seeds | Failed | |
 |---|---|---|
-| 600 | 37 | The first run with correct I5 ordering |
+| 600 | 37 | The first run with the correct ordering in `RetainedInput` |
 | 5,000 | 2 | After the snapshot, quorum and seed fixes |
 | 20,000 | 3 | All false alarms |
 | About 45,000 | 8 | Stopped early: two false alarms, and six seeds for the four defects with six-digit seeds above |

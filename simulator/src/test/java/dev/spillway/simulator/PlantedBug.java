@@ -10,21 +10,24 @@ import java.util.function.Consumer;
 enum PlantedBug {
   /** Chunks count as durable without an fsync. */
   ACKNOWLEDGEMENT_BEFORE_FSYNC(
-      "log.storage.SegmentLog", "writeAndSync", replaceCall("sync", CodeBuilder::pop), "I1"),
+      "log.storage.SegmentLog",
+      "writeAndSync",
+      replaceCall("sync", CodeBuilder::pop),
+      "DurableAcknowledgement"),
 
   /** The sequencer forgets which batches it has stored. */
   NO_DEDUPLICATION(
       "log.state.ProducerHistory",
       "judge",
       prepend(code -> code.aconst_null().areturn()),
-      "I2: .* committed twice"),
+      "SingleCommit: .* committed twice"),
 
   /** The router takes the partials of both attempts at a hedged task. */
   PARTIAL_ACCEPTED_TWICE(
       "dataflow.routing.Ledger",
       "cover",
       appendToCall("remove", code -> code.pop().iconst_1()),
-      "I3"),
+      "ExactResults"),
 
   /** An owner merges a contribution that it already has. */
   CONTRIBUTION_ACCEPTED_TWICE(
@@ -38,21 +41,21 @@ enum PlantedBug {
       "log.state.WindowTable",
       "publishWindows",
       prependToCall("getWindowStart", code -> code.loadConstant(50L).ladd()),
-      "I3|I4"),
+      "ExactResults|OrderedWindows"),
 
   /** Every decided chunk is garbage, whether or not a window still needs it. */
   INPUT_DELETED_EARLY(
       "log.state.SequencerState",
       "isGarbage",
       replaceCall("contains", code -> code.pop2().pop().iconst_0()),
-      "I5"),
+      "RetainedInput"),
 
   /** A restarted voter resumes without hearing from enough other disks. */
   STALE_VOTER(
       "log.consensus.LogComparison",
       "isSufficient",
       prepend(code -> code.iconst_1().ireturn()),
-      "I7");
+      "NoStaleState");
 
   final String className;
   final String methodName;

@@ -8,7 +8,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 
-/** I1: a batch is acknowledged only after its bytes have been synced on two nodes. */
+/** Checks that a batch is acknowledged only after its bytes have been synced on two nodes. */
 final class DurableAcknowledgement implements Checker {
   private final int copyCount;
   private final Map<Integer, Set<Integer>> syncedNodesByBatch = new HashMap<>();
@@ -29,7 +29,10 @@ final class DurableAcknowledgement implements Checker {
     Set<Integer> nodeIds = syncedNodesByBatch.getOrDefault(batch.id(), Set.of());
     if (answer.isAcknowledged() && nodeIds.size() < copyCount) {
       throw new InvariantViolation(
-          "I1", "%s was acknowledged when only nodes %s had synced it", batch, nodeIds);
+          DurableAcknowledgement.class,
+          "%s was acknowledged when only nodes %s had synced it",
+          batch,
+          nodeIds);
     }
   }
 }

@@ -14,8 +14,8 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * I3: the rows and receipt of each window equal those computed from the acknowledgements, and each
- * malformed event is a dead letter.
+ * Checks that the rows and receipt of each window equal those computed from the acknowledgements,
+ * and each malformed event is a dead letter.
  */
 final class ExactResults implements Checker {
   private final Set<Integer> acknowledgedIds = new HashSet<>();
@@ -48,11 +48,12 @@ final class ExactResults implements Checker {
       if (window.outputId() < 0) {
         checkEqual(window, "dead letter rows", (long) rows.size(), countMalformed(events));
         deadLetterCount += rows.size();
-      } else if (entry.getValue().size() < window.parts().size() && isDropped(window)) {
-        List<String> allRows = Schema.computeExpectedRows(window.outputName(), events);
-        checkEqual(window, "rows", rows, allRows.stream().filter(rows::contains).toList());
       } else {
-        checkEqual(window, "rows", rows, Schema.computeExpectedRows(window.outputName(), events));
+        List<String> expectedRows = Schema.computeExpectedRows(window.outputName(), events);
+        if (entry.getValue().size() < window.parts().size() && isDropped(window)) {
+          expectedRows = expectedRows.stream().filter(rows::contains).toList();
+        }
+        checkEqual(window, "rows", rows, expectedRows);
         checkEqual(window, "acknowledged count", window.acknowledgedCount(), (long) events.size());
         checkEqual(window, "dead letter count", window.deadLetterCount(), countMalformed(events));
       }
@@ -60,7 +61,10 @@ final class ExactResults implements Checker {
     long expectedCount = countMalformed(listEvents(0, Long.MAX_VALUE));
     if (deadLetterCount != expectedCount) {
       throw new InvariantViolation(
-          "I3", "%d dead letters were published, expected %d", deadLetterCount, expectedCount);
+          ExactResults.class,
+          "%d dead letters were published, expected %d",
+          deadLetterCount,
+          expectedCount);
     }
   }
 
@@ -83,7 +87,7 @@ final class ExactResults implements Checker {
       PublishedWindows window, String subject, Object actual, Object expected) {
     if (!actual.equals(expected)) {
       throw new InvariantViolation(
-          "I3",
+          ExactResults.class,
           "window %d of %s has %s %s, expected %s",
           window.startMillis(),
           window.outputName(),

@@ -8,8 +8,8 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * I6: a refusal names its cause, a refused attempt is never counted, and a retry of a committed
- * batch is never refused.
+ * Checks that a refusal names its cause, a refused attempt is never counted, and a retry of a
+ * committed batch is never refused.
  */
 final class HonestRefusal implements Checker {
   private final Map<Integer, Integer> eventCountByAcknowledgedBatch = new HashMap<>();
@@ -20,9 +20,11 @@ final class HonestRefusal implements Checker {
     if (answer.isAcknowledged()) {
       eventCountByAcknowledgedBatch.put(batch.id(), batch.events().size());
     } else if (answer.status() == Status.REFUSED && isRetryOfCommitted) {
-      throw new InvariantViolation("I6", "a retry of committed %s got %s", batch, answer);
+      throw new InvariantViolation(
+          HonestRefusal.class, "a retry of committed %s got %s", batch, answer);
     } else if (answer.message().isBlank()) {
-      throw new InvariantViolation("I6", "%s got %s without a cause", batch, answer.status());
+      throw new InvariantViolation(
+          HonestRefusal.class, "%s got %s without a cause", batch, answer.status());
     }
   }
 
@@ -38,7 +40,7 @@ final class HonestRefusal implements Checker {
         eventCountByAcknowledgedBatch.values().stream().mapToLong(Integer::longValue).sum();
     if (countedEventCount != acknowledgedCount) {
       throw new InvariantViolation(
-          "I6",
+          HonestRefusal.class,
           "%d events were counted, but %d acknowledged",
           countedEventCount,
           acknowledgedCount);

@@ -5,9 +5,10 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * I7: a node with an old, empty or damaged disk neither votes nor answers from it. A stale vote
- * shows as two histories, so all nodes must agree on the state after each entry, across restarts
- * and snapshots. A restarted node must not serve before it has what was applied before its start.
+ * Checks that a node with an old, empty or damaged disk neither votes nor answers from it. A stale
+ * vote shows as two histories, so all nodes must agree on the state after each entry, across
+ * restarts and snapshots. A restarted node must not serve before it has what was applied before its
+ * start.
  */
 final class NoStaleState implements Checker {
   /** Entries between comparisons of the whole state, which are expensive. */
@@ -39,7 +40,7 @@ final class NoStaleState implements Checker {
     Digest first = digestsByEntry.computeIfAbsent(entryCount, _ -> digest);
     if (!first.equals(digest)) {
       throw new InvariantViolation(
-          "I7",
+          NoStaleState.class,
           "after entry %d node %d has %s, but another had %s",
           entryCount,
           nodeId,
@@ -49,7 +50,7 @@ final class NoStaleState implements Checker {
     long requiredCount = requiredEntryCounts.getOrDefault(nodeId, 0L);
     if (isServing && entryCount < requiredCount) {
       throw new InvariantViolation(
-          "I7",
+          NoStaleState.class,
           "node %d serves from entry %d, but entry %d was applied before it started",
           nodeId,
           entryCount,

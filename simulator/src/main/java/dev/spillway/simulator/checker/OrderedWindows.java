@@ -10,8 +10,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * I4: a view's windows are published once, in order, with none skipped and with contiguous offsets.
- * A window is the same on every node, and so are its rows at every read.
+ * Checks that a view's windows are published once, in order, with none skipped and with contiguous
+ * offsets. A window is the same on every node, and so are its rows at every read.
  */
 final class OrderedWindows implements Checker {
   private final Map<Integer, TreeMap<Long, PublishedWindows>> windowsByOutput = new TreeMap<>();
@@ -32,10 +32,11 @@ final class OrderedWindows implements Checker {
             .computeIfAbsent(windows.outputId(), _ -> new TreeMap<>())
             .computeIfAbsent(windows.startMillis(), _ -> windows);
     if (!first.equals(windows)) {
-      throw new InvariantViolation("I4", "published %s and then %s", first, windows);
+      throw new InvariantViolation(
+          OrderedWindows.class, "published %s and then %s", first, windows);
     }
     if (windows.publishedMillis() < windows.getEndMillis()) {
-      throw new InvariantViolation("I4", "published before its end: %s", windows);
+      throw new InvariantViolation(OrderedWindows.class, "published before its end: %s", windows);
     }
   }
 
@@ -45,7 +46,8 @@ final class OrderedWindows implements Checker {
     PublishedWindows.Part part = window.parts().get(partition);
     List<String> firstRows = rowsByPart.computeIfAbsent(part, _ -> rows);
     if (rows.size() != part.rowCount() || !rows.equals(firstRows)) {
-      throw new InvariantViolation("I4", "%s read as %s and as %s", part, firstRows, rows);
+      throw new InvariantViolation(
+          OrderedWindows.class, "%s read as %s and as %s", part, firstRows, rows);
     }
   }
 
@@ -56,7 +58,8 @@ final class OrderedWindows implements Checker {
           PublishedWindows first = windows.firstEntry().getValue();
           if (Schema.CATALOG.findView(outputId).isPresent()
               && first.startMillis() > firstArrivalMillis) {
-            throw new InvariantViolation("I4", "the windows before %s were skipped", first);
+            throw new InvariantViolation(
+                OrderedWindows.class, "the windows before %s were skipped", first);
           }
           PublishedWindows previous = null;
           for (PublishedWindows current : windows.values()) {
@@ -77,7 +80,8 @@ final class OrderedWindows implements Checker {
       isNext &= current.parts().get(partition).baseOffset() == expectedOffset;
     }
     if (!isNext) {
-      throw new InvariantViolation("I4", "%s does not follow %s", current, previous);
+      throw new InvariantViolation(
+          OrderedWindows.class, "%s does not follow %s", current, previous);
     }
   }
 }

@@ -13,8 +13,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * I5: until every view has published a batch's window, no node regards its chunk as garbage, and
- * the last synced copy of the batch is neither deleted nor overwritten.
+ * Checks that until every view has published a batch's window, no node regards its chunk as
+ * garbage, and the last synced copy of the batch is neither deleted nor overwritten.
  */
 final class RetainedInput implements Checker {
   private final Map<Integer, Long> publishedEndByView = new HashMap<>();
@@ -62,7 +62,9 @@ final class RetainedInput implements Checker {
     for (long chunkId : garbageChunkIds) {
       if (arrivalByNeededChunk.containsKey(chunkId)) {
         throw new InvariantViolation(
-            "I5", "chunk %x may be deleted, but its windows are not published", chunkId);
+            RetainedInput.class,
+            "chunk %x may be deleted, but its windows are not published",
+            chunkId);
       }
     }
     // Garbage stays garbage, so a sample of the entries finds any violation that lasts.
@@ -93,7 +95,10 @@ final class RetainedInput implements Checker {
       if (arrivalByBatch.getOrDefault(id, -1L) >= completeUntilMillis
           && batchesByFile.values().stream().noneMatch(other -> other.containsValue(id))) {
         throw new InvariantViolation(
-            "I5", "the last copy of unpublished batch %d was removed from %s", id, file);
+            RetainedInput.class,
+            "the last copy of unpublished batch %d was removed from %s",
+            id,
+            file);
       }
     }
   }

@@ -10,8 +10,8 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * I2: a batch commits once, every acknowledgement gives the same offset and time, and the batches
- * of a partition fill its offsets with no gap or overlap.
+ * Checks that a batch commits once, every acknowledgement gives the same offset and time, and the
+ * batches of a partition fill its offsets with no gap or overlap.
  */
 final class SingleCommit implements Checker {
   private final Map<Integer, AppendResult> firstAnswers = new HashMap<>();
@@ -26,7 +26,8 @@ final class SingleCommit implements Checker {
       default -> {
         // Only an attempt that was delayed past many later batches can be too old to compare.
         if (answer.status() != Status.OLD_DUPLICATE || !firstAnswers.containsKey(batch.id())) {
-          throw new InvariantViolation("I2", "%s of a correct producer got %s", batch, answer);
+          throw new InvariantViolation(
+              SingleCommit.class, "%s of a correct producer got %s", batch, answer);
         }
       }
     }
@@ -39,7 +40,7 @@ final class SingleCommit implements Checker {
       for (Map.Entry<Long, Batch> entry : batches.entrySet()) {
         if (entry.getKey() != expectedOffset) {
           throw new InvariantViolation(
-              "I2",
+              SingleCommit.class,
               "%s has offset %d, expected %d",
               entry.getValue(),
               entry.getKey(),
@@ -52,12 +53,13 @@ final class SingleCommit implements Checker {
 
   private void checkAcknowledgement(Batch batch, AppendResult answer) {
     if (answer.status() == Status.COMMITTED && !committedIds.add(batch.id())) {
-      throw new InvariantViolation("I2", "%s committed twice", batch);
+      throw new InvariantViolation(SingleCommit.class, "%s committed twice", batch);
     }
     AppendResult first = firstAnswers.computeIfAbsent(batch.id(), _ -> answer);
     if (first.baseOffset() != answer.baseOffset()
         || first.arrivalMillis() != answer.arrivalMillis()) {
-      throw new InvariantViolation("I2", "%s got %s and then %s", batch, first, answer);
+      throw new InvariantViolation(
+          SingleCommit.class, "%s got %s and then %s", batch, first, answer);
     }
     Batch holder =
         batchesByPartition
@@ -65,7 +67,7 @@ final class SingleCommit implements Checker {
             .computeIfAbsent(answer.baseOffset(), _ -> batch);
     if (holder.id() != batch.id()) {
       throw new InvariantViolation(
-          "I2", "%s and %s both got offset %d", holder, batch, answer.baseOffset());
+          SingleCommit.class, "%s and %s both got offset %d", holder, batch, answer.baseOffset());
     }
   }
 }
