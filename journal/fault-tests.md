@@ -37,6 +37,10 @@ that a restarted launcher did not start workers (the old launcher's workers were
 
 Three failures were the tests' own: the clients' bootstrap list held only drained seeds; the probe
 producer was not idempotent on an exactly-once table; a view had a reserved word as its name.
+A separate review found that their fixes change only the set-up: the bootstrap list names the later nodes, the probe
+table is at-least-once and its producer never retries, and the view has another name. The assertions require exact rows,
+each acknowledged probe counted once and no refused one. These fixes precede the tests' first commit, so the review saw only
+the result. Later commits to these tests add a case and change a printed figure, and remove no assertion.
 
 ## Figures
 

@@ -31,3 +31,10 @@ our code, which is why they are tested against DuckDB.
 - A test of `SUM(DOUBLE)` first demanded the exact sum of values from 1 to 1e300. The engine promises
   less: the same bits in any order, from at least 90 bits below the largest input. The test now checks
   exactness within that range and order independence beyond it.
+
+## Review of the tests that changed after a failure
+
+A separate review found the DuckDB comparison as strict as before. Both changes are on the oracle's side or in the
+generator, no seed is skipped, and every row and the row count must still be equal. Mixing `DECIMAL(38, 0)` with a
+larger scale without a cast is no longer generated. The `SUM(DOUBLE)` test is weaker than its first form, which demanded
+more than `docs/sql.md` promises. It is exact over 18 decimal orders of magnitude, where a plain sum of doubles fails.
