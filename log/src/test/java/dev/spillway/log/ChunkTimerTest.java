@@ -36,7 +36,7 @@ class ChunkTimerTest {
     for (int seal = 0; seal < 100; seal++) {
       clock.advance(timer.computeNextSealNanos() - clock.monotonicNanos);
       assertThat(clock.wallNanos % (10 * MILLISECOND)).isZero();
-      clock.advance(seal * 37_000);
+      clock.advance(seal * 37_000L);
     }
   }
 
