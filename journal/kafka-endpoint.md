@@ -66,8 +66,8 @@ A separate review compared each test with its earlier form. All three keep their
 | Test | Verdict |
 |---|---|
 | `KafkaFailoverIT` | As strict for the Java clients and kcat. For kafkajs it leaves out one case, a pause of the only node that the client has used. That is the client's limit, and `docs/kafka-clients.md` states it |
-| `KafkaPoisonBatchIT` | Looser in one respect: it no longer fails if a false record count causes a refusal. It retries only that one code, and still checks each offset and count. The cause remains in the product, and `docs/guarantees.md` states it |
-| `KafkaRefusalIT` | As strict about its subject, the retry of refused batches. Its first failure was a real limit, though: the key limit may never refuse light input in windows of 1 s or less. `docs/guarantees.md` states it |
+| `KafkaPoisonBatchIT` | Its retry of a refusal was looser, and hid a defect. The backlog now counts at most one record per byte, and the test again requires that each first attempt is accepted |
+| `KafkaRefusalIT` | Its 4 s windows hid a defect too. Input is now flushed to the executors as it nears the key limit, and the test again uses 1 s windows |
 
 Reading receipts up to a window that ends, rather than starts, after the call loses nothing: every
 acknowledged event lies in that window or an earlier one.
