@@ -11,6 +11,7 @@
       <includes>
         <include>spillway</include>
         <include>find-jdk.sh</include>
+        <include>engine-only-c2.json</include>
       </includes>
       <fileMode>0755</fileMode>
     </fileSet>

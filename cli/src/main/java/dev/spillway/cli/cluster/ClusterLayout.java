@@ -33,7 +33,7 @@ record ClusterLayout(
   private static final long MAX_HEAP_MEBIBYTES = 4096;
 
   /** With less, compiling starves the resident executor; see journal/node-jvm-options.md. */
-  private static final double MIN_CORES_FOR_C2 = 2;
+  private static final double MIN_CORES_FOR_FULL_C2 = 2;
 
   private static final List<Setting<?>> MANAGED_SETTINGS =
       List.of(
@@ -101,7 +101,11 @@ record ClusterLayout(
         + "m -Xmx"
         + heapMebibytes
         + "m -XX:ActiveProcessorCount="
-        + Math.max(2, Math.round(getCoresPerNode()))
-        + (getCoresPerNode() < MIN_CORES_FOR_C2 ? " -XX:TieredStopAtLevel=1" : "");
+        + Math.max(2, Math.round(getCoresPerNode()));
+  }
+
+  /** Returns the default of SPILLWAY_NODE_C2, which bin/spillway reads. */
+  String getNodeC2Scope() {
+    return getCoresPerNode() < MIN_CORES_FOR_FULL_C2 ? "engine" : "all";
   }
 }
