@@ -12,6 +12,8 @@ import java.util.StringJoiner;
 /** Formats a {@link LoadReport} as text. The last line is the summary. */
 final class ReportFormatter {
   private static final int WINDOWS_PER_LINE = 20;
+  private static final String WORKER_TASK_CPU_SERIES =
+      "spillway_router_task_cpu_seconds_total{executor=\"worker\"}";
 
   private final LoadReport report;
   private final List<String> lines = new ArrayList<>();
@@ -111,10 +113,11 @@ final class ReportFormatter {
       return;
     }
     addLine(
-        "workers:   first at %.1f s, peak %d, %.0f worker-seconds, %s",
+        "workers:   first at %.1f s, peak %d, %.0f worker-seconds for %.0f task CPU-seconds, %s",
         cluster.firstWorkerSeconds(),
         cluster.peakWorkerCount(),
         cluster.workerSeconds(),
+        cluster.counters().getOrDefault(WORKER_TASK_CPU_SERIES, 0.0),
         cluster.collapseSeconds() == null
             ? "not collapsed at the end"
             : String.format(
