@@ -55,9 +55,9 @@ the one copy and the two CRC passes were left alone. Fewer, larger requests are 
 - The first memory limit stopped reading every socket, so saturating producers could delay a Fetch.
   One small request per connection is now exempt.
 - A batch that falsely declared a million records made a cold node estimate a backlog of 38 s and
-  refuse the next batch. The poison test now retries a refusal, as clients do.
+  refuse the next batch. At first the poison test was changed to retry; see the review below.
 - The refusal test first used 1 s windows, and stopped seeing refusals when tasks became larger: light
-  input is aggregated just before its window closes, too late for the key limit. It uses 4 s windows.
+  input is aggregated just before its window closes, too late for the key limit. At first it was changed to 4 s.
 
 ## Review of the tests that changed after a failure
 

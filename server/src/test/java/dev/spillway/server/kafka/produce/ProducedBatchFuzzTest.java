@@ -2,9 +2,9 @@ package dev.spillway.server.kafka.produce;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.codec.BatchFormat;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.server.FuzzInputs;
-import dev.spillway.server.kafka.wire.BatchLayout;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -34,9 +34,9 @@ public final class ProducedBatchFuzzTest {
   public static void fuzzerTestOneInput(byte[] input) {
     ByteBuffer bytes = ByteBuffer.wrap(input.clone());
     checkBatch(bytes);
-    if (input.length >= BatchLayout.RECORDS) {
-      bytes.putInt(BatchLayout.LENGTH, input.length - BatchLayout.LEADER_EPOCH);
-      bytes.putInt(BatchLayout.CRC, BatchLayout.computeCrc(bytes, BatchLayout.ATTRIBUTES));
+    if (input.length >= BatchFormat.HEADER_BYTES) {
+      bytes.putInt(BatchFormat.LENGTH, input.length - BatchFormat.LEADER_EPOCH);
+      bytes.putInt(BatchFormat.CHECKSUM, BatchFormat.computeChecksum(bytes));
       checkBatch(bytes);
     }
   }
