@@ -26,6 +26,7 @@
         <include>README.md</include>
         <include>CHANGELOG.md</include>
         <include>docs/**</include>
+        <include>journal/**</include>
         <include>examples/**</include>
       </includes>
       <excludes>
