@@ -23,6 +23,9 @@ final class Scaler {
 
   private static final double DRAIN_SECONDS = 1;
 
+  /** The drain time of a backlog that the arrival rate does not explain, as after a failover. */
+  private static final double RECOVERY_DRAIN_SECONDS = 2;
+
   /** Below this utilization a backlog is due to the node or the hosts, and launches cannot help. */
   private static final double BUSY_UTILIZATION = 0.7;
 
@@ -92,7 +95,11 @@ final class Scaler {
       return 0;
     }
     boolean areWorkersBusy = load.workerUtilization() >= BUSY_UTILIZATION;
-    return getWorkerCount(Math.max(demandCores, peakCores), areWorkersBusy ? backlogSeconds : 0);
+    double drainableSeconds = areWorkersBusy ? backlogSeconds : 0;
+    int workerCount = getWorkerCount(Math.max(demandCores, peakCores), drainableSeconds);
+    return demandCores < load.localCores()
+        ? Math.max(workerCount, (int) (drainableSeconds / RECOVERY_DRAIN_SECONDS))
+        : workerCount;
   }
 
   /** Returns 0 unless a rise will exceed {@code localCores} before a worker could be useful. */

@@ -126,6 +126,20 @@ class ScalerTest {
   }
 
   @Test
+  void drainsALongBacklogAfterInputHasStopped() {
+    fixture.launcher.slotCount = 0;
+    fixture.runLoad(PEAK_RATE, 8_000);
+    fixture.runLoad(0, 4_000);
+    fixture.launcher.slotCount = 100;
+    int drainMillis = 0;
+    for (; fixture.router.getStatus().backlogMillis() > 0; drainMillis += 100) {
+      fixture.runLoad(0, 100);
+    }
+    assertThat(drainMillis).isBetween(1_000, 3_500);
+    fixture.assertExactCoverage();
+  }
+
+  @Test
   void doesNotLaunchForABacklogWhileItsWorkersAreMostlyWaiting() {
     fixture.enterBurst();
     int launchCount = launchMillis.size();

@@ -5,6 +5,7 @@ import dev.spillway.log.UnavailableException;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,7 +46,8 @@ public final class ApiException extends RuntimeException {
       case ApiException e -> e;
       case UnavailableException e -> forUnavailableNode(String.valueOf(e.getMessage()));
       case TimeoutException _ -> forUnavailableNode("the node timed out; retry on another node");
-      case InterruptedException _ -> forUnavailableNode("the node is shutting down");
+      case InterruptedException _, RejectedExecutionException _ ->
+          forUnavailableNode("the node is shutting down");
       case Throwable unexpected -> {
         LOGGER.error("An HTTP request failed", unexpected);
         yield new ApiException(500, "internal_error", "internal error; see the node's log");
