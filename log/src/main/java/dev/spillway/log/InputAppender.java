@@ -129,26 +129,19 @@ final class InputAppender {
     isSealScheduled.set(false);
     while (!arrivals.isEmpty()) {
       if (!isServing.getAsBoolean()) {
-        arrivals
-            .remove()
-            .result()
-            .complete(
-                AppendResult.reject(
-                    Status.UNAVAILABLE,
-                    "this node is not in contact with the sequencer"
-                        + (store.isFull() ? ", and its disk is full" : "")));
+        rejectNextArrival(
+            "this node is not in contact with the sequencer"
+                + (store.isFull() ? ", and its disk is full" : ""));
       } else if (pendingBatchCount >= MAX_PENDING_BATCHES) {
-        arrivals
-            .remove()
-            .result()
-            .complete(
-                AppendResult.reject(
-                    Status.UNAVAILABLE,
-                    MAX_PENDING_BATCHES + " batches are waiting for the sequencer"));
+        rejectNextArrival(MAX_PENDING_BATCHES + " batches are waiting for the sequencer");
       } else {
         sealChunk();
       }
     }
+  }
+
+  private void rejectNextArrival(String cause) {
+    arrivals.remove().result().complete(AppendResult.reject(Status.UNAVAILABLE, cause));
   }
 
   private void sealChunk() {
