@@ -70,6 +70,6 @@ class ExampleScriptsTest {
     assertThat(example.find()).isTrue();
     assertThat(Fixtures.PLANNER.apply(Catalog.EMPTY, example.group(1)).views())
         .extracting(ViewDefinition::name)
-        .containsExactly("revenue", "top_products");
+        .containsExactly("revenue", "top_revenue");
   }
 }
