@@ -19,6 +19,9 @@ interface ClusterView {
 
   Membership getMembership();
 
+  /** Returns the mean number of workers of the live nodes that have any, or 0. */
+  int getTypicalWorkerCount();
+
   /** Returns the cumulative count of records that have arrived here, committed or not. */
   long getQueuedRecordCount();
 

@@ -5,6 +5,7 @@ import dev.spillway.engine.plan.Catalog;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.state.Command;
 import dev.spillway.log.state.Membership;
+import dev.spillway.log.state.NodeReport;
 import java.nio.ByteBuffer;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +30,16 @@ record LogClusterView(ReplicatedLog log) implements ClusterView {
   @Override
   public Membership getMembership() {
     return log.getState().getMembership();
+  }
+
+  @Override
+  public int getTypicalWorkerCount() {
+    return (int)
+        log.getState().getNodes().getReports().stream()
+            .mapToInt(NodeReport::workerCount)
+            .filter(count -> count > 0)
+            .average()
+            .orElse(0);
   }
 
   @Override

@@ -19,6 +19,8 @@ import java.util.stream.IntStream;
 
 /** The log as the first of eight nodes sees it, with one table of one partition. */
 final class FakeCluster implements ClusterView {
+  int typicalWorkerCount;
+
   private static final byte[] CHUNK = new byte[RouterFixture.MAX_BATCH_BYTES];
 
   static final int NODE_COUNT = 8;
@@ -66,6 +68,11 @@ final class FakeCluster implements ClusterView {
   @Override
   public Membership getMembership() {
     return membership;
+  }
+
+  @Override
+  public int getTypicalWorkerCount() {
+    return typicalWorkerCount;
   }
 
   @Override

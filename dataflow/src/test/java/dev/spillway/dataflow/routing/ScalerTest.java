@@ -63,6 +63,15 @@ class ScalerTest {
   }
 
   @Test
+  void hasWorkersReadyWhenItJoinsDuringABurst() {
+    fixture.cluster.typicalWorkerCount = 10;
+    fixture.runLoad(0, 2_000);
+    assertThat(fixture.launcher.getWorkerCount()).isEqualTo(10);
+    fixture.runLoad(NORMAL_RATE, 8_000);
+    assertThat(fixture.launcher.getWorkerCount()).isZero();
+  }
+
+  @Test
   void launchesForAPeakThatStartsWithoutNormalLoad() {
     fixture.runLoad(PEAK_RATE, 5_000);
     assertThat(fixture.delaysMillis.getLast()).isLessThan(60);
