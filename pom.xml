@@ -22,6 +22,7 @@
     <module>system-test</module>
     <module>promise-check</module>
     <module>benchmarks/micro</module>
+    <module>experiments/direct-merge</module>
   </modules>
 
   <properties>
