@@ -27,10 +27,14 @@ final class EntryAppender {
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final int MAX_ENTRY_BYTES = 512 << 10;
 
+  /** The time that a new leader gives every reachable node to report its clock. */
+  private static final long CLOCK_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final LogEnvironment environment;
   private final RaftReplica replica;
   private final NodeSessions sessions;
   private final int term;
+  private final long termStartNanos;
   private final InputRound round;
   private final ArrayDeque<Proposal> queue = new ArrayDeque<>();
   private boolean hasUrgentProposal;
@@ -50,7 +54,8 @@ final class EntryAppender {
         new InputRound(
             TimeUnit.MILLISECONDS.toNanos(config.timing().entryIntervalMillis()),
             TimeUnit.MILLISECONDS.toNanos(config.timing().chunkIntervalMillis()) * 3 / 2);
-    earliestAppendNanos = environment.clock().getMonotonicNanos();
+    termStartNanos = environment.clock().getMonotonicNanos();
+    earliestAppendNanos = termStartNanos;
     lastAppendNanos = earliestAppendNanos - MAX_IDLE_NANOS;
   }
 
@@ -76,10 +81,10 @@ final class EntryAppender {
     int majority = replica.getNode().getCommittedMembers().getMajorityQuorumSize();
     OptionalLong offsetMillis =
         sessions.getClockOffsetMillis(majority, replica.getClockOffsetMillis());
-    if (offsetMillis.isEmpty()) {
+    long nowNanos = environment.clock().getMonotonicNanos();
+    if (offsetMillis.isEmpty() || needsMoreClocks(offsetMillis.getAsLong(), nowNanos)) {
       return;
     }
-    long nowNanos = environment.clock().getMonotonicNanos();
     long timeMillis = Math.floorDiv(nowNanos, 1_000_000) + offsetMillis.getAsLong();
     long waitNanos = Math.max(getWaitNanos(nowNanos, timeMillis), earliestAppendNanos - nowNanos);
     if (waitNanos <= 0) {
@@ -87,6 +92,16 @@ final class EntryAppender {
     } else if (timer == null || nowNanos + waitNanos + MIN_TIMER_NANOS < timerNanos) {
       setTimer(nowNanos, Math.max(waitNanos, MIN_TIMER_NANOS));
     }
+  }
+
+  /**
+   * The first few heartbeats of a term may come from the only wrong clocks. Time cannot go back, so
+   * one entry that is too far ahead would stop all windows until the right clocks reach it.
+   */
+  private boolean needsMoreClocks(long offsetMillis, long nowNanos) {
+    return nowNanos - termStartNanos < CLOCK_POLL_NANOS
+        && sessions.isClockDisputed(
+            offsetMillis, replica.getState().getMembership().getMembers().size());
   }
 
   private long getWaitNanos(long nowNanos, long timeMillis) {

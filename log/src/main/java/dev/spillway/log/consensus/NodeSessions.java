@@ -9,6 +9,7 @@ import java.util.TreeMap;
 /** The leader's sessions, and the cluster time that it derives from their clocks. */
 final class NodeSessions {
   private static final long CLOCK_SAMPLE_TIMEOUT_MILLIS = 60_000;
+  private static final long CLOCK_TOLERANCE_MILLIS = 1_000;
 
   private final Map<Integer, NodeSession> sessions = new TreeMap<>();
 
@@ -42,5 +43,20 @@ final class NodeSessions {
     long upper = offsets[count / 2];
     long previous = previousOffset.orElse(lower);
     return OptionalLong.of(Math.abs(upper - previous) < Math.abs(lower - previous) ? upper : lower);
+  }
+
+  /**
+   * Returns whether a known clock contradicts {@code offsetMillis}, while those that confirm it are
+   * not a majority of {@code nodeCount}. More clocks could then move the median far.
+   */
+  boolean isClockDisputed(long offsetMillis, int nodeCount) {
+    long[] distances =
+        sessions.values().stream()
+            .filter(session -> session.findHeartbeat(CLOCK_SAMPLE_TIMEOUT_MILLIS).isPresent())
+            .mapToLong(session -> Math.abs(session.getClockOffsetMillis() - offsetMillis))
+            .toArray();
+    long confirmingCount =
+        Arrays.stream(distances).filter(distance -> distance <= CLOCK_TOLERANCE_MILLIS).count();
+    return confirmingCount < distances.length && confirmingCount <= nodeCount / 2;
   }
 }

@@ -110,6 +110,24 @@ class LogRecoveryTest {
   }
 
   @Test
+  void threeWrongClocksAmongEightDoNotMoveTimeAtALeaderChange() {
+    LogCluster cluster = new LogCluster(8, 5);
+    cluster.clocks.get(1).setSkewMillis(3_600_000);
+    cluster.clocks.get(3).setSkewMillis(45_000);
+    cluster.clocks.get(4).setSkewMillis(45_000);
+    for (int round = 0; round < 20; round++) {
+      cluster.runForMillis(1_000);
+      int leaderId = cluster.getAnyLog().getLeaderId();
+      cluster.cutPower(leaderId);
+      cluster.runForMillis(3_000);
+      long arrivalMillis = cluster.appendNext().arrivalMillis();
+      assertThat(arrivalMillis).isLessThanOrEqualTo(cluster.clocks.get(0).getWallMillis());
+      cluster.start(leaderId);
+      cluster.waitUntilReady();
+    }
+  }
+
+  @Test
   void addedNodeReplacesDrainedLeader() {
     LogCluster cluster = new LogCluster(3, 6);
     int leaderId = cluster.getAnyLog().getLeaderId();
