@@ -22,9 +22,10 @@ With C1 alone, compiling took 1.5 s per node, and the main loop used no more CPU
 4.7 s against 4.4 and 4.7 s): its time is in system calls and copies, and in this short run much of its
 code was still being profiled for C2.
 
-Chosen: `cluster start` gives C1 alone to nodes with less than two cores each. Larger nodes, and
+First chosen: `cluster start` gives C1 alone to nodes with less than two cores each. Larger nodes, and
 `spillway node`, keep C2. Not measured: what C1 costs such a node after many minutes, or at rates where
-merging dominates; the third row is the fallback for that. ZGC cut the pauses at the same CPU time and
+merging dominates; the third row is the fallback for that, and
+later became the choice ([cpu-per-event.md](cpu-per-event.md)). ZGC cut the pauses at the same CPU time and
 twice the resident memory (530 against 260 MB), but showed no gain in delay here.
 
 An earlier comparison at 225,000 events/s overloaded the three cores with every collector (p99 24 to
