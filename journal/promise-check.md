@@ -1,8 +1,8 @@
 # The independent promise check
 
 The testkit and the simulator were written together with the product, and no test of real processes lost
-unsynced writes. [The check](../docs/promise-check.md) was written from the requirements and the documents by
-someone else, and ran on separate machines that can lose power.
+unsynced writes. [The check](../docs/promise-check.md) was written from the requirements and the documents,
+apart from the product, and ran on separate machines that can lose power.
 
 ## Design
 
