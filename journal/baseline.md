@@ -41,4 +41,8 @@ At a constant 800,000 events/s, one run each after 17 s of warm-up, no worker st
 | 8 on 8 cores | 175 | 4.26 |
 | 8 on 24 cores | 139 | 6.45, of which about 2.3 is JIT compilation |
 
+The highest rate that it sustained was **2 million events/s** (p99 172 ms, 2.25 CPU-seconds per million events), with three nodes on 14 cores
+and the load on 18. At 3 million/s it was exact, but p99 was 3,027 ms. The generator was then 2.9 s behind while no window took over 375 ms, and
+the host was busy, so that limit may be the machine's. Each is one 17 s run of command 7 in the page below.
+
 Later versions are compared with the baseline in [performance-one-machine.md](../docs/performance-one-machine.md).

@@ -39,7 +39,7 @@ CPU is the nodes' alone; executors add 0.8 to 1.0.
 |---|---|
 | A default chunk interval of 25 ms | 20% less node CPU, but 10 ms more on every acknowledgement. It stays a setting. With full C2 it saves only 0.13 to 0.19 |
 | Full C2 on small nodes | Best in the end: the whole system cost 2.2 after 75 s, against 2.5 with C2 for the engine. But compiling costs up to a core for the first minute, as much as the work ([node-jvm-options.md](node-jvm-options.md)) |
-| Lower C2 thresholds (600 calls, not 5,000), to finish compiling sooner | Half as much compilation again in 90 s, and the same final cost |
+| Lower C2 thresholds (600 calls, not 5,000), to finish compiling sooner | 40% more compilation in 90 s, and the same final cost |
 | Lower thresholds with C2 for the engine, to leave profiled code sooner | No clear gain |
 
 The last three rows are single runs. Not tried: another collector (G1's threads take 0.02), serving Kafka on the main loop,
