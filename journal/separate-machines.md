@@ -8,7 +8,7 @@
 | Larger tasks, and no more launches for a saturated node | Kept, because a packet costs about 100 µs on the tunnel. The gain was not isolated |
 | CUBIC instead of BBR | No gain: the same p50, and a worse p99 in one run |
 | ZGC on nodes | The run gave no report. G1 stays |
-| Excluding machines with high steal time | The largest effect: p99 from seconds to under one. It is a property of the test, not of the product |
+| Excluding machines with high steal time | p99 fell from seconds to under one, in runs that also differ in other settings. It changes the test, not the product |
 | Collecting the generator's heap before it grows | Its lag in the ramp fell from 0.5 to 1.6 s to under 0.1 s. Until then we had read that lag as the cluster's delay |
 | A rejoining node starts its peers' worker count | Made after the rejoin proved slower than the failure. Not measured here |
 

@@ -14,7 +14,7 @@ which took 588 ms in one case and 1.1 s at worst, probably from page faults on t
 pauses depend only on live data. A larger initial heap and small steps removed them.
 
 The [soak](../docs/performance.md#soak) had no false suspicion, with backoff up to eightfold, which it never used. Its longest
-pause leaves room for a shorter timeout, but it ran at 63% of the reference rate on five nodes, and we did not repeat it with one.
+pause leaves room for a shorter timeout, but it ran on only five nodes, and we did not repeat it with one.
 
 The price is that detection alone takes most of the 500 ms limit when a node pauses. Stock clients then add their own request
 timeout, which was 1 s in these runs.
