@@ -63,16 +63,19 @@ garbage too early for fewer entries than that, unless its last copy is deleted.
 | 20,000 | 3 | All false alarms |
 | About 45,000 | 8 | Stopped early: two false alarms, and six seeds for the four defects with six-digit seeds above |
 | 100,000 | 0 | New seeds, after those fixes |
-| 100,000 | 3 | New seeds on `6aa57f6`. Not fixed; see below |
+| 100,000 | 3 | New seeds on `6aa57f6`. See below |
 
 The rate of defects fell with each tenfold longer run, and the worst early one took 34,000 seeds. One clean
 run of 100,000 did not mean that none were left.
 
 In seed 1076067 a chunk is synced on nodes 1 and 2 at about 3.7 s, and its proposal is delayed. Node 2 is rolled back at 3.8 s and
 registers at 4.1 s. Its first scan misses nothing, because the chunk is not committed yet, so `ChunkRepair.isRestored` becomes true. The chunk
-then commits and is acknowledged on the strength of a sync that no longer exists, and node 1 is rolled back at 4.5 s. A candidate fix, not
-tried: the sequencer refuses a chunk whose syncs were confirmed by an incarnation that has since been replaced. A later `isRestored` alone
-would only narrow the gap, because a proposal can be delayed for any time.
+then commits and is acknowledged on the strength of a sync that no longer exists, and node 1 is rolled back at 4.5 s. A later `isRestored`
+would only narrow the gap, because a proposal can be delayed for any time. The design had called for the replicas' incarnations in
+the descriptor, and we had left them out. Now the descriptor carries one number, the newest incarnation that its sender knew, and the sequencer refuses
+the chunk if a replica has registered since, or has left. Either the commit precedes the registration, and the first scan sees the chunk, or it does not
+happen. Seed 1001115 had the same cause: both seeds fail with only that check disabled. Reading the code showed one more gap, which no seed had
+reached: a node counted a copy that it was still writing as restored.
 
 At 64 nodes the first run showed the leader sending 14,500 messages and 25 MB of entries a second. With relays,
 no node sends more than 1,900 and 3.2 MB.

@@ -43,6 +43,10 @@ final class InputAppender {
   /** Past this many unacknowledged batches, even a refusal cannot be sequenced. */
   private static final int MAX_PENDING_BATCHES = 100_000;
 
+  /** The only reason for which the sequencer refuses a chunk that this node admitted. */
+  private static final String STALE_REPLICA_REASON =
+      "a node that stored the batch restarted or left before the commit";
+
   private static final String DISKS_FULL_REASON = "the nodes' disks are full";
   private static final long DISKS_FULL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -53,7 +57,7 @@ final class InputAppender {
     final List<BatchDescriptor> batches = new ArrayList<>();
     final ProposalQueue.Slot slot;
     final long sealNanos;
-    String refusalReason = "";
+    String refusalReason = STALE_REPLICA_REASON;
     int byteCount;
     long admittedRecordCount;
     long proposedNanos;
@@ -147,8 +151,9 @@ final class InputAppender {
   private void sealChunk() {
     ProposalQueue.Slot slot = link.getQueue(ProposalKind.INPUT).reserve();
     PendingChunk chunk = new PendingChunk(slot, lastSealNanos);
-    chunk.refusalReason = findRefusalReason().orElse("");
-    boolean isRefused = !chunk.refusalReason.isEmpty();
+    Optional<String> refusalReason = findRefusalReason();
+    refusalReason.ifPresent(reason -> chunk.refusalReason = reason);
+    boolean isRefused = refusalReason.isPresent();
     stages.record(Stage.CHUNK_LINGER, lastSealNanos - arrivals.element().nanos());
     List<ByteBuffer> parts = new ArrayList<>();
     while (!arrivals.isEmpty()
@@ -220,7 +225,7 @@ final class InputAppender {
   }
 
   private void proposeRefusal(PendingChunk chunk) {
-    propose(chunk, new ChunkDescriptor(chunk.slot.id, 0, 0, List.of()));
+    propose(chunk, new ChunkDescriptor(chunk.slot.id, 0, 0, List.of(), 0));
   }
 
   private void propose(PendingChunk chunk, ChunkDescriptor descriptor) {

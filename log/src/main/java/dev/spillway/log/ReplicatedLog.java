@@ -87,7 +87,8 @@ public final class ReplicatedLog {
             config, environment, peers, this::getState, consensus::getStatus, store::isFull);
     appender =
         new InputAppender(config, environment, link, store, replicator, stages, this::isServing);
-    results = new ResultCommitter(environment.clock(), link, store, replicator, stages);
+    results =
+        new ResultCommitter(environment.clock(), link, store, replicator, stages, this::getState);
     follower = new FeedFollower(nodeId, environment, peers, consensus, link, appender, replicator);
   }
 

@@ -90,7 +90,7 @@ public class SequencerBenchmark {
           Proposal.create(
               chunkId,
               new Command.CommitInput(
-                  new ChunkDescriptor(chunkId, 1, 0, List.of(0, 1, 2)), batches)));
+                  new ChunkDescriptor(chunkId, 1, 0, List.of(0, 1, 2), NODE_COUNT), batches)));
     }
     apply(proposals);
     if (state.getEventCount() != batchCount * RECORDS_PER_BATCH) {

@@ -43,6 +43,7 @@ public final class ChunkReplicator {
     final Consumer<ChunkDescriptor> onDurable;
     final List<Integer> waiting = new ArrayList<>();
     final List<Integer> stored = new ArrayList<>();
+    int lastIncarnation;
     long startMillis;
     long retryMillis;
     long retryAtMillis;
@@ -83,6 +84,7 @@ public final class ChunkReplicator {
   /** Keeps trying until {@code chunk} is durable, or until {@link #cancelAll}. */
   public void replicate(DiskRecord chunk, Consumer<ChunkDescriptor> onDurable) {
     Transfer transfer = new Transfer(chunk, onDurable);
+    transfer.lastIncarnation = state.get().getNodes().getLastIncarnation();
     transfer.startMillis = clock.getMonotonicMillis();
     transfer.retryMillis =
         Math.clamp(
@@ -124,7 +126,11 @@ public final class ChunkReplicator {
       DiskRecord chunk = transfer.chunk;
       transfer.onDurable.accept(
           new ChunkDescriptor(
-              chunkId, chunk.getContent().remaining(), chunk.getChecksum(), replicas));
+              chunkId,
+              chunk.getContent().remaining(),
+              chunk.getChecksum(),
+              replicas,
+              transfer.lastIncarnation));
     }
   }
 

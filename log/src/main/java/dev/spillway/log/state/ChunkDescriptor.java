@@ -9,18 +9,37 @@ import java.util.List;
  *
  * @param checksum the CRC-32C of the content
  * @param replicas the ids of the nodes that must hold it. One that lacks it fetches it
+ * @param lastIncarnation the newest incarnation that the sender knew when it began to replicate
  */
-public record ChunkDescriptor(long chunkId, int length, int checksum, List<Integer> replicas) {
+public record ChunkDescriptor(
+    long chunkId, int length, int checksum, List<Integer> replicas, int lastIncarnation) {
+  /**
+   * Returns whether a replica has registered again or left since the replication began. Its sync
+   * may then be lost, and its repair has not seen this chunk, so the chunk must not commit.
+   */
+  public boolean hasStaleReplica(Membership membership) {
+    for (int nodeId : replicas) {
+      Member member = membership.findByNodeId(nodeId).orElse(null);
+      if (member == null || member.incarnation() > lastIncarnation) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   static ChunkDescriptor readFrom(WireReader reader) {
     return new ChunkDescriptor(
         reader.readVarLong(),
         reader.readVarInt(),
         reader.readInt(),
-        reader.readList(WireReader::readVarInt));
+        reader.readList(WireReader::readVarInt),
+        reader.readVarInt());
   }
 
   void writeTo(WireWriter writer) {
     writer.writeVarLong(chunkId).writeVarInt(length).writeInt(checksum);
-    writer.writeList(replicas, (nodeId, target) -> target.writeVarInt(nodeId));
+    writer
+        .writeList(replicas, (nodeId, target) -> target.writeVarInt(nodeId))
+        .writeVarInt(lastIncarnation);
   }
 }

@@ -63,7 +63,7 @@ public final class ChunkTable {
             .map(Member::nodeId)
             .toList();
     add(
-        new ChunkDescriptor(chunkId, old.length(), old.checksum(), replicas),
+        new ChunkDescriptor(chunkId, old.length(), old.checksum(), replicas, old.lastIncarnation()),
         entry.referenceCount());
     return true;
   }

@@ -24,6 +24,11 @@ public final class NodeTable {
     return Optional.ofNullable(liveIncarnations.get(incarnation));
   }
 
+  /** Returns the number of the latest registration. */
+  public int getLastIncarnation() {
+    return lastIncarnation;
+  }
+
   /** Returns the latest report of each live node. */
   public List<NodeReport> getReports() {
     return liveIncarnations.values().stream().map(Incarnation::getReport).toList();

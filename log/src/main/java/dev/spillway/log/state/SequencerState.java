@@ -155,7 +155,9 @@ public final class SequencerState {
       case Command.Drain(int nodeId) -> nodes.drain(nodeId);
       case Command.Remove(int nodeId) -> removeNode(nodeId);
       case Command.CommitInput command -> commitInput(command, listener);
-      case Command.CommitResult command -> windows.addResult(command, timeMillis);
+      case Command.CommitResult command ->
+          command.chunk().filter(chunk -> chunk.hasStaleReplica(getMembership())).isEmpty()
+              && windows.addResult(command, timeMillis);
       case Command.AddReplica(long chunkId, int nodeId) ->
           chunks.addReplica(chunkId, nodeId, getMembership());
       case Command.UpdateCatalog command -> updateCatalog(command);
@@ -208,9 +210,11 @@ public final class SequencerState {
     long chunkId = command.chunk().chunkId();
     List<AppendResult> verdicts = new ArrayList<>(command.batches().size());
     Map<Integer, List<InputBatch>> batchesByTable = new TreeMap<>();
+    boolean isStale = command.chunk().hasStaleReplica(getMembership());
     int byteOffset = 0;
     for (BatchDescriptor batch : command.batches()) {
-      AppendResult verdict = sequence(batch, ProposalId.getIncarnation(chunkId));
+      AppendResult verdict =
+          sequence(isStale ? batch.toRefused() : batch, ProposalId.getIncarnation(chunkId));
       verdicts.add(verdict);
       if (verdict.status() == Status.COMMITTED) {
         batchesByTable

@@ -59,9 +59,9 @@ public final class ChunkStore {
     return isFull;
   }
 
-  /** Returns whether the chunk is durable here, or on its way to the disk. */
+  /** Returns whether the chunk is durable here. */
   public boolean contains(long chunkId) {
-    return getLog(chunkId).contains(chunkId) || getLog(chunkId).isWriting(chunkId);
+    return getLog(chunkId).contains(chunkId);
   }
 
   /** Calls {@code onDurable} once the chunk is synced, or never if the write fails. */

@@ -95,10 +95,6 @@ final class SegmentLog {
     return index.containsKey(chunkId);
   }
 
-  boolean isWriting(long chunkId) {
-    return writes.containsKey(chunkId);
-  }
-
   /** Returns the size of the empty segments, which is free for this log. */
   long getSpareBytes() {
     return spareSegments.stream().mapToLong(segment -> segment.fileBytes).sum();

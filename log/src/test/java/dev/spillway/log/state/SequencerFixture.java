@@ -87,16 +87,21 @@ final class SequencerFixture {
             Proposal.create(
                 id,
                 new Command.CommitInput(
-                    new ChunkDescriptor(id, 100, 0, List.of(0)), List.of(batch)))));
+                    new ChunkDescriptor(id, 100, 0, List.of(0), incarnation), List.of(batch)))));
     return verdicts.getLast();
   }
 
   /** Returns the id of the result's chunk. */
   long commitResult(int outputId, long windowStart, int rowCount, long recordCount) {
+    return commitResult(outputId, windowStart, rowCount, recordCount, 0);
+  }
+
+  long commitResult(int outputId, long windowStart, int rowCount, long recordCount, int replicaId) {
     long id = allocateId(ProposalKind.RESULT);
     ResultHeader header = new ResultHeader(outputId, windowStart, 0, rowCount, recordCount, 0);
     Optional<ChunkDescriptor> chunk =
-        Optional.of(new ChunkDescriptor(id, 10, 0, List.of(0))).filter(_ -> rowCount > 0);
+        Optional.of(new ChunkDescriptor(id, 10, 0, List.of(replicaId), incarnation))
+            .filter(_ -> rowCount > 0);
     apply(List.of(Proposal.create(id, new Command.CommitResult(header, chunk))));
     return id;
   }

@@ -48,6 +48,18 @@ class WindowTableTest {
   }
 
   @Test
+  void rejectsResultWhoseReplicaIsNoMember() {
+    sequencer.append(ANONYMOUS, 5, 0);
+    sequencer.advanceTo(START + 1_000);
+    long chunkId = sequencer.commitResult(VIEW_ID, START, 1, 5, 9);
+
+    assertThat(sequencer.state.isGarbage(chunkId)).isTrue();
+    assertThat(sequencer.getPublished(VIEW_ID)).isEmpty();
+    sequencer.commitResult(VIEW_ID, START, 1, 5);
+    assertThat(sequencer.getPublished(VIEW_ID)).hasSize(1);
+  }
+
+  @Test
   void publishesFirstResultOfEachWindowInOrder() {
     sequencer.append(ANONYMOUS, 5, 0);
     sequencer.timeMillis = START + 1_000;
@@ -89,7 +101,7 @@ class WindowTableTest {
             Proposal.create(
                 chunkId,
                 new Command.CommitInput(
-                    new ChunkDescriptor(chunkId, 1, 0, List.of(0)), List.of(batch)))));
+                    new ChunkDescriptor(chunkId, 1, 0, List.of(0), 1), List.of(batch)))));
     assertThat(sequencer.state.isGarbage(chunkId)).isTrue();
     assertThat(sequencer.state.getEventCount()).isZero();
   }
