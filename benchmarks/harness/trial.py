@@ -132,5 +132,5 @@ def _compute_cpu_cost(report, samples):
     end = max(window["end_seconds"] + window["delay_millis"] / 1000 for window in report["windows"])
     first = min(samples, key=lambda sample: abs(sample[0] - start))[1]
     last = min(samples, key=lambda sample: abs(sample[0] - end))[1]
-    millions = report["phases"]["ALL"]["event_count"] / 1e6
+    millions = (report["phases"]["ALL"]["event_count"] - report.get("unsent_count", 0)) / 1e6
     return {role: (last[role] - first[role]) / millions for role in last}

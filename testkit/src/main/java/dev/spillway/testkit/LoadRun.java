@@ -14,11 +14,14 @@ import dev.spillway.testkit.generator.SendSummary;
 import dev.spillway.testkit.generator.Shard;
 import dev.spillway.testkit.generator.ShardAssignment;
 import dev.spillway.testkit.generator.TrailerProducer;
+import dev.spillway.testkit.generator.UnsentRange;
+import dev.spillway.testkit.report.BurstAnalysis;
 import dev.spillway.testkit.report.ClusterMonitor;
 import dev.spillway.testkit.report.Figures;
 import dev.spillway.testkit.report.Hardware;
 import dev.spillway.testkit.report.LoadReport;
 import dev.spillway.testkit.workload.LoadSpec;
+import dev.spillway.testkit.workload.Schedule;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
@@ -30,6 +33,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -137,7 +141,7 @@ public final class LoadRun implements Closeable {
     RunClock runClock = new RunClock(nowNanos + delayMicros * 1000, nowMicros + delayMicros);
     clock = runClock;
     subscribers.forEach(subscriber -> subscriber.start(runClock));
-    monitor.start(runClock, (long) (spec.rates().warmUpSeconds() * 1e6));
+    monitor.start(runClock, spec.rates());
     for (Shard shard : shards) {
       shard.start(runClock);
     }
@@ -201,6 +205,11 @@ public final class LoadRun implements Closeable {
   private LoadReport createReport(
       SendSummary sent, Evaluation evaluation, Map<String, Double> counters) throws IOException {
     var delaysBySecond = evaluation.computeDelays();
+    Map<Integer, Long> unsentBySecond = new TreeMap<>();
+    Schedule schedule = new Schedule(spec.rates());
+    for (UnsentRange range : sent.unsentRanges()) {
+      range.recordLowerBounds(schedule, spec.producers().count(), delaysBySecond, unsentBySecond);
+    }
     List<LoadReport.WindowFigures> windows = evaluation.getWindowFigures();
     Map<Violations.Kind, Long> violationCounts = violations.getCounts();
     boolean isExact = violationCounts.isEmpty();
@@ -216,12 +225,15 @@ public final class LoadRun implements Closeable {
             windows.stream().mapToLong(LoadReport.WindowFigures::rowCount).sum(),
             violationCounts,
             violations.getExamples()),
+        unsentBySecond.values().stream().mapToLong(count -> count).sum(),
         sent.retryCount(),
         sent.maxLagMicros() / 1e3,
         evaluation.getClockOffsets(),
         isExact ? Figures.computePhases(spec.rates(), delaysBySecond, windows) : Map.of(),
         Figures.computeCluster(spec.rates(), monitor.getSamples(), counters),
-        Figures.computeSeconds(delaysBySecond, monitor.getSamples()),
+        BurstAnalysis.computeFigures(spec.rates(), windows, monitor.getIntervals()),
+        BurstAnalysis.listLateWindows(spec.rates(), windows, monitor.getIntervals()),
+        Figures.computeSeconds(delaysBySecond, unsentBySecond, monitor.getSamples()),
         windows);
   }
 

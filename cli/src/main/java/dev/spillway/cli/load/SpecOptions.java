@@ -122,6 +122,13 @@ final class SpecOptions {
       description = "How long a producer fills a batch (default: ${DEFAULT-VALUE}).")
   private int lingerMillis = 20;
 
+  @Option(
+      names = "--stop-at-end",
+      description =
+          "For overload runs: events that no producer has taken 1 s after the end of the schedule"
+              + " are not sent, and count with a lower bound of their delay.")
+  private boolean stopsAtEnd;
+
   LoadSpec toSpec() {
     if (eventBytes < PLAIN_EVENT_BYTES) {
       throw new IllegalArgumentException(
@@ -140,6 +147,7 @@ final class SpecOptions {
             tailSeconds,
             burstCount),
         new EventSettings(keys, productCount, eventBytes - PLAIN_EVENT_BYTES, badRecordInterval),
-        new ProducerSettings(producerCount, protocol, compression, partitioning, lingerMillis));
+        new ProducerSettings(
+            producerCount, protocol, compression, partitioning, lingerMillis, stopsAtEnd));
   }
 }

@@ -28,6 +28,12 @@ public record DelayHistograms(Histogram delay, Histogram raw, Histogram ack) {
     ack.recordValue(Math.max(0, ackMicros - scheduledMicros));
   }
 
+  void recordLowerBound(long micros, long eventCount) {
+    delay.recordValueWithCount(micros, eventCount);
+    raw.recordValueWithCount(micros, eventCount);
+    ack.recordValueWithCount(micros, eventCount);
+  }
+
   public DelayHistograms addAll(DelayHistograms other) {
     delay.add(other.delay);
     raw.add(other.raw);

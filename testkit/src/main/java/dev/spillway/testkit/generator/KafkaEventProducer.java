@@ -55,7 +55,8 @@ final class KafkaEventProducer implements EventProducer {
     config.put("compression.gzip.level", 1);
     config.put("linger.ms", settings.lingerMillis());
     config.put("batch.size", 128 << 10);
-    config.put("buffer.memory", 64L << 20);
+    // The buffer's content is still sent after the stop, so its size bounds the remaining time.
+    config.put("buffer.memory", settings.stopsAtEnd() ? 8L << 20 : 64L << 20);
     config.put("delivery.timeout.ms", Integer.MAX_VALUE);
     config.put("max.block.ms", Long.MAX_VALUE);
     config.put("partitioner.availability.timeout.ms", target.requestTimeoutMillis() / 4L);

@@ -82,6 +82,7 @@ public final class LocalShard implements Shard {
         producers.getRetryCount(),
         failures,
         producers.getMaxLagMicros(),
+        producers.getUnsentRanges(),
         events.summarizeWindows(requireNonNull(clock)));
   }
 

@@ -3,6 +3,8 @@ package dev.spillway.testkit.generator;
 import dev.spillway.testkit.context.RunClock;
 import dev.spillway.testkit.workload.EventGenerator;
 import dev.spillway.testkit.workload.Schedule;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -12,7 +14,11 @@ import java.util.Map;
 final class Pacer implements Runnable {
   private static final long TICK_MICROS = 1000;
 
+  /** A pacer that is on time finishes just after the end of the schedule. */
+  private static final long STOP_DELAY_MICROS = 1_000_000;
+
   private final Schedule schedule;
+  private final long deadlineMicros;
   private final RunClock clock;
   private final long warmUpMicros;
   private final int stride;
@@ -21,10 +27,16 @@ final class Pacer implements Runnable {
   private volatile long sentCount;
   private volatile long maxLagMicros;
   private volatile boolean isStopped;
+  private volatile List<UnsentRange> unsentRanges = List.of();
 
   Pacer(EventGenerator generator, RunClock clock, Map<Integer, EventProducer> byIndex) {
     schedule = generator.getSchedule();
     warmUpMicros = (long) (generator.getSpec().rates().warmUpSeconds() * 1e6);
+    deadlineMicros =
+        generator.getSpec().producers().stopsAtEnd()
+            ? (long) (generator.getSpec().rates().computeDurationSeconds() * 1e6)
+                + STOP_DELAY_MICROS
+            : Long.MAX_VALUE;
     this.clock = clock;
     stride = generator.getSpec().producers().count();
     producers = byIndex.values().toArray(EventProducer[]::new);
@@ -42,6 +54,13 @@ final class Pacer implements Runnable {
         long nowMicros = clock.getMicros();
         if (tickMicros >= warmUpMicros) {
           maxLagMicros = Math.max(maxLagMicros, nowMicros - tickMicros);
+        }
+        if (nowMicros > deadlineMicros) {
+          unsentRanges =
+              Arrays.stream(nextIndexes)
+                  .mapToObj(index -> new UnsentRange(index, nowMicros))
+                  .toList();
+          return;
         }
         // A pacer that is behind catches up in steps, so that its producers advance together.
         tickMicros = Math.min(nowMicros, tickMicros + 20 * TICK_MICROS);
@@ -61,6 +80,10 @@ final class Pacer implements Runnable {
 
   void stop() {
     isStopped = true;
+  }
+
+  List<UnsentRange> getUnsentRanges() {
+    return unsentRanges;
   }
 
   long getSentCount() {

@@ -44,6 +44,9 @@ final class ProducerGroup implements AutoCloseable {
     if (settings.protocol() == ProducerSettings.Protocol.HTTP && target.httpAddresses().isEmpty()) {
       throw new IllegalArgumentException("the HTTP protocol needs at least one HTTP address");
     }
+    if (settings.protocol() == ProducerSettings.Protocol.HTTP && settings.stopsAtEnd()) {
+      throw new IllegalArgumentException("--stop-at-end needs the Kafka protocol");
+    }
     for (int index = shardIndex; index < settings.count(); index += shardCount) {
       ackLogs.put(index, new AckLog(settings.count()));
     }
@@ -132,6 +135,10 @@ final class ProducerGroup implements AutoCloseable {
 
   Stream<AckLog.Range> getAcknowledgedRanges() {
     return ackLogs.values().stream().flatMap(log -> log.getRanges().stream());
+  }
+
+  List<UnsentRange> getUnsentRanges() {
+    return pacers.stream().flatMap(pacer -> pacer.getUnsentRanges().stream()).toList();
   }
 
   long getRetryCount() {

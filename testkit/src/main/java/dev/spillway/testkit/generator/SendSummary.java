@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The outcome of sending, for one shard or for all.
@@ -16,6 +17,7 @@ public record SendSummary(
     long retryCount,
     List<String> failures,
     long maxLagMicros,
+    List<UnsentRange> unsentRanges,
     SortedMap<Long, WindowAcks> windows) {
 
   /**
@@ -40,6 +42,7 @@ public record SendSummary(
         retryCount + other.retryCount,
         allFailures,
         Math.max(maxLagMicros, other.maxLagMicros),
+        Stream.concat(unsentRanges.stream(), other.unsentRanges.stream()).toList(),
         allWindows);
   }
 }

@@ -2,6 +2,7 @@ package dev.spillway.testkit.report;
 
 import dev.spillway.testkit.generator.SendSummary.WindowAcks;
 import java.util.Collection;
+import java.util.List;
 import java.util.function.ToLongFunction;
 
 /**
@@ -14,10 +15,19 @@ import java.util.function.ToLongFunction;
  *     after a clock step
  */
 public record ClockOffsets(long minMicros, long maxMicros, long inconsistentWindowCount) {
+  /** Wider bounds come from a backlog of retried events, and say little about the clocks. */
+  private static final long MAX_BOUND_WIDTH_MICROS = 200_000;
+
   public static ClockOffsets estimate(Collection<WindowAcks> windows) {
+    List<WindowAcks> precise =
+        windows.stream()
+            .filter(
+                acks -> acks.maxOffsetMicros() - acks.minOffsetMicros() <= MAX_BOUND_WIDTH_MICROS)
+            .toList();
+    Collection<WindowAcks> sample = precise.isEmpty() ? windows : precise;
     return new ClockOffsets(
-        computeMedian(windows, WindowAcks::minOffsetMicros),
-        computeMedian(windows, WindowAcks::maxOffsetMicros),
+        computeMedian(sample, WindowAcks::minOffsetMicros),
+        computeMedian(sample, WindowAcks::maxOffsetMicros),
         windows.stream().filter(acks -> acks.minOffsetMicros() > acks.maxOffsetMicros()).count());
   }
 

@@ -1,20 +1,27 @@
 package dev.spillway.testkit.report;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.spillway.testkit.context.RunClock;
 import dev.spillway.testkit.context.Target;
+import dev.spillway.testkit.workload.RateProfile;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Samples {@code /v1/status} of any node and {@code /metrics} of every node during a run. A node
@@ -23,13 +30,20 @@ import java.util.concurrent.TimeUnit;
 public final class ClusterMonitor implements AutoCloseable {
   private static final long STATUS_INTERVAL_MILLIS = 200;
 
-  /** Bounds what is lost of the counters of a node that is killed. */
-  private static final long METRICS_INTERVAL_MILLIS = 5000;
+  /** Bounds what is lost of a killed node's counters. In a burst, the interval is 1 s. */
+  private static final long NORMAL_SCRAPE_INTERVAL_SECONDS = 5;
+
+  /** Where in a window the metrics are scraped: away from the work on the previous window. */
+  private static final long SCRAPE_PHASE_MICROS = 800_000;
 
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /** The cluster-wide state at a time on the run's clock. */
   public record StatusSample(long micros, int workerCount, boolean isReshaped) {}
+
+  /** The increases of some series between two scrapes, summed over the nodes. */
+  public record ScrapeInterval(
+      double startSeconds, double endSeconds, int nodeCount, Map<String, Double> increases) {}
 
   private final Target target;
   private final HttpClient client =
@@ -38,34 +52,70 @@ public final class ClusterMonitor implements AutoCloseable {
       Executors.newScheduledThreadPool(2, Thread.ofPlatform().daemon().name("monitor").factory());
   private final List<StatusSample> samples = new ArrayList<>();
   private final CounterTotals counters = new CounterTotals();
+  private final List<ScrapeInterval> intervals = new ArrayList<>();
+  private @Nullable RunClock clock;
   private int statusNodeIndex;
 
   public ClusterMonitor(Target target) {
     this.target = target;
   }
 
-  private void scrapeMetrics() {
+  private void scrapeMetrics(RunClock runClock) {
     synchronized (counters) {
-      for (int index = 0; index < target.httpAddresses().size(); index++) {
-        Optional<String> text = fetchBody(index, "/metrics");
+      double seconds = runClock.getMicros() / 1e6;
+      List<CompletableFuture<Optional<String>>> responses =
+          IntStream.range(0, target.httpAddresses().size())
+              .mapToObj(
+                  index ->
+                      CompletableFuture.supplyAsync(
+                          () -> fetchBody(index, "/metrics"), Thread::startVirtualThread))
+              .toList();
+      Map<String, Double> previous = counters.getIncreases();
+      for (int index = 0; index < responses.size(); index++) {
+        Optional<String> text = responses.get(index).join();
         if (text.isPresent()) {
           counters.addScrape(index, text.get());
         }
       }
+      Map<String, Double> increases = counters.getIncreases();
+      increases.keySet().removeIf(series -> !BurstAnalysis.isNeeded(series));
+      increases.replaceAll((series, value) -> value - previous.getOrDefault(series, 0.0));
+      double startSeconds = intervals.isEmpty() ? seconds : intervals.getLast().endSeconds();
+      intervals.add(new ScrapeInterval(startSeconds, seconds, responses.size(), increases));
     }
   }
 
-  /** Samples the status from now on, and counts the metrics from {@code countFromMicros}. */
+  private void scrapeIfDue(RunClock runClock, RateProfile rates) {
+    double seconds = runClock.getMicros() / 1e6;
+    if ((long) seconds % NORMAL_SCRAPE_INTERVAL_SECONDS == 0
+        || Figures.overlapsBurst(rates, seconds, Double.POSITIVE_INFINITY)) {
+      scrapeMetrics(runClock);
+    }
+  }
+
+  /** Samples the status from now on, and counts the metrics from the end of the warm-up. */
   @SuppressWarnings("FutureReturnValueIgnored") // The tasks handle their failures.
-  public void start(RunClock clock, long countFromMicros) {
-    if (!target.httpAddresses().isEmpty()) {
-      executor.scheduleWithFixedDelay(
-          () -> sampleStatus(clock), 0, STATUS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-      executor.scheduleWithFixedDelay(
-          this::scrapeMetrics,
-          (countFromMicros - clock.getMicros()) / 1000,
-          METRICS_INTERVAL_MILLIS,
-          TimeUnit.MILLISECONDS);
+  public void start(RunClock runClock, RateProfile rates) {
+    clock = runClock;
+    if (target.httpAddresses().isEmpty()) {
+      return;
+    }
+    executor.scheduleWithFixedDelay(
+        () -> sampleStatus(runClock), 0, STATUS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    long warmUpMicros = (long) (rates.warmUpSeconds() * 1e6);
+    long delayMicros = warmUpMicros - runClock.getMicros();
+    executor.schedule(() -> scrapeMetrics(runClock), delayMicros, TimeUnit.MICROSECONDS);
+    long phaseMicros = SCRAPE_PHASE_MICROS - runClock.startEpochMicros() - warmUpMicros;
+    executor.scheduleAtFixedRate(
+        () -> scrapeIfDue(runClock, rates),
+        delayMicros + Math.floorMod(phaseMicros, 1_000_000),
+        1_000_000,
+        TimeUnit.MICROSECONDS);
+  }
+
+  public List<ScrapeInterval> getIntervals() {
+    synchronized (counters) {
+      return List.copyOf(intervals);
     }
   }
 
@@ -81,7 +131,7 @@ public final class ClusterMonitor implements AutoCloseable {
 
   /** Returns the increase of each counter series until now, summed over the nodes. */
   public SortedMap<String, Double> readCounterIncreases() {
-    scrapeMetrics();
+    scrapeMetrics(requireNonNull(clock));
     synchronized (counters) {
       return counters.getIncreases();
     }

@@ -78,7 +78,7 @@ public final class Figures {
         };
   }
 
-  private static boolean overlapsBurst(RateProfile rates, double start, double maxBurstSeconds) {
+  static boolean overlapsBurst(RateProfile rates, double start, double maxBurstSeconds) {
     return IntStream.range(0, rates.burstCount())
         .anyMatch(
             index -> {
@@ -90,13 +90,16 @@ public final class Figures {
   }
 
   public static List<SecondFigures> computeSeconds(
-      SortedMap<Integer, DelayHistograms> bySecond, List<StatusSample> samples) {
+      SortedMap<Integer, DelayHistograms> bySecond,
+      Map<Integer, Long> unsentBySecond,
+      List<StatusSample> samples) {
     return bySecond.entrySet().stream()
         .map(
             entry ->
                 new SecondFigures(
                     entry.getKey(),
                     entry.getValue().delay().getTotalCount(),
+                    unsentBySecond.getOrDefault(entry.getKey(), 0L),
                     samples.stream()
                         .filter(sample -> sample.micros() / 1_000_000 == entry.getKey())
                         .map(StatusSample::workerCount)
@@ -154,7 +157,7 @@ public final class Figures {
     return bounds;
   }
 
-  private static double sumCounters(Map<String, Double> counters, Predicate<String> isIncluded) {
+  static double sumCounters(Map<String, Double> counters, Predicate<String> isIncluded) {
     return counters.entrySet().stream()
         .filter(entry -> isIncluded.test(entry.getKey()))
         .mapToDouble(Map.Entry::getValue)

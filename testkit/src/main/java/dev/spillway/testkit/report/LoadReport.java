@@ -14,10 +14,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The outcome of a run. Times in seconds count from its start, and delays are in milliseconds.
  *
+ * @param unsentCount the events that were never sent. Every percentile counts them with a lower
+ *     bound of their delay
  * @param retryCount the events that a producer sent again, counted once per attempt
  * @param generatorLagMillis the longest time by which the generator fell behind its schedule
  * @param phases the delay figures; empty if the run is not exact
  * @param cluster null if no HTTP address answered
+ * @param burst null if no burst holds its rate for at least 2 s
  */
 public record LoadReport(
     int formatVersion,
@@ -26,11 +29,14 @@ public record LoadReport(
     String startTime,
     LoadSpec spec,
     Check check,
+    long unsentCount,
     long retryCount,
     double generatorLagMillis,
     ClockOffsets clockOffsets,
     Map<Phase, PhaseFigures> phases,
     @Nullable ClusterFigures cluster,
+    @Nullable BurstFigures burst,
+    List<LateWindow> lateWindows,
     List<SecondFigures> seconds,
     List<WindowFigures> windows) {
 
@@ -91,10 +97,34 @@ public record LoadReport(
       Map<String, Double> stageP99Millis,
       Map<String, Double> counters) {}
 
+  /**
+   * The time at the full burst rate. Rates are in events per second.
+   *
+   * @param acceptedRate counts the events by their arrival time
+   * @param deliveredRate counts the events by the time of their window's last row
+   * @param stageMeanMillis the mean of each stage; {@code publication} is from a window's end to
+   *     the commit of its last result
+   * @param contributionsPerOwner the accepted contributions per node and window
+   */
+  public record BurstFigures(
+      double acceptedRate,
+      double deliveredRate,
+      Map<String, Double> stageMeanMillis,
+      double contributionsPerOwner) {}
+
+  /**
+   * A window whose last row was late.
+   *
+   * @param longestStage the stage that most owners named for the results that they committed late
+   *     in the same scrape interval; null if none did
+   */
+  public record LateWindow(double endSeconds, double delayMillis, @Nullable String longestStage) {}
+
   /** The events that were scheduled in one second, and the most workers during it. */
   public record SecondFigures(
       int second,
       long eventCount,
+      long unsentCount,
       @Nullable Integer workerCount,
       Percentiles delay,
       Percentiles ackLatency) {}

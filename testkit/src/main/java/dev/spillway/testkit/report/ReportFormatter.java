@@ -1,19 +1,25 @@
 package dev.spillway.testkit.report;
 
+import dev.spillway.testkit.report.LoadReport.BurstFigures;
 import dev.spillway.testkit.report.LoadReport.ClusterFigures;
+import dev.spillway.testkit.report.LoadReport.LateWindow;
 import dev.spillway.testkit.report.LoadReport.Phase;
 import dev.spillway.testkit.report.LoadReport.PhaseFigures;
 import dev.spillway.testkit.report.LoadReport.WindowFigures;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.StringJoiner;
 
 /** Formats a {@link LoadReport} as text. The last line is the summary. */
 final class ReportFormatter {
   private static final int WINDOWS_PER_LINE = 20;
-  private static final String WORKER_TASK_CPU_SERIES =
-      "spillway_router_task_cpu_seconds_total{executor=\"worker\"}";
+  private static final int MAX_LATE_WINDOW_LINES = 10;
+  private static final String TASK_CPU_SERIES = "spillway_router_task_cpu_seconds_total";
+  private static final String WORKER_TASK_CPU_SERIES = TASK_CPU_SERIES + "{executor=\"worker\"}";
 
   private final LoadReport report;
   private final List<String> lines = new ArrayList<>();
@@ -26,7 +32,9 @@ final class ReportFormatter {
     ReportFormatter formatter = new ReportFormatter(report);
     formatter.addSetUp();
     formatter.addWindows();
+    formatter.addLateWindows();
     formatter.addPhases();
+    formatter.addBurst();
     formatter.addCosts();
     formatter.lines.addAll(report.check().violationExamples());
     formatter.addSummary();
@@ -58,6 +66,56 @@ final class ReportFormatter {
               window -> delays.append(String.format(Locale.ROOT, " %4.0f", window.delayMillis())));
       addLine("%6.1f s:%s", windows.get(first).endSeconds(), delays);
     }
+  }
+
+  private void addLateWindows() {
+    List<LateWindow> windows = report.lateWindows();
+    if (windows.isEmpty()) {
+      return;
+    }
+    addLine(
+        "%n%d windows were later than %d ms; end, delay and longest stage of the worst:",
+        windows.size(), BurstAnalysis.LATE_MILLIS);
+    windows.stream()
+        .sorted(Comparator.comparingDouble(LateWindow::delayMillis).reversed())
+        .limit(MAX_LATE_WINDOW_LINES)
+        .sorted(Comparator.comparingDouble(LateWindow::endSeconds))
+        .forEach(
+            window ->
+                addLine(
+                    "%6.1f s: %6.0f ms %s",
+                    window.endSeconds(),
+                    window.delayMillis(),
+                    Objects.requireNonNullElse(window.longestStage(), "(no late commit)")));
+  }
+
+  private void addBurst() {
+    if (report.unsentCount() > 0) {
+      addLine(
+          "%,d events were never sent. They count with their wait until the stop, so the delays"
+              + " above are lower bounds.",
+          report.unsentCount());
+    }
+    BurstFigures burst = report.burst();
+    if (burst == null || !report.check().exact()) {
+      return;
+    }
+    addLine(
+        "%npeak:      %,.0f events/s offered, %,.0f accepted, %,.0f delivered",
+        report.spec().rates().burstRate(), burst.acceptedRate(), burst.deliveredRate());
+    if (!burst.stageMeanMillis().isEmpty()) {
+      addLine("           mean stages (ms) %s", formatStages(burst.stageMeanMillis()));
+      addLine(
+          "           close to commit %.0f ms, %.1f contributions per owner and window",
+          burst.stageMeanMillis().getOrDefault("publication", Double.NaN),
+          burst.contributionsPerOwner());
+    }
+  }
+
+  private static String formatStages(Map<String, Double> millisByStage) {
+    StringJoiner stages = new StringJoiner(", ");
+    millisByStage.forEach((stage, millis) -> stages.add(stage + " " + Math.round(millis)));
+    return stages.toString();
   }
 
   private void addPhases() {
@@ -103,11 +161,7 @@ final class ReportFormatter {
     addLine(
         "nodes:     %.1f CPU-seconds, %.0f refusals",
         cluster.nodeCpuSeconds(), cluster.refusalCount());
-    StringJoiner stages = new StringJoiner(", ");
-    cluster
-        .stageP99Millis()
-        .forEach((stage, millis) -> stages.add(stage + " " + Math.round(millis)));
-    addLine("stages:    p99 at most (ms) %s", stages);
+    addLine("stages:    p99 at most (ms) %s", formatStages(cluster.stageP99Millis()));
     if (cluster.firstWorkerSeconds() == null) {
       addLine("workers:   none");
       return;
@@ -122,6 +176,14 @@ final class ReportFormatter {
             ? "not collapsed at the end"
             : String.format(
                 Locale.ROOT, "collapsed %.1f s after the burst", cluster.collapseSeconds()));
+    Map<String, Double> counters = cluster.counters();
+    addLine(
+        "hedges:    %.0f, of which %.0f won; %.1f%% of the task CPU was wasted",
+        counters.getOrDefault("spillway_router_hedges_total", 0.0),
+        counters.getOrDefault("spillway_router_won_hedges_total", 0.0),
+        100
+            * counters.getOrDefault("spillway_router_wasted_cpu_seconds_total", 0.0)
+            / Figures.sumCounters(counters, series -> series.startsWith(TASK_CPU_SERIES)));
   }
 
   private void addSummary() {
@@ -135,7 +197,7 @@ final class ReportFormatter {
     } else {
       addLine(
           "EXACT events=%d rows=%d phase=%s p50_ms=%.0f p99_ms=%.0f worst_window_ms=%.0f"
-              + " raw_p99_ms=%.0f%s",
+              + " raw_p99_ms=%.0f%s%s",
           check.eventCount(),
           check.rowCount(),
           phase.name().toLowerCase(Locale.ROOT),
@@ -143,7 +205,8 @@ final class ReportFormatter {
           figures.delay().p99(),
           figures.worstWindowMillis(),
           figures.rawDelay().p99(),
-          report.cluster() == null ? "" : " peak_workers=" + report.cluster().peakWorkerCount());
+          report.cluster() == null ? "" : " peak_workers=" + report.cluster().peakWorkerCount(),
+          report.unsentCount() == 0 ? "" : " unsent=" + report.unsentCount());
     }
   }
 

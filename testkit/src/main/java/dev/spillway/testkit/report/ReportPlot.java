@@ -1,10 +1,12 @@
 package dev.spillway.testkit.report;
 
 import dev.spillway.testkit.report.LoadReport.SecondFigures;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.DoubleFunction;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.DoubleStream;
@@ -14,7 +16,7 @@ import java.util.stream.Stream;
 public final class ReportPlot {
   private static final int WIDTH = 900;
   private static final int LEFT = 84;
-  private static final int RIGHT = WIDTH - 20;
+  private static final int RIGHT = WIDTH - 64;
   private static final int LEGEND_HEIGHT = 40;
   private static final int TITLE_HEIGHT = 36;
   private static final double DELAY_LIMIT_MILLIS = 500;
@@ -42,7 +44,7 @@ public final class ReportPlot {
         });
     ReportPlot plot = new ReportPlot(reportsByLabel);
     plot.drawLegend();
-    plot.drawLinearPanel("Input (events/s)", SecondFigures::eventCount);
+    plot.drawLinearPanel("Offered input (events/s)", SecondFigures::eventCount);
     plot.drawLinearPanel(
         "Workers", second -> second.workerCount() == null ? Double.NaN : second.workerCount());
     plot.drawDelayPanel();
@@ -71,19 +73,59 @@ public final class ReportPlot {
     double step = chooseStep(maximum / 4);
     double top = step * Math.ceil(maximum / step);
     DoubleStream ticks = DoubleStream.iterate(0, tick -> tick <= top, tick -> tick + step);
-    drawPanel(title, 110, value, y -> y / top, ticks);
+    drawPanel(title, 110, value, y -> y / top, ticks, ReportPlot::formatCount);
   }
 
   private void drawDelayPanel() {
-    ToDoubleFunction<SecondFigures> p99 = second -> second.delay().p99();
+    ToDoubleFunction<SecondFigures> p99 =
+        second -> second.unsentCount() > 0 ? Double.NaN : second.delay().p99();
     double decadeCount = Math.ceil(Math.log10(Math.max(1000, findMaximum(p99)))) - 1;
-    DoubleUnaryOperator toFraction = y -> (Math.log10(Math.max(10, y)) - 1) / decadeCount;
+    boolean hasUnsentEvents = findMaximum(SecondFigures::unsentCount) > 0;
+    double totalDecades = decadeCount + (hasUnsentEvents ? 0.5 : 0);
+    DoubleUnaryOperator toFraction = y -> (Math.log10(Math.max(10, y)) - 1) / totalDecades;
     DoubleStream ticks = DoubleStream.iterate(10, tick -> tick * 10).limit((long) decadeCount + 1);
-    int height = 190;
-    drawPanel("p99 delay of each second's events (ms, log scale)", height, p99, toFraction, ticks);
+    int height = 260;
+    drawPanel(
+        "p99 delay of each second's events (log scale)",
+        height,
+        p99,
+        toFraction,
+        ticks,
+        ReportPlot::formatDuration);
     double y = bottom - height * toFraction.applyAsDouble(DELAY_LIMIT_MILLIS);
     drawLine(LEFT, RIGHT, y, "stroke=\"#555\" stroke-dasharray=\"5 4\"");
-    drawText(LEFT + 4, y - 5, "start", "500 ms limit");
+    drawText(RIGHT + 6, y - 3, "start", "500 ms");
+    drawText(RIGHT + 6, y + 12, "start", "limit");
+    if (hasUnsentEvents) {
+      drawUnsentEvents(bottom - height);
+    }
+  }
+
+  /** Marks the seconds whose delay is unknown, above the scale. */
+  private void drawUnsentEvents(double y) {
+    drawText(LEFT - 6, y + 10, "end", "never sent");
+    int index = 0;
+    for (LoadReport report : reportsByLabel.values()) {
+      IntSummaryStatistics seconds =
+          report.seconds().stream()
+              .filter(second -> second.unsentCount() > 0)
+              .mapToInt(SecondFigures::second)
+              .summaryStatistics();
+      if (seconds.getCount() > 0) {
+        String style =
+            "stroke-width=\"3\" stroke-dasharray=\"3 3\" stroke=\"" + getColor(index) + "\"";
+        drawLine(toX(seconds.getMin()), toX(seconds.getMax() + 1.0), y + 5 + 4 * index, style);
+      }
+      index++;
+    }
+  }
+
+  private static String formatDuration(double millis) {
+    return millis < 1000 ? formatCount(millis) + " ms" : formatCount(millis / 1000) + " s";
+  }
+
+  private static String formatCount(double count) {
+    return String.format(Locale.ROOT, "%,.0f", count);
   }
 
   private void drawPanel(
@@ -91,14 +133,15 @@ public final class ReportPlot {
       int height,
       ToDoubleFunction<SecondFigures> value,
       DoubleUnaryOperator toFraction,
-      DoubleStream ticks) {
+      DoubleStream ticks,
+      DoubleFunction<String> formatTick) {
     drawText(LEFT, bottom + TITLE_HEIGHT - 10, "start", title);
     bottom += TITLE_HEIGHT + height;
     DoubleUnaryOperator toY = y -> bottom - height * toFraction.applyAsDouble(y);
     ticks.forEach(
         tick -> {
           drawLine(LEFT, RIGHT, toY.applyAsDouble(tick), "stroke=\"#ddd\"");
-          String label = String.format(Locale.ROOT, "%,.0f", tick);
+          String label = formatTick.apply(tick);
           drawText(LEFT - 6, toY.applyAsDouble(tick) + 4, "end", label);
         });
     int index = 0;

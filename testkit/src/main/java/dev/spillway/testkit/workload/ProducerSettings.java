@@ -1,12 +1,18 @@
 package dev.spillway.testkit.workload;
 
-/** How events are sent. Producer {@code p} sends the events with index modulo count equal to p. */
+/**
+ * How events are sent. Producer {@code p} sends the events with index modulo count equal to p.
+ *
+ * @param stopsAtEnd whether the events that are still waiting for their producer at the end of the
+ *     schedule are left unsent, which bounds the duration of an overload run
+ */
 public record ProducerSettings(
     int count,
     Protocol protocol,
     Compression compression,
     Partitioning partitioning,
-    int lingerMillis) {
+    int lingerMillis,
+    boolean stopsAtEnd) {
 
   /** The ingest protocol. Results are always read with the Kafka protocol. */
   public enum Protocol {
@@ -45,6 +51,6 @@ public record ProducerSettings(
 
   /** Returns the settings of the main job: zstd, no record key and a linger of 20 ms. */
   public static ProducerSettings of(int count, Protocol protocol) {
-    return new ProducerSettings(count, protocol, Compression.ZSTD, Partitioning.STICKY, 20);
+    return new ProducerSettings(count, protocol, Compression.ZSTD, Partitioning.STICKY, 20, false);
   }
 }

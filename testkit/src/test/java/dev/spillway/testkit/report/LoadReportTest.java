@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import dev.spillway.testkit.check.Violations.Kind;
 import dev.spillway.testkit.generator.DelayHistograms;
 import dev.spillway.testkit.generator.WindowTiming;
+import dev.spillway.testkit.report.ClusterMonitor.ScrapeInterval;
 import dev.spillway.testkit.report.ClusterMonitor.StatusSample;
 import dev.spillway.testkit.report.LoadReport.Phase;
 import dev.spillway.testkit.report.LoadReport.WindowFigures;
@@ -81,6 +82,52 @@ class LoadReportTest {
   }
 
   @Test
+  void separatesAcceptedFromDeliveredEventsAndAveragesTheMetricsOfTheHold() {
+    List<WindowFigures> windows =
+        List.of(
+            new WindowFigures("", 7.5, 1000, 1, 100),
+            new WindowFigures("", 10.5, 120, 1, 100),
+            new WindowFigures("", 19.5, 240, 1, 900));
+    Map<String, Double> increases =
+        Map.of(
+            "spillway_stage_seconds_sum{stage=\"publication\"}", 0.5,
+            "spillway_stage_seconds_count{stage=\"publication\"}", 4.0,
+            "spillway_merge_contributions_total{outcome=\"accepted\"}", 18.0);
+    List<ScrapeInterval> intervals =
+        List.of(
+            new ScrapeInterval(
+                2, 3, 3, Map.of("spillway_stage_seconds_sum{stage=\"publication\"}", 9.0)),
+            new ScrapeInterval(10, 12, 3, increases));
+
+    assertThat(BurstAnalysis.computeFigures(RATES, windows, intervals))
+        .isEqualTo(new LoadReport.BurstFigures(30, 10, Map.of("publication", 125.0), 3));
+  }
+
+  @Test
+  void namesTheStageThatMostOwnersBlamedForALateWindow() {
+    List<WindowFigures> windows =
+        List.of(
+            new WindowFigures("", 9, 1, 1, 100),
+            new WindowFigures("", 10, 1, 1, 1400),
+            new WindowFigures("", 12, 1, 1, 310));
+    String series = "spillway_late_windows_total{stage=\"%s\"}";
+    List<ScrapeInterval> intervals =
+        List.of(
+            new ScrapeInterval(9.8, 10.8, 3, Map.of(series.formatted("split"), 9.0)),
+            new ScrapeInterval(
+                10.8,
+                11.8,
+                3,
+                Map.of(series.formatted("merge"), 1.0, series.formatted("exchange"), 2.0)),
+            new ScrapeInterval(11.8, 12.8, 3, Map.of(series.formatted("merge"), 0.0)));
+
+    assertThat(BurstAnalysis.listLateWindows(RATES, windows, intervals))
+        .containsExactly(
+            new LoadReport.LateWindow(10, 1400, "exchange"),
+            new LoadReport.LateWindow(12, 310, null));
+  }
+
+  @Test
   void endsWithASummaryThatHasNoFiguresAfterAViolation() {
     assertThat(report.toString().lines().toList().getLast())
         .startsWith("EXACT")
@@ -142,10 +189,13 @@ class LoadReportTest {
         new LoadReport.Check(violations.isEmpty(), 30, 30, violations, List.of()),
         0,
         0,
+        0,
         new ClockOffsets(0, 0, 0),
         Figures.computePhases(RATES, delays, windows),
         Figures.computeCluster(RATES, samples, Map.of()),
-        Figures.computeSeconds(delays, samples),
+        BurstAnalysis.computeFigures(RATES, windows, List.of()),
+        BurstAnalysis.listLateWindows(RATES, windows, List.of()),
+        Figures.computeSeconds(delays, Map.of(), samples),
         windows);
   }
 }
