@@ -30,6 +30,7 @@ class RegressionTest {
     "127341, a chunk waited for a second copy in a cluster drained to one node",
     "134315, a dismissed voter was taken for the one lost disk, and commits were lost",
     "138333, a draining learner left while its promotion was in flight",
+    "1050490, a candidate below the floor refused every pre-vote for its higher term",
     "1076067, a chunk committed on the sync of a disk that had been rolled back",
     "1001115, the same with a later rollback",
   })

@@ -12,6 +12,7 @@ import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.PreVoteRequest;
+import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.report.RaftGroupMembers;
@@ -193,6 +194,20 @@ final class RaftReplica implements StateMachine, Transport {
     }
     if (isAllowed(message)) {
       node.handle(message);
+    }
+    if (message instanceof PreVoteResponse response) {
+      adoptTerm(response);
+    }
+  }
+
+  /**
+   * MicroRaft learns a higher term from vote requests only, and the floor can drop all of those. A
+   * candidate with a worse log would then refuse this replica's pre-votes for ever. A response may
+   * also just repeat the requested term, which is one above the current one.
+   */
+  private void adoptTerm(PreVoteResponse response) {
+    if (!hasLeader() && response.getTerm() > node.getTerm().getTerm() + 1) {
+      raiseTerm(response.getTerm());
     }
   }
 

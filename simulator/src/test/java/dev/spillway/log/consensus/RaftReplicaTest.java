@@ -1,0 +1,134 @@
+package dev.spillway.log.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.spillway.log.config.LogConfig;
+import dev.spillway.log.config.LogEnvironment;
+import dev.spillway.log.state.NodeAddresses;
+import dev.spillway.simulator.environment.DelayDistribution;
+import dev.spillway.simulator.environment.SimulatedClock;
+import dev.spillway.simulator.environment.SimulatedDisk;
+import dev.spillway.simulator.environment.SimulatedNetwork;
+import dev.spillway.simulator.environment.SimulatedProcess;
+import dev.spillway.simulator.environment.VirtualTime;
+import dev.spillway.transport.Address;
+import dev.spillway.transport.PeerChannel;
+import dev.spillway.transport.PeerNetwork;
+import dev.spillway.transport.Scheduler;
+import io.microraft.MembershipChangeMode;
+import io.microraft.RaftEndpoint;
+import io.microraft.model.RaftModelFactory;
+import io.microraft.model.impl.DefaultRaftModelFactory;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+/** Elections between two replicas that start from prepared logs. */
+class RaftReplicaTest {
+  private static final RaftModelFactory MODELS = new DefaultRaftModelFactory();
+  private static final Address ADDRESS = new Address("node", 1);
+  private static final VoterId BEHIND = VoterId.create(0, 1, 1);
+  private static final VoterId AHEAD = VoterId.create(1, 1, 2);
+  private static final int TERM = 2;
+
+  private final VirtualTime time = new VirtualTime();
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final SimulatedNetwork network = new SimulatedNetwork(time, random.split());
+  private final List<RaftReplica> leaders = new ArrayList<>();
+
+  @Test
+  void electsTheBestLogAfterACandidateBelowTheFloorHasRaisedItsTerm() throws IOException {
+    network.blockLink(AHEAD.nodeId(), BEHIND.nodeId());
+    RaftReplica behind = startReplica(BEHIND, 1);
+    RaftReplica ahead = startReplica(AHEAD, 2);
+    time.runFor(TimeUnit.MILLISECONDS.toNanos(500));
+    // Granted before the sender's log grew, and delayed since.
+    behind.receive(
+        MODELS
+            .createPreVoteResponseBuilder()
+            .setGroupId(RaftMessageCodec.GROUP_ID)
+            .setSender(AHEAD)
+            .setTerm(TERM + 1)
+            .setGranted(true)
+            .build());
+    time.runFor(TimeUnit.SECONDS.toNanos(3));
+    assertThat(behind.getNode().getTerm().getTerm()).isGreaterThan(TERM + 1);
+    assertThat(ahead.getNode().getTerm().getTerm()).isEqualTo(TERM);
+
+    network.healPartitions();
+    time.runFor(TimeUnit.SECONDS.toNanos(20));
+
+    assertThat(leaders).containsExactly(ahead);
+  }
+
+  /** Starts a replica whose log, and floor, end at {@code lastIndex}. */
+  private RaftReplica startReplica(VoterId id, int lastIndex) throws IOException {
+    SimulatedProcess process = new SimulatedProcess("node " + id.nodeId(), time, random.split());
+    Scheduler loop = process.createScheduler(DelayDistribution.uniform(0, 100_000));
+    SimulatedDisk disk = new SimulatedDisk(random.split());
+    PeerNetwork peers = network.attachNode(id.nodeId(), process);
+    Map<Integer, Address> seeds = Map.of(BEHIND.nodeId(), ADDRESS, AHEAD.nodeId(), ADDRESS);
+    seeds.forEach(peers::setAddress);
+    RaftImage image = createImage(id, lastIndex);
+    RaftReplica replica =
+        new RaftReplica(
+            LogConfig.withDefaults(
+                id.nodeId(), new NodeAddresses(ADDRESS, ADDRESS, ADDRESS), seeds),
+            new LogEnvironment(
+                new SimulatedClock(time, 0),
+                peers,
+                random.split(),
+                loop,
+                loop,
+                loop,
+                loop,
+                loop,
+                disk.mount(process, "raft"),
+                disk.mount(process, "chunks"),
+                new PrometheusRegistry()),
+            random.split(),
+            image,
+            image.getLastPosition(),
+            leaders::add);
+    peers.listen(
+        PeerChannel.CONSENSUS,
+        loop,
+        (_, bytes) -> {
+          if (ConsensusMessage.decode(bytes) instanceof ConsensusMessage.Raft raft) {
+            replica.receive(raft.message());
+          }
+        });
+    return replica;
+  }
+
+  private static RaftImage createImage(VoterId id, int lastIndex) {
+    RaftImage image = new RaftImage(id);
+    image.setVoting(true);
+    image.setTerm(TERM, Optional.of(id));
+    List<RaftEndpoint> voters = List.of(BEHIND, AHEAD);
+    Object configuration =
+        MODELS
+            .createUpdateRaftGroupMembersOpBuilder()
+            .setMembers(voters)
+            .setVotingMembers(voters)
+            .setEndpoint(AHEAD)
+            .setMode(MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER)
+            .build();
+    for (int index = 1; index <= lastIndex; index++) {
+      image.append(
+          MODELS
+              .createLogEntryBuilder()
+              .setIndex(index)
+              .setTerm(index)
+              .setOperation(index == 1 ? configuration : new RaftLogCodec.NewTerm(index))
+              .build());
+    }
+    return image;
+  }
+}
