@@ -35,6 +35,18 @@ final class DeadLetterBlocks implements OutputState {
     }
   }
 
+  /** Checks the batches' headers and checksums, and returns the number of rows that they state. */
+  static long validate(ByteBuffer encoded) {
+    WireReader reader = new WireReader(encoded);
+    long rowCount = 0;
+    for (int count = reader.readCount(); count > 0; count--) {
+      reader.readVarInt();
+      reader.readVarLong();
+      rowCount += RecordBatchWriter.validateBatches(reader.readBuffer());
+    }
+    return rowCount;
+  }
+
   /** Puts every block into key group 0. */
   @Override
   public ByteBuffer[] split(int keyGroupCount) {

@@ -40,7 +40,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AggregationTest {
-  private static final Aggregate[] ALL_AGGREGATES = {
+  static final Aggregate[] ALL_AGGREGATES = {
     COUNT_ALL,
     createAggregate(SUM, ID),
     createAggregate(SUM, AMOUNT),

@@ -35,7 +35,11 @@ final class Pipeline {
     int start = 0;
     while (start < ranges.size()) {
       int end = seed == 0 ? ranges.size() : Math.min(ranges.size(), start + 1 + random.nextInt(4));
-      combiners.get(random.nextInt(3)).add(executor.execute(ranges.subList(start, end)));
+      List<BatchRange> task = ranges.subList(start, end);
+      ByteBuffer partial = executor.execute(task);
+      new PartialValidator(plan)
+          .validate(partial, task.stream().mapToLong(BatchRange::recordCount).sum());
+      combiners.get(random.nextInt(3)).add(partial);
       start = end;
     }
   }

@@ -27,8 +27,8 @@ interface ClusterView {
 
   CompletableFuture<ByteBuffer> readChunk(long chunkId);
 
-  /** Returns the number of records that a partial covers, or throws a FormatException. */
-  long readRecordCount(ByteBuffer partial);
+  /** Throws a FormatException unless {@code partial} is well-formed and has {@code recordCount}. */
+  void validatePartial(RoutedPlan plan, ByteBuffer partial, long recordCount);
 
   /** Returns the committed verdicts of a partition, by offset. */
   NavigableMap<Long, String> getPoisonReasons(int tableId, int partition);

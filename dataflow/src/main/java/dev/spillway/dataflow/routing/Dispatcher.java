@@ -86,12 +86,11 @@ final class Dispatcher {
   /** Throws {@link FormatException} unless {@code result} matches the executor's current task. */
   void validateResult(RemoteExecutor executor, TaskCompleted result) {
     Task task = executor.getCurrentAttempt(result.taskId()).task;
-    long recordCount = cluster.readRecordCount(result.partial());
-    if (recordCount != task.recordCount || result.cpuNanos() < 0) {
+    if (result.cpuNanos() < 0) {
       throw new FormatException(
-          "the result of task %d has %d records and %d ns of CPU time, expected %d records"
-              .formatted(task.id, recordCount, result.cpuNanos(), task.recordCount));
+          "task " + task.id + " took " + result.cpuNanos() + " ns of CPU time");
     }
+    cluster.validatePartial(task.ledger.plan, result.partial(), task.recordCount);
   }
 
   /** Accepts a validated result, unless its task is no longer open. */

@@ -167,9 +167,14 @@ final class ExecutorSupervisor {
     if (executor.attempts.isEmpty()) {
       executor.finishPlan(failure.planId(), false, nowNanos);
     } else {
-      executor.attempts.getFirst().isStarted = false;
-      evict(executor, null);
+      evictFaultyExecutor(executor);
     }
+  }
+
+  /** The executor itself is at fault, so its end is no evidence against the records of its task. */
+  private void evictFaultyExecutor(RemoteExecutor executor) {
+    executor.attempts.forEach(attempt -> attempt.isStarted = false);
+    evict(executor, null);
   }
 
   private final class Session implements ConnectionListener {
@@ -238,7 +243,7 @@ final class ExecutorSupervisor {
       if (executor == null) {
         connection.close();
       } else {
-        evict(executor, null);
+        evictFaultyExecutor(executor);
       }
     }
   }

@@ -1,6 +1,5 @@
 package dev.spillway.dataflow.routing;
 
-import dev.spillway.engine.Partials;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.state.Command;
@@ -53,8 +52,8 @@ record LogClusterView(ReplicatedLog log) implements ClusterView {
   }
 
   @Override
-  public long readRecordCount(ByteBuffer partial) {
-    return Partials.readRecordCount(partial);
+  public void validatePartial(RoutedPlan plan, ByteBuffer partial, long recordCount) {
+    plan.validator.validate(partial, recordCount);
   }
 
   @Override

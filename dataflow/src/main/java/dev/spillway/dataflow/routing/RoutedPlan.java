@@ -2,6 +2,7 @@ package dev.spillway.dataflow.routing;
 
 import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
 
+import dev.spillway.engine.PartialValidator;
 import dev.spillway.engine.plan.TablePlan;
 
 /** A plan with its measured cost and its current use on this node. */
@@ -21,6 +22,7 @@ final class RoutedPlan {
 
   final int id;
   final TablePlan plan;
+  final PartialValidator validator;
   int openJobCount;
 
   /** Whether the catalog holds this plan. */
@@ -40,6 +42,7 @@ final class RoutedPlan {
   RoutedPlan(int id, TablePlan plan) {
     this.id = id;
     this.plan = plan;
+    validator = new PartialValidator(plan);
   }
 
   double getNanosPerRecord() {

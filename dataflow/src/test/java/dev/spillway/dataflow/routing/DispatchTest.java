@@ -152,6 +152,18 @@ class DispatchTest {
   }
 
   @Test
+  void malformedResultsAreNoEvidenceAgainstARecord() {
+    fixture.submitJob(1);
+    for (int round = 0; round < 400; round++) {
+      fixture.getExecutors().forEach(executor -> executor.recordCountError = 1);
+      fixture.time.runFor(round == 0 ? 0 : 25);
+    }
+    fixture.assertExactCoverage();
+    assertThat(fixture.attemptCount).isGreaterThan(10);
+    assertThat(fixture.cluster.proposedVerdicts).isEmpty();
+  }
+
+  @Test
   void keepsItsExecutorsAfterItsOwnPause() {
     List<FakeExecutor> executors = fixture.getExecutors();
     fixture.submitJob(5_000);

@@ -1,5 +1,6 @@
 package dev.spillway.dataflow.routing;
 
+import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.TableDefinition;
@@ -97,8 +98,10 @@ final class FakeCluster implements ClusterView {
   }
 
   @Override
-  public long readRecordCount(ByteBuffer partial) {
-    return new WireReader(partial).readVarLong();
+  public void validatePartial(RoutedPlan plan, ByteBuffer partial, long recordCount) {
+    if (new WireReader(partial).readVarLong() != recordCount) {
+      throw new FormatException("the partial does not have " + recordCount + " records");
+    }
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.AggregateFunction;
+import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.vector.KeyEncoding;
 import dev.spillway.engine.vector.Selection;
@@ -41,6 +42,9 @@ interface Accumulator {
 
   /** Reads one state for each of {@code groups} and merges it into that group. */
   void merge(WireReader reader, int[] groups);
+
+  /** Reads {@code groupCount} states of {@code type}, and throws unless they can be merged. */
+  void validate(WireReader reader, int groupCount, DataType type);
 
   /** Sets the group's result; throws {@code DataException} if it is outside the type's range. */
   void load(int group, ValueVector result, int row);

@@ -2,11 +2,14 @@ package dev.spillway.engine.aggregate;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.KeyEncoding;
 import dev.spillway.engine.vector.Selection;
 import dev.spillway.engine.vector.ValueVector;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 
 /** MIN or MAX of strings or wide decimals, which it keeps in {@link KeyEncoding}. */
 final class BytesExtremeAccumulator implements Accumulator {
@@ -60,6 +63,17 @@ final class BytesExtremeAccumulator implements Accumulator {
       scratch.append(reader.readBuffer());
       if (scratch.getSize() > 0) {
         addScratchValue(group);
+      }
+    }
+  }
+
+  @Override
+  public void validate(WireReader reader, int groupCount, DataType type) {
+    KeyValidator validator = new KeyValidator(List.of(type));
+    for (int index = 0; index < groupCount; index++) {
+      ByteBuffer value = reader.readBuffer();
+      if (value.hasRemaining()) {
+        validator.validate(value);
       }
     }
   }

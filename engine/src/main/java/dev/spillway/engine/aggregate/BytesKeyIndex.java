@@ -2,6 +2,7 @@ package dev.spillway.engine.aggregate;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.Bytes;
 import dev.spillway.engine.vector.KeyEncoding;
@@ -94,6 +95,19 @@ final class BytesKeyIndex implements KeyIndex {
       int length = groups[index];
       groups[index] = findOrAdd(offset, length);
       offset += length;
+    }
+  }
+
+  @Override
+  public void validate(WireReader reader, int groupCount, List<DataType> types) {
+    int[] lengths = new int[groupCount];
+    for (int index = 0; index < groupCount; index++) {
+      lengths[index] = reader.readVarInt();
+    }
+    WireReader encodedKeys = new WireReader(reader.readBuffer());
+    KeyValidator validator = new KeyValidator(types);
+    for (int length : lengths) {
+      validator.validate(encodedKeys.readRaw(length));
     }
   }
 

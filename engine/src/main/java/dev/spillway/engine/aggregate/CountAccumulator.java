@@ -1,7 +1,9 @@
 package dev.spillway.engine.aggregate;
 
+import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.vector.Selection;
 import dev.spillway.engine.vector.ValueVector;
 import java.util.Arrays;
@@ -39,6 +41,15 @@ final class CountAccumulator implements Accumulator {
   public void merge(WireReader reader, int[] groups) {
     for (int group : groups) {
       counts[group] += reader.readVarLong();
+    }
+  }
+
+  @Override
+  public void validate(WireReader reader, int groupCount, DataType type) {
+    for (int index = 0; index < groupCount; index++) {
+      if (reader.readVarLong() < 0) {
+        throw new FormatException("a count is negative");
+      }
     }
   }
 

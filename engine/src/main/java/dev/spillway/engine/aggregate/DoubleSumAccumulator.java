@@ -1,7 +1,9 @@
 package dev.spillway.engine.aggregate;
 
+import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.vector.Selection;
 import dev.spillway.engine.vector.ValueVector;
 import java.math.BigInteger;
@@ -20,6 +22,7 @@ final class DoubleSumAccumulator implements Accumulator {
   private static final int BIN_COUNT = 4;
   private static final long BIN_MASK = (1L << BIN_BITS) - 1;
   private static final int FRACTION_BITS = 52;
+  private static final int MAX_BIN = (0x7FF + FRACTION_BITS) / BIN_BITS;
 
   /** The exponent of bit 0 of bin 0, which is that of the smallest subnormal. */
   private static final int LOWEST_EXPONENT = -1074;
@@ -101,6 +104,19 @@ final class DoubleSumAccumulator implements Accumulator {
       raiseTopBin(group, topBin);
       for (int depth = 0; depth < BIN_COUNT && topBin != 0; depth++) {
         addToBin(group, topBin - depth, reader.readSignedVarLong());
+      }
+    }
+  }
+
+  @Override
+  public void validate(WireReader reader, int groupCount, DataType type) {
+    for (int index = 0; index < groupCount; index++) {
+      int topBin = reader.readByte();
+      if (topBin != 0 && (topBin < BIN_COUNT - 1 || topBin > MAX_BIN)) {
+        throw new FormatException("a sum has the invalid top bin " + topBin);
+      }
+      for (int depth = 0; depth < BIN_COUNT && topBin != 0; depth++) {
+        reader.readVarLong();
       }
     }
   }

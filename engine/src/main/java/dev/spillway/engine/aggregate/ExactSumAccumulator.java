@@ -1,7 +1,9 @@
 package dev.spillway.engine.aggregate;
 
+import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.vector.Decimals;
 import dev.spillway.engine.vector.Selection;
 import dev.spillway.engine.vector.ValueVector;
@@ -19,6 +21,9 @@ final class ExactSumAccumulator implements Accumulator {
   private static final byte COMPACT = 1;
   private static final byte OVERFLOWED = 3;
   private static final int OVERFLOW_ENTRY_BYTES = 128;
+
+  /** Holds the sum of 2^64 values of 38 digits. */
+  private static final int MAX_SUM_BYTES = 24;
 
   private final Map<Integer, BigInteger> overflowByGroup = new HashMap<>();
   private long[] sums = new long[0];
@@ -67,6 +72,23 @@ final class ExactSumAccumulator implements Accumulator {
         addLong(group, reader.readSignedVarLong());
       } else if (state == OVERFLOWED) {
         addOverflow(group, new BigInteger(reader.readBytes()));
+      }
+    }
+  }
+
+  @Override
+  public void validate(WireReader reader, int groupCount, DataType type) {
+    for (int index = 0; index < groupCount; index++) {
+      int state = reader.readByte();
+      if (state == COMPACT) {
+        reader.readVarLong();
+      } else if (state == OVERFLOWED) {
+        int length = reader.readBuffer().remaining();
+        if (length == 0 || length > MAX_SUM_BYTES) {
+          throw new FormatException("a sum has the invalid length " + length);
+        }
+      } else if (state != EMPTY) {
+        throw new FormatException("a sum has the invalid state " + state);
       }
     }
   }

@@ -1,27 +1,33 @@
 package dev.spillway.engine.aggregate;
 
+import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.plan.Aggregate;
+import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.vector.DataException;
 import dev.spillway.engine.vector.Selection;
 import dev.spillway.engine.vector.ValueVector;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /**
  * The groups of one view with their partial aggregates. Executors, combiners and mergers all use
  * it. Its encoding is columnar: the group count, all keys, then all states of each aggregate.
  */
 public final class GroupTable implements OutputState {
+  private final List<DataType> keyTypes;
+  private final List<Aggregate> aggregates;
   private final KeyIndex keys;
   private final Accumulator[] accumulators;
   private int capacity;
 
   public GroupTable(ViewDefinition view) {
-    keys =
-        KeyIndex.create(
-            view.groupKeys().stream().map(Expression::type).toList(), view.getDistributionKeys());
+    keyTypes = view.groupKeys().stream().map(Expression::type).toList();
+    aggregates = view.aggregates();
+    keys = KeyIndex.create(keyTypes, view.getDistributionKeys());
     accumulators = new Accumulator[view.aggregates().size()];
     for (int index = 0; index < accumulators.length; index++) {
       accumulators[index] = Accumulator.create(view.aggregates().get(index));
@@ -64,6 +70,19 @@ public final class GroupTable implements OutputState {
     growAccumulators();
     for (Accumulator accumulator : accumulators) {
       accumulator.merge(reader, groups);
+    }
+  }
+
+  /** Throws {@link FormatException} unless {@code encoded} can be merged and finalized. */
+  public void validate(ByteBuffer encoded) {
+    WireReader reader = new WireReader(encoded);
+    int groupCount = reader.readCount();
+    keys.validate(reader, groupCount, keyTypes);
+    for (int index = 0; index < accumulators.length; index++) {
+      accumulators[index].validate(reader, groupCount, aggregates.get(index).type());
+    }
+    if (reader.remaining() > 0) {
+      throw new FormatException(reader.remaining() + " bytes follow the last group");
     }
   }
 

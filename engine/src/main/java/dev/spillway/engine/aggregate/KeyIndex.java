@@ -38,6 +38,9 @@ public interface KeyIndex {
   /** Reads {@code groups.length} keys, adds those that are new, and fills {@code groups}. */
   void merge(WireReader reader, int[] groups);
 
+  /** Reads {@code groupCount} keys of {@code types}, and throws unless they can be merged. */
+  void validate(WireReader reader, int groupCount, List<DataType> types);
+
   /** Sets {@code row} of each key vector to the key of {@code group}. */
   void load(int group, ValueVector[] keys, int row);
 

@@ -2,6 +2,7 @@ package dev.spillway.engine.aggregate;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.vector.KeyEncoding;
 import dev.spillway.engine.vector.Selection;
 import dev.spillway.engine.vector.ValueVector;
@@ -56,6 +57,15 @@ final class LongExtremeAccumulator implements Accumulator {
     for (int group : groups) {
       if (reader.readBoolean()) {
         addValue(group, reader.readSignedVarLong());
+      }
+    }
+  }
+
+  @Override
+  public void validate(WireReader reader, int groupCount, DataType type) {
+    for (int index = 0; index < groupCount; index++) {
+      if (reader.readBoolean()) {
+        KeyValidator.validateSortable(type, reader.readSignedVarLong() ^ complement);
       }
     }
   }

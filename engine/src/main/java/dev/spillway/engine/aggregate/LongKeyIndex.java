@@ -1,12 +1,15 @@
 package dev.spillway.engine.aggregate;
 
+import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.vector.Bytes;
 import dev.spillway.engine.vector.KeyEncoding;
 import dev.spillway.engine.vector.Selection;
 import dev.spillway.engine.vector.ValueVector;
 import java.util.Arrays;
+import java.util.List;
 
 /** The index for one fixed-width key. Without any key, all rows are in the NULL group. */
 final class LongKeyIndex implements KeyIndex {
@@ -64,6 +67,21 @@ final class LongKeyIndex implements KeyIndex {
     }
     for (int index = 0; index < keys.length; index++) {
       groups[index] = index == nullIndex ? findOrAddNull() : findOrAdd(keys[index]);
+    }
+  }
+
+  @Override
+  public void validate(WireReader reader, int groupCount, List<DataType> types) {
+    int nullIndex = reader.readVarInt() - 1;
+    for (int index = 0; index < groupCount; index++) {
+      long key = reader.readSignedVarLong();
+      if (index == nullIndex) {
+        continue;
+      }
+      if (types.isEmpty()) {
+        throw new FormatException("a view without keys has the key " + key);
+      }
+      KeyValidator.validateSortable(types.getFirst(), key);
     }
   }
 

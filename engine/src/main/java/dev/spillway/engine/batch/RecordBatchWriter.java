@@ -3,6 +3,7 @@ package dev.spillway.engine.batch;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import dev.spillway.codec.BatchFormat;
+import dev.spillway.codec.FormatException;
 import dev.spillway.engine.vector.ByteArena;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -60,6 +61,36 @@ public final class RecordBatchWriter {
       sealBatch(batch);
       start += batch.limit();
     }
+  }
+
+  /**
+   * Returns the record count of {@code source} without decompressing it.
+   *
+   * @throws FormatException unless it is valid input for {@link #appendBatches}
+   */
+  public static long validateBatches(ByteBuffer source) {
+    long recordCount = 0;
+    for (int start = source.position(); start < source.limit(); ) {
+      ByteBuffer batch = source.slice(start, source.limit() - start);
+      int length =
+          batch.limit() < BatchFormat.HEADER_BYTES
+              ? 0
+              : BatchFormat.LEADER_EPOCH + batch.getInt(BatchFormat.LENGTH);
+      if (length < BatchFormat.HEADER_BYTES || length > batch.limit()) {
+        throw new FormatException("the batch at position " + start + " has an invalid length");
+      }
+      batch.limit(length);
+      int count = batch.getInt(BatchFormat.RECORD_COUNT);
+      if (count <= 0
+          || batch.get(BatchFormat.MAGIC) != BatchFormat.MAGIC_VALUE
+          || batch.getInt(BatchFormat.CHECKSUM) != BatchFormat.computeChecksum(batch)) {
+        throw new FormatException(
+            "the batch at position " + start + " has an invalid header or checksum");
+      }
+      recordCount += count;
+      start += length;
+    }
+    return recordCount;
   }
 
   public int getRecordCount() {

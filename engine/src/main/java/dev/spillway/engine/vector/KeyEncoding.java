@@ -87,6 +87,15 @@ public final class KeyEncoding {
     output.setSize(position + length + 1);
   }
 
+  /** Returns whether a value of {@code type} can start with {@code tag}. */
+  public static boolean isValidTag(DataType type, byte tag) {
+    if (tag == 0 || tag == STRING_TAG) {
+      return tag == 0 || type.kind() == TypeKind.STRING;
+    }
+    return ValueVector.canBeWide(type)
+        || (isFixedWidth(type) && getNumberLength(tag) <= Long.BYTES);
+  }
+
   /** Returns the position after the value at {@code start} of a padded array. */
   public static int skip(byte[] bytes, int start) {
     int tag = bytes[start];
