@@ -10,6 +10,8 @@ import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.BatchRange;
 import dev.spillway.engine.Combiner;
 import dev.spillway.engine.EncodedResult;
+import dev.spillway.engine.PartialValidator;
+import dev.spillway.engine.Partials;
 import dev.spillway.engine.TaskExecutor;
 import dev.spillway.engine.WindowMerger;
 import dev.spillway.engine.plan.Distribution;
@@ -73,6 +75,7 @@ final class LocalPipeline {
       int end = Math.min(ranges.size(), start + 1 + random.nextInt(4));
       ByteBuffer partial =
           executors.get(random.nextInt(executors.size())).execute(ranges.subList(start, end));
+      new PartialValidator(plan).validate(partial, Partials.readRecordCount(partial));
       nodes.get(random.nextInt(nodes.size())).add(partial);
       start = end;
     }
