@@ -19,7 +19,7 @@ interface ClusterView {
 
   Membership getMembership();
 
-  /** Returns the mean number of workers of the live nodes that have any, or 0. */
+  /** Returns the mean number of workers of the nodes that have all their work. */
   int getTypicalWorkerCount();
 
   /** Returns the cumulative count of records that have arrived here, committed or not. */

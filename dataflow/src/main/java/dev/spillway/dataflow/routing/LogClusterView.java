@@ -4,7 +4,6 @@ import dev.spillway.engine.plan.Catalog;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.state.Command;
 import dev.spillway.log.state.Membership;
-import dev.spillway.log.state.NodeReport;
 import java.nio.ByteBuffer;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
@@ -34,9 +33,9 @@ record LogClusterView(ReplicatedLog log) implements ClusterView {
   @Override
   public int getTypicalWorkerCount() {
     return (int)
-        log.getState().getNodes().getReports().stream()
-            .mapToInt(NodeReport::workerCount)
-            .filter(count -> count > 0)
+        getMembership().getWarmMembers().stream()
+            .flatMap(member -> log.getState().getNodes().findLive(member.incarnation()).stream())
+            .mapToInt(incarnation -> incarnation.getReport().workerCount())
             .average()
             .orElse(0);
   }

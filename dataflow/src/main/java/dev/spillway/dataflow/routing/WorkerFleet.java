@@ -15,9 +15,6 @@ final class WorkerFleet {
   /** The hold time after a burst has come back soon after its workers were released. */
   private static final long EXTENDED_HOLD_NANOS = 9 * SECOND;
 
-  /** Producers have been redirected to a new incarnation by then. */
-  private static final long JOIN_NANOS = 3 * SECOND;
-
   private static final double SLOW_WORKER_FACTOR = 2.5;
 
   private final RouterConfig config;
@@ -30,9 +27,6 @@ final class WorkerFleet {
   private final Deque<Target> recentTargets = new ArrayDeque<>();
 
   private long holdNanos = HOLD_NANOS;
-  private int incarnation;
-
-  private long joinNanos;
   private long lastReleaseNanos;
   private long lastSlowRetirementNanos;
 
@@ -68,7 +62,7 @@ final class WorkerFleet {
 
   /** Launches workers, or marks some as retiring. */
   void resize(int measuredTarget, long nowNanos) {
-    int scalerTarget = Math.max(measuredTarget, getJoinTarget(nowNanos));
+    int scalerTarget = Math.max(measuredTarget, getRejoinTarget());
     if (scalerTarget == 0 && !isReshaped()) {
       return;
     }
@@ -101,14 +95,12 @@ final class WorkerFleet {
     retireWorkers(workers, Math.min(limit, recentTargets.getFirst().workerCount()), nowNanos);
   }
 
-  /** A node that joins during a burst is about to get its share of the input, as a step. */
-  private int getJoinTarget(long nowNanos) {
-    if (incarnation != cluster.getIncarnation()) {
-      incarnation = cluster.getIncarnation();
-
-      joinNanos = nowNanos;
-    }
-    return nowNanos - joinNanos < JOIN_NANOS ? cluster.getTypicalWorkerCount() : 0;
+  /** A node that returns during a burst gets its input in steps, and needs workers before each. */
+  private int getRejoinTarget() {
+    Member own = cluster.getMembership().findByIncarnation(cluster.getIncarnation()).orElse(null);
+    return own == null || own.isWarm()
+        ? 0
+        : Math.ceilDiv(cluster.getTypicalWorkerCount() * (own.rampStep() + 1), Member.WARM_STEP);
   }
 
   private void retireWorkers(List<RemoteExecutor> workers, int keptCount, long nowNanos) {

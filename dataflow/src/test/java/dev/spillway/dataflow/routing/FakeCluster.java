@@ -37,18 +37,35 @@ final class FakeCluster implements ClusterView {
 
   private final FakeTime time;
   private final Catalog catalog = new Catalog(2, List.of(PLAN.table()), List.of(), List.of());
-  private final Membership membership =
-      new Membership(
-          1, IntStream.range(0, NODE_COUNT).mapToObj(FakeCluster::createMember).toList());
+  private Membership membership = createMembership(Member.WARM_STEP);
 
   FakeCluster(FakeTime time) {
     this.time = time;
   }
 
-  private static Member createMember(int nodeId) {
+  void setRampStep(int rampStep) {
+    membership = createMembership(rampStep);
+  }
+
+  private static Membership createMembership(int ownRampStep) {
+    return new Membership(
+        1,
+        IntStream.range(0, NODE_COUNT)
+            .mapToObj(nodeId -> createMember(nodeId, nodeId == 0 ? ownRampStep : Member.WARM_STEP))
+            .toList());
+  }
+
+  private static Member createMember(int nodeId, int rampStep) {
     Address address = new Address("node" + nodeId, 1);
     return new Member(
-        nodeId, nodeId + 1, 0, new NodeAddresses(address, address, address), true, false, 0);
+        nodeId,
+        nodeId + 1,
+        0,
+        new NodeAddresses(address, address, address),
+        true,
+        false,
+        0,
+        rampStep);
   }
 
   @Override

@@ -5,6 +5,7 @@ import static dev.spillway.dataflow.routing.RouterFixture.NORMAL_RATE;
 import static dev.spillway.dataflow.routing.RouterFixture.PEAK_RATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.log.state.Member;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,8 +66,13 @@ class ScalerTest {
   @Test
   void hasWorkersReadyWhenItJoinsDuringABurst() {
     fixture.cluster.typicalWorkerCount = 10;
+    fixture.cluster.setRampStep(0);
+    fixture.runLoad(0, 2_000);
+    assertThat(fixture.launcher.getWorkerCount()).isEqualTo(2);
+    fixture.cluster.setRampStep(4);
     fixture.runLoad(0, 2_000);
     assertThat(fixture.launcher.getWorkerCount()).isEqualTo(10);
+    fixture.cluster.setRampStep(Member.WARM_STEP);
     fixture.runLoad(NORMAL_RATE, 8_000);
     assertThat(fixture.launcher.getWorkerCount()).isZero();
   }

@@ -202,7 +202,8 @@ final class SequencerLeader {
                         new NodeAddresses(address, address, address),
                         false,
                         false,
-                        0)));
+                        0,
+                        Member.WARM_STEP)));
     issue("initialize", new Command.Initialize(random.nextLong() | 1, config.settings(), seeds));
   }
 

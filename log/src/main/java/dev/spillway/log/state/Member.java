@@ -11,6 +11,7 @@ import dev.spillway.codec.WireWriter;
  * @param isLive false once the incarnation is fenced, which is permanent
  * @param isDraining whether the node is handing over its work in order to leave
  * @param sinceMillis when {@code isLive} last changed
+ * @param rampStep the quarters of its partitions that the node leads, or {@link #WARM_STEP}
  */
 public record Member(
     int nodeId,
@@ -19,11 +20,23 @@ public record Member(
     NodeAddresses addresses,
     boolean isLive,
     boolean isDraining,
-    long sinceMillis) {
+    long sinceMillis,
+    int rampStep) {
 
-  /** Returns whether the node takes partitions, key groups and new replicas. */
+  /** The step at which a node has all its partitions, and also its key groups and lanes. */
+  public static final int WARM_STEP = 5;
+
+  /** Returns whether the node takes new replicas, and work as far as its step allows. */
   public boolean isActive() {
     return isLive && !isDraining;
+  }
+
+  public boolean isWarm() {
+    return rampStep == WARM_STEP;
+  }
+
+  Member withRampStep(int step) {
+    return new Member(nodeId, incarnation, token, addresses, isLive, isDraining, sinceMillis, step);
   }
 
   static Member readFrom(WireReader reader) {
@@ -34,11 +47,16 @@ public record Member(
         NodeAddresses.readFrom(reader),
         reader.readBoolean(),
         reader.readBoolean(),
-        reader.readVarLong());
+        reader.readVarLong(),
+        reader.readVarInt());
   }
 
   void writeTo(WireWriter writer) {
     addresses.writeTo(writer.writeVarInt(nodeId).writeVarInt(incarnation).writeLong(token));
-    writer.writeBoolean(isLive).writeBoolean(isDraining).writeVarLong(sinceMillis);
+    writer
+        .writeBoolean(isLive)
+        .writeBoolean(isDraining)
+        .writeVarLong(sinceMillis)
+        .writeVarInt(rampStep);
   }
 }

@@ -15,6 +15,7 @@ public final class Membership {
   private final List<Member> members;
   private final List<Member> liveMembers;
   private final List<Member> activeMembers;
+  private final List<Member> warmMembers;
   private final List<Member> permanentMembers;
 
   public Membership(int epoch, List<Member> members) {
@@ -22,6 +23,7 @@ public final class Membership {
     this.members = members.stream().sorted(Comparator.comparingInt(Member::nodeId)).toList();
     liveMembers = this.members.stream().filter(Member::isLive).toList();
     activeMembers = this.members.stream().filter(Member::isActive).toList();
+    warmMembers = activeMembers.stream().filter(Member::isWarm).toList();
     permanentMembers = this.members.stream().filter(member -> !member.isDraining()).toList();
   }
 
@@ -42,6 +44,11 @@ public final class Membership {
   /** Returns the live members that are not draining. */
   public List<Member> getActiveMembers() {
     return activeMembers;
+  }
+
+  /** Returns the active members that have all their work. */
+  public List<Member> getWarmMembers() {
+    return warmMembers;
   }
 
   /** Returns the number of members that are not draining, live or not. */
@@ -69,20 +76,33 @@ public final class Membership {
   }
 
   /**
-   * Returns the live owner of a key group, partition or lane. Indexes are dealt round-robin, and
-   * those of a failed node are spread over the survivors while all others stay where they are.
+   * Returns the live owner of a key group or lane. Indexes are dealt round-robin, and those of a
+   * failed node are spread over the survivors while all others stay where they are.
    *
    * @throws IllegalStateException if no member is live, which a registered node never sees
    */
   public Member getOwner(int index) {
-    List<Member> candidates = activeMembers.isEmpty() ? liveMembers : activeMembers;
+    return getOwner(index, Member.WARM_STEP);
+  }
+
+  /** As {@link #getOwner}, but a node that returns under load takes a quarter at each step. */
+  public Member getPartitionLeader(int partition) {
+    int round = partition / Math.max(1, permanentMembers.size());
+    return getOwner(partition, 1 + round % (Member.WARM_STEP - 1));
+  }
+
+  private Member getOwner(int index, int requiredStep) {
+    List<Member> candidates =
+        !warmMembers.isEmpty()
+            ? warmMembers
+            : activeMembers.isEmpty() ? liveMembers : activeMembers;
     if (candidates.isEmpty()) {
       throw new IllegalStateException("no live node can own index " + index);
     }
     int homeCount = Math.max(1, permanentMembers.size());
     if (!permanentMembers.isEmpty()) {
       Member home = permanentMembers.get(Math.floorMod(index, homeCount));
-      if (home.isLive()) {
+      if (home.isLive() && home.rampStep() >= requiredStep) {
         return home;
       }
     }

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 public final class NodeTable {
   private Membership membership = Membership.EMPTY;
   private final NavigableMap<Integer, Incarnation> liveIncarnations = new TreeMap<>();
+  private final RejoinRamp ramp = new RejoinRamp();
   private int lastIncarnation;
 
   /** Odd while any node runs the burst plan. */
@@ -56,7 +57,15 @@ public final class NodeTable {
     for (Member seed : seeds) {
       membership =
           membership.withMember(
-              new Member(seed.nodeId(), 0, 0, seed.addresses(), false, false, nowMillis));
+              new Member(
+                  seed.nodeId(),
+                  0,
+                  0,
+                  seed.addresses(),
+                  false,
+                  false,
+                  nowMillis,
+                  Member.WARM_STEP));
     }
   }
 
@@ -68,6 +77,8 @@ public final class NodeTable {
     fence(command.previousIncarnation(), nowMillis);
     liveIncarnations.put(++lastIncarnation, new Incarnation());
     boolean isDraining = old.map(Member::isDraining).orElse(false);
+    boolean needsRamp =
+        command.previousIncarnation() != 0 && ramp.isNeeded(membership, getReports());
     membership =
         membership.withMember(
             new Member(
@@ -77,8 +88,23 @@ public final class NodeTable {
                 command.addresses(),
                 true,
                 isDraining,
-                nowMillis));
+                nowMillis,
+                needsRamp ? 0 : Member.WARM_STEP));
     return true;
+  }
+
+  /** Gives the nodes that have returned the next part of their work, when that is due. */
+  void advanceRamps(long nowMillis, long eventCount) {
+    if (!ramp.advance(nowMillis, eventCount)) {
+      return;
+    }
+    boolean isRampNeeded = ramp.isNeeded(membership, getReports());
+    for (Member member : membership.getLiveMembers()) {
+      int step = isRampNeeded ? RejoinRamp.getStep(member, nowMillis) : Member.WARM_STEP;
+      if (step > member.rampStep()) {
+        membership = membership.withMember(member.withRampStep(step));
+      }
+    }
   }
 
   boolean fence(int incarnation, long nowMillis) {
@@ -96,7 +122,8 @@ public final class NodeTable {
                 old.addresses(),
                 false,
                 old.isDraining(),
-                nowMillis));
+                nowMillis,
+                old.rampStep()));
     updatePlanEpoch();
     return true;
   }
@@ -125,7 +152,8 @@ public final class NodeTable {
                 old.addresses(),
                 old.isLive(),
                 true,
-                old.sinceMillis()));
+                old.sinceMillis(),
+                old.rampStep()));
     return true;
   }
 
@@ -145,6 +173,7 @@ public final class NodeTable {
     membership = Membership.readFrom(reader);
     lastIncarnation = reader.readVarInt();
     planEpoch = reader.readVarLong();
+    ramp.restore(reader);
     for (int count = reader.readCount(); count > 0; count--) {
       liveIncarnations.put(reader.readVarInt(), Incarnation.readFrom(reader));
     }
@@ -152,10 +181,9 @@ public final class NodeTable {
 
   void writeTo(WireWriter writer) {
     membership.writeTo(writer);
-    writer
-        .writeVarInt(lastIncarnation)
-        .writeVarLong(planEpoch)
-        .writeVarInt(liveIncarnations.size());
+    writer.writeVarInt(lastIncarnation).writeVarLong(planEpoch);
+    ramp.writeTo(writer);
+    writer.writeVarInt(liveIncarnations.size());
     liveIncarnations.forEach(
         (number, incarnation) -> incarnation.writeTo(writer.writeVarInt(number)));
   }

@@ -125,6 +125,7 @@ public final class SequencerState {
     entryCount++;
     advanceTime(entry.timeMillis());
     windows.closeSlices(timeMillis);
+    nodes.advanceRamps(timeMillis, eventCount);
     for (Proposal proposal : entry.proposals()) {
       long id = proposal.id();
       if (id == ProposalId.LEADER) {

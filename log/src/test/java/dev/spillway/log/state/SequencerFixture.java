@@ -68,7 +68,11 @@ final class SequencerFixture {
     Address address = new Address("localhost", 1);
     NodeAddresses addresses = new NodeAddresses(address, address, address);
     applyAsLeader(new Command.Register(incarnation, 1, 0, addresses));
-    incarnation++;
+    proposeAs(incarnation + 1);
+  }
+
+  void proposeAs(int newIncarnation) {
+    incarnation = newIncarnation;
     Arrays.fill(counters, 0);
   }
 

@@ -40,7 +40,8 @@ final class FakeNode implements NodeService {
           """);
   private static final Address ADDRESS = new Address("127.0.0.1", 1);
   private static final Member MEMBER =
-      new Member(4, 1, 1, new NodeAddresses(ADDRESS, ADDRESS, ADDRESS), true, false, 0);
+      new Member(
+          4, 1, 1, new NodeAddresses(ADDRESS, ADDRESS, ADDRESS), true, false, 0, Member.WARM_STEP);
 
   final List<ProducerBatch> appended = new CopyOnWriteArrayList<>();
   final FakeResults results = new FakeResults(INITIAL_CATALOG.findView("sales").orElseThrow().id());

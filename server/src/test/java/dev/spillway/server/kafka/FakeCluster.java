@@ -127,7 +127,8 @@ final class FakeCluster implements AutoCloseable {
   void setLive(int nodeId, boolean isLive) {
     var address = new Address("127.0.0.1", getPort(nodeId));
     var addresses = new NodeAddresses(address, address, address);
-    members.put(nodeId, new Member(nodeId, nodeId + 1, 0, addresses, isLive, false, 0));
+    members.put(
+        nodeId, new Member(nodeId, nodeId + 1, 0, addresses, isLive, false, 0, Member.WARM_STEP));
     membership = new Membership(membership.getEpoch() + 1, List.copyOf(members.values()));
   }
 

@@ -24,12 +24,14 @@ public record ClusterMetadata(ClusterView view, Map<String, Topic> topics, long 
 
   /** A view's partition is led by the node that merges it, which has its latest rows in memory. */
   public Member getLeader(Topic topic, int partition) {
-    return view.membership().getOwner(topic.firstOwnerIndex() + partition);
+    return topic.kind() == Topic.Kind.STREAM
+        ? view.membership().getOwner(topic.firstOwnerIndex() + partition)
+        : getTableLeader(partition);
   }
 
   /** Returns the leader of {@code partition} of any table. */
   public Member getTableLeader(int partition) {
-    return view.membership().getOwner(partition);
+    return view.membership().getPartitionLeader(partition);
   }
 
   public int getLeaderEpoch() {
