@@ -38,6 +38,7 @@ public final class Dataflow {
   private final DataflowMetrics metrics;
   private final AdmissionControl admission;
   private final WarmUp warmUp;
+  private final Resignation resignation;
   private @Nullable Pipeline pipeline;
   private @Nullable BacklogSample backlogSample;
   private long startDeadlineMillis = Long.MAX_VALUE;
@@ -67,6 +68,7 @@ public final class Dataflow {
     log = environment.log();
     metrics = new DataflowMetrics(registry);
     admission = new AdmissionControl(config);
+    resignation = new Resignation(log, environment.jobRunner(), environment.clock());
     warmUp = new WarmUp(environment.compute(), config.warmUpRoundCount());
   }
 
@@ -130,6 +132,7 @@ public final class Dataflow {
   }
 
   private void runMaintenance() {
+    resignation.resignIfStalled();
     warmUp.includeCatalog(log.getState().getCatalog());
     Pipeline current = getOrCreatePipeline();
     if (current != null) {

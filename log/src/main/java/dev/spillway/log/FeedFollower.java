@@ -192,7 +192,7 @@ final class FeedFollower {
     return membership.findByNodeId(nodeId);
   }
 
-  private void reset(String cause) {
+  void reset(String cause) {
     if (incarnation != 0) {
       LOGGER.warn("node {} gives up incarnation {}: {}", nodeId, incarnation, cause);
     }

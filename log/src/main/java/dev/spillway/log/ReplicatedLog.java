@@ -194,6 +194,15 @@ public final class ReplicatedLog {
     link.setStartCondition(isReady);
   }
 
+  /**
+   * Gives up the incarnation, which the leader then fences. The node registers again once {@code
+   * isReady} holds.
+   */
+  public void resign(String cause, BooleanSupplier isReady) {
+    link.setStartCondition(isReady);
+    follower.reset(cause);
+  }
+
   public void setReport(Supplier<NodeReport> report) {
     link.setReport(report);
   }

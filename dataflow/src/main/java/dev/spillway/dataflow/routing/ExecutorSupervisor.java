@@ -76,6 +76,7 @@ final class ExecutorSupervisor {
       if (elapsedNanos > ROUTER_PAUSE_NANOS) {
         executor.discountPause(elapsedNanos - ArrivalRate.SAMPLE_NANOS, nowNanos);
       }
+      executor.isRetiring |= executor.isPlanRetryDue(nowNanos);
       if (executor.isRetiring && executor.isIdle()) {
         pool.remove(executor);
         endProcess(executor);
@@ -130,6 +131,8 @@ final class ExecutorSupervisor {
     if (executor.isResident && executor.attempts.isEmpty() && !executor.loadingPlans.isEmpty()) {
       executor.loadingPlans.getFirst().recordWarmUpFailure(false);
     }
+    executor.loadingPlans.forEach(plan -> plan.hasLostExecutor = true);
+    executor.attempts.forEach(attempt -> attempt.task.ledger.plan.hasLostExecutor = true);
     dispatcher.abandonAttempts(executor, taskFailureReason);
     return true;
   }
@@ -137,13 +140,16 @@ final class ExecutorSupervisor {
   private void handleMessage(RemoteExecutor executor, WorkerMessage message) {
     long nowNanos = clock.getMonotonicNanos();
     switch (message) {
-      case TaskCompleted result -> dispatcher.validateResult(executor, result);
+      case TaskCompleted result -> {
+        dispatcher.validateResult(executor, result);
+        recordAnswer(executor, result.taskId());
+      }
       case TaskStarted(long taskId) -> {
-        Attempt attempt = executor.getCurrentAttempt(taskId);
+        Attempt attempt = recordAnswer(executor, taskId);
         attempt.isStarted = attempt.isIsolated;
       }
       case TaskFailed(long taskId, String reason) -> {
-        executor.getCurrentAttempt(taskId);
+        recordAnswer(executor, taskId);
         evict(executor, reason);
       }
       case PlanReady(int planId, long cpuNanosPerRecord) -> {
@@ -153,6 +159,13 @@ final class ExecutorSupervisor {
       case PlanFailed failure -> handlePlanFailure(executor, failure, nowNanos);
       case Hello _ -> throw new FormatException("received a second hello");
     }
+  }
+
+  /** Notes that the plan of the current task has a working executor, and returns the attempt. */
+  private static Attempt recordAnswer(RemoteExecutor executor, long taskId) {
+    Attempt attempt = executor.getCurrentAttempt(taskId);
+    attempt.task.ledger.plan.unansweredNanos = 0;
+    return attempt;
   }
 
   private void handlePlanFailure(RemoteExecutor executor, PlanFailed failure, long nowNanos) {

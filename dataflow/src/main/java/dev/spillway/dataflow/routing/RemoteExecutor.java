@@ -28,6 +28,7 @@ final class RemoteExecutor {
   private static final long STALL_NANOS = 250 * MILLISECOND;
   private static final long PLAN_STALL_NANOS = 1_500 * MILLISECOND;
   private static final long PLAN_EVICTION_NANOS = 12 * SECOND;
+  private static final long PLAN_RETRY_NANOS = 10 * SECOND;
 
   final long workerId;
   final boolean isResident;
@@ -47,6 +48,7 @@ final class RemoteExecutor {
   private final Set<RoutedPlan> readyPlans = new HashSet<>();
   private long busySinceNanos;
   private long readySinceNanos;
+  private long planFailureNanos;
   private long lastSendNanos;
   private long taskCpuNanos;
   private double slowdown = 1;
@@ -130,6 +132,17 @@ final class RemoteExecutor {
     return sentPlans.contains(plan);
   }
 
+  boolean isReady(RoutedPlan plan) {
+    return readyPlans.contains(plan);
+  }
+
+  /** Returns whether a plan failed to load so long ago that a new process should try it. */
+  boolean isPlanRetryDue(long nowNanos) {
+    return sentPlans.size() > readyPlans.size()
+        && loadingPlans.isEmpty()
+        && nowNanos - planFailureNanos > PLAN_RETRY_NANOS;
+  }
+
   void sendPlan(RoutedPlan plan, int warmUpMillis, long nowNanos) {
     startWork(new RouterMessage.LoadPlan(plan.id, warmUpMillis, plan.plan), nowNanos);
     sentPlans.add(plan);
@@ -147,6 +160,8 @@ final class RemoteExecutor {
     if (isReady && sentPlans.contains(plan)) {
       readyPlans.add(plan);
       readySinceNanos = nowNanos;
+    } else {
+      planFailureNanos = nowNanos;
     }
     return plan;
   }

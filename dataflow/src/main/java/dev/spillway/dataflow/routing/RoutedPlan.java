@@ -34,6 +34,14 @@ final class RoutedPlan {
   /** Committed records, decaying over a few seconds. */
   double recentRecordCount;
 
+  /** How long the backlog has had no well-formed result, start or failure report of a task. */
+  long unansweredNanos;
+
+  /** Whether an executor that was working on this plan has ended since the monitor's update. */
+  boolean hasLostExecutor;
+
+  boolean isStalled;
+
   private double cpuNanos = INITIAL_NANOS_PER_RECORD;
   private double recordCount = 1;
   private boolean isCostMeasured;

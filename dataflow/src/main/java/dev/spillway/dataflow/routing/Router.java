@@ -1,7 +1,6 @@
 package dev.spillway.dataflow.routing;
 
 import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
-import static dev.spillway.dataflow.routing.Nanos.SECOND;
 
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.TablePlan;
@@ -30,9 +29,6 @@ public final class Router implements JobRunner {
   /** The tick while a result waits for tasks that could be hedged. */
   private static final long URGENT_TICK_NANOS = 5 * MILLISECOND;
 
-  /** Keeps estimates finite while no executor is usable. */
-  private static final double MIN_CAPACITY_CORES = 0.05;
-
   /** A busy node lowers the local capacity to this share of the configured one at most. */
   private static final double MIN_LOCAL_SHARE = 0.75;
 
@@ -44,6 +40,7 @@ public final class Router implements JobRunner {
   private final RouterMetrics metrics;
   private final ExecutorPool pool = new ExecutorPool();
   private final PlanRegistry plans = new PlanRegistry();
+  private final ExecutorMonitor monitor = new ExecutorMonitor(pool, plans);
   private final Dispatcher dispatcher;
   private final ExecutorSupervisor supervisor;
   private final Launches launches;
@@ -56,7 +53,6 @@ public final class Router implements JobRunner {
   private LauncherRequest.Configure launcherConfiguration =
       new LauncherRequest.Configure(List.of(), List.of());
   private long lastTickNanos;
-  private long lastResidentNanos;
   private boolean wasReshaped;
 
   /** Creates a router; {@code residentKiller} kills the resident executor with a given id. */
@@ -83,7 +79,6 @@ public final class Router implements JobRunner {
     this.mainLoop = mainLoop;
     this.residentKiller = residentKiller;
     lastTickNanos = clock.getMonotonicNanos();
-    lastResidentNanos = lastTickNanos;
     metrics = new RouterMetrics(registry);
     dispatcher = new Dispatcher(cluster, clock, mainLoop, pool, metrics);
     launches = new Launches(metrics);
@@ -136,7 +131,8 @@ public final class Router implements JobRunner {
         plans.getBacklogRecordCount(),
         plans.getMeanNanosPerRecord() / estimateCores(clock.getMonotonicNanos()) / MILLISECOND,
         (int) readyResidentCount,
-        scaler.getDemandCores());
+        scaler.getDemandCores(),
+        monitor.getHealth());
   }
 
   private void tick() {
@@ -149,6 +145,7 @@ public final class Router implements JobRunner {
         plan -> pool.getExecutors().forEach(executor -> executor.dropPlan(plan, nowNanos)));
     pool.advance(elapsedNanos);
     supervisor.checkExecutors(elapsedNanos);
+    monitor.update(elapsedNanos, nowNanos);
     long backlogMillis = estimateBacklogMillis(nowNanos);
     boolean canHedge = config.isHedgingEnabled() && pool.getExecutors().size() > 1;
     dispatcher.checkDeadlines(canHedge && !HedgePolicy.isOverloaded(backlogMillis));
@@ -218,11 +215,9 @@ public final class Router implements JobRunner {
     double cores = 0;
     for (RemoteExecutor resident : pool.getUsableExecutors(true, nowNanos)) {
       cores += 1 / resident.getSlowdown();
-      lastResidentNanos = nowNanos;
     }
-    // A short gap is a restart or a busy node, neither of which is a reason to launch.
-    return nowNanos - lastResidentNanos > 2 * SECOND
-        ? MIN_CAPACITY_CORES
+    return monitor.areResidentsUnusable()
+        ? 0
         : Math.clamp(cores, config.localCores() * MIN_LOCAL_SHARE, config.localCores());
   }
 

@@ -18,4 +18,5 @@ public record RouterStatus(
     long backlogRecordCount,
     double millisPerRecord,
     int readyResidentCount,
-    double demandCores) {}
+    double demandCores,
+    ExecutorHealth executorHealth) {}

@@ -49,7 +49,7 @@ final class Scaler {
    * What the router has measured.
    *
    * @param backlogNanos the CPU time of committed input that has no partial yet
-   * @param localCores the capacity of the resident executors
+   * @param localCores the capacity of the resident executors, or 0 if they cannot run the input
    * @param workerUtilization the share of their time that workers spend on tasks
    * @param isReshaped whether workers are connected or starting
    */
@@ -92,7 +92,7 @@ final class Scaler {
             || demandCores > limitCores
             || backlogSeconds > Math.max(load.localCores(), limitCores) * LEAD_SECONDS;
     if (!isOverloaded || load.nanosPerRecord() < MIN_OFFLOAD_NANOS_PER_RECORD) {
-      return 0;
+      return load.localCores() == 0 ? 1 : 0;
     }
     boolean areWorkersBusy = load.workerUtilization() >= BUSY_UTILIZATION;
     double drainableSeconds = areWorkersBusy ? backlogSeconds : 0;

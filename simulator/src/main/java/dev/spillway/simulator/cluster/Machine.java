@@ -13,6 +13,7 @@ public final class Machine {
   private final SimulatedClock clock;
   private SimulatedDisk disk;
   private @Nullable NodeProcess node;
+  private ExecutorDefect executorDefect = ExecutorDefect.NONE;
 
   Machine(World world, int nodeId) {
     this.world = world;
@@ -29,6 +30,15 @@ public final class Machine {
   /** Returns the node's process, unless it has exited. It may be paused. */
   public Optional<NodeProcess> findNode() {
     return Optional.ofNullable(node).filter(current -> current.getProcess().isAlive());
+  }
+
+  /** Applies to resident executors from their next start or task. */
+  public void setExecutorDefect(ExecutorDefect defect) {
+    executorDefect = defect;
+  }
+
+  ExecutorDefect getExecutorDefect() {
+    return executorDefect;
   }
 
   SimulatedClock getClock() {

@@ -36,6 +36,7 @@ public final class NodeProcess {
   private static final int MAX_WORKER_COUNT = 10_000;
 
   private final World world;
+  private final Machine machine;
   private final int nodeId;
   private final WorkerHosts workerHosts;
   private final SimulatedProcess process;
@@ -49,6 +50,7 @@ public final class NodeProcess {
 
   NodeProcess(World world, Machine machine, LogConfig config, WorkerHosts workerHosts) {
     this.world = world;
+    this.machine = machine;
     this.workerHosts = workerHosts;
     nodeId = machine.getNodeId();
     process = world.createProcess(machine.toString());
@@ -122,6 +124,10 @@ public final class NodeProcess {
 
   public int getWorkerCount() {
     return router.getStatus().workerCount();
+  }
+
+  ExecutorDefect getExecutorDefect() {
+    return machine.getExecutorDefect();
   }
 
   Side getWorkerSide(WorkerIdentity identity) {

@@ -13,6 +13,7 @@ import dev.spillway.worker.protocol.RouterMessage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Runs the production {@link WorkerSession} in simulated processes. */
 final class WorkerHosts {
@@ -33,14 +34,26 @@ final class WorkerHosts {
     process.addExitListener(_ -> processes.remove(process));
     startedCount += isResident ? 0 : 1;
     Scheduler thread = process.createScheduler(world.scenario().workers().messageDelay());
+    Supplier<ExecutorDefect> defect =
+        isResident ? node::getExecutorDefect : () -> ExecutorDefect.NONE;
     Side side =
         new Side(
-            process, thread, router -> new Worker(process, thread, router, workerId, isResident));
+            process,
+            thread,
+            router ->
+                new Worker(
+                    process,
+                    thread,
+                    new DefectiveConnection(router, defect),
+                    workerId,
+                    isResident));
     world.runAfter(
         100,
         300,
         () -> {
-          if (process.isAlive()) {
+          if (defect.get() == ExecutorDefect.EXIT_AT_START) {
+            process.kill();
+          } else if (process.isAlive()) {
             SimulatedConnection.connect(
                 world.time(),
                 world.network(),
