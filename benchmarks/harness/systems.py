@@ -18,11 +18,19 @@ SPILLWAY = HOME / "bin/spillway"
 UDF_JAR = Path(os.environ.get("SPILLWAY_LIB", HOME / "cli/target/lib")) / "examples/curio-udf.jar"
 PEER_DIRECTORY = HOME / "benchmarks/flink-peer"
 START_TIMEOUT_SECONDS = 180
+MAX_LOAD_HEAP_MIB = 24 << 10
 SQL_FILES = {"counts": ["curio.sql"], "fraud": ["curio.sql", "fraud.sql"]}
 
 
 def build_spillway():
     subprocess.run([SPILLWAY, "--version"], check=True, stdout=subprocess.DEVNULL)
+
+
+def create_load_java_options():
+    """Sizes the load's heap for its burst: a heap that grows stalls on its first touch of memory."""
+    memory_mib = os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES") >> 20
+    max_mib = min(MAX_LOAD_HEAP_MIB, memory_mib * 3 // 4)
+    return f"-Xms{max_mib // 4}m -XX:SoftMaxHeapSize={max_mib // 5}m -Xmx{max_mib}m"
 
 
 def build_peer():

@@ -11,15 +11,12 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 from .processes import ProcessTable, format_cpu_list
-from .systems import SPILLWAY, UDF_JAR
+from .systems import SPILLWAY, UDF_JAR, create_load_java_options
 
 SAMPLE_INTERVAL_SECONDS = 0.5
 
 # This long after the last event, the oracle may also use the system's spare CPUs.
 UNPIN_DELAY_SECONDS = 2.5
-
-# A heap that grows during the ramp would delay the generator with page faults.
-LOAD_JAVA_OPTIONS = "-XX:InitialRAMPercentage=4 -XX:+AlwaysPreTouch"
 
 
 @dataclass
@@ -59,7 +56,7 @@ def run_trial(system, load_cpus, load_arguments, faults=(), show_progress=False)
     with text_file.open("w") as text:
         load = subprocess.Popen(
             map(str, command),
-            env=os.environ | {"SPILLWAY_JAVA_OPTS": LOAD_JAVA_OPTIONS},
+            env=os.environ | {"SPILLWAY_JAVA_OPTS": create_load_java_options()},
             stdout=text,
             stderr=subprocess.PIPE,
             text=True,

@@ -228,6 +228,7 @@ public final class LoadRun implements Closeable {
         unsentBySecond.values().stream().mapToLong(count -> count).sum(),
         sent.retryCount(),
         sent.maxLagMicros() / 1e3,
+        subscribers.stream().mapToLong(Subscriber::getBlockedMicros).max().orElse(0) / 1e3,
         evaluation.getClockOffsets(),
         isExact ? Figures.computePhases(spec.rates(), delaysBySecond, windows) : Map.of(),
         Figures.computeCluster(spec.rates(), monitor.getSamples(), counters),

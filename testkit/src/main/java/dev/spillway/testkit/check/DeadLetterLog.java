@@ -28,8 +28,12 @@ final class DeadLetterLog extends TopicLog {
 
   /** Tables advance independently, so only the input table's dead letters have an order. */
   @Override
-  long storeRow(int partition, byte[] value, long receivedMicros) throws IOException {
+  ParsedRow parseRow(byte[] value) throws IOException {
     JsonNode row = JSON.readTree(value);
+    return (_, _) -> storeRow(row);
+  }
+
+  private long storeRow(JsonNode row) {
     long windowStart =
         View.getWindowStart(Instant.parse(row.required("arrival_time").asText()).toEpochMilli());
     if (!row.required("table").asText().equals(Workload.TABLE)) {

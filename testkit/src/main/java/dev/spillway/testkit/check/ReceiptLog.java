@@ -28,8 +28,12 @@ final class ReceiptLog extends TopicLog {
 
   /** Views advance independently, so order is checked per view and not per partition. */
   @Override
-  long storeRow(int partition, byte[] value, long receivedMicros) throws IOException {
+  ParsedRow parseRow(byte[] value) throws IOException {
     JsonNode row = JSON.readTree(value);
+    return (_, _) -> storeRow(row);
+  }
+
+  private long storeRow(JsonNode row) {
     String view = row.required("view").asText();
     NavigableMap<Long, Receipt> receipts = receiptsByView.get(view);
     if (receipts != null) {

@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.CloseOptions;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
@@ -24,7 +24,7 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
  */
 public final class Subscriber implements AutoCloseable {
   private static final int MAX_POLL_RECORDS = 20_000;
-  private static final int MAX_QUEUED_POLLS = 256;
+  private static final int MAX_QUEUED_POLLS = 1024;
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
 
   private record PolledRecords(ConsumerRecords<byte[], byte[]> records, long receivedMicros) {}
@@ -32,6 +32,7 @@ public final class Subscriber implements AutoCloseable {
   private final TopicLog log;
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final BlockingQueue<PolledRecords> queue = new ArrayBlockingQueue<>(MAX_QUEUED_POLLS);
+  private final AtomicLong blockedMicros = new AtomicLong();
   private List<Thread> threads = List.of();
 
   public Subscriber(Target target, TopicLog log) {
@@ -97,11 +98,20 @@ public final class Subscriber implements AutoCloseable {
             builder.name("parser-" + log.getTopic()).start(this::storeRecords));
   }
 
+  /** Returns how long the consumer has waited for the parser. That time counts as delay. */
+  public long getBlockedMicros() {
+    return blockedMicros.get();
+  }
+
   private void pollRecords(RunClock clock) {
     try {
       while (true) {
         ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_TIMEOUT);
-        queue.put(new PolledRecords(records, clock.getMicros()));
+        PolledRecords polled = new PolledRecords(records, clock.getMicros());
+        if (!queue.offer(polled)) {
+          queue.put(polled);
+          blockedMicros.addAndGet(clock.getMicros() - polled.receivedMicros());
+        }
       }
     } catch (InterruptedException | InterruptException e) {
       // Cleared, so that the consumer can be closed.
@@ -117,9 +127,8 @@ public final class Subscriber implements AutoCloseable {
     try {
       while (true) {
         PolledRecords polled = queue.take();
-        for (ConsumerRecord<byte[], byte[]> record : polled.records()) {
-          byte[] value = record.value() == null ? new byte[0] : record.value();
-          log.addRecord(record.partition(), record.offset(), value, polled.receivedMicros());
+        for (TopicPartition partition : polled.records().partitions()) {
+          log.addRecords(polled.records().records(partition), polled.receivedMicros());
         }
       }
     } catch (InterruptedException e) {

@@ -6,7 +6,9 @@ import dev.spillway.testkit.check.Violations.Kind;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** What was received from one topic. It checks offsets and order on receipt. Thread-safe. */
 public abstract class TopicLog {
@@ -17,6 +19,17 @@ public abstract class TopicLog {
   private final String topic;
   private final boolean allowsOffsetGaps;
   private final Map<Integer, PartitionPosition> positions = new HashMap<>();
+
+  /** A row that has not been stored yet. */
+  interface ParsedRow {
+    /**
+     * Stores the row, under the log's lock.
+     *
+     * @return the start of the row's window, which must not decrease within a partition, or {@link
+     *     #UNORDERED}
+     */
+    long store(int partition, long receivedMicros);
+  }
 
   private static final class PartitionPosition {
     long nextOffset = -1;
@@ -33,8 +46,29 @@ public abstract class TopicLog {
     return topic;
   }
 
-  public final synchronized void addRecord(
-      int partition, long offset, byte[] value, long receivedMicros) {
+  /** Adds consecutive records of one partition. Several threads can parse at the same time. */
+  public final void addRecords(List<ConsumerRecord<byte[], byte[]>> records, long receivedMicros) {
+    List<ParsedRow> rows = records.stream().map(this::parseRecord).toList();
+    synchronized (this) {
+      for (int index = 0; index < rows.size(); index++) {
+        storeRecord(records.get(index), rows.get(index), receivedMicros);
+      }
+    }
+  }
+
+  private ParsedRow parseRecord(ConsumerRecord<byte[], byte[]> record) {
+    try {
+      return parseRow(getValue(record));
+    } catch (IOException | RuntimeException e) {
+      reportMalformedRow(record, e);
+      return (_, _) -> UNORDERED;
+    }
+  }
+
+  private void storeRecord(
+      ConsumerRecord<byte[], byte[]> record, ParsedRow row, long receivedMicros) {
+    int partition = record.partition();
+    long offset = record.offset();
     PartitionPosition position = positions.computeIfAbsent(partition, _ -> new PartitionPosition());
     if (position.nextOffset >= 0
         && (allowsOffsetGaps ? offset < position.nextOffset : offset != position.nextOffset)) {
@@ -45,7 +79,7 @@ public abstract class TopicLog {
     }
     position.nextOffset = offset + 1;
     try {
-      long windowStart = storeRow(partition, value, receivedMicros);
+      long windowStart = row.store(partition, receivedMicros);
       if (windowStart != UNORDERED && windowStart < position.windowStart) {
         violations.add(
             Kind.WINDOW_ORDER,
@@ -57,21 +91,29 @@ public abstract class TopicLog {
                     Instant.ofEpochMilli(position.windowStart)));
       }
       position.windowStart = Math.max(position.windowStart, windowStart);
-    } catch (IOException | RuntimeException e) {
-      violations.add(
-          Kind.MALFORMED_ROW,
-          "%s-%d at offset %d: %s (%s)"
-              .formatted(topic, partition, offset, new String(value, UTF_8), e.getMessage()));
+    } catch (RuntimeException e) {
+      reportMalformedRow(record, e);
     }
   }
 
-  /**
-   * Parses and stores a row, under this object's lock.
-   *
-   * @return the start of the row's window, which must not decrease within a partition, or {@link
-   *     #UNORDERED}
-   */
-  abstract long storeRow(int partition, byte[] value, long receivedMicros) throws IOException;
+  private void reportMalformedRow(ConsumerRecord<byte[], byte[]> record, Exception cause) {
+    violations.add(
+        Kind.MALFORMED_ROW,
+        "%s-%d at offset %d: %s (%s)"
+            .formatted(
+                topic,
+                record.partition(),
+                record.offset(),
+                new String(getValue(record), UTF_8),
+                cause.getMessage()));
+  }
+
+  private static byte[] getValue(ConsumerRecord<byte[], byte[]> record) {
+    return record.value() == null ? new byte[0] : record.value();
+  }
+
+  /** Parses a row, without this object's lock. */
+  abstract ParsedRow parseRow(byte[] value) throws IOException;
 
   final String describeWindow(long windowStart) {
     return topic + " window " + Instant.ofEpochMilli(windowStart);

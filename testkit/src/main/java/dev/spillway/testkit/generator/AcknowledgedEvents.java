@@ -61,18 +61,24 @@ final class AcknowledgedEvents {
   }
 
   Map<Integer, DelayHistograms> computeDelays(List<WindowTiming> windows) {
-    Map<Integer, DelayHistograms> delaysBySecond = new HashMap<>();
-    for (WindowTiming window : windows) {
-      for (Range range : rangesByWindow.getOrDefault(window.windowStart(), List.of())) {
-        for (int offset = 0; offset < range.count(); offset++) {
-          long micros =
-              generator.getSchedule().getScheduledMicros(range.firstIndex() + offset * stride);
-          delaysBySecond
-              .computeIfAbsent((int) (micros / 1_000_000), _ -> DelayHistograms.createEmpty())
-              .recordEvent(micros, range.ackMicros(), window);
-        }
+    return windows.parallelStream()
+        .collect(
+            HashMap::new,
+            this::recordDelays,
+            (total, part) ->
+                part.forEach(
+                    (second, delays) -> total.merge(second, delays, DelayHistograms::addAll)));
+  }
+
+  private void recordDelays(Map<Integer, DelayHistograms> delaysBySecond, WindowTiming window) {
+    for (Range range : rangesByWindow.getOrDefault(window.windowStart(), List.of())) {
+      for (int offset = 0; offset < range.count(); offset++) {
+        long micros =
+            generator.getSchedule().getScheduledMicros(range.firstIndex() + offset * stride);
+        delaysBySecond
+            .computeIfAbsent((int) (micros / 1_000_000), _ -> DelayHistograms.createEmpty())
+            .recordEvent(micros, range.ackMicros(), window);
       }
     }
-    return delaysBySecond;
   }
 }

@@ -6,11 +6,16 @@ import dev.spillway.testkit.workload.Viewers;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +35,13 @@ public final class WindowTotals {
   private static final int SUSPICIOUS_EVENTS = 4;
   private static final int AMOUNT_AT_RISK = 5;
   private static final int TOTAL_COUNT = 6;
+  private static final int PRODUCT_BYTES = (1 + TOTAL_COUNT) * Long.BYTES;
 
-  private final Map<Integer, long[]> totalsByProduct = new HashMap<>();
+  private final KeyIndex products = new KeyIndex();
+
+  /** {@link #TOTAL_COUNT} totals for each index of {@link #products}. */
+  private long[] totals = new long[0];
+
   private final List<Long> badEventIndexes = new ArrayList<>();
 
   /** Counts an event. A null {@code scorer} leaves the fraud view empty. */
@@ -40,13 +50,13 @@ public final class WindowTotals {
       badEventIndexes.add(event.index());
       return;
     }
-    long[] totals = getTotals(event.productId());
-    totals[EVENTS]++;
+    int offset = addProduct(event.productId());
+    totals[offset + EVENTS]++;
     if (event.type() == Event.Type.CLICK) {
-      totals[CLICKS]++;
+      totals[offset + CLICKS]++;
     } else if (event.type() == Event.Type.PURCHASE) {
-      totals[PURCHASES]++;
-      totals[REVENUE] += event.amountCents();
+      totals[offset + PURCHASES]++;
+      totals[offset + REVENUE] += event.amountCents();
     }
     long viewerId = event.viewerId();
     if (scorer != null
@@ -56,25 +66,24 @@ public final class WindowTotals {
                 Viewers.getUserAgent(viewerId),
                 event.dwellMillis())
             >= SUSPICIOUS_SCORE) {
-      totals[SUSPICIOUS_EVENTS]++;
-      totals[AMOUNT_AT_RISK] += event.amountCents();
+      totals[offset + SUSPICIOUS_EVENTS]++;
+      totals[offset + AMOUNT_AT_RISK] += event.amountCents();
     }
   }
 
   public void addAll(WindowTotals other) {
     badEventIndexes.addAll(other.badEventIndexes);
-    other.totalsByProduct.forEach(
-        (productId, addend) -> {
-          long[] totals = getTotals(productId);
-          for (int index = 0; index < TOTAL_COUNT; index++) {
-            totals[index] += addend[index];
-          }
-        });
+    for (int index = 0; index < other.products.getSize(); index++) {
+      int offset = addProduct(other.products.getKey(index));
+      for (int column = 0; column < TOTAL_COUNT; column++) {
+        totals[offset + column] += other.getTotal(index, column);
+      }
+    }
   }
 
   /** Returns the number of valid events. */
   public long countProcessedEvents() {
-    return totalsByProduct.values().stream().mapToLong(totals -> totals[EVENTS]).sum();
+    return streamProducts().mapToLong(index -> getTotal(index, EVENTS)).sum();
   }
 
   public List<Long> getBadEventIndexes() {
@@ -86,18 +95,19 @@ public final class WindowTotals {
       case PRODUCT_STATS -> computeProductStats().toList();
       case TOP_PRODUCTS ->
           rank(
-              totalsByProduct.entrySet().stream()
-                  .map(entry -> new Row(entry.getKey(), entry.getValue()[EVENTS], 0, 0)));
+              streamProducts()
+                  .mapToObj(
+                      index -> new Row(products.getKey(index), getTotal(index, EVENTS), 0, 0)));
       case TOP_SELLERS -> rank(computeSellerRevenue());
       case SUSPICIOUS_PRODUCTS ->
-          totalsByProduct.entrySet().stream()
-              .filter(entry -> entry.getValue()[SUSPICIOUS_EVENTS] > 0)
-              .map(
-                  entry ->
+          streamProducts()
+              .filter(index -> getTotal(index, SUSPICIOUS_EVENTS) > 0)
+              .mapToObj(
+                  index ->
                       new Row(
-                          entry.getKey(),
-                          entry.getValue()[SUSPICIOUS_EVENTS],
-                          toNullableSum(entry.getValue()[AMOUNT_AT_RISK]),
+                          products.getKey(index),
+                          getTotal(index, SUSPICIOUS_EVENTS),
+                          toNullableSum(getTotal(index, AMOUNT_AT_RISK)),
                           0))
               .toList();
     };
@@ -108,13 +118,15 @@ public final class WindowTotals {
     for (long index : badEventIndexes) {
       output.writeLong(index);
     }
-    output.writeInt(totalsByProduct.size());
-    for (Map.Entry<Integer, long[]> entry : totalsByProduct.entrySet()) {
-      output.writeInt(entry.getKey());
-      for (long total : entry.getValue()) {
-        output.writeLong(total);
+    ByteBuffer buffer = ByteBuffer.allocate(products.getSize() * PRODUCT_BYTES);
+    for (int index = 0; index < products.getSize(); index++) {
+      buffer.putLong(products.getKey(index));
+      for (int column = 0; column < TOTAL_COUNT; column++) {
+        buffer.putLong(getTotal(index, column));
       }
     }
+    output.writeInt(products.getSize());
+    output.write(buffer.array());
   }
 
   /** Adds totals that {@link #writeTo} wrote. */
@@ -122,50 +134,69 @@ public final class WindowTotals {
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
       badEventIndexes.add(input.readLong());
     }
+    ByteBuffer buffer = ByteBuffer.allocate(PRODUCT_BYTES);
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
-      long[] totals = getTotals(input.readInt());
-      for (int index = 0; index < TOTAL_COUNT; index++) {
-        totals[index] += input.readLong();
+      input.readFully(buffer.clear().array());
+      int offset = addProduct(buffer.getLong());
+      for (int column = 0; column < TOTAL_COUNT; column++) {
+        totals[offset + column] += buffer.getLong();
       }
     }
   }
 
-  private long[] getTotals(int productId) {
-    return totalsByProduct.computeIfAbsent(productId, _ -> new long[TOTAL_COUNT]);
+  /** Returns the offset of the product's totals. */
+  private int addProduct(long productId) {
+    int offset = products.addKey(productId) * TOTAL_COUNT;
+    if (offset == totals.length) {
+      totals = Arrays.copyOf(totals, 2 * offset + TOTAL_COUNT);
+    }
+    return offset;
+  }
+
+  private IntStream streamProducts() {
+    return IntStream.range(0, products.getSize());
+  }
+
+  private long getTotal(int productIndex, int column) {
+    return totals[productIndex * TOTAL_COUNT + column];
   }
 
   private Stream<Row> computeProductStats() {
-    return totalsByProduct.entrySet().stream()
-        .map(
-            entry -> {
-              long[] totals = entry.getValue();
-              return new Row(
-                  entry.getKey(),
-                  totals[CLICKS],
-                  totals[PURCHASES],
-                  toNullableSum(totals[REVENUE]));
-            });
+    return streamProducts()
+        .mapToObj(
+            index ->
+                new Row(
+                    products.getKey(index),
+                    getTotal(index, CLICKS),
+                    getTotal(index, PURCHASES),
+                    toNullableSum(getTotal(index, REVENUE))));
   }
 
   private Stream<Row> computeSellerRevenue() {
     Map<Integer, Long> revenueBySeller = new HashMap<>();
-    totalsByProduct.forEach(
-        (productId, totals) -> {
-          if (totals[PURCHASES] > 0) {
-            revenueBySeller.merge(Event.getSellerId(productId), totals[REVENUE], Long::sum);
-          }
-        });
+    for (int index = 0; index < products.getSize(); index++) {
+      if (getTotal(index, PURCHASES) > 0) {
+        int sellerId = Event.getSellerId((int) products.getKey(index));
+        revenueBySeller.merge(sellerId, getTotal(index, REVENUE), Long::sum);
+      }
+    }
     return revenueBySeller.entrySet().stream()
         .map(entry -> new Row(entry.getKey(), entry.getValue(), 0, 0));
   }
 
   /** Orders by the first value descending, then by key, and sets the row number. */
   private static List<Row> rank(Stream<Row> rows) {
+    Comparator<Row> order =
+        Comparator.comparingLong(Row::first).reversed().thenComparingLong(Row::key);
+    NavigableSet<Row> best = new TreeSet<>(order);
+    rows.forEach(
+        row -> {
+          if (best.add(row) && best.size() > TOP_COUNT) {
+            best.removeLast();
+          }
+        });
     List<Row> ranking = new ArrayList<>();
-    rows.sorted(Comparator.comparingLong(Row::first).reversed().thenComparingLong(Row::key))
-        .limit(TOP_COUNT)
-        .forEachOrdered(
-            row -> ranking.add(new Row(row.key(), row.first(), ranking.size() + 1L, 0)));
+    best.forEach(row -> ranking.add(new Row(row.key(), row.first(), ranking.size() + 1L, 0)));
     return ranking;
   }
 

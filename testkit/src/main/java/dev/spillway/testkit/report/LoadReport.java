@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     bound of their delay
  * @param retryCount the events that a producer sent again, counted once per attempt
  * @param generatorLagMillis the longest time by which the generator fell behind its schedule
+ * @param subscriberBlockedMillis the longest total time that one consumer waited for its parser
  * @param phases the delay figures; empty if the run is not exact
  * @param cluster null if no HTTP address answered
  * @param burst null if no burst holds its rate for at least 2 s
@@ -32,6 +33,7 @@ public record LoadReport(
     long unsentCount,
     long retryCount,
     double generatorLagMillis,
+    double subscriberBlockedMillis,
     ClockOffsets clockOffsets,
     Map<Phase, PhaseFigures> phases,
     @Nullable ClusterFigures cluster,

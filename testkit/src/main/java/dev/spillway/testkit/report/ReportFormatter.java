@@ -154,6 +154,11 @@ final class ReportFormatter {
     addLine(
         "%nproducers: %,d events retried; the generator was at most %.0f ms behind its schedule",
         report.retryCount(), report.generatorLagMillis());
+    if (report.subscriberBlockedMillis() > 0) {
+      addLine(
+          "consumers: one waited %.0f ms for its parser, which counts as delay; raise --consumers-per-view",
+          report.subscriberBlockedMillis());
+    }
     ClusterFigures cluster = report.cluster();
     if (cluster == null) {
       return;

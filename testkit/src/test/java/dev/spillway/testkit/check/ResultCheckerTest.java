@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -95,7 +96,7 @@ class ResultCheckerTest {
   @Test
   void failsOnADuplicateThatArrivesAfterTheComparison() throws InterruptedException {
     checkHistory();
-    getLog("top_sellers").addRecord(0, 2, getRows("top_sellers").getLast().getBytes(UTF_8), 0);
+    addRecord("top_sellers", 0, 2, getRows("top_sellers").getLast(), 0);
     checker.checkRemainingRows(START, START + 1000);
 
     assertThat(violations.getCounts()).containsOnlyKeys(Kind.UNEXPECTED_ROW);
@@ -146,16 +147,16 @@ class ResultCheckerTest {
 
   @Test
   void failsOnAnOffsetGap() {
-    getLog("top_sellers").addRecord(0, 7, getRows("top_sellers").get(0).getBytes(UTF_8), 0);
-    getLog("top_sellers").addRecord(0, 9, getRows("top_sellers").get(1).getBytes(UTF_8), 0);
+    addRecord("top_sellers", 0, 7, getRows("top_sellers").get(0), 0);
+    addRecord("top_sellers", 0, 9, getRows("top_sellers").get(1), 0);
 
     assertThat(violations.getCounts()).containsOnlyKeys(Kind.OFFSET_ORDER);
   }
 
   @Test
   void failsOnAKeyInTwoPartitions() {
-    getLog("top_sellers").addRecord(0, 0, getRows("top_sellers").get(0).getBytes(UTF_8), 0);
-    getLog("top_sellers").addRecord(1, 0, getRows("top_sellers").get(1).getBytes(UTF_8), 0);
+    addRecord("top_sellers", 0, 0, getRows("top_sellers").get(0), 0);
+    addRecord("top_sellers", 1, 0, getRows("top_sellers").get(1), 0);
 
     assertThat(violations.getCounts()).containsOnlyKeys(Kind.KEY_CHANGED_PARTITION);
   }
@@ -199,7 +200,7 @@ class ResultCheckerTest {
     rowsByTopic.forEach(
         (topic, rows) -> {
           for (int offset = 0; offset < rows.size(); offset++) {
-            getLog(topic).addRecord(0, offset, rows.get(offset).getBytes(UTF_8), offset);
+            addRecord(topic, 0, offset, rows.get(offset), offset);
           }
         });
     checker.checkWindow(START, windows.get(0));
@@ -235,5 +236,13 @@ class ResultCheckerTest {
         .filter(log -> log.getTopic().equals(topic))
         .findAny()
         .orElseThrow();
+  }
+
+  private void addRecord(
+      String topic, int partition, long offset, String row, long receivedMicros) {
+    getLog(topic)
+        .addRecords(
+            List.of(new ConsumerRecord<>(topic, partition, offset, null, row.getBytes(UTF_8))),
+            receivedMicros);
   }
 }

@@ -190,6 +190,7 @@ class LoadReportTest {
         0,
         0,
         0,
+        0,
         new ClockOffsets(0, 0, 0),
         Figures.computePhases(RATES, delays, windows),
         Figures.computeCluster(RATES, samples, Map.of()),
