@@ -164,7 +164,8 @@ final class FeedFollower {
   }
 
   private void updateMembership() {
-    boolean wasOwnMember = findOwnMember().isPresent();
+    Optional<Member> oldOwn = findOwnMember();
+    boolean wasOwnMember = oldOwn.isPresent();
     membership = state.getMembership();
     consensus.recordCluster(state.getClusterId(), membership);
     for (Member member : membership.getLiveMembers()) {
@@ -173,6 +174,10 @@ final class FeedFollower {
       }
     }
     Member own = findOwnMember().orElse(null);
+    if (own != null && oldOwn.filter(old -> old.rampStep() != own.rampStep()).isPresent()) {
+      LOGGER.info(
+          "node {} now takes {} of {} steps of its work", nodeId, own.rampStep(), Member.WARM_STEP);
+    }
     if (own == null && wasOwnMember && hasRegistered) {
       LOGGER.info("node {} has left the cluster", nodeId);
       removal.complete(null);

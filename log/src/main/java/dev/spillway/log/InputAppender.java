@@ -75,6 +75,7 @@ final class InputAppender {
   private final StageMetrics stages;
   private final BooleanSupplier isServing;
   private final ChunkTimer timer;
+  private final InputLatency latency;
   private final Queue<Arrival> arrivals = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isSealScheduled = new AtomicBoolean();
   private final AtomicLong queuedRecordCount = new AtomicLong();
@@ -102,6 +103,7 @@ final class InputAppender {
     this.isServing = isServing;
     timer = new ChunkTimer(environment.clock(), config.timing().chunkIntervalMillis());
     nextSealNanos = environment.clock().getMonotonicNanos();
+    latency = new InputLatency(nextSealNanos);
   }
 
   void setAdmission(Supplier<Optional<String>> admission) {
@@ -114,6 +116,15 @@ final class InputAppender {
 
   long getSequencedRecordCount() {
     return sequencedRecordCount;
+  }
+
+  long getLatencyMillis() {
+    long nowNanos = environment.clock().getMonotonicNanos();
+    return latency.getMillis(
+        nowNanos,
+        pendingChunks.isEmpty()
+            ? 0
+            : nowNanos - pendingChunks.values().iterator().next().sealNanos);
   }
 
   /** Wakes the main loop once per chunk, not once per batch. The endpoints bound the queue. */
@@ -238,8 +249,9 @@ final class InputAppender {
     sequencedRecordCount += chunk.admittedRecordCount;
     pendingBytes -= chunk.byteCount;
     pendingBatchCount -= chunk.batches.size();
-    stages.record(
-        Stage.INPUT_COMMIT, environment.clock().getMonotonicNanos() - chunk.proposedNanos);
+    long nowNanos = environment.clock().getMonotonicNanos();
+    stages.record(Stage.INPUT_COMMIT, nowNanos - chunk.proposedNanos);
+    latency.record(nowNanos - chunk.sealNanos);
     for (int index = 0; index < verdicts.size(); index++) {
       AppendResult verdict = verdicts.get(index);
       boolean lacksReason = verdict.status() == Status.REFUSED && verdict.message().isEmpty();

@@ -204,7 +204,7 @@ public final class ReplicatedLog {
   }
 
   public void setReport(Supplier<NodeReport> report) {
-    link.setReport(report);
+    link.setReport(() -> report.get().withInputLatency(appender.getLatencyMillis()));
   }
 
   /** Appends in call order. The future never fails. May be called from any thread. */

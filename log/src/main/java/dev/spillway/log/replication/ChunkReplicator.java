@@ -197,7 +197,7 @@ public final class ChunkReplicator {
     return (member.isLive() ? 0 : 16)
         + (member.isDraining() ? 8 : 0)
         + (isFull(member) ? 4 : 0)
-        + (isAvoided ? 2 : 0)
+        + (isAvoided || (!member.isWarm() && member.nodeId() != localId) ? 2 : 0)
         + (member.nodeId() == localId ? 0 : 1);
   }
 

@@ -19,9 +19,14 @@ public record ClusterSettings(
   /** Stands for the merge that ranks the candidates of all key groups of an overall top-k. */
   public static final int RANKING_GROUP = -1;
 
-  /** Returns the defaults for a cluster that starts with {@code nodeCount} nodes. */
+  /**
+   * Returns the defaults for a cluster that starts with {@code nodeCount} nodes. Where that is few
+   * enough, a node has one partition for each other node, so that they share its load evenly if it
+   * fails.
+   */
   public static ClusterSettings forNodeCount(int nodeCount) {
-    return new ClusterSettings(nodeCount, 4 * nodeCount, Duration.ofDays(1).toMillis(), 1L << 30);
+    int partitionCount = nodeCount * Math.clamp(nodeCount - 1, 4, 8);
+    return new ClusterSettings(nodeCount, partitionCount, Duration.ofDays(1).toMillis(), 1L << 30);
   }
 
   /** Returns the number of result groups, and so of Kafka partitions, of {@code view}. */

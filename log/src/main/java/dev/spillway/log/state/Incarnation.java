@@ -11,6 +11,9 @@ public final class Incarnation {
   private boolean isDiskFull;
   private long eventCount;
 
+  /** The earliest time at which the {@link RampPolicy} gives the node more work. */
+  long nextStepMillis;
+
   /** Returns the counter of the last proposal of {@code kind} that was applied, or 0. */
   public long getLastCounter(ProposalKind kind) {
     return lastCounters[kind.getIndex()];
@@ -53,12 +56,13 @@ public final class Incarnation {
     Arrays.setAll(incarnation.lastCounters, _ -> reader.readVarLong());
     incarnation.setReport(NodeReport.readFrom(reader), reader.readBoolean());
     incarnation.eventCount = reader.readVarLong();
+    incarnation.nextStepMillis = reader.readVarLong();
     return incarnation;
   }
 
   void writeTo(WireWriter writer) {
     Arrays.stream(lastCounters).forEach(writer::writeVarLong);
     report.writeTo(writer);
-    writer.writeBoolean(isDiskFull).writeVarLong(eventCount);
+    writer.writeBoolean(isDiskFull).writeVarLong(eventCount).writeVarLong(nextStepMillis);
   }
 }

@@ -85,7 +85,7 @@ public final class Membership {
     return getOwner(index, Member.WARM_STEP);
   }
 
-  /** As {@link #getOwner}, but a node that returns under load takes a quarter at each step. */
+  /** As {@link #getOwner}, but each {@link Member#rampStep} is a quarter of a node's share. */
   public Member getPartitionLeader(int partition) {
     int round = partition / Math.max(1, permanentMembers.size());
     return getOwner(partition, 1 + round % (Member.WARM_STEP - 1));

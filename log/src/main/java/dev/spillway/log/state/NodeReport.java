@@ -8,18 +8,37 @@ import dev.spillway.codec.WireWriter;
  *
  * @param isReshaped whether the node's router runs the burst plan
  * @param overloadReason why the whole cluster should refuse input, or an empty string
+ * @param inputLatencyMillis how long the node's chunks take to commit, or 0 if that is short
  */
 public record NodeReport(
-    int workerCount, boolean isReshaped, long backlogMillis, String overloadReason) {
+    int workerCount,
+    boolean isReshaped,
+    long backlogMillis,
+    String overloadReason,
+    long inputLatencyMillis) {
   public static final NodeReport IDLE = new NodeReport(0, false, 0, "");
+
+  /** The dataflow's part, to which the log adds its latency. */
+  public NodeReport(
+      int workerCount, boolean isReshaped, long backlogMillis, String overloadReason) {
+    this(workerCount, isReshaped, backlogMillis, overloadReason, 0);
+  }
+
+  public NodeReport withInputLatency(long millis) {
+    return new NodeReport(workerCount, isReshaped, backlogMillis, overloadReason, millis);
+  }
 
   public static NodeReport readFrom(WireReader reader) {
     return new NodeReport(
-        reader.readVarInt(), reader.readBoolean(), reader.readVarLong(), reader.readString());
+        reader.readVarInt(),
+        reader.readBoolean(),
+        reader.readVarLong(),
+        reader.readString(),
+        reader.readVarLong());
   }
 
   public void writeTo(WireWriter writer) {
     writer.writeVarInt(workerCount).writeBoolean(isReshaped).writeVarLong(backlogMillis);
-    writer.writeString(overloadReason);
+    writer.writeString(overloadReason).writeVarLong(inputLatencyMillis);
   }
 }

@@ -11,7 +11,7 @@ import java.util.TreeMap;
 public final class NodeTable {
   private Membership membership = Membership.EMPTY;
   private final NavigableMap<Integer, Incarnation> liveIncarnations = new TreeMap<>();
-  private final RejoinRamp ramp = new RejoinRamp();
+  private final RampPolicy ramp = new RampPolicy();
   private int lastIncarnation;
 
   /** Odd while any node runs the burst plan. */
@@ -75,10 +75,13 @@ public final class NodeTable {
       return false;
     }
     fence(command.previousIncarnation(), nowMillis);
-    liveIncarnations.put(++lastIncarnation, new Incarnation());
+    Incarnation incarnation = new Incarnation();
+    liveIncarnations.put(++lastIncarnation, incarnation);
     boolean isDraining = old.map(Member::isDraining).orElse(false);
-    boolean needsRamp =
-        command.previousIncarnation() != 0 && ramp.isNeeded(membership, getReports());
+    int rampStep =
+        command.previousIncarnation() == 0
+            ? Member.WARM_STEP
+            : ramp.chooseFirstStep(incarnation, membership, getReports(), nowMillis);
     membership =
         membership.withMember(
             new Member(
@@ -89,19 +92,20 @@ public final class NodeTable {
                 true,
                 isDraining,
                 nowMillis,
-                needsRamp ? 0 : Member.WARM_STEP));
+                rampStep));
     return true;
   }
 
-  /** Gives the nodes that have returned the next part of their work, when that is due. */
+  /** Moves work away from slow nodes, and back to those that have returned or recovered. */
   void advanceRamps(long nowMillis, long eventCount) {
     if (!ramp.advance(nowMillis, eventCount)) {
       return;
     }
-    boolean isRampNeeded = ramp.isNeeded(membership, getReports());
+    List<NodeReport> reports = getReports();
     for (Member member : membership.getLiveMembers()) {
-      int step = isRampNeeded ? RejoinRamp.getStep(member, nowMillis) : Member.WARM_STEP;
-      if (step > member.rampStep()) {
+      Incarnation incarnation = findLive(member.incarnation()).orElseThrow();
+      int step = ramp.chooseNextStep(member, incarnation, membership, reports, nowMillis);
+      if (step != member.rampStep()) {
         membership = membership.withMember(member.withRampStep(step));
       }
     }

@@ -37,7 +37,7 @@ public final class ProduceHandler {
       AttributeKey.valueOf(ProduceHandler.class, "rejectionLogged");
 
   /** Every node has seen a membership change by then, so that redirects cannot form a cycle. */
-  private static final Duration REDIRECT_DELAY = Duration.ofSeconds(2);
+  private static final Duration REDIRECT_DELAY = Duration.ofMillis(250);
 
   private record ValidBatch(ProducerBatch batch, PartitionProduceResponse response) {}
 

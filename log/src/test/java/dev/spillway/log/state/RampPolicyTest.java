@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class RejoinRampTest {
+class RampPolicyTest {
   private static final int NODE_COUNT = 4;
   private static final int PARTITION_COUNT = 16;
   private static final int NODE_ID = 3;
@@ -69,6 +69,45 @@ class RejoinRampTest {
     registerAgain();
 
     assertThat(getMembership().findByNodeId(NODE_ID).orElseThrow().isWarm()).isTrue();
+  }
+
+  @Test
+  void movesWorkAwayFromSlowNodeUntilItRecovers() {
+    reportLatency(INCARNATION, 300);
+    runSeconds(1, PEAK_EVENT_COUNT);
+    assertThat(countOwned(getMembership()::getOwner)).isZero();
+    assertThat(countOwned(getMembership()::getPartitionLeader)).isEqualTo(3);
+    runSeconds(1, PEAK_EVENT_COUNT);
+    reportLatency(INCARNATION, 0);
+    runSeconds(19, PEAK_EVENT_COUNT);
+    assertThat(countOwned(getMembership()::getPartitionLeader)).isEqualTo(1);
+
+    runSeconds(14, PEAK_EVENT_COUNT);
+    assertThat(countOwned(getMembership()::getOwner)).isEqualTo(4);
+  }
+
+  @Test
+  void movesNothingWhenAllNodesAreSlow() {
+    int epoch = getMembership().getEpoch();
+    IntStream.rangeClosed(1, NODE_COUNT)
+        .forEach(incarnation -> reportLatency(incarnation, 300 + 50 * incarnation));
+    runSeconds(3, PEAK_EVENT_COUNT);
+
+    assertThat(getMembership().getEpoch()).isEqualTo(epoch);
+  }
+
+  @Test
+  void relievesAtMostAThirdOfTheNodes() {
+    sequencer.applyAsLeader(new Command.Fence(1));
+    reportLatency(INCARNATION, 300);
+    runSeconds(3, PEAK_EVENT_COUNT);
+
+    assertThat(getMembership().getWarmMembers()).hasSize(NODE_COUNT - 1);
+  }
+
+  private void reportLatency(int incarnation, long millis) {
+    sequencer.applyAsLeader(
+        new Command.Report(incarnation, NodeReport.IDLE.withInputLatency(millis), false));
   }
 
   private void registerAgain() {
