@@ -16,6 +16,12 @@ record AdmissionControl(DataflowConfig config) {
    */
   private static final double BACKLOG_SHARE = 0.75;
 
+  /** Keeps a contribution and a result below the size of the largest message between nodes. */
+  static final long MAX_TABLE_BYTES = 768 << 20;
+
+  /** State takes up to twice its size in a table, whose arrays grow by doubling. */
+  private static final int TABLE_GROWTH_FACTOR = 2;
+
   /**
    * Returns why every node should refuse input, or an empty string. All nodes feed this node's
    * tables, so refusing here alone would not stop their growth.
@@ -29,7 +35,27 @@ record AdmissionControl(DataflowConfig config) {
       return "an open window exceeds the limit of %d keys on node %d"
           .formatted(config.maxKeysPerWindow(), nodeId);
     }
+    if (tables.largestTableBytes() > MAX_TABLE_BYTES) {
+      return "an open window exceeds the memory limit of %d bytes per table on node %d"
+          .formatted(MAX_TABLE_BYTES, nodeId);
+    }
     return "";
+  }
+
+  /** Returns why this node should admit nothing more until its input is aggregated. */
+  Optional<String> findReservationReason(int nodeId, TableSize tables) {
+    long reservedBytes = tables.reservedBytes();
+    if (tables.memoryBytes() + TABLE_GROWTH_FACTOR * reservedBytes > config.maxMemoryBytes()) {
+      return Optional.of(
+          "input that is not aggregated yet could exceed the memory limit of %d bytes on node %d"
+              .formatted(config.maxMemoryBytes(), nodeId));
+    }
+    if (tables.largestTableBytes() + reservedBytes > MAX_TABLE_BYTES) {
+      return Optional.of(
+          "input that is not aggregated yet could exceed the memory limit of %d bytes per table on node %d"
+              .formatted(MAX_TABLE_BYTES, nodeId));
+    }
+    return Optional.empty();
   }
 
   /**

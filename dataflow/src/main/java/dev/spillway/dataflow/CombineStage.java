@@ -12,7 +12,7 @@ import java.util.Map;
 final class CombineStage {
   private final NodeContext context;
   private final Outbox outbox;
-  private final long maxKeysPerWindow;
+  private final DataflowConfig config;
 
   /** A finished job stays until its slice is done, so that it is not opened again. */
   private final Map<JobKey, UnitJob> jobs = new LinkedHashMap<>();
@@ -21,8 +21,8 @@ final class CombineStage {
 
   private record JobKey(int tableId, UnitPart part) {}
 
-  CombineStage(NodeContext context, Outbox outbox, long maxKeysPerWindow) {
-    this.maxKeysPerWindow = maxKeysPerWindow;
+  CombineStage(NodeContext context, Outbox outbox, DataflowConfig config) {
+    this.config = config;
     this.context = context;
     this.outbox = outbox;
   }
@@ -75,7 +75,7 @@ final class CombineStage {
   TableSize getTableSize() {
     TableSize total = TableSize.EMPTY;
     for (UnitJob job : jobs.values()) {
-      total = total.combine(job.isClosed() ? job.getTableSize().withoutKeys() : job.getTableSize());
+      total = total.combine(job.getTableSize());
     }
     return total;
   }
@@ -84,7 +84,7 @@ final class CombineStage {
     JobKey key = new JobKey(slice.tableId(), part);
     UnitJob job = jobs.get(key);
     if (job == null) {
-      job = new UnitJob(context, outbox, slice, unit, part, maxKeysPerWindow);
+      job = new UnitJob(context, outbox, slice, unit, part, config);
       jobs.put(key, job);
       openJobs.add(job);
     }

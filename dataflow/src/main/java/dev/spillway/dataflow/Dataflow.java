@@ -3,7 +3,9 @@ package dev.spillway.dataflow;
 import dev.spillway.codec.FormatException;
 import dev.spillway.dataflow.routing.JobRunner;
 import dev.spillway.dataflow.routing.RouterStatus;
+import dev.spillway.log.Admission;
 import dev.spillway.log.LogListener;
+import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.state.CoverUnit;
 import dev.spillway.log.state.InputChunk;
@@ -41,6 +43,10 @@ public final class Dataflow {
   private final Resignation resignation;
   private @Nullable Pipeline pipeline;
   private @Nullable BacklogSample backlogSample;
+
+  /** The latest sample, with the reservations of the batches admitted since. */
+  private TableSize windowState = TableSize.EMPTY;
+
   private long startDeadlineMillis = Long.MAX_VALUE;
   private volatile Optional<String> refusalReason = Optional.empty();
   private volatile NodeReport report = NodeReport.IDLE;
@@ -75,7 +81,7 @@ public final class Dataflow {
   /** Attaches to the log and the network. Call once, on the main loop. */
   public void start() {
     log.addListener(new StateObserver());
-    log.setAdmission(() -> refusalReason.or(this::findBacklogReason));
+    log.setAdmission(new BatchAdmission());
     log.setReport(() -> report);
     log.setStartCondition(this::isReadyForWork);
     environment.network().listen(PeerChannel.EXCHANGE, environment.mainLoop(), this::receive);
@@ -107,7 +113,10 @@ public final class Dataflow {
     }
     if (pipeline == null && incarnation != 0) {
       ComputeQueue queue = new ComputeQueue(environment.mainLoop(), environment.compute());
-      pipeline = new Pipeline(new NodeContext(environment, metrics, queue, incarnation), config);
+      pipeline =
+          new Pipeline(
+              new NodeContext(environment, metrics, queue, new Reservations(), incarnation),
+              config);
       pipeline.applyState();
     }
     return pipeline;
@@ -144,6 +153,7 @@ public final class Dataflow {
   private void updateAdmission(TableSize tables) {
     RouterStatus router = environment.jobRunner().getStatus();
     backlogSample = new BacklogSample(router, log.getSequencedRecordCount());
+    windowState = tables;
     String overloadReason = admission.findOverloadReason(log.getNodeId(), tables);
     report =
         new NodeReport(
@@ -156,7 +166,7 @@ public final class Dataflow {
             : Optional.of(overloadReason);
     metrics.memoryBytes.set((double) tables.memoryBytes());
     metrics.windowDelaySeconds.set(windowDelayMillis / 1e3);
-    metrics.refusing.set(refusalReason.isPresent() ? 1 : 0);
+    metrics.refusing.set(refusalReason.or(this::findReservationReason).isPresent() ? 1 : 0);
   }
 
   /**
@@ -173,6 +183,10 @@ public final class Dataflow {
         router.backlogMillis() + (long) (newRecordCount * router.millisPerRecord()));
   }
 
+  private Optional<String> findReservationReason() {
+    return admission.findReservationReason(log.getNodeId(), windowState);
+  }
+
   private long getOldestWindowDelayMillis() {
     long timeMillis = log.getState().getTimeMillis();
     long delayMillis = 0;
@@ -180,6 +194,21 @@ public final class Dataflow {
       delayMillis = Math.max(delayMillis, timeMillis - window.endMillis());
     }
     return delayMillis;
+  }
+
+  private final class BatchAdmission implements Admission {
+    @Override
+    public Optional<String> findRefusalReason() {
+      return refusalReason.or(() -> findBacklogReason()).or(() -> findReservationReason());
+    }
+
+    @Override
+    public void onAdmitted(long chunkId, ProducerBatch batch) {
+      Pipeline current = getOrCreatePipeline();
+      if (current != null) {
+        windowState = windowState.combine(TableSize.forBuffers(0, current.reserve(chunkId, batch)));
+      }
+    }
   }
 
   private final class StateObserver implements LogListener {

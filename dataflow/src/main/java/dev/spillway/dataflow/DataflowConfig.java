@@ -4,7 +4,8 @@ package dev.spillway.dataflow;
  * The limits of one node's dataflow. Past any of the first three, producers are refused.
  *
  * @param maxDelayMillis how long after its end a window may still be waiting for its result
- * @param maxMemoryBytes the memory of this node's aggregate tables and queued contributions
+ * @param maxMemoryBytes the memory of this node's aggregate tables and queued contributions.
+ *     Encoding and replicating a result takes several times as much
  * @param maxKeysPerWindow the keys that one table of this node may hold for an open window
  * @param maxMessageBytes the size up to which contributions share an exchange message
  * @param warmUpRoundCount synthetic windows to aggregate for each new table plan
@@ -16,7 +17,7 @@ public record DataflowConfig(
     int maxMessageBytes,
     int warmUpRoundCount) {
   public static final DataflowConfig DEFAULT =
-      new DataflowConfig(30_000, Runtime.getRuntime().maxMemory() * 2 / 5, 5_000_000, 8 << 20, 40);
+      new DataflowConfig(30_000, Runtime.getRuntime().maxMemory() / 5, 5_000_000, 8 << 20, 40);
 
   public DataflowConfig {
     checkAtLeast("maxDelayMillis", maxDelayMillis, 1000);

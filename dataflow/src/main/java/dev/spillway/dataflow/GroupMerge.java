@@ -116,7 +116,7 @@ final class GroupMerge {
   }
 
   TableSize getTableSize() {
-    return isClosed() ? tableSize.withoutKeys() : tableSize;
+    return isClosed() ? tableSize.toClosed() : tableSize;
   }
 
   private void merge(ByteBuffer rows) {
@@ -128,7 +128,7 @@ final class GroupMerge {
     } else {
       merger.add(rows);
     }
-    tableSize = new TableSize(merger.getMemoryBytes(), merger.getKeyCount());
+    tableSize = TableSize.forTable(merger.getMemoryBytes(), merger.getKeyCount());
   }
 
   private void finishIfCovered() {

@@ -10,6 +10,7 @@ record NodeContext(
     Dataflow.Environment environment,
     DataflowMetrics metrics,
     ComputeQueue computeQueue,
+    Reservations reservations,
     int incarnation) {
   int getNodeId() {
     return environment.log().getNodeId();

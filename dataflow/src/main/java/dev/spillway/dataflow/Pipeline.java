@@ -1,5 +1,6 @@
 package dev.spillway.dataflow;
 
+import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.state.CoverUnit;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.Membership;
@@ -38,12 +39,17 @@ final class Pipeline implements Exchange.Receiver {
     relay = new Relay(environment.network(), environment.clock(), context::getLeaderId);
     exchange = new Exchange(relay::send, config.maxMessageBytes());
     outbox = new Outbox(context, exchange);
-    combineStage = new CombineStage(context, outbox, config.maxKeysPerWindow());
+    combineStage = new CombineStage(context, outbox, config);
     mergeStage = new MergeStage(context, outbox, exchange);
   }
 
   int getIncarnation() {
     return context.incarnation();
+  }
+
+  /** Returns the window state that {@code batch} may add. */
+  long reserve(long chunkId, ProducerBatch batch) {
+    return context.reservations().reserve(chunkId, batch, context.getState().getCatalog());
   }
 
   void addInput(Slice slice, CoverUnit unit) {
@@ -72,6 +78,7 @@ final class Pipeline implements Exchange.Receiver {
 
   /** Frees what has committed, and requests what is overdue. */
   void runMaintenance() {
+    context.reservations().removeDecided(context.getState().getNodes()::isDecided);
     combineStage.removeCommitted();
     outbox.removeCommitted();
     mergeStage.pullOverdueSources().forEach(relay::suspectLink);
@@ -97,7 +104,7 @@ final class Pipeline implements Exchange.Receiver {
   TableSize getTableSize() {
     long bufferBytes =
         outbox.getRetainedBytes() + deferredBytes + context.computeQueue().getQueuedBytes();
-    return new TableSize(bufferBytes, 0)
+    return TableSize.forBuffers(bufferBytes, context.reservations().getBytes())
         .combine(combineStage.getTableSize())
         .combine(mergeStage.getTableSize());
   }

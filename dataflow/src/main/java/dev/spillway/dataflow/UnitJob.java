@@ -5,6 +5,7 @@ import dev.spillway.dataflow.Source.UnitPart;
 import dev.spillway.dataflow.routing.Job;
 import dev.spillway.dataflow.routing.JobListener;
 import dev.spillway.engine.Combiner;
+import dev.spillway.engine.Partials;
 import dev.spillway.log.state.CoverUnit;
 import dev.spillway.log.state.InputChunk;
 import dev.spillway.log.state.Slice;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Computes one cover unit or lane: feeds the router, combines its partials, splits the table. */
 final class UnitJob implements JobListener {
   private static final int FLUSHES_PER_KEY_LIMIT = 4;
+  private static final int FLUSHES_PER_MEMORY_LIMIT = 16;
 
   private final NodeContext context;
   private final Outbox outbox;
@@ -34,7 +36,12 @@ final class UnitJob implements JobListener {
    */
   private final long flushRecordCount;
 
+  /** Input that waits for a full task must not hold so much of the memory limit that it refuses. */
+  private final long flushReservedBytes;
+
+  private final JobReservation reservation = new JobReservation();
   private long unflushedRecordCount;
+  private long unflushedReservedBytes;
   private DelayTrace trace;
   private int nextChunkIndex;
   private boolean isClosed;
@@ -50,14 +57,17 @@ final class UnitJob implements JobListener {
       Slice slice,
       CoverUnit unit,
       UnitPart part,
-      long maxKeyCount) {
+      DataflowConfig config) {
     this.context = context;
     this.outbox = outbox;
     this.slice = slice;
     this.unit = unit;
     this.part = part;
     flushRecordCount =
-        maxKeyCount / FLUSHES_PER_KEY_LIMIT / Math.max(1, slice.plan().views().size());
+        config.maxKeysPerWindow()
+            / FLUSHES_PER_KEY_LIMIT
+            / Math.max(1, slice.plan().views().size());
+    flushReservedBytes = config.maxMemoryBytes() / FLUSHES_PER_MEMORY_LIMIT;
     trace = DelayTrace.startAt(slice.endMillis(), context.getNodeId());
     isRecovery = slice.isClosed();
     if (isRecovery) {
@@ -73,11 +83,15 @@ final class UnitJob implements JobListener {
       InputChunk chunk = chunks.get(nextChunkIndex++);
       if (part.isWhole() || chunk.getLane() == part.lane()) {
         job.addChunk(chunk);
+        long reservedBytes = context.reservations().take(chunk.chunkId(), slice.tableId());
+        reservation.addChunk(chunk.recordCount(), reservedBytes);
         unflushedRecordCount += chunk.recordCount();
+        unflushedReservedBytes += reservedBytes;
       }
     }
-    if (unflushedRecordCount > flushRecordCount) {
+    if (unflushedRecordCount > flushRecordCount || unflushedReservedBytes > flushReservedBytes) {
       unflushedRecordCount = 0;
+      unflushedReservedBytes = 0;
       job.flush();
     }
   }
@@ -106,12 +120,15 @@ final class UnitJob implements JobListener {
     return slice;
   }
 
+  /** Counts the table twice, because the split encodes a copy of it. */
   TableSize getTableSize() {
-    return tableSize;
+    TableSize table = isClosed ? tableSize.toClosed() : tableSize;
+    return table.combine(TableSize.forBuffers(table.memoryBytes(), reservation.getBytes()));
   }
 
   @Override
   public void onPartial(ByteBuffer partial) {
+    reservation.releaseRecords(Partials.readRecordCount(partial));
     context.computeQueue().submitRows(partial, this::combine);
   }
 
@@ -132,7 +149,7 @@ final class UnitJob implements JobListener {
       combiner = new Combiner(slice.plan());
     }
     combiner.add(partial);
-    tableSize = new TableSize(combiner.getMemoryBytes(), combiner.getKeyCount());
+    tableSize = TableSize.forTable(combiner.getMemoryBytes(), combiner.getKeyCount());
   }
 
   /** Returns the rows of each key group of each output. */

@@ -13,16 +13,37 @@ class AdmissionControlTest {
 
   @Test
   void acceptsUpToEveryLimit() {
-    assertThat(admission.findOverloadReason(3, new TableSize(1000, 50))).isEmpty();
+    assertThat(admission.findOverloadReason(3, TableSize.forTable(1000, 50))).isEmpty();
     assertThat(admission.findRefusalReason(30_000, 22_500, List.of(NodeReport.IDLE))).isEmpty();
   }
 
   @Test
   void namesTheExceededLimitAndItsNode() {
-    assertThat(admission.findOverloadReason(3, new TableSize(1001, 0)))
+    assertThat(admission.findOverloadReason(3, TableSize.forTable(1001, 0)))
         .contains("memory limit of 1000 bytes", "node 3");
-    assertThat(admission.findOverloadReason(3, new TableSize(0, 51)))
+    assertThat(admission.findOverloadReason(3, TableSize.forTable(0, 51)))
         .contains("limit of 50 keys", "node 3");
+  }
+
+  @Test
+  void countsReservedStateTwiceTowardTheMemoryLimit() {
+    assertThat(admission.findReservationReason(3, TableSize.forBuffers(400, 300))).isEmpty();
+    assertThat(admission.findReservationReason(3, TableSize.forBuffers(400, 301)).orElseThrow())
+        .contains("not aggregated yet", "memory limit of 1000 bytes", "node 3");
+  }
+
+  @Test
+  void limitsOneOpenTableWhateverTheMemoryLimit() {
+    AdmissionControl large =
+        new AdmissionControl(DataflowConfig.DEFAULT.withMaxMemoryBytes(1L << 40));
+    TableSize full = TableSize.forTable(AdmissionControl.MAX_TABLE_BYTES, 1);
+    TableSize oversized = TableSize.forTable(AdmissionControl.MAX_TABLE_BYTES + 1, 1);
+
+    assertThat(large.findOverloadReason(3, full.combine(full))).isEmpty();
+    assertThat(large.findOverloadReason(3, oversized)).contains("bytes per table");
+    assertThat(large.findOverloadReason(3, oversized.toClosed())).isEmpty();
+    assertThat(large.findReservationReason(3, full.combine(TableSize.forBuffers(0, 1))))
+        .isPresent();
   }
 
   @Test

@@ -18,6 +18,12 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 public final class WindowMerger {
+  /**
+   * A result travels as one message of at most 1 GiB. Admission control keeps tables smaller than
+   * this, but cannot foresee output columns that are far larger than their group.
+   */
+  private static final int MAX_RESULT_BYTES = 896 << 20;
+
   private final int outputId;
 
   /** Null for the dead letters. */
@@ -96,12 +102,16 @@ public final class WindowMerger {
 
   /** Encodes the rows, which are the same however the records were split and merged. */
   public EncodedResult finish(long windowStart, long windowEnd) {
+    return finish(windowStart, windowEnd, MAX_RESULT_BYTES);
+  }
+
+  EncodedResult finish(long windowStart, long windowEnd, int maxBytes) {
     RecordBatchWriter writer = new RecordBatchWriter(windowEnd - 1);
     if (view == null) {
-      ((DeadLetterBlocks) state).writeRows(writer);
+      ((DeadLetterBlocks) state).writeRows(writer, maxBytes);
     } else if (state.getKeyCount() > 0) {
       new ViewFinalizer(view, (GroupTable) state, windowStart, windowEnd)
-          .writeRows(writer, omittedGroupCount);
+          .writeRows(writer, maxBytes, omittedGroupCount);
     }
     return new EncodedResult(
         writer.finish(), writer.getRecordCount(), recordCount, deadLetterCount);

@@ -24,6 +24,7 @@ final class Pipeline {
 
   private final TablePlan plan;
   private final List<Combiner> combiners;
+  private int maxResultBytes = Integer.MAX_VALUE;
 
   /** The seed 0 runs everything as one task. */
   Pipeline(TablePlan plan, List<BatchRange> batches, long seed) {
@@ -46,6 +47,11 @@ final class Pipeline {
 
   Pipeline(TablePlan plan, String... events) {
     this(plan, List.of(createRange(0, 0, Arrays.asList(events))), 0);
+  }
+
+  Pipeline setMaxResultBytes(int byteCount) {
+    maxResultBytes = byteCount;
+    return this;
   }
 
   /** Single quotes in {@code events} stand for double quotes. */
@@ -103,7 +109,7 @@ final class Pipeline {
       mergers = List.of(ranker);
     }
     return mergers.stream()
-        .map(merger -> merger.finish(WINDOW_START, WINDOW_START + 1000))
+        .map(merger -> merger.finish(WINDOW_START, WINDOW_START + 1000, maxResultBytes))
         .toList();
   }
 

@@ -27,7 +27,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 
 /**
  * Packs the batches of a few milliseconds into a chunk, has it replicated and sequenced, and gives
@@ -80,7 +79,7 @@ final class InputAppender {
   private final AtomicBoolean isSealScheduled = new AtomicBoolean();
   private final AtomicLong queuedRecordCount = new AtomicLong();
   private final Map<Long, PendingChunk> pendingChunks = new LinkedHashMap<>();
-  private Supplier<Optional<String>> admission = Optional::empty;
+  private Admission admission = Optional::empty;
   private long sequencedRecordCount;
   private long pendingBytes;
   private int pendingBatchCount;
@@ -106,7 +105,7 @@ final class InputAppender {
     latency = new InputLatency(nextSealNanos);
   }
 
-  void setAdmission(Supplier<Optional<String>> admission) {
+  void setAdmission(Admission admission) {
     this.admission = admission;
   }
 
@@ -188,7 +187,8 @@ final class InputAppender {
         int recordCount = InputBatch.getPlausibleRecordCount(batch.recordCount(), length);
         chunk.admittedRecordCount += recordCount;
         queuedRecordCount.addAndGet(recordCount);
-        if (admission.get().isPresent()) {
+        admission.onAdmitted(slot.id, batch);
+        if (admission.findRefusalReason().isPresent()) {
           break;
         }
       }
@@ -214,7 +214,9 @@ final class InputAppender {
     if (pendingBytes >= MAX_STORED_BYTES) {
       return Optional.of((MAX_STORED_BYTES >> 20) + " MiB of input are waiting for replication");
     }
-    return replicator.hasDiskSpace() ? admission.get() : Optional.of(DISKS_FULL_REASON);
+    return replicator.hasDiskSpace()
+        ? admission.findRefusalReason()
+        : Optional.of(DISKS_FULL_REASON);
   }
 
   /**

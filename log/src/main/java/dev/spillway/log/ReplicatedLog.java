@@ -184,9 +184,8 @@ public final class ReplicatedLog {
     follower.addListener(listener);
   }
 
-  /** Sets the source of the reason for refusing new batches, which is asked after each batch. */
-  public void setAdmission(Supplier<Optional<String>> refusalReason) {
-    appender.setAdmission(refusalReason);
+  public void setAdmission(Admission admission) {
+    appender.setAdmission(admission);
   }
 
   /** Delays the node's first incarnation, and so its first work, until {@code isReady} holds. */

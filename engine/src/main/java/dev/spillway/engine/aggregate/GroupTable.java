@@ -34,6 +34,17 @@ public final class GroupTable implements OutputState {
     }
   }
 
+  /** Returns the memory of one group of {@code view}, without the content of encoded values. */
+  public static long getBytesPerGroup(ViewDefinition view) {
+    long byteCount = KeyIndex.MAX_BYTES_PER_KEY;
+    for (Aggregate aggregate : view.aggregates()) {
+      Accumulator accumulator = Accumulator.create(aggregate);
+      accumulator.grow(1);
+      byteCount += accumulator.getMemoryBytes();
+    }
+    return byteCount;
+  }
+
   public int getGroupCount() {
     return keys.getSize();
   }

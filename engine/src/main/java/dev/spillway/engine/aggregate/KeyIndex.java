@@ -19,6 +19,9 @@ import java.util.List;
 public interface KeyIndex {
   long SLOT_SEED = Bytes.mixBits(System.nanoTime());
 
+  /** A key's share of a full index, without the bytes of its {@link KeyEncoding}. */
+  int MAX_BYTES_PER_KEY = 20;
+
   /** {@code distributionKeys} are the indexes of the keys that select a group's key group. */
   static KeyIndex create(List<DataType> types, List<Integer> distributionKeys) {
     boolean fitsLong =

@@ -26,24 +26,28 @@ final class Decompressor {
 
   private Decompressor() {}
 
-  /** Requires an {@code input} with an accessible array, and consumes it. */
-  static void decompress(int codec, ByteBuffer input, ByteArena output) {
+  /**
+   * Requires an {@code input} with an accessible array, and consumes it.
+   *
+   * @throws DataException if it is corrupt, or holds more than {@code maxBytes}
+   */
+  static void decompress(int codec, ByteBuffer input, ByteArena output, int maxBytes) {
     switch (codec) {
       case BatchFormat.CODEC_NONE -> {
-        checkSize(input.remaining());
+        checkSize(input.remaining(), maxBytes);
         output.append(input);
       }
-      case BatchFormat.CODEC_GZIP -> decompressGzip(input, output);
-      case BatchFormat.CODEC_SNAPPY -> SnappyStream.decompress(input, output);
-      case BatchFormat.CODEC_LZ4 -> Lz4Frames.decompress(input, output);
-      case BatchFormat.CODEC_ZSTD -> decompressZstd(input, output);
+      case BatchFormat.CODEC_GZIP -> decompressGzip(input, output, maxBytes);
+      case BatchFormat.CODEC_SNAPPY -> SnappyStream.decompress(input, output, maxBytes);
+      case BatchFormat.CODEC_LZ4 -> Lz4Frames.decompress(input, output, maxBytes);
+      case BatchFormat.CODEC_ZSTD -> decompressZstd(input, output, maxBytes);
       default -> throw new DataException("batch has unknown compression codec " + codec);
     }
   }
 
-  static void checkSize(long byteCount) {
-    if (byteCount > MAX_BYTES) {
-      throw new DataException("batch exceeds " + MAX_BYTES + " bytes when decompressed");
+  static void checkSize(long byteCount, int maxBytes) {
+    if (byteCount > maxBytes) {
+      throw new DataException("batch exceeds " + maxBytes + " bytes when decompressed");
     }
   }
 
@@ -51,7 +55,7 @@ final class Decompressor {
     return new DataException("batch does not decompress as " + codecName);
   }
 
-  private static void decompressGzip(ByteBuffer input, ByteArena output) {
+  private static void decompressGzip(ByteBuffer input, ByteArena output, int maxBytes) {
     int start = output.getSize();
     int offset = input.arrayOffset() + input.position();
     var source = new ByteArrayInputStream(input.array(), offset, input.remaining());
@@ -63,7 +67,7 @@ final class Decompressor {
           return;
         }
         output.setSize(output.getSize() + byteCount);
-        checkSize(output.getSize() - start);
+        checkSize(output.getSize() - start, maxBytes);
       }
     } catch (IOException e) {
       throw createCorruptionException("gzip");
@@ -71,11 +75,11 @@ final class Decompressor {
   }
 
   /** Streaming producers omit the content size, so the capacity is guessed, then quadrupled. */
-  private static void decompressZstd(ByteBuffer input, ByteArena output) {
+  private static void decompressZstd(ByteBuffer input, ByteArena output, int maxBytes) {
     int offset = input.arrayOffset() + input.position();
     long guess = Math.max(MIN_RESERVED_BYTES + 12L * input.remaining(), output.getFreeBytes());
     while (true) {
-      int capacity = (int) Math.min(guess, MAX_BYTES);
+      int capacity = (int) Math.min(guess, maxBytes);
       byte[] array = output.reserve(capacity);
       try {
         int byteCount =
@@ -89,7 +93,7 @@ final class Decompressor {
         if (Math.abs(e.getErrorCode()) != Zstd.errDstSizeTooSmall()) {
           throw createCorruptionException("zstd");
         }
-        checkSize(capacity + 1L);
+        checkSize(capacity + 1L, maxBytes);
         guess = 4L * capacity;
       }
     }

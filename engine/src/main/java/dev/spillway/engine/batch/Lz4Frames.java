@@ -28,19 +28,19 @@ final class Lz4Frames {
 
   private Lz4Frames() {}
 
-  static void decompress(ByteBuffer input, ByteArena output) {
+  static void decompress(ByteBuffer input, ByteArena output, int maxBytes) {
     input.order(ByteOrder.LITTLE_ENDIAN);
     int start = output.getSize();
     try {
       do {
-        decompressFrame(input, output, start);
+        decompressFrame(input, output, start, maxBytes);
       } while (input.hasRemaining());
     } catch (LZ4Exception e) {
       throw createException();
     }
   }
 
-  private static void decompressFrame(ByteBuffer input, ByteArena output, int start) {
+  private static void decompressFrame(ByteBuffer input, ByteArena output, int start, int maxBytes) {
     int header = skipBytes(input, MIN_HEADER_BYTES);
     int flags = input.get(header + 4);
     int blockSizeCode = input.get(header + 5) >> 4 & 7;
@@ -66,7 +66,7 @@ final class Lz4Frames {
                 + BLOCK_DECODER.decompress(
                     input.array(), offset, length, array, size, maxBlockBytes));
       }
-      Decompressor.checkSize(output.getSize() - start);
+      Decompressor.checkSize(output.getSize() - start, maxBytes);
       skipBytes(input, (flags & BLOCK_CHECKSUM_FLAG) == 0 ? 0 : Integer.BYTES);
     }
     skipBytes(input, (flags & CONTENT_CHECKSUM_FLAG) == 0 ? 0 : Integer.BYTES);

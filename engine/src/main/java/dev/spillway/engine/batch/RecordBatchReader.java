@@ -41,7 +41,8 @@ public final class RecordBatchReader {
     int start = arena.getSize();
     try {
       int codec = input.getShort(BatchFormat.ATTRIBUTES) & BatchFormat.CODEC_MASK;
-      Decompressor.decompress(codec, input.position(BatchFormat.HEADER_BYTES), arena);
+      Decompressor.decompress(
+          codec, input.position(BatchFormat.HEADER_BYTES), arena, Decompressor.MAX_BYTES);
       int actualCount = locateValues(start, firstRecord, recordCount);
       if (actualCount != declaredCount) {
         throw new DataException(

@@ -97,6 +97,11 @@ public final class RecordBatchWriter {
     return flushedCount + pendingCount;
   }
 
+  /** Returns the size of the batches that are complete. */
+  public int getCompressedBytes() {
+    return batches.getSize();
+  }
+
   /** Ends the current batch and returns a view of all batches. */
   public ByteBuffer finish() {
     flush();

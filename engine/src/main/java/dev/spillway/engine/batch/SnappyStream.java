@@ -14,18 +14,18 @@ final class SnappyStream {
 
   private SnappyStream() {}
 
-  static void decompress(ByteBuffer input, ByteArena output) {
+  static void decompress(ByteBuffer input, ByteArena output, int maxBytes) {
     int start = output.getSize();
     try {
       if (!hasXerialHeader(input)) {
-        decompressBlock(input, input.remaining(), output, start);
+        decompressBlock(input, input.remaining(), output, start, maxBytes);
       }
       while (input.hasRemaining()) {
         if (hasXerialHeader(input)) {
           input.position(input.position() + XERIAL_HEADER_BYTES);
         } else {
           int length = input.remaining() < Integer.BYTES ? -1 : input.getInt();
-          decompressBlock(input, length, output, start);
+          decompressBlock(input, length, output, start, maxBytes);
         }
       }
     } catch (IOException e) {
@@ -39,14 +39,14 @@ final class SnappyStream {
   }
 
   /** The native code checks neither array's bounds, so both lengths are checked here. */
-  private static void decompressBlock(ByteBuffer input, int length, ByteArena output, int start)
-      throws IOException {
+  private static void decompressBlock(
+      ByteBuffer input, int length, ByteArena output, int start, int maxBytes) throws IOException {
     if (length <= 0 || length > input.remaining()) {
       throw Decompressor.createCorruptionException("snappy");
     }
     int offset = input.arrayOffset() + input.position();
     int byteCount = Snappy.uncompressedLength(input.array(), offset, length);
-    Decompressor.checkSize(output.getSize() - start + Integer.toUnsignedLong(byteCount));
+    Decompressor.checkSize(output.getSize() - start + Integer.toUnsignedLong(byteCount), maxBytes);
     Snappy.uncompress(input.array(), offset, length, output.reserve(byteCount), output.getSize());
     output.setSize(output.getSize() + byteCount);
     input.position(input.position() + length);

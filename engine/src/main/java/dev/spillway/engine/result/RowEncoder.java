@@ -49,12 +49,16 @@ final class RowEncoder {
     suffix = text.toArray();
   }
 
-  void encodeRows(RecordBatchWriter writer) {
+  /** Returns how many of the cursor's rows it wrote before the result reached {@code maxBytes}. */
+  int encodeRows(RecordBatchWriter writer, int maxBytes) {
     failures.clear();
     for (OutputColumn column : columns) {
       failures.collect(column.evaluator.evaluate(cursor.rows), cursor.rows, column.label);
     }
     for (int index = 0; index < cursor.rows.count; index++) {
+      if (writer.getCompressedBytes() >= maxBytes) {
+        return index;
+      }
       int row = cursor.rows.rows[index];
       text.setSize(0);
       for (OutputColumn column : columns) {
@@ -70,6 +74,7 @@ final class RowEncoder {
       text.appendByte('}');
       writer.appendRecord(text);
     }
+    return cursor.rows.count;
   }
 
   private static final class OutputColumn {

@@ -17,7 +17,8 @@ import java.util.stream.IntStream;
  * serves one call. Rows are in key order, or in partition and rank order.
  *
  * <p>A group whose HAVING, ORDER BY or rank filter fails cannot be classified. It is omitted, and
- * one last row reports how many were, with the cause and the key of the first.
+ * one last row reports how many were, with the cause and the key of the first. So are the groups
+ * past the size limit of a result.
  */
 public final class ViewFinalizer {
   private final ViewDefinition view;
@@ -57,17 +58,17 @@ public final class ViewFinalizer {
   /**
    * {@code unlistedOmissionCount} is the sum over the candidates that were merged into the table.
    */
-  public void writeRows(RecordBatchWriter writer, long unlistedOmissionCount) {
+  public void writeRows(RecordBatchWriter writer, int maxBytes, long unlistedOmissionCount) {
     RowEncoder encoder = new RowEncoder(view.outputs(), cursor);
     if (view.topK().isPresent()) {
-      writeRankedRows(view.topK().get(), encoder, writer);
+      writeRankedRows(view.topK().get(), encoder, writer, maxBytes);
     } else {
       int[] groups = table.sortGroups();
       for (int start = 0; start < groups.length; start += cursor.capacity) {
         int count = cursor.load(groups, start);
         filterRows(having, "HAVING");
+        encodeRows(encoder, writer, maxBytes);
         recordOmissions(groups, start, count);
-        encoder.encodeRows(writer);
       }
     }
     if (omittedCount > 0) {
@@ -75,7 +76,8 @@ public final class ViewFinalizer {
     }
   }
 
-  private void writeRankedRows(TopK topK, RowEncoder encoder, RecordBatchWriter writer) {
+  private void writeRankedRows(
+      TopK topK, RowEncoder encoder, RecordBatchWriter writer, int maxBytes) {
     Evaluator rankFilter = cursor.compiler.compile(topK.filter());
     TopKSelector.Ranking ranking = rankGroups(topK);
     for (int start = 0; start < ranking.groups.length; start += cursor.capacity) {
@@ -84,9 +86,19 @@ public final class ViewFinalizer {
         cursor.rowNumbers.setRaw(row, ranking.rowNumbers[start + row]);
       }
       filterRows(rankFilter, "WHERE");
+      encodeRows(encoder, writer, maxBytes);
       recordOmissions(ranking.groups, start, count);
-      encoder.encodeRows(writer);
     }
+  }
+
+  private void encodeRows(RowEncoder encoder, RecordBatchWriter writer, int maxBytes) {
+    for (int index = encoder.encodeRows(writer, maxBytes); index < cursor.rows.count; index++) {
+      failures.setReason(cursor.rows.rows[index], getSizeLimitReason(maxBytes));
+    }
+  }
+
+  public static String getSizeLimitReason(int maxBytes) {
+    return "the result exceeds the limit of " + maxBytes + " compressed bytes";
   }
 
   private TopKSelector.Ranking rankGroups(TopK topK) {

@@ -33,6 +33,11 @@ public final class RowFailures {
     }
   }
 
+  public void setReason(int row, String reason) {
+    reasons[row] = reason;
+    isEmpty = false;
+  }
+
   public boolean isEmpty() {
     return isEmpty;
   }

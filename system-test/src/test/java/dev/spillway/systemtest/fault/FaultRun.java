@@ -242,7 +242,7 @@ final class FaultRun implements AutoCloseable {
     printDuration("ready after " + cause, start);
   }
 
-  private void assertNoExit() {
+  void assertNoExit() {
     assertThat(cluster.findUnexpectedExits()).as("processes that have crashed").isEmpty();
   }
 

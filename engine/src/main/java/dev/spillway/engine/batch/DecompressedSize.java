@@ -1,0 +1,97 @@
+package dev.spillway.engine.batch;
+
+import dev.spillway.codec.BatchFormat;
+import dev.spillway.engine.vector.ByteArena;
+import dev.spillway.engine.vector.DataException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
+/**
+ * Bounds the decompressed size of a record batch, in time proportional to the batch's length. A
+ * large zstd batch needs only its block headers read. Not thread-safe.
+ */
+public final class DecompressedSize {
+  /** A bound of at most this multiple of the compressed length is used without measuring. */
+  private static final int ACCEPTED_RATIO = 16;
+
+  /** Measuring stops at this multiple of the compressed length, plus one zstd block. */
+  private static final int MAX_MEASURED_RATIO = 64;
+
+  private static final int MAX_IDLE_ARENA_BYTES = 1 << 20;
+
+  // The highest compression ratios that the formats can express.
+  private static final int MAX_SNAPPY_RATIO = 22;
+  private static final int MAX_LZ4_RATIO = 255;
+  private static final int MAX_GZIP_RATIO = 1032;
+  private static final int MAX_ZSTD_RATIO = 32_768;
+
+  private static final int ZSTD_MAGIC = 0xFD2FB528;
+  private static final int ZSTD_BLOCK_HEADER_BYTES = 3;
+  private static final int ZSTD_MAX_BLOCK_BYTES = 128 << 10;
+  private static final int ZSTD_RLE_BLOCK = 1;
+  private static final int ZSTD_COMPRESSED_BLOCK = 2;
+
+  private final ByteArena scratch = new ByteArena(0);
+
+  /** Returns at least the bytes that {@link RecordBatchReader} would read from {@code batch}. */
+  public long computeUpperBound(ByteBuffer batch) {
+    int length = batch.remaining() - BatchFormat.HEADER_BYTES;
+    if (length <= 0) {
+      return 0;
+    }
+    int codec = batch.getShort(batch.position() + BatchFormat.ATTRIBUTES) & BatchFormat.CODEC_MASK;
+    ByteBuffer payload = batch.slice(batch.position() + BatchFormat.HEADER_BYTES, length);
+    long bound = Math.min(Decompressor.MAX_BYTES, computeFormatBound(codec, payload));
+    if (bound <= (long) ACCEPTED_RATIO * length) {
+      return bound;
+    }
+    int maxBytes = (int) Math.min(bound, ZSTD_MAX_BLOCK_BYTES + (long) MAX_MEASURED_RATIO * length);
+    try {
+      ByteBuffer input = payload.hasArray() ? payload : ByteBuffer.allocate(length).put(payload);
+      Decompressor.decompress(codec, input.rewind(), scratch, maxBytes);
+      return scratch.getSize();
+    } catch (DataException e) {
+      return bound;
+    } finally {
+      scratch.setSize(0);
+      scratch.shrink(MAX_IDLE_ARENA_BYTES);
+    }
+  }
+
+  private static long computeFormatBound(int codec, ByteBuffer payload) {
+    long length = payload.remaining();
+    return switch (codec) {
+      case BatchFormat.CODEC_GZIP -> MAX_GZIP_RATIO * length;
+      case BatchFormat.CODEC_SNAPPY -> MAX_SNAPPY_RATIO * length;
+      case BatchFormat.CODEC_LZ4 -> MAX_LZ4_RATIO * length;
+      case BatchFormat.CODEC_ZSTD -> sumZstdBlocks(payload.slice().order(ByteOrder.LITTLE_ENDIAN));
+      default -> length;
+    };
+  }
+
+  /** Reads the first frame (RFC 8878), and assumes the highest ratio for whatever follows it. */
+  private static long sumZstdBlocks(ByteBuffer frame) {
+    int length = frame.limit();
+    if (length <= Integer.BYTES || frame.getInt(0) != ZSTD_MAGIC) {
+      return (long) MAX_ZSTD_RATIO * length;
+    }
+    int descriptor = frame.get(Integer.BYTES) & 0xFF;
+    int singleSegment = descriptor >> 5 & 1;
+    int dictionaryIdBytes = (1 << (descriptor & 3)) >> 1;
+    int contentSizeBytes = descriptor >> 6 == 0 ? singleSegment : 1 << (descriptor >> 6);
+    int position = Integer.BYTES + 2 - singleSegment + dictionaryIdBytes + contentSizeBytes;
+    long byteCount = 0;
+    boolean isLast = false;
+    while (!isLast && position + ZSTD_BLOCK_HEADER_BYTES <= length) {
+      // The byte before the header makes this a 4-byte read.
+      int header = frame.getInt(position - 1) >>> Byte.SIZE;
+      int type = header >> 1 & 3;
+      int size = header >> 3;
+      isLast = (header & 1) == 1;
+      byteCount += type == ZSTD_COMPRESSED_BLOCK ? ZSTD_MAX_BLOCK_BYTES : size;
+      position += ZSTD_BLOCK_HEADER_BYTES + (type == ZSTD_RLE_BLOCK ? 1 : size);
+    }
+    int checksumBytes = (descriptor >> 2 & 1) * Integer.BYTES;
+    return byteCount + (long) MAX_ZSTD_RATIO * Math.max(0, length - position - checksumBytes);
+  }
+}

@@ -1,0 +1,93 @@
+package dev.spillway.engine;
+
+import static dev.spillway.engine.Plans.COUNT_ALL;
+import static dev.spillway.engine.Plans.DEAD_LETTERS;
+import static dev.spillway.engine.Plans.ID;
+import static dev.spillway.engine.Plans.NAME;
+import static dev.spillway.engine.Plans.createAggregate;
+import static dev.spillway.engine.Plans.createPlan;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.spillway.engine.Plans.ViewBuilder;
+import dev.spillway.engine.batch.DecompressedSize;
+import dev.spillway.engine.plan.AggregateFunction;
+import dev.spillway.engine.plan.TablePlan;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The bound on the state of input that is not aggregated yet, and the size limit of a result. */
+class StateLimitTest {
+  private static final int RECORD_COUNT = 2000;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5000})
+  void theBoundCoversDistinctKeysOfAnyLength(int paddingLength) {
+    TablePlan plan =
+        createPlan(
+            new ViewBuilder(List.of(NAME), COUNT_ALL),
+            new ViewBuilder(List.of(ID, NAME)),
+            new ViewBuilder(List.of(ID), createAggregate(AggregateFunction.MAX, NAME)));
+    BatchRange batch = createBatch(paddingLength);
+    long partialBytes = new TaskExecutor(plan, Pipeline.UDFS).execute(List.of(batch)).remaining();
+
+    assertThat(computeBound(plan, batch))
+        .isBetween(partialBytes, 2 * partialBytes + 300L * RECORD_COUNT);
+  }
+
+  @Test
+  void theBoundIgnoresStringsThatNoViewStores() {
+    TablePlan plan =
+        createPlan(new ViewBuilder(List.of(ID), createAggregate(AggregateFunction.COUNT, NAME)));
+
+    assertThat(computeBound(plan, createBatch(5000))).isLessThan(100L * RECORD_COUNT);
+  }
+
+  @Test
+  void groupsPastTheResultLimitAreReportedInOneRow() {
+    ViewBuilder view = new ViewBuilder(List.of(ID, NAME), COUNT_ALL);
+    TablePlan plan = createPlan(view, new ViewBuilder(List.of(ID, NAME), COUNT_ALL).setTopK(1, 0));
+    Pipeline pipeline = new Pipeline(plan, List.of(createBatch(500)), 7).setMaxResultBytes(1);
+
+    for (int outputId = 1; outputId <= 2; outputId++) {
+      List<String> rows = pipeline.getRows(outputId);
+      int writtenCount = rows.size() - 1;
+      assertThat(writtenCount).isBetween(1, RECORD_COUNT / 2);
+      assertThat(rows.getLast())
+          .contains(
+              "'_error':'the result exceeds the limit of 1 compressed bytes'",
+              "'_omitted_group_count':" + (RECORD_COUNT - writtenCount),
+              "'_first_key':[" + writtenCount + ",");
+    }
+  }
+
+  @Test
+  void deadLettersPastTheResultLimitAreReportedInOneRow() {
+    List<BatchRange> batches =
+        List.of(
+            Pipeline.createRange(0, 0, List.of("{")),
+            Pipeline.createRange(0, 1, IntStream.range(0, 3000).mapToObj(i -> "{" + i).toList()));
+    Pipeline pipeline = new Pipeline(createPlan(new ViewBuilder(List.of(ID))), batches, 0);
+
+    List<String> rows = pipeline.setMaxResultBytes(1000).getRows(DEAD_LETTERS);
+
+    assertThat(rows).hasSize(2);
+    assertThat(rows.getLast()).contains("limit of 1000 compressed", "'_omitted_row_count':3000");
+  }
+
+  private static long computeBound(TablePlan plan, BatchRange batch) {
+    return new StateBound(plan).computeBytes(batch.batch(), RECORD_COUNT, new DecompressedSize());
+  }
+
+  private static BatchRange createBatch(int paddingLength) {
+    String padding = "x".repeat(paddingLength);
+    return Pipeline.createRange(
+        0,
+        0,
+        IntStream.range(0, RECORD_COUNT)
+            .mapToObj(id -> "{'id':%d,'name':'%d%s'}".formatted(id, id, padding))
+            .toList());
+  }
+}
