@@ -10,6 +10,7 @@ import dev.spillway.log.state.Member;
 import dev.spillway.log.state.Membership;
 import dev.spillway.log.state.SequencerEntry;
 import dev.spillway.log.state.SequencerState;
+import dev.spillway.transport.PeerChannel;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
@@ -171,6 +172,9 @@ final class FeedFollower {
     for (Member member : membership.getLiveMembers()) {
       if (member.nodeId() != nodeId) {
         peers.put(member.nodeId(), member.addresses().internal());
+        // An election should not wait for handshakes.
+        environment.network().connect(member.nodeId(), PeerChannel.CONSENSUS);
+        environment.network().connect(member.nodeId(), PeerChannel.SEQUENCER);
       }
     }
     Member own = findOwnMember().orElse(null);

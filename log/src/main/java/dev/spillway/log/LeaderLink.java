@@ -27,7 +27,7 @@ import java.util.function.Supplier;
  */
 final class LeaderLink {
   /** A new leader announces itself, so a node need not give up on the old one quickly. */
-  private static final int LEADER_TIMEOUT_FACTOR = 3;
+  private static final int LEADER_TIMEOUT_FACTOR = 6;
 
   private static final long RESEND_MILLIS = 200;
   private static final long CATCH_UP_REQUEST_MILLIS = 20;
@@ -174,9 +174,11 @@ final class LeaderLink {
     }
   }
 
-  private void send() {
+  /** Sends a heartbeat now. */
+  void send() {
     lastSendMillis = environment.clock().getMonotonicMillis();
     boolean hasLeader = hasLeader();
+    long feedAgeMillis = hasLeader ? lastSendMillis - lastFeedMillis : 0;
     List<Proposal> proposals = new ArrayList<>();
     if (hasLeader) {
       queues.forEach(queue -> queue.takeSendable(proposals, lastSendMillis));
@@ -186,6 +188,7 @@ final class LeaderLink {
                 token,
                 environment.clock().getWallMillis(),
                 hasLeader,
+                feedAgeMillis,
                 state.get().getEntryCount(),
                 needsResend,
                 voterStatus.get(),
@@ -199,7 +202,10 @@ final class LeaderLink {
       needsResend = false;
       lastCatchUpRequestMillis = lastSendMillis;
     }
-    if (hasLeader) {
+    // If only this node's consensus loop has stalled, the next leader should not fence the node.
+    boolean isOwnFeedLate =
+        leaderId == config.nodeId() && feedAgeMillis > 2 * config.timing().getIdleMillis();
+    if (hasLeader && !isOwnFeedLate) {
       environment.network().send(leaderId, PeerChannel.CONSENSUS, heartbeat);
     } else {
       peers.broadcast(PeerChannel.CONSENSUS, heartbeat);

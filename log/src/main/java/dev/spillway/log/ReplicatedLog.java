@@ -39,7 +39,7 @@ public final class ReplicatedLog {
   /**
    * Clients wait out an election. After this many election timeouts they are told to go elsewhere.
    */
-  private static final int SERVING_TIMEOUT_FACTOR = 5;
+  private static final int SERVING_TIMEOUT_FACTOR = 10;
 
   private static final int MAX_PENDING_COMMANDS = 10_000;
 
@@ -104,7 +104,7 @@ public final class ReplicatedLog {
     environment
         .network()
         .listen(PeerChannel.SEQUENCER, mainLoop, (_, bytes) -> follower.onFeed(bytes));
-    mainLoop.repeat(Math.max(1, config.timing().getHeartbeatMillis() / 2), this::tick);
+    mainLoop.repeat(config.timing().getTickMillis(), this::tick);
     mainLoop.repeat(REPAIR_INTERVAL_MILLIS, this::stepRepair);
   }
 
@@ -200,6 +200,31 @@ public final class ReplicatedLog {
   public void resign(String cause, BooleanSupplier isReady) {
     link.setStartCondition(isReady);
     follower.reset(cause);
+  }
+
+  /**
+   * Resigns for ever, so that the others take over the node's work before it exits. The future
+   * completes once the incarnation is fenced, and at once if the node is not serving.
+   */
+  public CompletableFuture<Void> shutDown() {
+    int incarnation = getIncarnation();
+    boolean isServing = isServing() && !getRemoval().isDone();
+    resign("the node is shutting down", () -> false);
+    if (!isServing) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<Void> fence = new CompletableFuture<>();
+    addListener(
+        new LogListener() {
+          @Override
+          public void onEntryApplied() {
+            if (getState().getNodes().findLive(incarnation).isEmpty()) {
+              fence.complete(null);
+            }
+          }
+        });
+    link.send();
+    return fence;
   }
 
   public void setReport(Supplier<NodeReport> report) {

@@ -111,7 +111,12 @@ public final class SimulationLog implements SLF4JServiceProvider {
         target.output.accept(
             "%9.1f %-8s %s".formatted(millis, process == null ? "*" : process, message));
       }
-      if (cause != null && process != null && process.isAlive() && !isDiskFailure(cause)) {
+      // Only errors are logged in every run, and a replay must end as its run did.
+      if (level == Level.ERROR
+          && cause != null
+          && process != null
+          && process.isAlive()
+          && !isDiskFailure(cause)) {
         InvariantViolation violation =
             new InvariantViolation("Logged exception", "%s: %s", message, cause);
         violation.initCause(cause);

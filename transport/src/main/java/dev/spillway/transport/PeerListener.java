@@ -9,4 +9,10 @@ public interface PeerListener {
 
   /** Hints that an established connection from {@code nodeId} closed, as when its process exits. */
   default void onDisconnect(int nodeId) {}
+
+  /**
+   * Hints, after {@link #onDisconnect}, that nothing accepts connections at the address of {@code
+   * nodeId} any more. Only {@link PeerChannel#CONSENSUS} reports it.
+   */
+  default void onExit(int nodeId) {}
 }

@@ -15,6 +15,9 @@ public interface PeerNetwork {
   /** Delivers the messages of {@code channel} to {@code listener} on {@code scheduler}. */
   void listen(PeerChannel channel, Scheduler scheduler, PeerListener listener);
 
+  /** Tries once to open the connection that {@link #send} would need, unless it is open. */
+  default void connect(int nodeId, PeerChannel channel) {}
+
   /**
    * Sends the concatenation of {@code parts} as one message. {@code nodeId} may be this node. The
    * buffers' positions do not change, and their content must not change afterwards.

@@ -48,11 +48,21 @@ public record LogConfig(
       long entryIntervalMillis,
       long electionTimeoutMillis,
       long nodeTimeoutMillis) {
-    public static final Timing DEFAULT = new Timing(10, 5, 400, 400);
+    public static final Timing DEFAULT = new Timing(10, 5, 200, 200);
 
     /** Returns the longest time between a node's messages to the leader. */
     public long getHeartbeatMillis() {
-      return Math.max(1, nodeTimeoutMillis / 10);
+      return Math.clamp(Math.min(nodeTimeoutMillis, electionTimeoutMillis) / 5, 2, 40);
+    }
+
+    /** Returns the time between checks of the timeouts. */
+    public long getTickMillis() {
+      return getHeartbeatMillis() / 2;
+    }
+
+    /** Returns the time after which an idle leader sends a message without entries. */
+    public long getIdleMillis() {
+      return Math.min(nodeTimeoutMillis, electionTimeoutMillis) / 4;
     }
   }
 

@@ -7,6 +7,7 @@ import dev.spillway.log.consensus.ConsensusMessage.Heartbeat;
 import dev.spillway.log.consensus.ConsensusMessage.Invitation;
 import dev.spillway.log.consensus.ConsensusMessage.LogQuery;
 import dev.spillway.log.consensus.ConsensusMessage.LogReply;
+import dev.spillway.log.consensus.ConsensusMessage.StepDown;
 import dev.spillway.log.state.Membership;
 import dev.spillway.transport.Disk;
 import dev.spillway.transport.PeerChannel;
@@ -118,6 +119,9 @@ public final class Consensus implements PeerListener {
         heartbeat
             .registration()
             .ifPresent(request -> peers.put(senderId, request.addresses().internal()));
+        if (replica != null) {
+          replica.getDetector().recordHeartbeat(senderId);
+        }
         if (leader != null) {
           leader.onHeartbeat(senderId, heartbeat);
         }
@@ -127,19 +131,34 @@ public final class Consensus implements PeerListener {
           run(new RaftImage(id), LogPosition.EMPTY);
         }
       }
+      case StepDown(int term) -> {
+        if (replica != null && replica.getNode().getTerm().getTerm() == term) {
+          replica.suspect(senderId, 0, "hears too few voters");
+        }
+      }
       case Dismissal(VoterId id) -> dismiss(id);
       case LogQuery query -> answer(senderId, query);
       case LogReply reply -> compare(senderId, reply);
     }
   }
 
+  /** A live node reconnects, and has time for two more heartbeats. */
   @Override
   public void onDisconnect(int nodeId) {
+    suspect(nodeId, 2 * config.timing().getHeartbeatMillis(), "has closed its connection");
+  }
+
+  @Override
+  public void onExit(int nodeId) {
+    suspect(nodeId, 0, "refuses connections");
+  }
+
+  private void suspect(int nodeId, long graceMillis, String evidence) {
     if (replica != null) {
-      replica.suspect(nodeId);
+      replica.suspect(nodeId, graceMillis, evidence);
     }
     if (leader != null) {
-      leader.onDisconnect(nodeId);
+      leader.suspect(nodeId, graceMillis);
     }
   }
 
@@ -147,9 +166,6 @@ public final class Consensus implements PeerListener {
     if (replica != null && (replica.isTerminated() || isWaitingForLostLog(replica))) {
       stopReplica();
       reloadImage();
-    }
-    if (replica != null) {
-      replica.stepDownWithoutQuorum();
     }
     boolean isReceivingFeed = hasLeader.getAsBoolean();
     if (replica != null || isReceivingFeed) {

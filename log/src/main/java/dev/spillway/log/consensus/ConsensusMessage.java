@@ -15,7 +15,7 @@ import java.util.Optional;
 
 /** A message on {@link PeerChannel#CONSENSUS}. */
 public sealed interface ConsensusMessage {
-  int FORMAT_VERSION = 1;
+  int FORMAT_VERSION = 2;
 
   void writeTo(WireWriter writer);
 
@@ -41,6 +41,7 @@ public sealed interface ConsensusMessage {
               reader.readVarInt(),
               Address.readFrom(reader));
       case 6 -> LogReply.readFrom(reader);
+      case 7 -> new StepDown(reader.readVarInt());
       default -> throw new FormatException("unknown consensus message " + tag);
     };
   }
@@ -59,6 +60,7 @@ public sealed interface ConsensusMessage {
    *
    * @param token identifies the node's current or requested incarnation
    * @param hasLeader whether the node is receiving the feed
+   * @param feedAgeMillis the time since the last message of the feed, or 0 without a leader
    * @param entryCount the number of entries that the node has applied
    * @param needsResend whether the node has missed entries
    * @param registration the node's request for an incarnation, with the addresses to answer to
@@ -67,6 +69,7 @@ public sealed interface ConsensusMessage {
       long token,
       long wallMillis,
       boolean hasLeader,
+      long feedAgeMillis,
       long entryCount,
       boolean needsResend,
       VoterStatus voter,
@@ -82,6 +85,7 @@ public sealed interface ConsensusMessage {
           reader.readSignedVarLong(),
           reader.readBoolean(),
           reader.readVarLong(),
+          reader.readVarLong(),
           reader.readBoolean(),
           VoterStatus.readFrom(reader),
           NodeReport.readFrom(reader),
@@ -93,7 +97,8 @@ public sealed interface ConsensusMessage {
     @Override
     public void writeTo(WireWriter writer) {
       writer.writeByte(2).writeLong(token).writeSignedVarLong(wallMillis).writeBoolean(hasLeader);
-      voter.writeTo(writer.writeVarLong(entryCount).writeBoolean(needsResend));
+      voter.writeTo(
+          writer.writeVarLong(feedAgeMillis).writeVarLong(entryCount).writeBoolean(needsResend));
       report.writeTo(writer);
       writer.writeBoolean(isDiskFull).writeOptional(registration, Registration::writeTo);
       writer.writeList(proposals, Proposal::writeTo);
@@ -113,6 +118,14 @@ public sealed interface ConsensusMessage {
 
     private void writeTo(WireWriter writer) {
       addresses.writeTo(writer.writeVarInt(previousIncarnation).writeBoolean(isReady));
+    }
+  }
+
+  /** From the leader of {@code term}, which no longer hears a quorum, to the other voters. */
+  record StepDown(int term) implements ConsensusMessage {
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeByte(7).writeVarInt(term);
     }
   }
 

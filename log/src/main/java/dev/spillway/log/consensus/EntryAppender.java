@@ -36,6 +36,7 @@ final class EntryAppender {
   private final int term;
   private final long termStartNanos;
   private final InputRound round;
+  private final ClusterClock clusterClock;
   private final ArrayDeque<Proposal> queue = new ArrayDeque<>();
   private boolean hasUrgentProposal;
   private boolean isInFlight;
@@ -55,6 +56,7 @@ final class EntryAppender {
             TimeUnit.MILLISECONDS.toNanos(config.timing().entryIntervalMillis()),
             TimeUnit.MILLISECONDS.toNanos(config.timing().chunkIntervalMillis()) * 3 / 2);
     termStartNanos = environment.clock().getMonotonicNanos();
+    clusterClock = new ClusterClock(replica.getState().getTimeMillis(), termStartNanos);
     earliestAppendNanos = termStartNanos;
     lastAppendNanos = earliestAppendNanos - MAX_IDLE_NANOS;
   }
@@ -85,9 +87,11 @@ final class EntryAppender {
     if (offsetMillis.isEmpty() || needsMoreClocks(offsetMillis.getAsLong(), nowNanos)) {
       return;
     }
-    long timeMillis = Math.floorDiv(nowNanos, 1_000_000) + offsetMillis.getAsLong();
+    long medianMillis = Math.floorDiv(nowNanos, 1_000_000) + offsetMillis.getAsLong();
+    long timeMillis = clusterClock.getTimeMillis(nowNanos, medianMillis);
     long waitNanos = Math.max(getWaitNanos(nowNanos, timeMillis), earliestAppendNanos - nowNanos);
     if (waitNanos <= 0) {
+      clusterClock.recordEntry(nowNanos, medianMillis);
       append(nowNanos, timeMillis);
     } else if (timer == null || nowNanos + waitNanos + MIN_TIMER_NANOS < timerNanos) {
       setTimer(nowNanos, Math.max(waitNanos, MIN_TIMER_NANOS));
@@ -96,7 +100,7 @@ final class EntryAppender {
 
   /**
    * The first few heartbeats of a term may come from the only wrong clocks. Time cannot go back, so
-   * one entry that is too far ahead would stop all windows until the right clocks reach it.
+   * one entry that is too far ahead would misdate all windows until the right clocks catch up.
    */
   private boolean needsMoreClocks(long offsetMillis, long nowNanos) {
     return nowNanos - termStartNanos < CLOCK_POLL_NANOS

@@ -99,7 +99,7 @@ final class EntryFeed {
     for (NodeSession session : sessions.getAll()) {
       if (isRelaying
           && session.getNodeId() != config.nodeId()
-          && session.findHeartbeat(2 * config.timing().getHeartbeatMillis()).isPresent()) {
+          && session.getIncarnationSilenceMillis() <= 2 * config.timing().getHeartbeatMillis()) {
         relayedIds.add(session.getNodeId());
       } else if (session.getSilenceMillis() <= SUBSCRIPTION_TIMEOUT_MILLIS) {
         send(session.getNodeId(), message);

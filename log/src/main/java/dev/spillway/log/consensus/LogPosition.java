@@ -1,8 +1,14 @@
 package dev.spillway.log.consensus;
 
+import io.microraft.model.message.PreVoteRequest;
+
 /** The last entry of a Raft log. Positions are ordered as Raft orders logs in an election. */
 record LogPosition(int term, long index) implements Comparable<LogPosition> {
   static final LogPosition EMPTY = new LogPosition(0, 0);
+
+  static LogPosition of(PreVoteRequest request) {
+    return new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
+  }
 
   @Override
   public int compareTo(LogPosition other) {

@@ -24,6 +24,14 @@ final class NodeSession {
   /** The time since the node last showed that its incarnation both sends and receives. */
   private long incarnationSilenceMillis;
 
+  /** The time that is left to disprove evidence of a failure, or {@link Long#MAX_VALUE}. */
+  private long graceMillis = Long.MAX_VALUE;
+
+  /** The highest silence since the last heartbeat whose feed was on time. */
+  private long longestSilenceMillis;
+
+  private boolean isSilenceInherited;
+
   NodeSession(int nodeId) {
     this.nodeId = nodeId;
     Arrays.fill(clockOffsets, Long.MIN_VALUE);
@@ -64,17 +72,43 @@ final class NodeSession {
     nextSample = (nextSample + 1) % CLOCK_SAMPLE_COUNT;
   }
 
-  void confirmIncarnation() {
-    incarnationSilenceMillis = 0;
+  /**
+   * Notes a heartbeat of the incarnation, whose feed is {@code feedDelayMillis} overdue. Returns
+   * the length of the silence that this ends, or 0.
+   */
+  long confirmIncarnation(long feedDelayMillis) {
+    longestSilenceMillis = Math.max(longestSilenceMillis, incarnationSilenceMillis);
+    incarnationSilenceMillis = Math.min(incarnationSilenceMillis, feedDelayMillis);
+    if (feedDelayMillis > 0) {
+      return 0;
+    }
+    long gapMillis = isSilenceInherited ? 0 : longestSilenceMillis;
+    longestSilenceMillis = 0;
+    graceMillis = Long.MAX_VALUE;
+    isSilenceInherited = false;
+    return gapMillis;
   }
 
   void addSilence(long millis) {
     silenceMillis += millis;
     incarnationSilenceMillis += millis;
+    if (graceMillis != Long.MAX_VALUE) {
+      graceMillis -= millis;
+    }
   }
 
-  void raiseIncarnationSilence(long millis) {
-    incarnationSilenceMillis = Math.max(incarnationSilenceMillis, millis);
+  /** Counts the silence that led to the election, so that one failure costs one timeout. */
+  void inheritSilence(long millis) {
+    incarnationSilenceMillis = millis;
+    isSilenceInherited = true;
+  }
+
+  void limitGrace(long millis) {
+    graceMillis = Math.min(graceMillis, millis);
+  }
+
+  boolean hasIncarnationFailed(long timeoutMillis) {
+    return incarnationSilenceMillis >= timeoutMillis || graceMillis <= 0;
   }
 
   /**

@@ -10,11 +10,15 @@ import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
+import io.microraft.RaftRole;
+import io.microraft.impl.RaftNodeImpl;
 import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
+import io.microraft.model.message.VoteResponse;
 import io.microraft.report.RaftGroupMembers;
 import io.microraft.statemachine.StateMachine;
 import io.microraft.transport.Transport;
@@ -24,13 +28,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One running MicroRaft node under one {@link VoterId}, with its own copy of the state. */
 final class RaftReplica implements StateMachine, Transport {
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftReplica.class);
   private static final int MAX_PENDING_ENTRIES = 256;
   private static final int ENTRIES_PER_REQUEST = 128;
 
@@ -44,15 +52,14 @@ final class RaftReplica implements StateMachine, Transport {
   private final RaftNode node;
   private final LogPosition floor;
   private final long heartbeatGapMillis;
-  private final long quorumTimeoutMillis;
+  private final FailureDetector detector;
+  private final CandidateOrder candidates;
   private final int snapshotInterval;
   private final Consumer<RaftReplica> onLeadership;
   private final Map<Integer, Long> lastAppendMillis = new HashMap<>();
-  private final Map<VoterId, Long> lastReceiveMillis = new HashMap<>();
   private final EntryHistory history = new EntryHistory();
   private SequencerState state = new SequencerState();
   private OptionalLong clockOffsetMillis = OptionalLong.empty();
-  private int previousLeaderId = -1;
   private Runnable onApplied = () -> {};
 
   /**
@@ -73,11 +80,12 @@ final class RaftReplica implements StateMachine, Transport {
     this.floor = floor;
     snapshotInterval = config.snapshotInterval();
     this.onLeadership = onLeadership;
-    long timeoutMillis = config.timing().electionTimeoutMillis();
-    quorumTimeoutMillis = 2 * timeoutMillis;
-    heartbeatGapMillis = timeoutMillis / ScaledTime.TIMEOUT_SECONDS * 3 / 4;
+    long heartbeatPeriodMillis = config.timing().getIdleMillis();
+    heartbeatGapMillis = heartbeatPeriodMillis / 2;
+    detector = new FailureDetector(environment.clock(), config.timing());
+    candidates = new CandidateOrder(environment.clock(), 2 * heartbeatPeriodMillis);
     store = new RaftFileStore(environment.consensusDisk(), image);
-    time = new ScaledTime(environment.clock(), environment.consensusLoop(), timeoutMillis);
+    time = new ScaledTime(environment.clock(), environment.consensusLoop(), heartbeatPeriodMillis);
     RaftConfig raftConfig =
         RaftConfig.newBuilder()
             .setLeaderHeartbeatPeriodSecs(1)
@@ -102,6 +110,7 @@ final class RaftReplica implements StateMachine, Transport {
             .setStore(store)
             .build();
     var _ = node.start();
+    time.execute(this::tick);
   }
 
   RaftNode getNode() {
@@ -110,6 +119,10 @@ final class RaftReplica implements StateMachine, Transport {
 
   SequencerState getState() {
     return state;
+  }
+
+  FailureDetector getDetector() {
+    return detector;
   }
 
   EntryHistory getHistory() {
@@ -158,46 +171,115 @@ final class RaftReplica implements StateMachine, Transport {
   }
 
   /**
-   * Gives up the leadership if too few voters answer. MicroRaft's own check counts learners, and a
-   * leader that cannot commit would keep restarted voters from resuming for ever.
+   * Returns whether enough voters to commit have answered this leader in the last {@code millis}.
    */
-  void stepDownWithoutQuorum() {
-    int term = node.getTerm().getTerm();
-    if (!isLeader(term)) {
-      return;
-    }
+  boolean hasHeardQuorumWithin(long millis) {
     RaftGroupMembers members = node.getEffectiveMembers();
-    long sinceMillis = environment.clock().getMonotonicMillis() - getQuorumTimeoutMillis();
     long answeringCount =
-        VoterId.castAll(members.getVotingMembers()).stream()
-            .filter(
-                id ->
-                    id.equals(image.getId())
-                        || lastReceiveMillis.getOrDefault(id, sinceMillis) > sinceMillis)
-            .count();
+        1 + detector.countResponders(VoterId.castAll(members.getVotingMembers()), millis);
     // In a committed configuration of four, two voters can commit.
     boolean isCommitted = members.getLogIndex() == node.getCommittedMembers().getLogIndex();
     int quorum =
         isCommitted && members.getVotingMembers().size() == 4 ? 2 : members.getMajorityQuorumSize();
-    if (answeringCount < quorum) {
-      raiseTerm(term + 1);
+    return answeringCount >= quorum;
+  }
+
+  private void tick() {
+    if (isTerminated()) {
+      return;
+    }
+    long delayMillis = detector.tick(state);
+    long timeoutMillis = detector.getTimeoutMillis(state);
+    int term = node.getTerm().getTerm();
+    if (!isLeader(term)) {
+      if (detector.getLeaderSilenceMillis() >= timeoutMillis) {
+        replaceLeader("has been silent for " + detector.getLeaderSilenceMillis() + " ms");
+      }
+    } else if (!hasHeardQuorumWithin(timeoutMillis * 3 / 2)) {
+      stepDown(term);
+    }
+    environment.consensusLoop().schedule(TimeUnit.MILLISECONDS.toNanos(delayMillis), this::tick);
+  }
+
+  /**
+   * A leader that cannot commit would keep restarted voters from resuming for ever, and one that
+   * can still send would keep the others from electing a successor.
+   */
+  private void stepDown(int term) {
+    LOGGER.warn("giving up the leadership of term {}: too few voters answer", term);
+    raiseTerm(term + 1);
+    for (VoterId id : VoterId.castAll(node.getEffectiveMembers().getVotingMembers())) {
+      if (!id.equals(image.getId())) {
+        sendToNode(id, new ConsensusMessage.StepDown(term));
+      }
     }
   }
 
+  /**
+   * Starts an election at once if {@code nodeId} is the leader. The successor fences that node
+   * unless it is heard within {@code graceMillis}.
+   */
+  void suspect(int nodeId, long graceMillis, String evidence) {
+    if (detector.isLastLeader(nodeId)) {
+      detector.limitLeaderGrace(graceMillis);
+      replaceLeader(evidence);
+    }
+  }
+
+  private void replaceLeader(String evidence) {
+    if (isLeader(node.getTerm().getTerm()) || !detector.distrustLeader()) {
+      return;
+    }
+    if (node.getTerm().getLeaderEndpoint() instanceof VoterId leader) {
+      LOGGER.info("the leader, node {}, {}", leader.nodeId(), evidence);
+    }
+    candidates.recordCampaign();
+    // Queued behind the messages that MicroRaft has already been given.
+    time.execute(this::campaign);
+  }
+
+  /** MicroRaft's API has no way to start an election before its next periodic check. */
+  private void campaign() {
+    if (isTerminated() || isLeader(node.getTerm().getTerm())) {
+      return;
+    }
+    time.skipTimeout();
+    RaftNodeImpl implementation = (RaftNodeImpl) node;
+    if (implementation.state().role() == RaftRole.FOLLOWER) {
+      implementation.leader(null);
+      implementation.runPreVote();
+    }
+    // Voters that noticed the failure earlier were refused.
+    candidates.listRequests().forEach(node::handle);
+  }
+
   void receive(RaftMessage message) {
-    if (message instanceof AppendEntriesRequest) {
-      previousLeaderId = ((VoterId) message.getSender()).nodeId();
+    if (!isAllowed(message)) {
+      return;
     }
-    long nowMillis = environment.clock().getMonotonicMillis();
-    if (lastReceiveMillis.put((VoterId) message.getSender(), nowMillis) == null) {
-      lastReceiveMillis.values().removeIf(millis -> millis < nowMillis - getQuorumTimeoutMillis());
+    VoterId sender = (VoterId) message.getSender();
+    switch (message) {
+      case AppendEntriesRequest _, InstallSnapshotRequest _ -> {
+        if (message.getTerm() >= node.getTerm().getTerm()) {
+          detector.recordAppend(sender.nodeId(), message.getTerm());
+        }
+      }
+      case PreVoteRequest request -> {
+        // A leader that has stepped down has the best log, but may not receive the answers.
+        if (!detector.isLastLeader(sender.nodeId())) {
+          candidates.recordRequest(request);
+        }
+      }
+      case PreVoteResponse response -> {
+        adoptTerm(response);
+        if (candidates.isYielding(image.getId().nodeId(), image.getLastPosition())) {
+          return;
+        }
+      }
+      case VoteRequest _ -> {}
+      default -> detector.recordResponse(sender);
     }
-    if (isAllowed(message)) {
-      node.handle(message);
-    }
-    if (message instanceof PreVoteResponse response) {
-      adoptTerm(response);
-    }
+    node.handle(message);
   }
 
   /**
@@ -219,24 +301,6 @@ final class RaftReplica implements StateMachine, Transport {
     }
   }
 
-  /** Starts an election without the usual wait if {@code nodeId} is the leader. */
-  void suspect(int nodeId) {
-    if (node.getTerm().getLeaderEndpoint() instanceof VoterId leader
-        && leader.nodeId() == nodeId
-        && !leader.equals(image.getId())) {
-      time.skipTimeout();
-    }
-  }
-
-  private long getQuorumTimeoutMillis() {
-    return quorumTimeoutMillis * time.getBackoffFactor();
-  }
-
-  /** Returns the node that last sent this replica entries, or -1. */
-  int getPreviousLeaderId() {
-    return previousLeaderId;
-  }
-
   void stop() throws IOException {
     var _ = node.terminate();
     store.close();
@@ -245,8 +309,7 @@ final class RaftReplica implements StateMachine, Transport {
   private boolean isAllowed(RaftMessage message) {
     LogPosition candidate =
         switch (message) {
-          case PreVoteRequest request ->
-              new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
+          case PreVoteRequest request -> LogPosition.of(request);
           case VoteRequest request ->
               new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
           default -> floor;
@@ -261,13 +324,15 @@ final class RaftReplica implements StateMachine, Transport {
         && !target.equals(VoterId.NOBODY)
         && isAllowed(message)
         && !isRedundant(target, message)) {
-      environment
-          .network()
-          .send(
-              target.nodeId(),
-              PeerChannel.CONSENSUS,
-              new ConsensusMessage.Raft(target, message).encode());
+      if (message instanceof VoteResponse response && response.isGranted()) {
+        candidates.recordVote();
+      }
+      sendToNode(target, new ConsensusMessage.Raft(target, message));
     }
+  }
+
+  private void sendToNode(VoterId target, ConsensusMessage message) {
+    environment.network().send(target.nodeId(), PeerChannel.CONSENSUS, message.encode());
   }
 
   /**
@@ -305,8 +370,8 @@ final class RaftReplica implements StateMachine, Transport {
             OptionalLong.of(state.getTimeMillis() - environment.clock().getMonotonicMillis());
         onApplied.run();
       } else if (operation instanceof RaftLogCodec.NewTerm(int term)) {
-        time.recordElection();
         if (isLeader(term)) {
+          detector.recordElection(term);
           onLeadership.accept(this);
         }
       }

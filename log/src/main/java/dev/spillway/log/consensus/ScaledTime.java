@@ -7,8 +7,6 @@ import io.microraft.executor.RaftNodeExecutor;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneOffset;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -16,8 +14,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * MicroRaft's executor, clock and jitter. Its timeouts are whole seconds, so its time runs faster
- * than real time: the election timeout spans {@link #TIMEOUT_SECONDS} of its seconds.
+ * MicroRaft's executor, clock and jitter. Its periods are whole seconds, so its timers run faster
+ * than real time: one of its seconds is the heartbeat period. Its clock, which it reads only to
+ * detect failures, stands still until {@link FailureDetector} has detected one.
  */
 final class ScaledTime implements RaftNodeExecutor {
   static final int TIMEOUT_SECONDS = 8;
@@ -29,23 +28,21 @@ final class ScaledTime implements RaftNodeExecutor {
   private final Clock clock;
   private final Scheduler scheduler;
   private final long realNanosPerMilli;
-  private final Deque<Long> electionMillis = new ArrayDeque<>();
-  private long lastReadNanos;
 
   /** Starts past the timeout, because MicroRaft takes time 0 for the last heartbeat of a leader. */
-  private double scaledMillis = TIMEOUT_MILLIS;
+  private long clockMillis = TIMEOUT_MILLIS;
 
-  private long lastLeaderMillis;
+  private long lastLeaderNanos;
 
-  ScaledTime(Clock clock, Scheduler scheduler, long electionTimeoutMillis) {
+  ScaledTime(Clock clock, Scheduler scheduler, long heartbeatPeriodMillis) {
     this.clock = clock;
     this.scheduler = scheduler;
-    realNanosPerMilli = TimeUnit.MILLISECONDS.toNanos(electionTimeoutMillis) / TIMEOUT_MILLIS;
-    lastReadNanos = clock.getMonotonicNanos();
+    realNanosPerMilli = TimeUnit.MILLISECONDS.toNanos(heartbeatPeriodMillis) / 1_000;
+    lastLeaderNanos = clock.getMonotonicNanos();
   }
 
   java.time.Clock createClock() {
-    InstantSource source = () -> Instant.ofEpochMilli(getMillis());
+    InstantSource source = () -> Instant.ofEpochMilli(clockMillis);
     return source.withZone(ZoneOffset.UTC);
   }
 
@@ -64,7 +61,8 @@ final class ScaledTime implements RaftNodeExecutor {
 
           @Override
           public int nextInt(int ignoredBound) {
-            long rangeMillis = (getMillis() - lastLeaderMillis) / 4;
+            long rangeMillis =
+                (clock.getMonotonicNanos() - lastLeaderNanos) / realNanosPerMilli / 4;
             return random.nextInt(
                 Math.clamp(
                     rangeMillis,
@@ -75,33 +73,12 @@ final class ScaledTime implements RaftNodeExecutor {
   }
 
   void recordLeaderSeen() {
-    lastLeaderMillis = getMillis();
+    lastLeaderNanos = clock.getMonotonicNanos();
   }
 
   /** Makes the leader's last heartbeat count as timed out. */
   void skipTimeout() {
-    scaledMillis += TIMEOUT_MILLIS;
-  }
-
-  /** Slows the clock for a while, which lengthens the timeout but not the heartbeat interval. */
-  void recordElection() {
-    electionMillis.add(clock.getMonotonicMillis());
-  }
-
-  /** Returns the factor by which recent elections have lengthened the timeout. */
-  int getBackoffFactor() {
-    long sinceMillis = clock.getMonotonicMillis() - TimeoutBackoff.MEMORY_MILLIS;
-    while (!electionMillis.isEmpty() && electionMillis.getFirst() < sinceMillis) {
-      electionMillis.removeFirst();
-    }
-    return TimeoutBackoff.getFactor(electionMillis.size());
-  }
-
-  private long getMillis() {
-    long nowNanos = clock.getMonotonicNanos();
-    scaledMillis += (double) (nowNanos - lastReadNanos) / (realNanosPerMilli * getBackoffFactor());
-    lastReadNanos = nowNanos;
-    return (long) scaledMillis;
+    clockMillis += TIMEOUT_MILLIS;
   }
 
   @Override

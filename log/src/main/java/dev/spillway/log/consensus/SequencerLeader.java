@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -43,6 +44,7 @@ final class SequencerLeader {
   private final VoterManager voters;
   private final EntryAppender appender;
   private final EntryFeed feed;
+  private final FailureTimeout timeout;
   private final Map<String, Long> nextCommandMillis = new HashMap<>();
   private long lastTickMillis;
   private int knownEpoch;
@@ -60,7 +62,8 @@ final class SequencerLeader {
     this.peers = peers;
     this.replica = replica;
     term = replica.getNode().getTerm().getTerm();
-    tickMillis = Math.max(1, config.timing().getHeartbeatMillis() / 2);
+    tickMillis = config.timing().getTickMillis();
+    timeout = new FailureTimeout(environment.clock(), config.timing().nodeTimeoutMillis());
     voters = new VoterManager(config, environment, replica, sessions);
     appender = new EntryAppender(config, environment, replica, sessions);
     feed = new EntryFeed(config, environment, replica, sessions, voters);
@@ -70,10 +73,7 @@ final class SequencerLeader {
     LOGGER.info("node {} leads the sequencer in term {}", config.nodeId(), term);
     replica.setOnApplied(this::onApplied);
     learnAddresses();
-    // The previous leader has already been silent for an election timeout, or has exited.
-    if (replica.getPreviousLeaderId() >= 0) {
-      onDisconnect(replica.getPreviousLeaderId());
-    }
+    replica.getDetector().transferSuspicion(sessions);
     replica
         .getState()
         .getMembership()
@@ -81,6 +81,7 @@ final class SequencerLeader {
         .forEach(member -> sessions.get(member.nodeId()));
     feed.announce(peers.getAddresses().keySet());
     lastTickMillis = environment.clock().getMonotonicMillis();
+    superviseMembers();
     scheduleTick();
   }
 
@@ -92,6 +93,9 @@ final class SequencerLeader {
     session.record(heartbeat, environment.clock().getMonotonicMillis());
     if (heartbeat.needsResend() || !heartbeat.hasLeader()) {
       feed.catchUp(nodeId, heartbeat.entryCount());
+    } else if (getFeedDelayMillis(heartbeat) > 0) {
+      // The node's relay may have failed.
+      feed.announce(Set.of(nodeId));
     }
     SequencerState state = replica.getState();
     Member member = state.getMembership().findByNodeId(nodeId).orElse(null);
@@ -100,33 +104,50 @@ final class SequencerLeader {
           .getNodes()
           .findLive(member.incarnation())
           .ifPresent(incarnation -> accept(session, heartbeat, incarnation));
+    } else if (member != null && hasGivenUpIncarnation(heartbeat, member)) {
+      fence(member, "the node has given it up");
     } else if (heartbeat.hasLeader() && !heartbeat.needsResend() && state.getClusterId() != 0) {
       heartbeat.registration().ifPresent(request -> register(session, heartbeat, request));
     }
     appender.appendIfDue();
   }
 
-  /** A closed connection usually means an exit. A live node has time for two more heartbeats. */
-  void onDisconnect(int nodeId) {
-    LogConfig.Timing timing = config.timing();
-    long silenceMillis = timing.nodeTimeoutMillis() - 2 * timing.getHeartbeatMillis();
-    sessions.get(nodeId).raiseIncarnationSilence(silenceMillis * getBackoffFactor());
+  /** Fences the incarnation of {@code nodeId} unless it is heard within {@code graceMillis}. */
+  void suspect(int nodeId, long graceMillis) {
+    if (replica.isLeader(term)) {
+      sessions.get(nodeId).limitGrace(graceMillis);
+      superviseMembers();
+      appender.appendIfDue();
+    }
   }
 
-  private int getBackoffFactor() {
-    SequencerState state = replica.getState();
-    long sinceMillis = state.getTimeMillis() - TimeoutBackoff.MEMORY_MILLIS;
-    return TimeoutBackoff.getFactor(
-        state.getMembership().getMembers().stream()
-            .filter(member -> member.sinceMillis() > sinceMillis)
-            .count());
+  /** A node that is ready again needs no fence of its own, because its registration is one. */
+  private static boolean hasGivenUpIncarnation(Heartbeat heartbeat, Member member) {
+    return member.isLive()
+        && heartbeat
+            .registration()
+            .filter(request -> request.previousIncarnation() == member.incarnation())
+            .filter(request -> !request.isReady())
+            .isPresent();
+  }
+
+  private void fence(Member member, String cause) {
+    if (issue("fence " + member.nodeId(), new Command.Fence(member.incarnation()))) {
+      LOGGER.warn(
+          "fencing node {} (incarnation {}): {}", member.nodeId(), member.incarnation(), cause);
+    }
+  }
+
+  /** Returns by how much the feed is overdue at the sender of {@code heartbeat}. */
+  private long getFeedDelayMillis(Heartbeat heartbeat) {
+    return Math.max(0, heartbeat.feedAgeMillis() - config.timing().getIdleMillis() - tickMillis);
   }
 
   /** A request that predates the last change of membership could bring back a removed node. */
   private void register(NodeSession session, Heartbeat heartbeat, Registration request) {
     int nodeId = session.getNodeId();
     if (request.isReady() && heartbeat.entryCount() >= epochEntryCount) {
-      session.confirmIncarnation();
+      session.confirmIncarnation(0);
       issue(
           "register " + nodeId,
           new Command.Register(
@@ -136,7 +157,10 @@ final class SequencerLeader {
 
   private void accept(NodeSession session, Heartbeat heartbeat, Incarnation incarnation) {
     if (heartbeat.hasLeader()) {
-      session.confirmIncarnation();
+      long gapMillis = session.confirmIncarnation(getFeedDelayMillis(heartbeat));
+      if (timeout.recordGap(gapMillis)) {
+        LOGGER.info("node {} was silent for {} ms", session.getNodeId(), gapMillis);
+      }
     }
     for (Proposal proposal : heartbeat.proposals()) {
       if (session.enqueue(proposal.id(), incarnation)) {
@@ -179,11 +203,8 @@ final class SequencerLeader {
     if (replica.getState().getClusterId() == 0 && voters.isComplete()) {
       initialize();
     }
-    int backoffFactor = getBackoffFactor();
-    for (Member member : replica.getState().getMembership().getMembers()) {
-      supervise(member, backoffFactor);
-    }
-    feed.sendStatusIfIdle(config.timing().electionTimeoutMillis() / 4);
+    superviseMembers();
+    feed.sendStatusIfIdle(config.timing().getIdleMillis());
     appender.appendIfDue();
     scheduleTick();
   }
@@ -207,7 +228,14 @@ final class SequencerLeader {
     issue("initialize", new Command.Initialize(random.nextLong() | 1, config.settings(), seeds));
   }
 
-  private void supervise(Member member, int backoffFactor) {
+  private void superviseMembers() {
+    long timeoutMillis = timeout.getMillis(replica.getState(), 0);
+    for (Member member : replica.getState().getMembership().getMembers()) {
+      supervise(member, timeoutMillis);
+    }
+  }
+
+  private void supervise(Member member, long timeoutMillis) {
     int nodeId = member.nodeId();
     if (member.isDraining()
         && isDue("check " + nodeId, REMOVAL_CHECK_MILLIS)
@@ -226,14 +254,16 @@ final class SequencerLeader {
       return;
     }
     NodeSession session = sessions.get(nodeId);
-    long timeoutMillis = config.timing().nodeTimeoutMillis() * backoffFactor;
-    if (session.getIncarnationSilenceMillis() >= timeoutMillis) {
-      if (issue("fence " + nodeId, new Command.Fence(member.incarnation()))) {
-        LOGGER.warn(
-            "fencing node {} (incarnation {}): no heartbeat for {} ms",
-            nodeId,
-            member.incarnation(),
-            session.getSilenceMillis());
+    if (session.hasIncarnationFailed(timeoutMillis)) {
+      // A leader that only sends would leave a fence of every node for its successor to commit.
+      if (replica.hasHeardQuorumWithin(timeoutMillis / 2)) {
+        long silenceMillis = session.getIncarnationSilenceMillis();
+        fence(
+            member,
+            silenceMillis < timeoutMillis
+                ? "its connection is lost"
+                : "silent for %d ms, with a timeout of %d ms"
+                    .formatted(silenceMillis, timeoutMillis));
       }
       return;
     }

@@ -51,6 +51,7 @@ import org.slf4j.LoggerFactory;
 public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration HAND_OVER_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   /** One Kafka event loop serves the connections of this many cores. */
@@ -119,6 +120,7 @@ public final class Node implements AutoCloseable {
         },
         router::acceptLauncher);
     addResource(residents).start();
+    addResource(() -> handOverWork(log, mainLoop));
     addResource(() -> service.stopServing(DRAIN_TIMEOUT));
     LOG.info("Node {} listens on {}", nodeId, config.listeners().advertised());
 
@@ -145,6 +147,14 @@ public final class Node implements AutoCloseable {
         LOG.warn("A step of the shutdown failed", e);
       }
     }
+  }
+
+  /** Has this node fenced, so that its work moves without a timeout and before any election. */
+  private static void handOverWork(ReplicatedLog log, Scheduler mainLoop) {
+    CompletableFuture.completedFuture(log)
+        .thenComposeAsync(ReplicatedLog::shutDown, mainLoop)
+        .completeOnTimeout(null, HAND_OVER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
   }
 
   private <T extends AutoCloseable> T addResource(T resource) {

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** The links between nodes: delay, loss, duplication, reordering and one-way partitions. */
@@ -39,7 +40,7 @@ public final class SimulatedNetwork {
         isPowerLoss -> {
           endpoints.remove(nodeId, endpoint);
           if (!isPowerLoss) {
-            endpoints.keySet().forEach(peerId -> sendDisconnectHint(nodeId, peerId));
+            endpoints.keySet().forEach(peerId -> closeConnection(endpoint, peerId));
           }
         });
     return endpoint;
@@ -60,13 +61,26 @@ public final class SimulatedNetwork {
 
   /** Tells {@code observerId} that its connection from {@code nodeId} closed, true or not. */
   public void sendDisconnectHint(int nodeId, int observerId) {
+    sendHint(nodeId, observerId, sampleDelayNanos(), listener -> listener.onDisconnect(nodeId));
+  }
+
+  /** The close follows what was sent in order, and the refused probe takes one more round trip. */
+  private void closeConnection(Endpoint exited, int observerId) {
+    int nodeId = exited.nodeId;
+    long closeNanos = Math.max(sampleDelayNanos(), exited.getInFlightNanos(observerId));
+    sendHint(nodeId, observerId, closeNanos, listener -> listener.onDisconnect(nodeId));
+    long refusalNanos = closeNanos + sampleDelayNanos() + sampleDelayNanos();
+    sendHint(nodeId, observerId, refusalNanos, listener -> listener.onExit(nodeId));
+  }
+
+  private void sendHint(int nodeId, int observerId, long delayNanos, Consumer<PeerListener> hint) {
     time.schedule(
-        sampleDelayNanos(),
+        delayNanos,
         () -> {
           Endpoint observer = endpoints.get(observerId);
           if (observer != null && !isBlocked(nodeId, observerId)) {
             for (Subscription subscription : observer.subscriptions.values()) {
-              subscription.scheduler.execute(() -> subscription.listener.onDisconnect(nodeId));
+              subscription.scheduler.execute(() -> hint.accept(subscription.listener));
             }
           }
         });
@@ -151,6 +165,14 @@ public final class SimulatedNetwork {
         long delayNanos = sampleDelayNanos() + random.nextLong(conditions.maxReorderNanos() + 1);
         time.schedule(delayNanos, () -> deliver(receiverId, channel, frame));
       }
+    }
+
+    /** Returns the time until the last ordered consensus message reaches {@code receiverId}. */
+    long getInFlightNanos(int receiverId) {
+      long[] lastDeliveries = lastDeliveryNanos.get(receiverId);
+      return lastDeliveries == null
+          ? 0
+          : lastDeliveries[indexOf(PeerChannel.CONSENSUS)] - time.getNowNanos();
     }
 
     private void deliver(int receiverId, PeerChannel channel, byte[] frame) {

@@ -113,6 +113,11 @@ final class LogCluster {
     logs.remove(nodeId);
   }
 
+  void kill(int nodeId) {
+    processes.remove(nodeId).kill();
+    logs.remove(nodeId);
+  }
+
   void cutAllPower() {
     List.copyOf(logs.keySet()).forEach(this::cutPower);
   }

@@ -128,6 +128,30 @@ class LogRecoveryTest {
   }
 
   @Test
+  void timeKeepsAdvancingAndConvergesAfterAllClocksAreSetBack() {
+    LogCluster cluster = new LogCluster(3, 8);
+    cluster.clocks.values().forEach(clock -> clock.setSkewMillis(5_000));
+    cluster.runForMillis(1_000);
+    long previousMillis = cluster.appendNext().arrivalMillis();
+    cluster.clocks.values().forEach(clock -> clock.setSkewMillis(0));
+
+    for (int round = 0; round < 4; round++) {
+      if (round == 2) {
+        cluster.kill(cluster.getAnyLog().getLeaderId());
+      }
+      cluster.runForMillis(10_000);
+      long arrivalMillis = cluster.appendNext().arrivalMillis();
+      assertThat(arrivalMillis - previousMillis).isBetween(8_000L, 9_100L);
+      previousMillis = arrivalMillis;
+    }
+    cluster.runForMillis(20_000);
+
+    long arrivalMillis = cluster.appendNext().arrivalMillis();
+    long trueMillis = cluster.clocks.get(0).getWallMillis();
+    assertThat(arrivalMillis).isBetween(trueMillis - 50, trueMillis);
+  }
+
+  @Test
   void addedNodeReplacesDrainedLeader() {
     LogCluster cluster = new LogCluster(3, 6);
     int leaderId = cluster.getAnyLog().getLeaderId();

@@ -6,15 +6,22 @@ import dev.spillway.transport.security.Handshake;
 import dev.spillway.transport.security.TlsSettings;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandler;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +32,9 @@ final class Connector {
   private static final int CONNECT_TIMEOUT_MILLIS = 500;
 
   private static final int HANDSHAKE_TIMEOUT_MILLIS = 3_000;
+
+  /** Far below the time after which a live server closes a connection without a handshake. */
+  private static final int PROBE_MILLIS = 200;
 
   /** Name resolution blocks, so it must stay off the event loops. */
   private static final Executor RESOLVER = task -> Thread.ofVirtual().name("resolver").start(task);
@@ -39,24 +49,79 @@ final class Connector {
 
   /** Reports the outcome to {@code session} on {@code loop}, never inside this call. */
   void connect(EventLoop loop, Address address, byte[] attachment, Session session) {
+    ClientHandler handler =
+        new ClientHandler(new Handshake.Client(credential, attachment), session);
+    open(
+        loop,
+        address,
+        createInitializer(address, handler),
+        attempt ->
+            attempt.channel().closeFuture().addListener(_ -> session.onClosed(attempt.channel())));
+  }
+
+  /**
+   * Runs {@code onRefused} on {@code loop} if {@code address} refuses a connection, or closes it at
+   * once, as an exiting process and a proxy without a backend do. Silence proves nothing.
+   */
+  static void probe(EventLoop loop, Address address, Runnable onRefused) {
+    ChannelHandler handler =
+        new SimpleChannelInboundHandler<Object>() {
+          private boolean hasStayedOpen;
+
+          @Override
+          public void channelActive(ChannelHandlerContext context) {
+            Runnable close =
+                () -> {
+                  hasStayedOpen = true;
+                  FrameHandler.closeChannel(context.channel());
+                };
+            var _ = loop.schedule(close, PROBE_MILLIS, TimeUnit.MILLISECONDS);
+          }
+
+          @Override
+          protected void channelRead0(ChannelHandlerContext context, Object ignored) {}
+
+          @Override
+          public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            FrameHandler.closeChannel(context.channel());
+          }
+
+          @Override
+          public void channelInactive(ChannelHandlerContext context) {
+            if (!hasStayedOpen && !loop.isShuttingDown()) {
+              onRefused.run();
+            }
+          }
+        };
+    open(
+        loop,
+        address,
+        handler,
+        attempt ->
+            attempt.addListener(
+                _ -> {
+                  if (attempt.cause() instanceof ConnectException failure
+                      && !(failure instanceof ConnectTimeoutException)) {
+                    onRefused.run();
+                  }
+                }));
+  }
+
+  private static void open(
+      EventLoop loop, Address address, ChannelHandler handler, Consumer<ChannelFuture> onAttempt) {
     RESOLVER.execute(
         () -> {
           InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
-          if (loop.isShuttingDown()) {
-            return;
+          if (!loop.isShuttingDown()) {
+            onAttempt.accept(
+                new Bootstrap()
+                    .group(loop)
+                    .channel(EventLoops.getChannelClass())
+                    .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                    .disableResolver()
+                    .handler(handler)
+                    .connect(resolved));
           }
-          ClientHandler handler =
-              new ClientHandler(new Handshake.Client(credential, attachment), session);
-          Channel channel =
-              new Bootstrap()
-                  .group(loop)
-                  .channel(EventLoops.getChannelClass())
-                  .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-                  .disableResolver()
-                  .handler(createInitializer(address, handler))
-                  .connect(resolved)
-                  .channel();
-          channel.closeFuture().addListener(closed -> session.onClosed(channel));
         });
   }
 

@@ -56,6 +56,14 @@ final class NettyPeerNetwork implements PeerNetwork {
   }
 
   @Override
+  public void connect(int nodeId, PeerChannel channel) {
+    Peer peer = peers.get(nodeId);
+    if (peer != null && nodeId != settings.nodeId()) {
+      peer.getLink(channel).connect();
+    }
+  }
+
+  @Override
   public void send(int nodeId, PeerChannel channel, ByteBuffer... parts) {
     boolean queueFull;
     if (nodeId == settings.nodeId()) {
@@ -176,7 +184,11 @@ final class NettyPeerNetwork implements PeerNetwork {
 
     @Override
     public void onClosed(Channel channel) {
-      inbox.removeConnection(hello.senderId(), channel);
+      if (inbox.removeConnection(hello.senderId(), channel)
+          && hello.channel() == PeerChannel.CONSENSUS) {
+        Connector.probe(
+            channel.eventLoop(), hello.senderAddress(), () -> inbox.reportExit(hello.senderId()));
+      }
     }
   }
 }

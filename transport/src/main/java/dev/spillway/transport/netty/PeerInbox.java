@@ -62,9 +62,19 @@ final class PeerInbox {
     }
   }
 
-  void removeConnection(int senderId, Channel channel) {
-    if (channelsBySender.remove(senderId, channel)) {
+  /** Returns whether {@code channel} was the sender's current connection. */
+  boolean removeConnection(int senderId, Channel channel) {
+    boolean wasCurrent = channelsBySender.remove(senderId, channel);
+    if (wasCurrent) {
       scheduler.execute(() -> listener.onDisconnect(senderId));
+    }
+    return wasCurrent;
+  }
+
+  /** Tells the listener, unless the sender has connected again. */
+  void reportExit(int senderId) {
+    if (!channelsBySender.containsKey(senderId)) {
+      scheduler.execute(() -> listener.onExit(senderId));
     }
   }
 }

@@ -46,6 +46,11 @@ final class PeerLink implements Session {
     return isQueued;
   }
 
+  /** Starts an attempt unless there is a connection or an attempt. Thread-safe. */
+  void connect() {
+    loop.execute(this::startAttempt);
+  }
+
   /** Closes the connection, so that the next message uses the current address. Thread-safe. */
   void disconnect() {
     loop.execute(
@@ -93,7 +98,13 @@ final class PeerLink implements Session {
   private void flush() {
     if (channel != null) {
       queue.writeTo(channel);
-    } else if (!started && !queue.isEmpty()) {
+    } else if (!queue.isEmpty()) {
+      startAttempt();
+    }
+  }
+
+  private void startAttempt() {
+    if (!started) {
       started = true;
       connector.connect(getEventLoop(), address.get(), hello.toArray(), this);
     }

@@ -108,6 +108,27 @@ class NettyTransportTest {
   }
 
   @Test
+  void reportsAnExitOnlyIfThePeerNoLongerListens() throws Exception {
+    TestNode observer = new TestNode(0, findFreeAddress());
+    TestNode peer = new TestNode(1, findFreeAddress());
+    peer.network.setAddress(0, observer.address);
+    peer.network.send(0, PeerChannel.CONSENSUS, encodeText("hello"));
+    observer.messages.take();
+
+    // A change of address closes the peer's connections.
+    peer.network.setAddress(0, findFreeAddress());
+    assertThat(observer.disconnectedNodeIds.take()).isEqualTo(1);
+    assertThat(observer.exitedNodeIds.poll(400, TimeUnit.MILLISECONDS)).isNull();
+
+    peer.network.setAddress(0, observer.address);
+    do {
+      peer.network.send(0, PeerChannel.CONSENSUS, encodeText("again"));
+    } while (observer.messages.poll(20, TimeUnit.MILLISECONDS) == null);
+    peer.transport.close();
+    assertThat(observer.exitedNodeIds.take()).isEqualTo(1);
+  }
+
+  @Test
   void reportsADisconnectAndReconnectsAfterARestart() throws Exception {
     TestNode stable = new TestNode(0, findFreeAddress());
     TestNode first = new TestNode(1, findFreeAddress());
@@ -268,6 +289,7 @@ class NettyTransportTest {
     final PeerNetwork network;
     final BlockingQueue<Received> messages = new LinkedBlockingQueue<>();
     final BlockingQueue<Integer> disconnectedNodeIds = new LinkedBlockingQueue<>();
+    final BlockingQueue<Integer> exitedNodeIds = new LinkedBlockingQueue<>();
     final BlockingQueue<Connection> workerConnections = new LinkedBlockingQueue<>();
     final Recorder workers = new Recorder();
     final Recorder launchers = new Recorder();
@@ -311,6 +333,11 @@ class NettyTransportTest {
     @Override
     public void onDisconnect(int nodeId) {
       disconnectedNodeIds.add(nodeId);
+    }
+
+    @Override
+    public void onExit(int nodeId) {
+      exitedNodeIds.add(nodeId);
     }
   }
 }

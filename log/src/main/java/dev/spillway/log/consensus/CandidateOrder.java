@@ -1,0 +1,69 @@
+package dev.spillway.log.consensus;
+
+import dev.spillway.transport.Clock;
+import io.microraft.model.message.PreVoteRequest;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Prevents split votes. All voters lose their leader at about the same time and ask for pre-votes,
+ * but only the one with the best log, and then the lowest node id, acts on the answers. The others
+ * yield for a limited time, after which MicroRaft's randomized retries decide.
+ */
+final class CandidateOrder {
+  private static final Comparator<Candidate> RANK =
+      Comparator.comparing(Candidate::position)
+          .thenComparing(Candidate::nodeId, Comparator.reverseOrder());
+
+  private record Candidate(int nodeId, LogPosition position) {}
+
+  private record Arrival(PreVoteRequest request, long monotonicMillis) {}
+
+  private final Clock clock;
+  private final long yieldMillis;
+  private final Map<Integer, Arrival> arrivals = new TreeMap<>();
+  private long campaignEndMillis = Long.MIN_VALUE;
+  private long voteEndMillis = Long.MIN_VALUE;
+
+  CandidateOrder(Clock clock, long yieldMillis) {
+    this.clock = clock;
+    this.yieldMillis = yieldMillis;
+  }
+
+  void recordRequest(PreVoteRequest request) {
+    arrivals.put(getSenderId(request), new Arrival(request, clock.getMonotonicMillis()));
+  }
+
+  /** Notes that this voter has lost its leader. */
+  void recordCampaign() {
+    campaignEndMillis = clock.getMonotonicMillis() + yieldMillis;
+  }
+
+  /** Notes that this voter has voted for another, which needs time to announce its victory. */
+  void recordVote() {
+    voteEndMillis = clock.getMonotonicMillis() + yieldMillis;
+  }
+
+  /** Returns each other candidate's latest request, if it is recent. */
+  List<PreVoteRequest> listRequests() {
+    long sinceMillis = clock.getMonotonicMillis() - yieldMillis;
+    arrivals.values().removeIf(arrival -> arrival.monotonicMillis() < sinceMillis);
+    return arrivals.values().stream().map(Arrival::request).toList();
+  }
+
+  boolean isYielding(int ownNodeId, LogPosition ownPosition) {
+    long nowMillis = clock.getMonotonicMillis();
+    Candidate own = new Candidate(ownNodeId, ownPosition);
+    return nowMillis < voteEndMillis
+        || (nowMillis < campaignEndMillis
+            && listRequests().stream()
+                .map(request -> new Candidate(getSenderId(request), LogPosition.of(request)))
+                .anyMatch(other -> RANK.compare(other, own) > 0));
+  }
+
+  private static int getSenderId(PreVoteRequest request) {
+    return ((VoterId) request.getSender()).nodeId();
+  }
+}
