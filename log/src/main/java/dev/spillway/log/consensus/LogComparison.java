@@ -166,7 +166,7 @@ final class LogComparison {
       // So small a configuration may be an old disk's memory of the cluster's first moments.
       return haveAllNodesReplied() && silentCount == 0 && lostCount < voterCount;
     }
-    // MicroRaft commits on half of an even number of voters.
+    // For an even count this is one below the majority, as a margin for a change in flight.
     int commitQuorum = (voterCount + 1) / 2;
     return silentCount + Math.max(1, lostCount) < commitQuorum;
   }

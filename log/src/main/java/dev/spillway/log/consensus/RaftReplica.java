@@ -13,6 +13,7 @@ import io.microraft.RaftNodeStatus;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.PreVoteResponse;
@@ -57,6 +58,7 @@ final class RaftReplica implements StateMachine, Transport {
   private final int snapshotInterval;
   private final Consumer<RaftReplica> onLeadership;
   private final Map<Integer, Long> lastAppendMillis = new HashMap<>();
+  private final MajorityGate majorityGate = new MajorityGate();
   private final EntryHistory history = new EntryHistory();
   private SequencerState state = new SequencerState();
   private OptionalLong clockOffsetMillis = OptionalLong.empty();
@@ -177,11 +179,7 @@ final class RaftReplica implements StateMachine, Transport {
     RaftGroupMembers members = node.getEffectiveMembers();
     long answeringCount =
         1 + detector.countResponders(VoterId.castAll(members.getVotingMembers()), millis);
-    // In a committed configuration of four, two voters can commit.
-    boolean isCommitted = members.getLogIndex() == node.getCommittedMembers().getLogIndex();
-    int quorum =
-        isCommitted && members.getVotingMembers().size() == 4 ? 2 : members.getMajorityQuorumSize();
-    return answeringCount >= quorum;
+    return answeringCount >= members.getMajorityQuorumSize();
   }
 
   private void tick() {
@@ -275,6 +273,12 @@ final class RaftReplica implements StateMachine, Transport {
         if (candidates.isYielding(image.getId().nodeId(), image.getLastPosition())) {
           return;
         }
+      }
+      case AppendEntriesSuccessResponse response when isLeader(response.getTerm()) -> {
+        detector.recordResponse(sender);
+        List<VoterId> voters = VoterId.castAll(node.getEffectiveMembers().getVotingMembers());
+        majorityGate.admit(response, voters).forEach(node::handle);
+        return;
       }
       case VoteRequest _ -> {}
       default -> detector.recordResponse(sender);

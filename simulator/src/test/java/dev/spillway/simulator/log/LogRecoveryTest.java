@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.state.Command;
 import dev.spillway.simulator.environment.SimulatedDisk;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,6 +81,30 @@ class LogRecoveryTest {
       assertThat(cluster.getAnyLog().getVoterIds()).hasSize(5).isSubsetOf(cluster.logs.keySet());
     }
     cluster.assertNothingLost();
+  }
+
+  @Test
+  void twoOfFourVotersCannotCommit() {
+    LogCluster cluster = new LogCluster(5, 9);
+    int leaderId = cluster.getAnyLog().getLeaderId();
+    ReplicatedLog leader = cluster.logs.get(leaderId);
+    int restartedId = (leaderId + 1) % 5;
+    cluster.kill(restartedId);
+    cluster.start(restartedId);
+    cluster.waitUntil(() -> leader.getVoterIds().size() == 4);
+    cluster.kill(restartedId);
+    cluster.runForMillis(500);
+    cluster.append(5);
+    assertThat(leader.getVoterIds()).hasSize(4);
+
+    cluster.network.blockLink(leaderId, (leaderId + 2) % 5);
+    cluster.network.blockLink(leaderId, (leaderId + 3) % 5);
+    CompletableFuture<Boolean> barrier = leader.submit(new Command.Barrier());
+    cluster.runForMillis(150);
+    assertThat(barrier).isNotDone();
+
+    cluster.network.healPartitions();
+    assertThat(cluster.await(barrier)).isTrue();
   }
 
   @Test
