@@ -64,6 +64,7 @@ public final class WorkerStartUpBenchmark {
       double usefulMillis,
       double earlyTasksMillis,
       double cpuMillis,
+      double nonTaskCpuMillis,
       double finalNanosPerRecord) {}
 
   private WorkerStartUpBenchmark() {}
@@ -123,12 +124,13 @@ public final class WorkerStartUpBenchmark {
       while (cpuNanos[usefulIndex] > USEFUL_FACTOR * finalNanos) {
         usefulIndex++;
       }
+      double cpuMillis = (double) process.info().totalCpuDuration().orElseThrow().toMillis();
       return new Run(
           helloMillis,
           startMillis[0],
           startMillis[usefulIndex],
           startMillis[EARLY_TASK_COUNT],
-          (double) process.info().totalCpuDuration().orElseThrow().toMillis(),
+cpuMillis, cpuMillis - Arrays.stream(cpuNanos).sum() / 1e6,
           finalNanos / (BATCH_RECORD_COUNT * TASK_BATCH_COUNT));
     } finally {
       process.destroyForcibly().waitFor();
@@ -169,12 +171,13 @@ public final class WorkerStartUpBenchmark {
   private static void printRuns(List<Run> runs) {
     System.out.printf(
         "median (worst): connected %s ms, ready %s ms, useful %s ms, 24,000 records %s ms,"
-            + " CPU for 96,000 records %s ms, final %s ns/record%n",
+            + " CPU for 96,000 records %s ms, outside tasks %s ms, final %s ns/record%n",
         formatValues(runs, Run::helloMillis),
         formatValues(runs, Run::readyMillis),
         formatValues(runs, Run::usefulMillis),
         formatValues(runs, Run::earlyTasksMillis),
         formatValues(runs, Run::cpuMillis),
+formatValues(runs, Run::nonTaskCpuMillis),
         formatValues(runs, Run::finalNanosPerRecord));
   }
 
