@@ -130,7 +130,8 @@ public final class WorkerStartUpBenchmark {
           startMillis[0],
           startMillis[usefulIndex],
           startMillis[EARLY_TASK_COUNT],
-cpuMillis, cpuMillis - Arrays.stream(cpuNanos).sum() / 1e6,
+          cpuMillis,
+          cpuMillis - Arrays.stream(cpuNanos).sum() / 1e6,
           finalNanos / (BATCH_RECORD_COUNT * TASK_BATCH_COUNT));
     } finally {
       process.destroyForcibly().waitFor();
@@ -177,7 +178,7 @@ cpuMillis, cpuMillis - Arrays.stream(cpuNanos).sum() / 1e6,
         formatValues(runs, Run::usefulMillis),
         formatValues(runs, Run::earlyTasksMillis),
         formatValues(runs, Run::cpuMillis),
-formatValues(runs, Run::nonTaskCpuMillis),
+        formatValues(runs, Run::nonTaskCpuMillis),
         formatValues(runs, Run::finalNanosPerRecord));
   }
 

@@ -27,10 +27,7 @@ final class TrainingRun implements Connection {
   static void run(Path planFile, Watchdog watchdog) throws IOException {
     List<TablePlan> plans =
         new WireReader(Files.readAllBytes(planFile)).readList(TablePlan::readFrom);
-    WorkerSession session =
-        new WorkerSession(
-            0, false, ClassLoader.getSystemClassLoader(), watchdog::getCpuNanos, new TrainingRun());
-    watchdog.setSession(session);
+    WorkerSession session = watchdog.createSession(0, false, new TrainingRun());
     session.start();
     for (TablePlan plan : plans) {
       deliver(session, new RouterMessage.LoadPlan(0, TOTAL_WARM_UP_MILLIS / plans.size(), plan));

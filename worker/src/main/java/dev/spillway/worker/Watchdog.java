@@ -1,5 +1,6 @@
 package dev.spillway.worker;
 
+import dev.spillway.transport.Connection;
 import dev.spillway.worker.protocol.RouterMessage;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -36,15 +37,20 @@ final class Watchdog {
     Runtime.getRuntime().addShutdownHook(new Thread(this::reportExit, "exit-reporter"));
   }
 
-  void setSession(WorkerSession session) {
-    this.session = session;
+  /** Creates the session that this watchdog watches from now on. */
+  WorkerSession createSession(long workerId, boolean isResident, Connection router) {
+    WorkerSession created =
+        new WorkerSession(
+            workerId, isResident, ClassLoader.getSystemClassLoader(), this::getCpuNanos, router);
+    session = created;
+    return created;
   }
 
   /**
    * Returns the task thread's CPU time plus the time for which it has slept or waited. Without the
    * latter, a UDF that waits would look cheap, and get tasks that exceed their timeout.
    */
-  long getCpuNanos() {
+  private long getCpuNanos() {
     long waitedMillis = threads.getThreadInfo(taskThread.threadId()).getWaitedTime();
     return threads.getCurrentThreadCpuTime() + TimeUnit.MILLISECONDS.toNanos(waitedMillis);
   }

@@ -3,9 +3,12 @@ package dev.spillway.worker;
 import dev.spillway.transport.Address;
 import dev.spillway.transport.blocking.BlockingConnection;
 import dev.spillway.transport.security.Credential;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,10 +18,12 @@ import java.util.List;
  * the reaction to a burst. Arguments:
  *
  * <pre>
- * worker   WORKER_ID ADDRESS...   serves the first node, then the next if a connection breaks
+ * worker   WORKER_ID ADDRESS...   serves the first node, then another if the connection breaks
  * resident WORKER_ID ADDRESS      serves one node, and exits at the end of standard input
  * training PLAN_FILE ADDRESS      exercises a worker's code for the AOT cache
  * </pre>
+ *
+ * <p>Each line on a worker's standard input lists the live nodes. It leaves a node that is missing.
  */
 public final class WorkerMain {
   public static final String CREDENTIAL_VARIABLE = "SPILLWAY_WORKER_CREDENTIAL";
@@ -26,9 +31,6 @@ public final class WorkerMain {
 
   /** Routers send a heartbeat every second. */
   private static final int ROUTER_TIMEOUT_MILLIS = 3_000;
-
-  /** Bounds the life of a worker that no node accepts. */
-  private static final int MAX_DIAL_COUNT = 4;
 
   private final Watchdog watchdog = new Watchdog();
 
@@ -38,10 +40,7 @@ public final class WorkerMain {
     if (arguments.length < 3) {
       throw new IllegalArgumentException("expected a mode, an id or file, and a node address");
     }
-    List<Address> nodes = new ArrayList<>();
-    for (int index = 2; index < arguments.length; index++) {
-      nodes.add(Address.parse(arguments[index]));
-    }
+    List<Address> nodes = parseAddresses(arguments, 2);
     WorkerMain process = new WorkerMain();
     process.watchdog.start();
     switch (arguments[0]) {
@@ -54,47 +53,74 @@ public final class WorkerMain {
     System.exit(0);
   }
 
-  private void runWorker(long workerId, List<Address> nodes) {
-    for (Address node : nodes.subList(0, Math.min(nodes.size(), MAX_DIAL_COUNT))) {
-      if (serveNode(node, workerId, false)) {
-        return;
-      }
+  private static List<Address> parseAddresses(String[] words, int firstIndex) {
+    List<Address> addresses = new ArrayList<>();
+    for (int index = firstIndex; index < words.length; index++) {
+      addresses.add(Address.parse(words[index]));
     }
+    return addresses;
+  }
+
+  private void runWorker(long workerId, List<Address> nodes) {
+    NodeSelector selector = new NodeSelector(workerId, nodes);
+    followLiveNodes(selector);
+    Address node;
+    do {
+      node = selector.selectNode();
+    } while (node != null && !serveNode(node, selector, workerId, false));
   }
 
   private void runResident(long workerId, Address node) {
     Thread.ofPlatform().daemon().name("parent-monitor").start(WorkerMain::haltAtEndOfInput);
-    serveNode(node, workerId, true);
+    NodeSelector selector = new NodeSelector(workerId, List.of(node));
+    selector.selectNode();
+    serveNode(node, selector, workerId, true);
   }
 
   private void runTraining(Path planFile, Address node) throws IOException {
+    followLiveNodes(new NodeSelector(0, List.of(node)));
     try (BlockingConnection socket = connect(node)) {
       socket.setReceiveTimeout(ROUTER_TIMEOUT_MILLIS);
+      new SocketConnection(socket).close();
     }
     TrainingRun.run(planFile, watchdog);
   }
 
   /** Returns true if the process must exit, and false if the connection broke. */
-  private boolean serveNode(Address node, long workerId, boolean isResident) {
+  private boolean serveNode(
+      Address node, NodeSelector selector, long workerId, boolean isResident) {
     try (BlockingConnection socket = connect(node)) {
       socket.setReceiveTimeout(isResident ? 0 : ROUTER_TIMEOUT_MILLIS);
-      WorkerSession session =
-          new WorkerSession(
-              workerId,
-              isResident,
-              ClassLoader.getSystemClassLoader(),
-              watchdog::getCpuNanos,
-              new SocketConnection(socket));
-      watchdog.setSession(session);
+      SocketConnection connection = new SocketConnection(socket);
+      selector.setConnection(connection);
+      WorkerSession session = watchdog.createSession(workerId, isResident, connection);
       session.start();
       ByteBuffer message;
       while (!session.isFinished() && (message = socket.receive()) != null) {
+        selector.forgetFailures();
         session.onMessage(message);
       }
       return session.isFinished();
     } catch (IOException e) {
       System.err.println("Executor " + workerId + " has no connection to " + node + ": " + e);
       return false;
+    }
+  }
+
+  private static void followLiveNodes(NodeSelector selector) {
+    Thread.ofPlatform().daemon().name("live-nodes").start(() -> readLiveNodes(selector));
+  }
+
+  /** The input ends with the launcher. The worker then relies on its router's heartbeats. */
+  private static void readLiveNodes(NodeSelector selector) {
+    try {
+      BufferedReader input =
+          new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
+      for (String line = input.readLine(); line != null; line = input.readLine()) {
+        selector.setLiveNodes(parseAddresses(line.split(" ", -1), 0));
+      }
+    } catch (IOException e) {
+      System.err.println("Cannot read standard input: " + e);
     }
   }
 

@@ -8,10 +8,13 @@ import dev.spillway.worker.launcher.Launcher;
 import dev.spillway.worker.launcher.LauncherConfig;
 import dev.spillway.worker.protocol.LauncherReport;
 import dev.spillway.worker.protocol.LauncherRequest;
+import dev.spillway.worker.protocol.RouterMessage;
 import dev.spillway.worker.protocol.WorkerMessage.Hello;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -55,11 +58,39 @@ class LauncherTest {
     Peer link = startLauncher(1, 0);
     try (FakeNode otherNode = new FakeNode()) {
       var nodes = List.of(node.address, otherNode.address);
-      link.connection.send(new LauncherRequest.Configure(nodes, List.of()).encode());
+      link.connection.send(new LauncherRequest.Configure(1, nodes, List.of()).encode());
       link.connection.send(new LauncherRequest.Launch(List.of(9L)).encode());
       otherNode.awaitLauncher();
       node.awaitWorker().connection.close();
       assertThat(otherNode.awaitWorker().receiveWorkerMessage()).isEqualTo(new Hello(9, false));
+    }
+  }
+
+  @Test
+  void movesTheWorkerOfAFencedNodeAndIgnoresThatNodesKill() throws Exception {
+    Peer link = startLauncher(1, 0);
+    try (FakeNode survivor = new FakeNode()) {
+      var oldNodes = List.of(node.address, survivor.address);
+      link.connection.send(new LauncherRequest.Configure(1, oldNodes, List.of()).encode());
+      link.connection.send(new LauncherRequest.Launch(List.of(9L)).encode());
+      Peer survivorLink = survivor.awaitLauncher();
+      Peer oldSession = node.awaitWorker();
+      // The heartbeats rule out the worker's own timeout as the cause of its move.
+      try (var timer = Executors.newSingleThreadScheduledExecutor()) {
+        var _ =
+            timer.scheduleAtFixedRate(
+                () -> oldSession.connection.send(new RouterMessage.Heartbeat().encode()),
+                0,
+                100,
+                TimeUnit.MILLISECONDS);
+        var newNodes = List.of(survivor.address);
+        survivorLink.connection.send(
+            new LauncherRequest.Configure(2, newNodes, List.of()).encode());
+        assertThat(survivor.awaitWorker().receiveWorkerMessage()).isEqualTo(new Hello(9, false));
+      }
+      link.connection.send(new LauncherRequest.Kill(9).encode());
+      link.connection.send(new LauncherRequest.Launch(List.of(10L)).encode());
+      assertThat(awaitEndedWorkers(link)).isEqualTo(new LauncherReport(0, List.of(10L)));
     }
   }
 

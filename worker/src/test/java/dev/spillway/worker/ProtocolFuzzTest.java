@@ -38,7 +38,7 @@ public final class ProtocolFuzzTest {
             join(new WorkerMessage.PlanFailed(1, true, "reason").encode()),
             join(new WorkerMessage.TaskCompleted(1, 2, ByteBuffer.allocate(4)).encode()),
             join(
-                new LauncherRequest.Configure(List.of(new Address("a", 1)), List.of(plan))
+                new LauncherRequest.Configure(1, List.of(new Address("a", 1)), List.of(plan))
                     .encode()),
             join(new LauncherReport(3, List.of(1L, 2L)).encode()));
     Path corpus = Files.createDirectories(Path.of("target/corpus/ProtocolFuzzTest"));

@@ -171,10 +171,15 @@ final class Dispatcher {
     jobs.finishCoveredJobs();
     long nowNanos = clock.getMonotonicNanos();
     int reservedCount = 0;
+    int readAheadCount = pool.getExecutors().size();
     for (Ledger ledger : jobs.getLedgers()) {
       if (reservedCount == 0 || pool.getAvailableCount(ledger.plan, nowNanos) > reservedCount) {
         sendQueuedTasks(ledger, nowNanos);
         cutTasks(ledger, reservedCount, nowNanos);
+      }
+      if (ledger.isClosed()) {
+        readAhead(ledger, readAheadCount, nowNanos);
+        readAheadCount -= ledger.getWaitingTaskCount();
       }
       if (nowNanos - ledger.lastLoadNanos < READ_RESERVATION_NANOS) {
         reservedCount += ledger.loadingTaskCount;
@@ -189,17 +194,33 @@ final class Dispatcher {
           <= reservedCount + ledger.loadingTaskCount) {
         return;
       }
-      long recordCount =
-          TaskSizing.getNextRecordCount(
-              ledger, cluster.getTimeMillis(), pool.getExecutors().size());
-      if (recordCount == 0) {
+      if (!cutTask(ledger, nowNanos)) {
         return;
       }
+      sendQueuedTasks(ledger, nowNanos);
+    }
+  }
+
+  /**
+   * Keeps up to {@code taskCount} tasks of a closed slice ready. After a failover their input comes
+   * from other nodes, and newer input would take each executor that becomes free during a read.
+   */
+  private void readAhead(Ledger ledger, int taskCount, long nowNanos) {
+    while (ledger.getUncutRecordCount() > 0 && ledger.getWaitingTaskCount() < taskCount) {
+      cutTask(ledger, nowNanos);
+    }
+  }
+
+  /** Returns false if the input should wait until it fills a task. */
+  private boolean cutTask(Ledger ledger, long nowNanos) {
+    long recordCount =
+        TaskSizing.getNextRecordCount(ledger, cluster.getTimeMillis(), pool.getExecutors().size());
+    if (recordCount > 0) {
       ledger.loadingTaskCount++;
       ledger.lastLoadNanos = nowNanos;
       loadInput(ledger.cutTask(recordCount));
-      sendQueuedTasks(ledger, nowNanos);
     }
+    return recordCount > 0;
   }
 
   private void loadInput(Task task) {

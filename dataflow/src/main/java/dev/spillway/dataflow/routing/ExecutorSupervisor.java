@@ -94,6 +94,17 @@ final class ExecutorSupervisor {
     }
   }
 
+  /** Disconnects the workers without ending them, so that they dial the live nodes. */
+  void releaseWorkers() {
+    for (RemoteExecutor executor : List.copyOf(pool.getExecutors())) {
+      if (!executor.isResident) {
+        pool.remove(executor);
+        executor.closeConnection();
+        dispatcher.abandonAttempts(executor, null);
+      }
+    }
+  }
+
   /** A worker gets only the plans that have input, because each costs a warm-up. */
   private void sendMissingPlans(RemoteExecutor executor, long nowNanos) {
     for (RoutedPlan plan : plans.getPlans()) {

@@ -33,7 +33,12 @@ final class HedgePolicy {
    * @param typicalNanos how long that attempt takes on a typical executor
    */
   boolean tryHedge(Task task, long busyNanos, double typicalNanos, long timeMillis) {
-    boolean isUrgent = isUrgent(task.ledger, timeMillis);
+    // While other input of the slice waits for an executor, a copy would only delay that.
+    Ledger ledger = task.ledger;
+    boolean isUrgent =
+        isUrgent(ledger, timeMillis)
+            && ledger.plan.estimateNanos(ledger.getUncutRecordCount())
+                < URGENT_MILLIS * MILLISECOND;
     double deadlineNanos =
         isUrgent ? 1.5 * typicalNanos + 8 * MILLISECOND : 4 * typicalNanos + 50 * MILLISECOND;
     // Half of the budget is reserved for tasks that hold up a result.

@@ -102,6 +102,11 @@ final class Ledger {
     return openTasks.contains(task);
   }
 
+  /** Returns the tasks that wait for their input or for an executor. */
+  int getWaitingTaskCount() {
+    return loadingTaskCount + queuedTasks.size();
+  }
+
   long getUncutRecordCount() {
     return uncutRecordCount;
   }

@@ -68,6 +68,11 @@ final class RemoteExecutor {
     return taskCpuNanos >= COLD_CPU_NANOS;
   }
 
+  /** Skips the warm-up of a worker that has served another node. */
+  void assumeWarm() {
+    taskCpuNanos = COLD_CPU_NANOS;
+  }
+
   /** Returns the recent ratio of a task's elapsed time to its estimated CPU time. */
   double getSlowdown() {
     return slowdown;
@@ -79,10 +84,10 @@ final class RemoteExecutor {
     }
     Attempt current = attempts.peekFirst();
     if (current == null) {
-      return isWarm() ? CREDIT_COUNT : 1;
+      return hasRunTask() ? CREDIT_COUNT : 1;
     }
     boolean isOnTime = getBusyNanos(nowNanos) <= 2 * current.expectedNanos + TASK_OVERHEAD_NANOS;
-    return isWarm() && isOnTime && !current.isIsolated ? CREDIT_COUNT - attempts.size() : 0;
+    return hasRunTask() && isOnTime && !current.isIsolated ? CREDIT_COUNT - attempts.size() : 0;
   }
 
   long getReadyNanos(long nowNanos) {
@@ -210,6 +215,14 @@ final class RemoteExecutor {
   void disconnect(long nowNanos) {
     send(new RouterMessage.Retire(), nowNanos);
     connection.close();
+  }
+
+  void closeConnection() {
+    connection.close();
+  }
+
+  private boolean hasRunTask() {
+    return taskCpuNanos > 0;
   }
 
   private void startWork(RouterMessage message, long nowNanos) {

@@ -50,8 +50,7 @@ public final class Router implements JobRunner {
   private final List<RemoteLauncher> remoteLaunchers = new ArrayList<>();
   private Catalog catalog = Catalog.EMPTY;
   private Membership membership = Membership.EMPTY;
-  private LauncherRequest.Configure launcherConfiguration =
-      new LauncherRequest.Configure(List.of(), List.of());
+  private LauncherRequest.Configure launcherConfiguration = LauncherRequest.Configure.EMPTY;
   private long lastTickNanos;
   private boolean wasReshaped;
 
@@ -144,6 +143,9 @@ public final class Router implements JobRunner {
         elapsedNanos,
         plan -> pool.getExecutors().forEach(executor -> executor.dropPlan(plan, nowNanos)));
     pool.advance(elapsedNanos);
+    if (cluster.getIncarnation() == 0) {
+      supervisor.releaseWorkers();
+    }
     supervisor.checkExecutors(elapsedNanos);
     monitor.update(elapsedNanos, nowNanos);
     long backlogMillis = estimateBacklogMillis(nowNanos);
@@ -169,6 +171,7 @@ public final class Router implements JobRunner {
       plans.deploy(catalog);
       launcherConfiguration =
           new LauncherRequest.Configure(
+              membership.getEpoch(),
               membership.getLiveMembers().stream()
                   .map(node -> node.addresses().internal())
                   .toList(),

@@ -56,6 +56,7 @@ final class WorkerFleet {
   void admitWorker(RemoteExecutor worker, long nowNanos) {
     if (!launches.complete(worker.workerId, nowNanos)) {
       // It comes from a lost node, whose load is about to follow.
+      worker.assumeWarm();
       recordTarget(pool.getWorkerCount(), nowNanos);
     }
   }

@@ -114,7 +114,8 @@ class DispatchTest {
       job.close();
     }
     fixture.time.runFor(1);
-    assertThat(fixture.cluster.readCount).isBetween(1, 4);
+    // Each executor has two credits, and one task is read ahead for it.
+    assertThat(fixture.cluster.readCount).isBetween(1, 3 * fixture.getExecutors().size());
     fixture.time.runFor(1_100);
     assertThat(fixture.delaysMillis).hasSize(1).allMatch(delay -> delay > 100_000);
     fixture.assertExactCoverage();

@@ -12,8 +12,10 @@ import dev.spillway.log.state.NodeAddresses;
 import dev.spillway.transport.Address;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -32,7 +34,12 @@ final class FakeCluster implements ClusterView {
   final List<Command.Condemn> proposedVerdicts = new ArrayList<>();
   boolean isCommittingVerdicts = true;
   long queuedRecordCount;
+  int incarnation = 1;
   int readCount;
+
+  /** The ids of the chunks that only other nodes hold. */
+  final Set<Long> remoteChunkIds = new HashSet<>();
+
   int failingReadCount;
 
   private final FakeTime time;
@@ -70,7 +77,7 @@ final class FakeCluster implements ClusterView {
 
   @Override
   public int getIncarnation() {
-    return 1;
+    return incarnation;
   }
 
   @Override
@@ -106,7 +113,9 @@ final class FakeCluster implements ClusterView {
       return CompletableFuture.failedFuture(new IllegalStateException("injected read failure"));
     }
     CompletableFuture<ByteBuffer> read = new CompletableFuture<>();
-    if (readCount++ % 2 == 0) {
+    if (remoteChunkIds.contains(chunkId)) {
+      time.schedule(25 * Nanos.MILLISECOND, () -> read.complete(ByteBuffer.wrap(CHUNK)));
+    } else if (readCount++ % 2 == 0) {
       read.complete(ByteBuffer.wrap(CHUNK));
     } else {
       time.schedule(100_000, () -> read.complete(ByteBuffer.wrap(CHUNK)));

@@ -29,6 +29,7 @@ final class FakeExecutor implements Connection {
   final boolean isResident;
   double slowdown = 1;
   int recordCountError;
+  boolean isRetired;
 
   private final RouterFixture fixture;
   private final ConnectionListener router;
@@ -53,6 +54,7 @@ final class FakeExecutor implements Connection {
   @Override
   public void send(ByteBuffer... parts) {
     inbox.add(RouterMessage.decode(MessageParts.concatenate(parts)));
+    isRetired |= inbox.getLast() instanceof RouterMessage.Retire;
     fixture.time.schedule(MILLISECOND / 2, this::startNextMessage);
   }
 

@@ -21,27 +21,26 @@ final class ExpressionEncoding {
 
   static void write(WireWriter writer, Expression expression) {
     expression.type().writeTo(writer);
-    switch (expression) {
-      case Expression.Literal literal -> {
-        writer.writeEnum(Tag.LITERAL);
-        writeValue(writer, literal);
-      }
-      case Expression.ColumnReference column ->
-          writer.writeEnum(Tag.COLUMN).writeVarInt(column.index());
-      case Expression.GroupKeyReference key ->
-          writer.writeEnum(Tag.GROUP_KEY).writeVarInt(key.index());
-      case Expression.AggregateReference aggregate ->
-          writer.writeEnum(Tag.AGGREGATE).writeVarInt(aggregate.index());
-      case Expression.Variable variable -> writer.writeEnum(Tag.VARIABLE).writeEnum(variable);
-      case Expression.Call call -> {
-        writer.writeEnum(Tag.CALL).writeEnum(call.function());
-        writer.writeList(call.arguments(), Expression::writeTo);
-      }
-      case Expression.UdfCall call -> {
-        writer.writeEnum(Tag.UDF_CALL);
-        call.function().writeTo(writer);
-        writer.writeList(call.arguments(), Expression::writeTo);
-      }
+    // A pattern switch would generate a class, which delays the start of every worker.
+    if (expression instanceof Expression.Literal literal) {
+      writer.writeEnum(Tag.LITERAL);
+      writeValue(writer, literal);
+    } else if (expression instanceof Expression.ColumnReference column) {
+      writer.writeEnum(Tag.COLUMN).writeVarInt(column.index());
+    } else if (expression instanceof Expression.GroupKeyReference key) {
+      writer.writeEnum(Tag.GROUP_KEY).writeVarInt(key.index());
+    } else if (expression instanceof Expression.AggregateReference aggregate) {
+      writer.writeEnum(Tag.AGGREGATE).writeVarInt(aggregate.index());
+    } else if (expression instanceof Expression.Variable variable) {
+      writer.writeEnum(Tag.VARIABLE).writeEnum(variable);
+    } else if (expression instanceof Expression.Call call) {
+      writer.writeEnum(Tag.CALL).writeEnum(call.function());
+      writer.writeList(call.arguments(), Expression::writeTo);
+    } else {
+      Expression.UdfCall call = (Expression.UdfCall) expression;
+      writer.writeEnum(Tag.UDF_CALL);
+      call.function().writeTo(writer);
+      writer.writeList(call.arguments(), Expression::writeTo);
     }
   }
 

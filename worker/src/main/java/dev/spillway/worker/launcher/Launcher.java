@@ -5,6 +5,7 @@ import dev.spillway.transport.Address;
 import dev.spillway.worker.process.WorkerCommand;
 import dev.spillway.worker.protocol.LauncherRequest;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -71,10 +72,20 @@ public final class Launcher implements AutoCloseable {
   }
 
   private void applyConfiguration(Address node, LauncherRequest.Configure configuration) {
+    updateLiveNodes();
     updateLinks();
     if (!configuration.plans().isEmpty() && config.maxWorkers() > 0) {
       trainer.execute(() -> buildAotCache(configuration.plans(), node));
     }
+  }
+
+  /** A paused or disconnected node still names itself, so only the newest membership counts. */
+  private synchronized void updateLiveNodes() {
+    linksByNode.values().stream()
+        .map(NodeLink::getConfiguration)
+        .max(Comparator.comparingInt(LauncherRequest.Configure::epoch))
+        .filter(newest -> !newest.nodes().isEmpty())
+        .ifPresent(newest -> workers.setLiveNodes(newest.nodes()));
   }
 
   /** Keeps a link to each configured node, and to each node that a connected node has named. */
@@ -83,7 +94,7 @@ public final class Launcher implements AutoCloseable {
       return;
     }
     Set<Address> nodes = new HashSet<>(config.nodes());
-    linksByNode.values().forEach(link -> nodes.addAll(link.getLiveNodes()));
+    linksByNode.values().forEach(link -> nodes.addAll(link.getConfiguration().nodes()));
     for (Map.Entry<Address, NodeLink> entry : Map.copyOf(linksByNode).entrySet()) {
       if (!nodes.remove(entry.getKey())) {
         linksByNode.remove(entry.getKey());

@@ -11,7 +11,6 @@ import dev.spillway.worker.protocol.LauncherRequest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -37,7 +36,7 @@ final class NodeLink {
   private final BlockingQueue<Long> endedWorkerIds =
       new LinkedBlockingQueue<>(MAX_UNREPORTED_COUNT);
   private final Thread receiver;
-  private volatile List<Address> liveNodes = List.of();
+  private volatile LauncherRequest.Configure configuration = LauncherRequest.Configure.EMPTY;
 
   NodeLink(
       Address node,
@@ -60,9 +59,9 @@ final class NodeLink {
     receiver.interrupt();
   }
 
-  /** Returns the nodes that this node has named, or none while it is not connected. */
-  List<Address> getLiveNodes() {
-    return liveNodes;
+  /** Returns this node's latest configuration, or an empty one while it is not connected. */
+  LauncherRequest.Configure getConfiguration() {
+    return configuration;
   }
 
   private void dialRepeatedly() {
@@ -97,30 +96,21 @@ final class NodeLink {
       }
     } finally {
       reporter.interrupt();
-      liveNodes = List.of();
+      configuration = LauncherRequest.Configure.EMPTY;
     }
   }
 
   private void handleRequest(LauncherRequest request) {
     switch (request) {
-      case LauncherRequest.Configure configuration -> {
-        liveNodes = configuration.nodes();
-        configurationListener.accept(node, configuration);
+      case LauncherRequest.Configure received -> {
+        configuration = received;
+        configurationListener.accept(node, received);
       }
       case LauncherRequest.Launch(List<Long> workerIds) ->
-          workerIds.forEach(id -> workers.launch(id, drawDialOrder(), endedWorkerIds::offer));
-      case LauncherRequest.Kill(long workerId) -> workers.end(workerId);
+          workerIds.forEach(id -> workers.launch(id, node, endedWorkerIds::offer));
+      case LauncherRequest.Kill(long workerId) -> workers.kill(workerId, node);
       case LauncherRequest.Heartbeat _ -> {}
     }
-  }
-
-  /** Returns this node, then the others in random order, which spreads a lost node's workers. */
-  private List<Address> drawDialOrder() {
-    List<Address> nodes = new ArrayList<>(liveNodes);
-    nodes.remove(node);
-    Collections.shuffle(nodes);
-    nodes.addFirst(node);
-    return nodes;
   }
 
   private void sendReports(Connection connection) {

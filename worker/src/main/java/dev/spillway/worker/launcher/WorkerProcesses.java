@@ -3,6 +3,8 @@ package dev.spillway.worker.launcher;
 import dev.spillway.transport.Address;
 import dev.spillway.worker.process.WorkerCommand;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,13 +34,20 @@ final class WorkerProcesses {
           SPAWN_THREAD_COUNT, Thread.ofPlatform().daemon().name("spawn-", 0).factory());
   private final Map<Long, Slot> slotsByWorkerId = new HashMap<>();
 
+  private List<Address> liveNodes = List.of();
+
   private static final class Slot {
+    final Address requester;
     final LongConsumer endListener;
 
     /** Null during the start delay. */
     @Nullable Process process;
 
-    Slot(LongConsumer endListener) {
+    /** Whether the requester has been fenced since, so that the worker serves another node. */
+    boolean isMoved;
+
+    Slot(Address requester, LongConsumer endListener) {
+      this.requester = requester;
       this.endListener = endListener;
     }
   }
@@ -67,23 +76,43 @@ final class WorkerProcesses {
    * @param endListener receives {@code workerId} when the launch is refused or the worker has
    *     ended; it must not block
    */
-  synchronized void launch(long workerId, List<Address> nodes, LongConsumer endListener) {
+  synchronized void launch(long workerId, Address requester, LongConsumer endListener) {
     if (scheduler.isShutdown()
         || getFreeSlotCount() <= 0
         || slotsByWorkerId.containsKey(workerId)) {
       endListener.accept(workerId);
       return;
     }
-    slotsByWorkerId.put(workerId, new Slot(endListener));
+    slotsByWorkerId.put(workerId, new Slot(requester, endListener));
     long delayMillis =
         ThreadLocalRandom.current()
                 .nextLong(config.minStartDelayMillis(), config.maxStartDelayMillis() + 1)
             + faults.drawExtraStartDelayMillis();
-    scheduler.schedule(() -> spawn(workerId, nodes), delayMillis, TimeUnit.MILLISECONDS);
+    scheduler.schedule(() -> spawn(workerId), delayMillis, TimeUnit.MILLISECONDS);
+  }
+
+  /** Moves the workers of each node that is not among the non-empty {@code nodes} to those. */
+  synchronized void setLiveNodes(List<Address> nodes) {
+    boolean hasLostNode = !nodes.containsAll(liveNodes);
+    liveNodes = nodes;
+    if (hasLostNode && !scheduler.isShutdown()) {
+      for (Slot slot : slotsByWorkerId.values()) {
+        slot.isMoved |= !nodes.contains(slot.requester);
+        announceLiveNodes(slot);
+      }
+    }
+  }
+
+  /** Ends a worker, unless it has left {@code sender}, which may not know that yet. */
+  synchronized void kill(long workerId, Address sender) {
+    Slot slot = slotsByWorkerId.get(workerId);
+    if (slot != null && !(slot.isMoved && slot.requester.equals(sender))) {
+      end(workerId);
+    }
   }
 
   /** Kills a worker or cancels its start, and frees its slot. */
-  synchronized void end(long workerId) {
+  private synchronized void end(long workerId) {
     Slot slot = slotsByWorkerId.remove(workerId);
     if (slot != null) {
       if (slot.process != null) {
@@ -106,13 +135,14 @@ final class WorkerProcesses {
     processes.forEach(process -> process.onExit().join());
   }
 
-  private void spawn(long workerId, List<Address> nodes) {
-    if (!hasSlot(workerId)) {
+  private void spawn(long workerId) {
+    List<Address> nodes = listDialOrder(workerId);
+    if (nodes.isEmpty()) {
       return;
     }
     try {
       Process process = command.startWorker(workerId, nodes, config.workerCpus());
-      attachProcess(workerId, process);
+      attachProcess(workerId, process, nodes);
       process.onExit().thenRun(() -> end(workerId));
     } catch (IOException e) {
       LOG.error("Cannot start worker {}: {}", workerId, e.getMessage());
@@ -120,17 +150,52 @@ final class WorkerProcesses {
     }
   }
 
-  private synchronized boolean hasSlot(long workerId) {
-    return slotsByWorkerId.containsKey(workerId);
+  /** Returns no node if the start was cancelled. */
+  private synchronized List<Address> listDialOrder(long workerId) {
+    Slot slot = slotsByWorkerId.get(workerId);
+    if (slot == null) {
+      return List.of();
+    }
+    List<Address> nodes = new ArrayList<>(liveNodes);
+    if (slot.isMoved) {
+      Collections.rotate(nodes, Math.floorMod(workerId, nodes.size()));
+    } else {
+      nodes.remove(slot.requester);
+      nodes.addFirst(slot.requester);
+    }
+    return nodes;
   }
 
-  private synchronized void attachProcess(long workerId, Process process) {
+  private synchronized void attachProcess(long workerId, Process process, List<Address> dialOrder) {
     Slot slot = slotsByWorkerId.get(workerId);
     if (slot == null) {
       process.destroyForcibly();
-    } else {
-      slot.process = process;
+      return;
     }
+    slot.process = process;
+    if (slot.isMoved && !liveNodes.containsAll(dialOrder)) {
+      announceLiveNodes(slot);
+    }
+  }
+
+  /** Writes on another thread, because the pipe of a paused worker can be full. */
+  private void announceLiveNodes(Slot slot) {
+    Process process = slot.process;
+    if (process != null) {
+      scheduler.execute(() -> sendLiveNodes(process));
+    }
+  }
+
+  private void sendLiveNodes(Process process) {
+    try {
+      WorkerCommand.sendLiveNodes(process, getLiveNodes());
+    } catch (IOException e) {
+      LOG.debug("Worker process {} has exited: {}", process.pid(), e.getMessage());
+    }
+  }
+
+  private synchronized List<Address> getLiveNodes() {
+    return liveNodes;
   }
 
   private synchronized List<Process> getProcesses() {

@@ -11,12 +11,14 @@ import dev.spillway.transport.security.ClusterSecret;
 import dev.spillway.worker.WorkerMain;
 import java.io.File;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Starts executor processes with the JVM that runs this one. Thread-safe. */
@@ -33,6 +35,10 @@ public final class WorkerCommand {
           "-XX:-UsePerfData",
           "-Djdk.util.jar.enableMultiRelease=false",
           "--enable-native-access=ALL-UNNAMED");
+
+  /** Reflection through method handles generates classes, which delays the first UDF call. */
+  private static final List<String> SHORT_LIFE_OPTIONS =
+      List.of("-Djdk.reflect.useNativeAccessorOnly=true");
 
   /** No launched worker has this id. */
   private static final WorkerIdentity TRAINING_IDENTITY = new WorkerIdentity(0, false);
@@ -80,11 +86,19 @@ public final class WorkerCommand {
       throws IOException {
     // C2 spends over a CPU-second on the engine, at the onset of a burst, to save about 1 us per
     // record. That pays only if the engine is most of the cost. See journal/worker-start-up.md.
-    List<String> options = hasUdfCalls ? udfOnlyC2Options : List.of();
-    Process process =
-        startExecutor(getPinning(cpus), options, new WorkerIdentity(workerId, false), nodes);
-    process.getOutputStream().close();
-    return process;
+    List<String> options = new ArrayList<>(SHORT_LIFE_OPTIONS);
+    if (hasUdfCalls) {
+      options.addAll(udfOnlyC2Options);
+    }
+    return startExecutor(getPinning(cpus), options, new WorkerIdentity(workerId, false), nodes);
+  }
+
+  /** Makes {@code worker} leave its node unless that is among the non-empty {@code liveNodes}. */
+  public static void sendLiveNodes(Process worker, List<Address> liveNodes) throws IOException {
+    String line =
+        liveNodes.stream().map(Address::toString).collect(Collectors.joining(" ", "", "\n"));
+    worker.getOutputStream().write(line.getBytes(StandardCharsets.UTF_8));
+    worker.getOutputStream().flush();
   }
 
   /** Starts a resident executor at a lower priority than this process, with which it exits. */
@@ -107,7 +121,9 @@ public final class WorkerCommand {
             createProcess(
                 TRAINING_IDENTITY,
                 getPinning(cpus),
-                List.of("-XX:AOTCacheOutput=" + outputFile),
+                Stream.concat(
+                        SHORT_LIFE_OPTIONS.stream(), Stream.of("-XX:AOTCacheOutput=" + outputFile))
+                    .toList(),
                 List.of("training", planFile.toString(), node.toString())));
   }
 

@@ -13,7 +13,7 @@ import java.util.List;
  */
 public record LauncherReport(int freeSlotCount, List<Long> endedWorkerIds) {
   /** The version of the launcher protocol in both directions. */
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   public static LauncherReport decode(ByteBuffer message) {
     WireReader reader = new WireReader(message);

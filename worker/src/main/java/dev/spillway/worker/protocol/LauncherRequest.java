@@ -17,7 +17,10 @@ public sealed interface LauncherRequest {
     int tag = reader.readByte();
     return switch (tag) {
       case Configure.TAG ->
-          new Configure(reader.readList(Address::readFrom), reader.readList(TablePlan::readFrom));
+          new Configure(
+              reader.readVarInt(),
+              reader.readList(Address::readFrom),
+              reader.readList(TablePlan::readFrom));
       case Launch.TAG -> new Launch(reader.readList(WireReader::readLong));
       case Kill.TAG -> new Kill(reader.readLong());
       case Heartbeat.TAG -> new Heartbeat();
@@ -28,15 +31,20 @@ public sealed interface LauncherRequest {
   /**
    * Describes the cluster, at connection and after each change.
    *
+   * @param epoch the epoch of the membership; the highest of any node is the current one
    * @param nodes the internal addresses of the live nodes
    * @param plans the deployed plans, on which the launcher trains the AOT cache
    */
-  record Configure(List<Address> nodes, List<TablePlan> plans) implements LauncherRequest {
+  record Configure(int epoch, List<Address> nodes, List<TablePlan> plans)
+      implements LauncherRequest {
+    public static final Configure EMPTY = new Configure(0, List.of(), List.of());
+
     private static final int TAG = 1;
 
     @Override
     public ByteBuffer encode() {
-      WireWriter writer = new WireWriter().writeByte(TAG).writeList(nodes, Address::writeTo);
+      WireWriter writer =
+          new WireWriter().writeByte(TAG).writeVarInt(epoch).writeList(nodes, Address::writeTo);
       return writer.writeList(plans, TablePlan::writeTo).toBuffer();
     }
   }

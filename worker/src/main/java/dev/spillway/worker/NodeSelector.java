@@ -1,0 +1,65 @@
+package dev.spillway.worker;
+
+import dev.spillway.transport.Address;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the node that a worker serves, and ends the connection to a fenced one. Thread-safe. */
+final class NodeSelector {
+  /** Bounds the life of a worker that no node accepts. */
+  private static final int MAX_FAILED_NODE_COUNT = 4;
+
+  private final long workerId;
+  private final Address firstNode;
+  private final List<Address> failedNodes = new ArrayList<>();
+  private List<Address> liveNodes;
+  private @Nullable Address currentNode;
+  private @Nullable SocketConnection connection;
+
+  /** The first of {@code nodes} has requested the worker. */
+  NodeSelector(long workerId, List<Address> nodes) {
+    this.workerId = workerId;
+    firstNode = nodes.getFirst();
+    liveNodes = nodes;
+  }
+
+  /** Returns the next node to dial, or null if the worker should exit. */
+  synchronized @Nullable Address selectNode() {
+    connection = null;
+    if (currentNode != null) {
+      failedNodes.add(currentNode);
+    }
+    List<Address> candidates = new ArrayList<>(liveNodes);
+    candidates.removeAll(failedNodes);
+    if (candidates.isEmpty() || failedNodes.size() >= MAX_FAILED_NODE_COUNT) {
+      return null;
+    }
+    // A router numbers its workers consecutively, so they spread evenly over the other nodes.
+    boolean isFirstDial = currentNode == null && candidates.contains(firstNode);
+    currentNode =
+        isFirstDial ? firstNode : candidates.get(Math.floorMod(workerId, candidates.size()));
+    return currentNode;
+  }
+
+  synchronized void setConnection(SocketConnection connection) {
+    this.connection = connection;
+    closeIfFenced();
+  }
+
+  /** Notes that the current node has sent a message, and so has accepted the worker. */
+  synchronized void forgetFailures() {
+    failedNodes.clear();
+  }
+
+  synchronized void setLiveNodes(List<Address> nodes) {
+    liveNodes = nodes;
+    closeIfFenced();
+  }
+
+  private void closeIfFenced() {
+    if (connection != null && !liveNodes.contains(currentNode)) {
+      connection.close();
+    }
+  }
+}
