@@ -19,6 +19,9 @@ record AdmissionControl(DataflowConfig config) {
   /** Keeps a contribution and a result below the size of the largest message between nodes. */
   static final long MAX_TABLE_BYTES = 768 << 20;
 
+  /** So much may always be reserved, or a low limit would admit one small batch per window. */
+  private static final int MIN_RESERVED_BYTES = 64 << 10;
+
   /** State takes up to twice its size in a table, whose arrays grow by doubling. */
   private static final int TABLE_GROWTH_FACTOR = 2;
 
@@ -45,6 +48,9 @@ record AdmissionControl(DataflowConfig config) {
   /** Returns why this node should admit nothing more until its input is aggregated. */
   Optional<String> findReservationReason(int nodeId, TableSize tables) {
     long reservedBytes = tables.reservedBytes();
+    if (reservedBytes <= MIN_RESERVED_BYTES) {
+      return Optional.empty();
+    }
     if (tables.memoryBytes() + TABLE_GROWTH_FACTOR * reservedBytes > config.maxMemoryBytes()) {
       return Optional.of(
           "input that is not aggregated yet could exceed the memory limit of %d bytes on node %d"

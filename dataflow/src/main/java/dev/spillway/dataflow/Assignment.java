@@ -54,9 +54,19 @@ record Assignment(SequencerState state) {
     if (part.isWhole()) {
       return state.getMembership().findByIncarnation(part.incarnation()).orElseThrow();
     }
-    // Consecutive seconds use different nodes where the cluster has more nodes than lanes.
-    int second = Math.floorMod(part.sliceStartMillis() / 1000, 3600);
-    return state.getMembership().getOwner(second * CoverUnit.LANE_COUNT + part.lane());
+    // Consecutive slices use different nodes where the cluster has more nodes than lanes.
+    int sliceIndex = Math.floorMod(part.sliceStartMillis() / 200, 3600);
+    return state.getMembership().getOwner(sliceIndex * CoverUnit.LANE_COUNT + part.lane());
+  }
+
+  /** Returns the live node after {@code nodeId}, cyclically. */
+  int getBackupNodeId(int nodeId) {
+    List<Member> members = state.getMembership().getLiveMembers();
+    return members.stream()
+        .filter(member -> member.nodeId() > nodeId)
+        .findFirst()
+        .orElse(members.getFirst())
+        .nodeId();
   }
 
   /** Returns the whole unit while its incarnation is live, and its non-empty lanes afterwards. */

@@ -2,6 +2,7 @@ package dev.spillway.dataflow;
 
 import dev.spillway.dataflow.Source.UnitPart;
 import dev.spillway.log.state.CoverUnit;
+import dev.spillway.log.state.PendingWindow;
 import dev.spillway.log.state.Slice;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -36,20 +37,44 @@ final class CombineStage {
 
   /**
    * Opens a job for every part that this node should compute. A lane that has moved elsewhere keeps
-   * running here too: it is probably further along, and the owner takes the first copy.
+   * running here too: it is probably further along, and the owner takes the first copy. The lanes
+   * of a delivered unit are computed only on request.
    */
-  void openAssignedJobs() {
+  void openAssignedJobs(DeliveredUnits delivered) {
     Assignment assignment = context.getAssignment();
     for (Slice slice : context.getState().getWindows().getSlices()) {
       for (CoverUnit unit : slice.getUnits()) {
         for (UnitPart part : assignment.listParts(slice, unit)) {
-          if (assignment.getProducer(part).incarnation() == context.incarnation()
-              && !assignment.listPendingOutputs(slice).isEmpty()) {
+          if (isAssignedHere(slice, part) && (part.isWhole() || !delivered.contains(slice, unit))) {
             openJob(slice, unit, part);
           }
         }
       }
     }
+  }
+
+  /** Opens the job for a lane that an owner lacks, unless it exists. */
+  void openRequestedJob(ContributionId id) {
+    Assignment assignment = context.getAssignment();
+    PendingWindow window = assignment.findPendingWindow(id.target());
+    if (window == null || !(id.source() instanceof UnitPart part) || part.isWhole()) {
+      return;
+    }
+    for (Slice slice : window.getSlices()) {
+      if (slice.startMillis() == part.sliceStartMillis()) {
+        slice
+            .findUnit(part.incarnation())
+            .filter(unit -> assignment.listParts(slice, unit).contains(part))
+            .filter(_ -> isAssignedHere(slice, part))
+            .ifPresent(unit -> openJob(slice, unit, part));
+      }
+    }
+  }
+
+  private boolean isAssignedHere(Slice slice, UnitPart part) {
+    Assignment assignment = context.getAssignment();
+    return assignment.getProducer(part).incarnation() == context.incarnation()
+        && !assignment.listPendingOutputs(slice).isEmpty();
   }
 
   void closeCompleteJobs() {

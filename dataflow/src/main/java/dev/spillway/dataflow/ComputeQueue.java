@@ -7,25 +7,23 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * Runs one incarnation's table work on the compute thread, in order. Admission control bounds the
- * queue through {@link #getQueuedBytes}.
+ * Runs one incarnation's table work on the {@link ComputeThreads}, in order per thread. Admission
+ * control bounds the queue through {@link #getQueuedBytes}.
  */
 final class ComputeQueue {
   private final Scheduler mainLoop;
-  private final Scheduler compute;
   private final AtomicLong queuedBytes = new AtomicLong();
   private volatile boolean isClosed;
 
-  ComputeQueue(Scheduler mainLoop, Scheduler compute) {
+  ComputeQueue(Scheduler mainLoop) {
     this.mainLoop = mainLoop;
-    this.compute = compute;
   }
 
-  /** Passes {@code rows} to {@code consumer} on the compute thread. */
-  void submitRows(ByteBuffer rows, Consumer<ByteBuffer> consumer) {
+  /** Passes {@code rows} to {@code consumer} on {@code thread}. */
+  void submitRows(Scheduler thread, ByteBuffer rows, Consumer<ByteBuffer> consumer) {
     int byteCount = rows.remaining();
     queuedBytes.addAndGet(byteCount);
-    compute.execute(
+    thread.execute(
         () -> {
           if (!isClosed) {
             consumer.accept(rows);
@@ -34,9 +32,9 @@ final class ComputeQueue {
         });
   }
 
-  /** Runs {@code work} on the compute thread, then {@code callback} on the main loop. */
-  <T> void submit(Supplier<T> work, Consumer<T> callback) {
-    compute.execute(
+  /** Runs {@code work} on {@code thread}, then {@code callback} on the main loop. */
+  <T> void submit(Scheduler thread, Supplier<T> work, Consumer<T> callback) {
+    thread.execute(
         () -> {
           if (!isClosed) {
             T result = work.get();

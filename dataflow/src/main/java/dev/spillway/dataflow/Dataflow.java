@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 /**
  * One node's part in turning committed input into committed results, and its admission control.
  *
- * <p>An exception that escapes a task on either scheduler is a broken invariant. The process must
+ * <p>An exception that escapes a task on any scheduler is a broken invariant. The process must
  * stop, so that its work moves to other nodes.
  */
 public final class Dataflow {
@@ -55,7 +55,6 @@ public final class Dataflow {
    * The components that the dataflow runs on.
    *
    * @param mainLoop the scheduler of {@code log} and {@code jobRunner}
-   * @param compute combines, merges and encodes
    */
   public record Environment(
       ReplicatedLog log,
@@ -63,7 +62,7 @@ public final class Dataflow {
       PeerNetwork network,
       Clock clock,
       Scheduler mainLoop,
-      Scheduler compute) {}
+      ComputeThreads compute) {}
 
   /** The router's status when this node's first {@code recordCount} records had reached it. */
   private record BacklogSample(RouterStatus router, long recordCount) {}
@@ -75,7 +74,7 @@ public final class Dataflow {
     metrics = new DataflowMetrics(registry);
     admission = new AdmissionControl(config);
     resignation = new Resignation(log, environment.jobRunner(), environment.clock());
-    warmUp = new WarmUp(environment.compute(), config.warmUpRoundCount());
+    warmUp = new WarmUp(environment.compute().merge().getFirst(), config.warmUpRoundCount());
   }
 
   /** Attaches to the log and the network. Call once, on the main loop. */
@@ -112,7 +111,7 @@ public final class Dataflow {
       closePipeline();
     }
     if (pipeline == null && incarnation != 0) {
-      ComputeQueue queue = new ComputeQueue(environment.mainLoop(), environment.compute());
+      ComputeQueue queue = new ComputeQueue(environment.mainLoop());
       pipeline =
           new Pipeline(
               new NodeContext(environment, metrics, queue, new Reservations(), incarnation),

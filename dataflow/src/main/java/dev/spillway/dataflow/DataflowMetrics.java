@@ -11,6 +11,7 @@ final class DataflowMetrics {
   final CounterDataPoint duplicateContributions;
   final CounterDataPoint resentContributions;
   final Counter lateWindows;
+  final Counter recomputedRecords;
   final Gauge memoryBytes;
   final Gauge windowDelaySeconds;
   final Gauge refusing;
@@ -31,6 +32,11 @@ final class DataflowMetrics {
             "spillway_late_windows_total",
             "Windows whose result this node committed late, by their longest stage",
             "stage");
+    recomputedRecords =
+        createCounter(
+            registry,
+            "spillway_merge_recomputed_records_total",
+            "Records of fenced nodes that this node aggregated from replicas");
     memoryBytes =
         createGauge(
             registry, "spillway_merge_memory_bytes", "Aggregate tables and queued contributions");
@@ -44,11 +50,11 @@ final class DataflowMetrics {
   }
 
   private static Counter createCounter(
-      PrometheusRegistry registry, String name, String help, String label) {
+      PrometheusRegistry registry, String name, String help, String... labels) {
     return Counter.builder()
         .name(name)
         .help(help)
-        .labelNames(label)
+        .labelNames(labels)
         .withoutExemplars()
         .register(registry);
   }

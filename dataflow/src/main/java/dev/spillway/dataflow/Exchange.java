@@ -8,7 +8,7 @@ import java.util.List;
 
 /** The wire protocol between the nodes that hold contributions and the owners that merge them. */
 final class Exchange {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final Kind[] KINDS = Kind.values();
 
   private final Sender network;
@@ -16,7 +16,9 @@ final class Exchange {
 
   private enum Kind {
     PUSH,
-    PULL
+    PULL,
+    /** A push of contributions that the sender owns itself, to keep in case it fails. */
+    BACKUP
   }
 
   /** Sends the concatenation of {@code parts} as one message, which may be lost. */
@@ -29,6 +31,8 @@ final class Exchange {
     /** {@code epoch} is the membership epoch under which the sender chose this node. */
     void onPush(int senderId, int epoch, List<Contribution> contributions);
 
+    void onBackup(int senderId, int epoch, List<Contribution> contributions);
+
     void onPull(int senderId, List<ContributionId> ids);
   }
 
@@ -37,12 +41,18 @@ final class Exchange {
     this.maxMessageBytes = maxMessageBytes;
   }
 
-  /**
-   * Sends {@code contributions} in as few messages as the size limit allows. A larger contribution
-   * goes alone.
-   */
   void push(int nodeId, int epoch, List<Contribution> contributions) {
-    ByteBuffer header = startMessage(Kind.PUSH).writeVarInt(epoch).toBuffer();
+    sendContributions(Kind.PUSH, nodeId, epoch, contributions);
+  }
+
+  void pushBackups(int nodeId, int epoch, List<Contribution> contributions) {
+    sendContributions(Kind.BACKUP, nodeId, epoch, contributions);
+  }
+
+  /** Uses as few messages as the size limit allows. A larger contribution goes alone. */
+  private void sendContributions(
+      Kind kind, int nodeId, int epoch, List<Contribution> contributions) {
+    ByteBuffer header = startMessage(kind).writeVarInt(epoch).toBuffer();
     List<ByteBuffer> parts = new ArrayList<>(List.of(header));
     long byteCount = header.remaining();
     for (Contribution contribution : contributions) {
@@ -70,16 +80,18 @@ final class Exchange {
     WireReader reader = new WireReader(message);
     reader.readVersion("exchange message", VERSION);
     switch (reader.readEnum(KINDS)) {
-      case PUSH -> {
-        int epoch = reader.readVarInt();
-        List<Contribution> contributions = new ArrayList<>();
-        while (reader.remaining() > 0) {
-          contributions.add(Contribution.readFrom(reader));
-        }
-        receiver.onPush(senderId, epoch, contributions);
-      }
+      case PUSH -> receiver.onPush(senderId, reader.readVarInt(), readContributions(reader));
+      case BACKUP -> receiver.onBackup(senderId, reader.readVarInt(), readContributions(reader));
       case PULL -> receiver.onPull(senderId, reader.readList(ContributionId::readFrom));
     }
+  }
+
+  private static List<Contribution> readContributions(WireReader reader) {
+    List<Contribution> contributions = new ArrayList<>();
+    while (reader.remaining() > 0) {
+      contributions.add(Contribution.readFrom(reader));
+    }
+    return contributions;
   }
 
   private void send(int nodeId, List<ByteBuffer> parts) {

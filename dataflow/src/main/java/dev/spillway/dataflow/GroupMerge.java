@@ -8,6 +8,7 @@ import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.log.StageMetrics.Stage;
 import dev.spillway.log.WindowResult;
 import dev.spillway.log.state.PendingWindow;
+import dev.spillway.transport.Scheduler;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
@@ -29,26 +30,34 @@ final class GroupMerge {
   private final PendingWindow window;
   private final TablePlan plan;
   private final Output output;
+  private final Scheduler thread;
   private final CoverLedger ledger = new CoverLedger();
   private DelayTrace trace;
   private long closedAtMillis;
   private boolean isCovered;
 
-  /** Null while the window is open. */
-  private @Nullable Backoff pullBackoff;
+  private boolean isClosed;
+  private Backoff pullBackoff;
 
-  /** Used on the compute thread only. It exists from the first contribution until the result. */
+  /** Used on {@link #thread} only. It exists from the first contribution until the result. */
   private @Nullable WindowMerger merger;
 
   private volatile TableSize tableSize = TableSize.EMPTY;
 
-  GroupMerge(NodeContext context, Outbox outbox, MergeTarget target, PendingWindow window) {
+  GroupMerge(
+      NodeContext context,
+      Outbox outbox,
+      MergeTarget target,
+      PendingWindow window,
+      int mergeIndex) {
     this.context = context;
     this.outbox = outbox;
     this.target = target;
     this.window = window;
     plan = window.getSlices().getFirst().plan();
     output = Output.get(plan, target.outputId());
+    thread = context.environment().compute().getMergeThread(output, mergeIndex);
+    pullBackoff = new Backoff(context.getMonotonicMillis(), FIRST_PULL_MILLIS);
     trace = DelayTrace.startAt(window.endMillis(), context.getNodeId());
   }
 
@@ -59,8 +68,8 @@ final class GroupMerge {
       return;
     }
     context.metrics().acceptedContributions.inc();
-    context.computeQueue().submitRows(contribution.rows(), this::merge);
-    if (isClosed()) {
+    context.computeQueue().submitRows(thread, contribution.rows(), this::merge);
+    if (isClosed) {
       trace = context.endStep(contribution.trace(), Step.EXCHANGE, senderId);
       finishIfCovered();
     }
@@ -68,19 +77,31 @@ final class GroupMerge {
 
   /** Notes that the window has closed. Idempotent. */
   void close() {
-    if (!isClosed()) {
-      pullBackoff = new Backoff(context.getMonotonicMillis(), FIRST_PULL_MILLIS);
+    if (!isClosed) {
+      isClosed = true;
+      restartPullTimer();
       closedAtMillis = context.getTimeMillis();
       trace = trace.append(Step.CLOSING_ENTRY, context.getLeaderId(), closedAtMillis);
       finishIfCovered();
     }
   }
 
-  /** Returns the sources to request now: none until a timeout has passed. */
+  void restartPullTimer() {
+    pullBackoff = new Backoff(context.getMonotonicMillis(), FIRST_PULL_MILLIS);
+  }
+
+  /**
+   * Returns the sources to request now: none until a timeout has passed. An open window requests
+   * only lanes, because some are not computed before an owner asks.
+   */
   List<Source> pollOverdueSources() {
-    boolean isOverdue =
-        !isCovered && pullBackoff != null && pullBackoff.tryRetry(context.getMonotonicMillis());
-    return isOverdue ? listMissingSources() : List.of();
+    if (isCovered || !pullBackoff.tryRetry(context.getMonotonicMillis())) {
+      return List.of();
+    }
+    List<Source> missing = listMissingSources();
+    missing.removeIf(
+        source -> !isClosed && !(source instanceof Source.UnitPart part && !part.isWhole()));
+    return missing;
   }
 
   List<Source> listMissingSources() {
@@ -88,10 +109,6 @@ final class GroupMerge {
     return target.isRanking()
         ? ledger.listMissingCandidates(assignment.getKeyGroupCount())
         : ledger.listMissingParts(window, assignment);
-  }
-
-  boolean isClosed() {
-    return pullBackoff != null;
   }
 
   boolean isCovered() {
@@ -116,7 +133,7 @@ final class GroupMerge {
   }
 
   TableSize getTableSize() {
-    return isClosed() ? tableSize.toClosed() : tableSize;
+    return isClosed ? tableSize.toClosed() : tableSize;
   }
 
   private void merge(ByteBuffer rows) {
@@ -151,6 +168,7 @@ final class GroupMerge {
     context
         .computeQueue()
         .submit(
+            thread,
             () -> {
               WindowMerger table = Objects.requireNonNull(merger, "a covered window has input");
               CoverLedger.checkRecordCount(target, table.getRecordCount(), expectedCount);

@@ -51,6 +51,7 @@ final class MergeStage {
   /** Drops the merges that have moved away, and opens those that have moved here. */
   void applyOwnership() {
     merges.entrySet().removeIf(entry -> !entry.getValue().isCovered() && !isOwner(entry.getKey()));
+    merges.values().forEach(GroupMerge::restartPullTimer);
     scannedUntilMillis = 0;
     closeEndedWindows();
   }
@@ -115,7 +116,15 @@ final class MergeStage {
         isOwner(target) ? context.getAssignment().findPendingWindow(target) : null;
     return window == null
         ? null
-        : merges.computeIfAbsent(target, _ -> new GroupMerge(context, outbox, target, window));
+        : merges.computeIfAbsent(
+            target, _ -> new GroupMerge(context, outbox, target, window, countUnrankedMerges()));
+  }
+
+  private int countUnrankedMerges() {
+    return (int)
+        merges.values().stream()
+            .filter(merge -> merge.getOutput().distribution() != Distribution.TOP_K)
+            .count();
   }
 
   private boolean isOwner(MergeTarget target) {

@@ -11,6 +11,9 @@ import java.util.TreeMap;
 /**
  * Keeps this node's contributions until their results commit, and delivers each to the current
  * owner of its target: once when it is added, again when the owner changes, and on request.
+ *
+ * <p>It also keeps what the previous node contributes to its own key groups. If that node fails,
+ * their new owners get these backups, and its delivered slices need no recomputation.
  */
 final class Outbox {
   /** A pull that arrives sooner than this after a push has probably crossed it on the wire. */
@@ -40,6 +43,35 @@ final class Outbox {
 
   /** Retains {@code contributions} and sends one message to each of their owners. */
   void add(List<Contribution> contributions) {
+    push(retain(contributions));
+  }
+
+  /** Copies those of {@code contributions} that this node owns itself to the next live node. */
+  void sendBackups(List<Contribution> contributions) {
+    Assignment assignment = context.getAssignment();
+    List<Contribution> owned =
+        contributions.stream()
+            .filter(
+                entry ->
+                    assignment.getOwner(entry.id().target()).incarnation() == context.incarnation())
+            .toList();
+    int backupNodeId = assignment.getBackupNodeId(context.getNodeId());
+    if (!owned.isEmpty() && backupNodeId != context.getNodeId()) {
+      exchange.pushBackups(backupNodeId, context.getState().getMembership().getEpoch(), owned);
+    }
+  }
+
+  /** Retains another node's backups, and forwards those whose owner has changed already. */
+  void addBackups(List<Contribution> backups) {
+    push(retain(backups).stream().filter(entry -> !isOwnedByProducer(entry)).toList());
+  }
+
+  private static boolean isOwnedByProducer(Entry entry) {
+    return entry.contribution.id().source() instanceof Source.UnitPart part
+        && part.incarnation() == entry.owner.incarnation();
+  }
+
+  private List<Entry> retain(List<Contribution> contributions) {
     Assignment assignment = context.getAssignment();
     List<Entry> added = new ArrayList<>();
     for (Contribution contribution : contributions) {
@@ -52,7 +84,7 @@ final class Outbox {
         added.add(entry);
       }
     }
-    push(added);
+    return added;
   }
 
   /** Sends again whatever has a new owner, or an owner that has restarted. */

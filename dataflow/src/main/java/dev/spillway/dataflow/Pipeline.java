@@ -20,6 +20,7 @@ final class Pipeline implements Exchange.Receiver {
   private final Outbox outbox;
   private final CombineStage combineStage;
   private final MergeStage mergeStage;
+  private final DeliveredUnits delivered = new DeliveredUnits();
 
   /** Pushes from nodes that have applied more of the log than this node has. */
   private final List<Push> deferredPushes = new ArrayList<>();
@@ -27,7 +28,7 @@ final class Pipeline implements Exchange.Receiver {
   private long deferredBytes;
   private int appliedEpoch = -1;
 
-  private record Push(int senderId, int epoch, List<Contribution> contributions) {
+  private record Push(int senderId, int epoch, List<Contribution> contributions, boolean isBackup) {
     long getByteCount() {
       return contributions.stream().mapToLong(entry -> entry.rows().remaining()).sum();
     }
@@ -63,7 +64,7 @@ final class Pipeline implements Exchange.Receiver {
     if (epoch != appliedEpoch) {
       appliedEpoch = epoch;
       outbox.pushToNewOwners();
-      combineStage.openAssignedJobs();
+      combineStage.openAssignedJobs(delivered);
       mergeStage.applyOwnership();
     }
     combineStage.closeCompleteJobs();
@@ -81,6 +82,7 @@ final class Pipeline implements Exchange.Receiver {
     context.reservations().removeDecided(context.getState().getNodes()::isDecided);
     combineStage.removeCommitted();
     outbox.removeCommitted();
+    delivered.removeOlderThan(context.getState().getWindows().getSlices());
     mergeStage.pullOverdueSources().forEach(relay::suspectLink);
     Membership membership = context.getState().getMembership();
     relay.sendProbes(nodeId -> membership.findByNodeId(nodeId).filter(Member::isLive).isPresent());
@@ -92,12 +94,19 @@ final class Pipeline implements Exchange.Receiver {
 
   @Override
   public void onPush(int senderId, int epoch, List<Contribution> contributions) {
-    receivePush(new Push(senderId, epoch, contributions));
+    receivePush(new Push(senderId, epoch, contributions, false));
+  }
+
+  @Override
+  public void onBackup(int senderId, int epoch, List<Contribution> contributions) {
+    receivePush(new Push(senderId, epoch, contributions, true));
   }
 
   @Override
   public void onPull(int senderId, List<ContributionId> ids) {
     outbox.resend(senderId, ids);
+    ids.forEach(combineStage::openRequestedJob);
+    combineStage.closeCompleteJobs();
   }
 
   /** Returns all memory that this incarnation holds, and its largest table of an open window. */
@@ -115,11 +124,18 @@ final class Pipeline implements Exchange.Receiver {
   }
 
   private void receivePush(Push push) {
-    if (!isAhead(push)) {
-      push.contributions.forEach(contribution -> mergeStage.add(push.senderId, contribution));
-    } else if (deferredBytes < MAX_DEFERRED_BYTES) {
-      deferredPushes.add(push);
-      deferredBytes += push.getByteCount();
+    if (isAhead(push)) {
+      if (deferredBytes < MAX_DEFERRED_BYTES) {
+        deferredPushes.add(push);
+        deferredBytes += push.getByteCount();
+      }
+    } else if (push.isBackup) {
+      outbox.addBackups(push.contributions);
+    } else {
+      for (Contribution contribution : push.contributions) {
+        delivered.add(contribution);
+        mergeStage.add(push.senderId, contribution);
+      }
     }
   }
 

@@ -9,6 +9,7 @@ import dev.spillway.engine.Partials;
 import dev.spillway.log.state.CoverUnit;
 import dev.spillway.log.state.InputChunk;
 import dev.spillway.log.state.Slice;
+import dev.spillway.transport.Scheduler;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,10 @@ final class UnitJob implements JobListener {
   private final CoverUnit unit;
   private final UnitPart part;
   private final Job job;
+  private final Scheduler thread;
+
+  /** Whether a window ends with the slice. Only such jobs are recorded in the stage metrics. */
+  private final boolean endsWindow;
 
   /** Whether the job began after its slice had closed, which only a failure causes. */
   private final boolean isRecovery;
@@ -46,7 +51,7 @@ final class UnitJob implements JobListener {
   private int nextChunkIndex;
   private boolean isClosed;
 
-  /** Used on the compute thread only. It exists from the first partial until the split. */
+  /** Used on {@link #thread} only. It exists from the first partial until the split. */
   private @Nullable Combiner combiner;
 
   private volatile TableSize tableSize = TableSize.EMPTY;
@@ -68,12 +73,15 @@ final class UnitJob implements JobListener {
             / FLUSHES_PER_KEY_LIMIT
             / Math.max(1, slice.plan().views().size());
     flushReservedBytes = config.maxMemoryBytes() / FLUSHES_PER_MEMORY_LIMIT;
-    trace = DelayTrace.startAt(slice.endMillis(), context.getNodeId());
+    thread = context.environment().compute().combine();
+    long deadlineMillis = getDeadlineMillis();
+    endsWindow = deadlineMillis == slice.endMillis();
+    trace = DelayTrace.startAt(deadlineMillis, context.getNodeId());
     isRecovery = slice.isClosed();
     if (isRecovery) {
-      trace = context.endStep(trace, Step.FAILOVER, findIngestNodeId());
+      endStep(Step.FAILOVER, findIngestNodeId());
     }
-    job = context.environment().jobRunner().openJob(slice.plan(), getDeadlineMillis(), this);
+    job = context.environment().jobRunner().openJob(slice.plan(), deadlineMillis, this);
   }
 
   /** Passes the unit's new chunks to the router. */
@@ -101,7 +109,7 @@ final class UnitJob implements JobListener {
     if (!isClosed && slice.isClosed()) {
       isClosed = true;
       if (!isRecovery) {
-        trace = context.endStep(trace, Step.CLOSING_ENTRY, context.getLeaderId());
+        endStep(Step.CLOSING_ENTRY, context.getLeaderId());
       }
       addNewChunks();
       job.close();
@@ -129,19 +137,28 @@ final class UnitJob implements JobListener {
   @Override
   public void onPartial(ByteBuffer partial) {
     reservation.releaseRecords(Partials.readRecordCount(partial));
-    context.computeQueue().submitRows(partial, this::combine);
+    context.computeQueue().submitRows(thread, partial, this::combine);
   }
 
   @Override
   public void onCovered() {
-    trace = context.endStep(trace, Step.LAST_TASKS, context.getNodeId());
+    endStep(Step.LAST_TASKS, context.getNodeId());
     Assignment assignment = context.getAssignment();
     List<Output> outputs = assignment.listPendingOutputs(slice);
     int keyGroupCount = assignment.getKeyGroupCount();
     long recordCount = Assignment.getRecordCount(unit, part);
+    context.metrics().recomputedRecords.inc(part.isWhole() ? 0 : recordCount);
     context
         .computeQueue()
-        .submit(() -> split(outputs, keyGroupCount, recordCount), rows -> send(outputs, rows));
+        .submit(
+            thread, () -> split(outputs, keyGroupCount, recordCount), rows -> send(outputs, rows));
+  }
+
+  private void endStep(Step step, int responsibleNodeId) {
+    trace =
+        endsWindow
+            ? context.endStep(trace, step, responsibleNodeId)
+            : trace.append(step, responsibleNodeId, context.getTimeMillis());
   }
 
   private void combine(ByteBuffer partial) {
@@ -166,7 +183,7 @@ final class UnitJob implements JobListener {
   }
 
   private void send(List<Output> outputs, List<ByteBuffer[]> rowsByOutput) {
-    trace = context.endStep(trace, Step.SPLIT, context.getNodeId());
+    endStep(Step.SPLIT, context.getNodeId());
     List<Contribution> contributions = new ArrayList<>();
     for (int index = 0; index < outputs.size(); index++) {
       Output output = outputs.get(index);
@@ -180,6 +197,9 @@ final class UnitJob implements JobListener {
       }
     }
     outbox.add(contributions);
+    if (part.isWhole()) {
+      outbox.sendBackups(contributions);
+    }
   }
 
   /**

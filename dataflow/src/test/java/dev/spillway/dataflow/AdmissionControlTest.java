@@ -27,9 +27,13 @@ class AdmissionControlTest {
 
   @Test
   void countsReservedStateTwiceTowardTheMemoryLimit() {
-    assertThat(admission.findReservationReason(3, TableSize.forBuffers(400, 300))).isEmpty();
-    assertThat(admission.findReservationReason(3, TableSize.forBuffers(400, 301)).orElseThrow())
-        .contains("not aggregated yet", "memory limit of 1000 bytes", "node 3");
+    AdmissionControl control =
+        new AdmissionControl(DataflowConfig.DEFAULT.withMaxMemoryBytes(1_000_000));
+
+    assertThat(control.findReservationReason(3, TableSize.forBuffers(400_000, 300_000))).isEmpty();
+    assertThat(
+            control.findReservationReason(3, TableSize.forBuffers(400_000, 300_001)).orElseThrow())
+        .contains("not aggregated yet", "memory limit of 1000000 bytes", "node 3");
   }
 
   @Test
@@ -42,7 +46,7 @@ class AdmissionControlTest {
     assertThat(large.findOverloadReason(3, full.combine(full))).isEmpty();
     assertThat(large.findOverloadReason(3, oversized)).contains("bytes per table");
     assertThat(large.findOverloadReason(3, oversized.toClosed())).isEmpty();
-    assertThat(large.findReservationReason(3, full.combine(TableSize.forBuffers(0, 1))))
+    assertThat(large.findReservationReason(3, full.combine(TableSize.forBuffers(0, 1 << 20))))
         .isPresent();
   }
 

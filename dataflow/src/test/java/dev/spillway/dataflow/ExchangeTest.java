@@ -17,6 +17,7 @@ class ExchangeTest implements Exchange.Sender, Exchange.Receiver {
 
   private final List<ByteBuffer> messages = new ArrayList<>();
   private final List<Contribution> pushed = new ArrayList<>();
+  private final List<Contribution> backups = new ArrayList<>();
   private final List<ContributionId> pulled = new ArrayList<>();
   private final Exchange exchange = new Exchange(this, MAX_MESSAGE_BYTES);
 
@@ -51,6 +52,17 @@ class ExchangeTest implements Exchange.Sender, Exchange.Receiver {
 
     assertThat(messages).hasSize(2);
     assertThat(pushed).isEqualTo(contributions);
+  }
+
+  @Test
+  void backupsAreNotDeliveredAsPushes() {
+    List<Contribution> contributions = createContributions(3, 400);
+
+    exchange.pushBackups(0, 1, contributions);
+    messages.forEach(this::receive);
+
+    assertThat(backups).isEqualTo(contributions);
+    assertThat(pushed).isEmpty();
   }
 
   @Test
@@ -93,6 +105,11 @@ class ExchangeTest implements Exchange.Sender, Exchange.Receiver {
   @Override
   public void onPush(int senderId, int epoch, List<Contribution> contributions) {
     pushed.addAll(contributions);
+  }
+
+  @Override
+  public void onBackup(int senderId, int epoch, List<Contribution> contributions) {
+    backups.addAll(contributions);
   }
 
   @Override

@@ -23,6 +23,12 @@ import org.jspecify.annotations.Nullable;
 public final class WindowTable {
   private static final long DEAD_LETTER_WINDOW_MILLIS = 1_000;
 
+  /**
+   * Slices also end this long before a view's window does. Most of the window is then merged before
+   * it closes, and a node's failure loses only its latest slice. See journal/close-to-commit.md.
+   */
+  private static final List<Long> EARLY_SLICE_LEAD_MILLIS = List.of(600L, 200L);
+
   private final ChunkTable chunks;
   private final ResultIndex results;
   private final NavigableMap<Integer, TableInput> tables = new TreeMap<>();
@@ -139,7 +145,7 @@ public final class WindowTable {
     for (Output output : outputs.values()) {
       if (output.getTableId() == tableId) {
         start = Math.max(start, output.getWindowStart(nowMillis));
-        end = Math.min(end, output.getWindowStart(nowMillis) + output.getWindowMillis());
+        end = Math.min(end, getSliceEnd(output, nowMillis));
       }
     }
     TableDefinition table =
@@ -150,6 +156,19 @@ public final class WindowTable {
             .filter(view -> findFirstWindowStart(view.id()).orElseThrow() <= nowMillis)
             .toList();
     return new Slice(new TablePlan(table, activeViews), start, end);
+  }
+
+  private static long getSliceEnd(Output output, long nowMillis) {
+    long windowEnd = output.getWindowStart(nowMillis) + output.getWindowMillis();
+    boolean isView = output.getId() > 0;
+    for (long leadMillis : EARLY_SLICE_LEAD_MILLIS) {
+      if (isView
+          && 3 * leadMillis <= 2 * output.getWindowMillis()
+          && nowMillis < windowEnd - leadMillis) {
+        return windowEnd - leadMillis;
+      }
+    }
+    return windowEnd;
   }
 
   /** Adds {@code slice} to each unpublished window that contains it. */

@@ -111,7 +111,7 @@ class WindowTableTest {
     sequencer.timeMillis = START + 100;
     sequencer.append(ANONYMOUS, 1, 0);
     sequencer.setViews(createView(VIEW_ID, 1_000), createView(3, 300));
-    for (long offsetMillis : List.of(900, 1_050, 1_150, 1_450)) {
+    for (long offsetMillis : List.of(450, 900, 1_050, 1_150, 1_450)) {
       sequencer.timeMillis = START + offsetMillis;
       sequencer.append(ANONYMOUS, 1, 0);
     }
@@ -123,10 +123,26 @@ class WindowTableTest {
             slice -> slice.endMillis() - START,
             slice -> slice.plan().views().size())
         .containsExactly(
-            tuple(0L, 1_000L, 1),
-            tuple(1_000L, 1_100L, 1),
-            tuple(1_100L, 1_400L, 2),
-            tuple(1_400L, 1_700L, 2));
+            tuple(0L, 400L, 1),
+            tuple(400L, 500L, 1),
+            tuple(800L, 1_000L, 2),
+            tuple(1_000L, 1_100L, 2),
+            tuple(1_100L, 1_200L, 2),
+            tuple(1_400L, 1_500L, 2));
+  }
+
+  @Test
+  void onlyTheLastSecondOfAWindowHasEarlySlices() {
+    SequencerFixture slow = new SequencerFixture(createView(VIEW_ID, 2_000));
+    for (long offsetMillis = 0; offsetMillis < 2_000; offsetMillis += 100) {
+      slow.timeMillis = START + offsetMillis;
+      slow.append(ANONYMOUS, 1, 0);
+    }
+
+    assertThat(slow.state.getWindows().getSlices())
+        .extracting(slice -> slice.endMillis() - START, Slice::getRecordCount)
+        .containsExactly(
+            tuple(1_000L, 10L), tuple(1_400L, 4L), tuple(1_800L, 4L), tuple(2_000L, 2L));
   }
 
   @Test

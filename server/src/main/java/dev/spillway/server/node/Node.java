@@ -1,5 +1,6 @@
 package dev.spillway.server.node;
 
+import dev.spillway.dataflow.ComputeThreads;
 import dev.spillway.dataflow.Dataflow;
 import dev.spillway.dataflow.routing.Router;
 import dev.spillway.log.ReplicatedLog;
@@ -102,7 +103,8 @@ public final class Node implements AutoCloseable {
                 transport.getPeerNetwork(),
                 Clock.SYSTEM,
                 mainLoop,
-                startThread("compute")),
+                ComputeThreads.start(
+                    Runtime.getRuntime().availableProcessors(), Node::startThread)),
             registry);
     // Whatever can fail comes before the log starts, so that a failed start fences no incarnation.
     startEndpoints(service);

@@ -1,5 +1,6 @@
 package dev.spillway.simulator.cluster;
 
+import dev.spillway.dataflow.ComputeThreads;
 import dev.spillway.dataflow.Dataflow;
 import dev.spillway.dataflow.routing.Router;
 import dev.spillway.dataflow.routing.RouterConfig;
@@ -44,6 +45,7 @@ public final class NodeProcess {
   private final ReplicatedLog log;
   private final Router router;
   private final Dataflow dataflow;
+  private final PrometheusRegistry registry = new PrometheusRegistry();
   private long residentId;
   private @Nullable SimulatedProcess resident;
   private @Nullable SimulatedProcess launcher;
@@ -56,7 +58,6 @@ public final class NodeProcess {
     process = world.createProcess(machine.toString());
     mainLoop = process.createScheduler(LOOP_DELAY);
     PeerNetwork network = world.network().attachNode(nodeId, process);
-    PrometheusRegistry registry = new PrometheusRegistry();
     log = new ReplicatedLog(config, createLogEnvironment(machine, network, registry));
     RouterConfig routerConfig =
         RouterConfig.forNodeCores(1)
@@ -72,12 +73,16 @@ public final class NodeProcess {
             network,
             machine.getClock(),
             mainLoop,
-            process.createScheduler(COMPUTE_DELAY));
+            ComputeThreads.start(1, _ -> process.createScheduler(COMPUTE_DELAY)));
     dataflow = new Dataflow(world.scenario().dataflow(), environment, registry);
   }
 
   public ReplicatedLog getLog() {
     return log;
+  }
+
+  public PrometheusRegistry getRegistry() {
+    return registry;
   }
 
   public boolean isServing() {

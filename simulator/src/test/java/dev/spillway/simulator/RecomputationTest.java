@@ -1,0 +1,70 @@
+package dev.spillway.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.spillway.dataflow.DataflowConfig;
+import dev.spillway.log.state.PublishedWindows;
+import dev.spillway.simulator.checker.Checker;
+import dev.spillway.simulator.cluster.NodeProcess;
+import dev.spillway.simulator.cluster.Scenario;
+import dev.spillway.simulator.environment.DelayDistribution;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Kills a node just before the end of a window of 2 s, in virtual time. */
+class RecomputationTest implements Checker {
+  private static final int NODE_COUNT = 4;
+  private static final int LONGEST_WINDOW_MILLIS = 2000;
+  private static final int KILL_OFFSET_MILLIS = 1850;
+
+  private final Simulation simulation =
+      new Simulation(
+          Scenario.withoutFaults(
+              NODE_COUNT,
+              40,
+              35,
+              new Scenario.Workers(20_000, 0, 0, DelayDistribution.NONE),
+              DataflowConfig.DEFAULT,
+              7000));
+
+  private List<NodeProcess> nodes = List.of();
+  private int longWindowCount;
+  private long windowRecordCount;
+
+  @Test
+  void onlyTheSlicesThatTheNodeHadNotDeliveredAreRecomputed() {
+    simulation.getWorld().history().addChecker(this);
+    simulation.run(null);
+
+    double recomputedCount =
+        nodes.stream().mapToDouble(RecomputationTest::getRecomputedCount).sum();
+    assertThat(recomputedCount).isPositive().isLessThan(0.2 * windowRecordCount / NODE_COUNT);
+  }
+
+  @Override
+  public void onPublished(PublishedWindows windows) {
+    boolean isLongWindow =
+        windows.windowMillis() == LONGEST_WINDOW_MILLIS && windows.acknowledgedCount() > 0;
+    // The first window with input may be partly empty.
+    if (isLongWindow && ++longWindowCount == 2) {
+      windowRecordCount = windows.acknowledgedCount();
+      nodes = simulation.getCluster().listNodes();
+      NodeProcess follower =
+          nodes.stream()
+              .filter(node -> node.getLog().getLeaderId() != node.getLog().getNodeId())
+              .findFirst()
+              .orElseThrow();
+      int delayMillis =
+          (int) (windows.getEndMillis() + KILL_OFFSET_MILLIS - windows.publishedMillis());
+      simulation.getWorld().runAfter(delayMillis, delayMillis, follower.getProcess()::kill);
+    }
+  }
+
+  private static double getRecomputedCount(NodeProcess node) {
+    return node.getRegistry().scrape(name -> name.startsWith("spillway_merge_recomputed")).stream()
+        .flatMap(snapshot -> ((CounterSnapshot) snapshot).getDataPoints().stream())
+        .mapToDouble(CounterSnapshot.CounterDataPointSnapshot::getValue)
+        .sum();
+  }
+}
