@@ -42,7 +42,9 @@ final class TargetOptions {
   @Option(
       names = "--request-timeout-ms",
       paramLabel = "N",
-      description = "How long a silent node can hold a client (default: ${DEFAULT-VALUE}).")
+      description =
+          "How long a silent node can hold a producer; 0.4 times that for a consumer"
+              + " (default: ${DEFAULT-VALUE}).")
   private int requestTimeoutMillis = Target.DEFAULT_REQUEST_TIMEOUT_MILLIS;
 
   @Option(

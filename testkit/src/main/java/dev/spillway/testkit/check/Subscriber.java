@@ -54,7 +54,11 @@ public final class Subscriber implements AutoCloseable {
             "fetch.max.bytes",
             16 << 20,
             "fetch.max.wait.ms",
-            target.requestTimeoutMillis() / 3);
+            target.requestTimeoutMillis() / 10,
+            "metadata.max.age.ms",
+            target.requestTimeoutMillis() / 10,
+            "request.timeout.ms",
+            (int) Math.ceil(0.4 * target.requestTimeoutMillis()));
     consumer =
         new KafkaConsumer<>(
             target.createKafkaConfig("consumer", config),

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param httpAddresses the base URL of each node; empty if status and metrics are not sampled
  * @param clientProperties Kafka client properties that override the defaults, such as SASL and TLS
  *     settings; a name with the prefix {@code producer.} or {@code consumer.} applies to one kind
- * @param requestTimeoutMillis how long a silent node can hold a client
+ * @param requestTimeoutMillis how long a silent node can hold a producer; a consumer gets 40% of it
  * @param isPeer whether the system is a stream processor behind Apache Kafka: it has no receipts or
  *     dead letters, its offsets have gaps, and only later events close a window
  */
@@ -47,7 +47,7 @@ public record Target(
    * @param kind {@code producer} or {@code consumer}
    */
   public Map<String, Object> createKafkaConfig(String kind, Map<String, Object> defaults) {
-    Map<String, Object> config = new HashMap<>(defaults);
+    Map<String, Object> config = new HashMap<>();
     config.put("bootstrap.servers", bootstrapServers);
     config.put("request.timeout.ms", requestTimeoutMillis);
     config.put("socket.connection.setup.timeout.ms", Math.max(1000, requestTimeoutMillis));
@@ -61,6 +61,7 @@ public record Target(
     config.put("receive.buffer.bytes", -1);
     config.put("enable.metrics.push", false);
     config.put("metric.reporters", "");
+    config.putAll(defaults);
     config.putAll(clientProperties);
     clientProperties.forEach(
         (name, value) -> {
