@@ -441,7 +441,7 @@ components:
     Node:
       type: object
       required: [id, state, since, voter, http_address, kafka_address, plan, worker_count, backlog_ms,
-                 event_count, disk_full, overload_reason]
+                 event_count, disk_full, overload_reason, ramp_step]
       properties:
         id: {type: integer}
         state: {type: string, enum: [live, draining, down]}
@@ -454,6 +454,8 @@ components:
         backlog_ms: {$ref: "#/components/schemas/Count"}
         event_count: {type: integer, format: int64, description: Ingested since the node last joined.}
         disk_full: {type: boolean}
+        ramp_step:
+          {type: integer, minimum: 0, maximum: 5, description: Below 5 while a slow or returning node has only part of its work.}
         overload_reason: {type: [string, "null"]}
     Activity:
       type: object

@@ -93,6 +93,7 @@ public final class StatusApi {
         .put("state", getStateName(member))
         .put("since", Json.formatTime(member.sinceMillis()))
         .put("voter", status.isVoter())
+        .put("ramp_step", member.rampStep())
         .put("http_address", member.addresses().http().toString())
         .put("kafka_address", member.addresses().kafka().toString())
         .put("plan", report.isReshaped() ? "burst" : "steady")

@@ -1,0 +1,33 @@
+# Slow and returning nodes
+
+**Decision:** a node's share of the work is a step from 0 to 5 in the sequencer's state, and `RampPolicy` moves it.
+[operations.md](../docs/operations.md#slow-and-returning-nodes) has the rule. All runs are `fraud` at 3 million events/s on 8 separate
+machines, one run each.
+
+## A node that returns
+
+The restart of a killed node cost more than its failure: it got all its partitions and key groups at once, with a cold JVM and no workers.
+
+| Option | Windows when the node returned, ms |
+|---|---|
+| All work at once | 1,342, 1,662, 1,194 |
+| The same, but it launches as many workers as its peers | Not measured. It does nothing about the cold JVM |
+| No work until the burst ends | Not built: a second failure would find six nodes carrying the load |
+| A quarter of the partitions every 4 s, and key groups last | At most 199, and one window of 429 ten seconds after the last step |
+
+## A node that is slow
+
+We had excluded machines with high steal time from measurements, and called that a property of the test. It was a defect. In one run a
+paused leader's partitions moved to four survivors, and one of them then lost 30 to 45% of its CPU time to its host. It still sent heartbeats, so
+it kept its work. Its requests timed out and were sent again, the producers' buffers filled with its batches, and the cluster's throughput fell to a
+quarter while seven nodes were idle. The burst p99 was 16 s.
+
+| Signal | Verdict |
+|---|---|
+| Steal time | Only one cause among many, and not portable |
+| The router's backlog | It also rises when workers are missing, which moving partitions does not cure |
+| The time from sealing a chunk to its verdict, against the median node | Chosen. It covers the node's CPU and its network, and an election raises it on all nodes alike |
+
+The same run showed two smaller faults. With four partitions per node, a failure gave four survivors 25% more load, and three none. With one
+partition per peer, each gets 14%. And producers were redirected only 2 s after a change of membership, a delay that each further step
+restarted. It is now 250 ms.
