@@ -5,7 +5,7 @@ import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** The last three seconds of arrivals at this node. Rates are in records per second. */
+/** The last three seconds of arrivals at a node or the cluster. Rates are in records per second. */
 final class ArrivalRate {
   static final long SAMPLE_NANOS = 20 * MILLISECOND;
 
@@ -31,6 +31,9 @@ final class ArrivalRate {
   /** A stall may have held back more than the baseline. */
   private static final double STALL_MARGIN = 1.25;
 
+  /** The baseline follows a lower rate before the deficit reaches this duration of it. */
+  private static final double MAX_STALL_SECONDS = 2.5;
+
   private static final double DEFICIT_DECAY = 0.99;
 
   private final double[] recordCounts = new double[SAMPLE_COUNT];
@@ -49,7 +52,11 @@ final class ArrivalRate {
    *
    * @param slope in records per second squared, never negative
    */
-  record Rise(double baseline, double rate, double slope) {}
+  record Rise(double baseline, double rate, double slope) {
+    Rise scale(double factor) {
+      return new Rise(baseline * factor, rate * factor, slope * factor);
+    }
+  }
 
   ArrivalRate(long nowNanos, long recordCount) {
     sampleNanos = nowNanos;
@@ -120,6 +127,10 @@ final class ArrivalRate {
     int bucketCount = (SAMPLE_COUNT - BASELINE_AGE) / SAMPLES_PER_BUCKET;
     double[] rates = getRates(BASELINE_AGE, bucketCount, SAMPLES_PER_BUCKET);
     baseline = getMedian(rates);
+    if (deficit > MAX_STALL_SECONDS * baseline) {
+      // The rate has fallen for good, as after a burst, and the deficit would hide the next one.
+      deficit = 0;
+    }
     for (int index = 0; index < rates.length; index++) {
       rates[index] = Math.abs(rates[index] - baseline);
     }

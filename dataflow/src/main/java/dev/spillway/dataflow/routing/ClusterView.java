@@ -25,6 +25,9 @@ interface ClusterView {
   /** Returns the cumulative count of records that have arrived here, committed or not. */
   long getQueuedRecordCount();
 
+  /** Returns the cumulative count of records that all nodes have committed. */
+  long getCommittedRecordCount();
+
   CompletableFuture<ByteBuffer> readChunk(long chunkId);
 
   /** Throws a FormatException unless {@code partial} is well-formed and has {@code recordCount}. */

@@ -14,6 +14,7 @@ final class ExecutorPool {
   private static final double UTILIZATION_MEMORY_SECONDS = 0.5;
 
   private final List<RemoteExecutor> executors = new ArrayList<>();
+  private boolean areResidentsReserved;
   private long taskSequence;
   private double typicalSlowdown = 1;
   private double recentWorkerCpuNanos;
@@ -38,6 +39,20 @@ final class ExecutorPool {
       count += executor.isResident ? 0 : 1;
     }
     return count;
+  }
+
+  /** Returns the workers that have a plan and answer in time. */
+  int getReadyWorkerCount(long nowNanos) {
+    int count = 0;
+    for (RemoteExecutor worker : getUsableExecutors(false, nowNanos)) {
+      count += worker.hasReadyPlan() ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** While reserved, resident executors get only repeated attempts, and plans without a worker. */
+  void setResidentsReserved(boolean isReserved) {
+    areResidentsReserved = isReserved;
   }
 
   /** Returns the executors of one kind that count as capacity. */
@@ -80,8 +95,10 @@ final class ExecutorPool {
   /** Returns how many executors would accept a task of {@code plan} now. */
   int getAvailableCount(RoutedPlan plan, long nowNanos) {
     int count = 0;
+    boolean canUseResidents = canUseResidents(plan);
     for (RemoteExecutor executor : executors) {
-      count += executor.getFreeCreditCount(plan, nowNanos) > 0 ? 1 : 0;
+      boolean isEligible = canUseResidents || !executor.isResident;
+      count += isEligible && executor.getFreeCreditCount(plan, nowNanos) > 0 ? 1 : 0;
     }
     return count;
   }
@@ -92,8 +109,10 @@ final class ExecutorPool {
    */
   @Nullable RemoteExecutor pickExecutor(Task task, long nowNanos) {
     RemoteExecutor best = null;
+    boolean canUseResidents = task.totalAttemptCount > 0 || canUseResidents(task.ledger.plan);
     for (RemoteExecutor executor : executors) {
-      if (executor.getFreeCreditCount(task.ledger.plan, nowNanos) > 0
+      if ((canUseResidents || !executor.isResident)
+          && executor.getFreeCreditCount(task.ledger.plan, nowNanos) > 0
           && executor.getReadyNanos(nowNanos) >= task.minExecutorAgeNanos
           && !isRunning(executor, task)
           && (best == null || isPreferred(executor, best))) {
@@ -104,6 +123,17 @@ final class ExecutorPool {
       best.lastTaskSequence = ++taskSequence;
     }
     return best;
+  }
+
+  private boolean canUseResidents(RoutedPlan plan) {
+    if (areResidentsReserved) {
+      for (RemoteExecutor executor : executors) {
+        if (!executor.isResident && executor.isReady(plan)) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   private static boolean isRunning(RemoteExecutor executor, Task task) {

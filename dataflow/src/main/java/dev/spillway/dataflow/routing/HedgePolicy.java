@@ -13,8 +13,11 @@ final class HedgePolicy {
   /** With a longer backlog every executor is late, and a copy would only add work. */
   private static final long OVERLOAD_BACKLOG_MILLIS = 1_000;
 
-  /** A job that ends within this time is treated as closed. */
+  /** An open job is urgent if its window ends within this time. */
   private static final long URGENT_MILLIS = 30;
+
+  /** A closed job is urgent sooner, so that its rows are exchanged before the window ends. */
+  private static final long CLOSED_URGENT_MILLIS = 250;
 
   private long budgetNanos = MAX_BUDGET_NANOS;
 
@@ -23,7 +26,8 @@ final class HedgePolicy {
   }
 
   static boolean isUrgent(Ledger ledger, long timeMillis) {
-    return ledger.isClosed() || ledger.endMillis - timeMillis <= URGENT_MILLIS;
+    return ledger.endMillis - timeMillis
+        <= (ledger.isClosed() ? CLOSED_URGENT_MILLIS : URGENT_MILLIS);
   }
 
   /**

@@ -46,6 +46,11 @@ record LogClusterView(ReplicatedLog log) implements ClusterView {
   }
 
   @Override
+  public long getCommittedRecordCount() {
+    return log.getState().getEventCount();
+  }
+
+  @Override
   public CompletableFuture<ByteBuffer> readChunk(long chunkId) {
     return log.readChunk(chunkId);
   }

@@ -137,6 +137,10 @@ final class RemoteExecutor {
     return sentPlans.contains(plan);
   }
 
+  boolean hasReadyPlan() {
+    return !readyPlans.isEmpty();
+  }
+
   boolean isReady(RoutedPlan plan) {
     return readyPlans.contains(plan);
   }

@@ -32,6 +32,11 @@ public final class Router implements JobRunner {
   /** A busy node lowers the local capacity to this share of the configured one at most. */
   private static final double MIN_LOCAL_SHARE = 0.75;
 
+  /** Resident executors are spared with this many workers per core of demand or local capacity. */
+  private static final double SPARE_DEMAND_FACTOR = 1.25;
+
+  private static final double SPARE_LOCAL_FACTOR = 5;
+
   private final RouterConfig config;
   private final ClusterView cluster;
   private final Clock clock;
@@ -46,6 +51,7 @@ public final class Router implements JobRunner {
   private final Launches launches;
   private final WorkerFleet fleet;
   private final ArrivalRate arrivals;
+  private final ArrivalRate clusterArrivals;
   private final Scaler scaler;
   private final List<RemoteLauncher> remoteLaunchers = new ArrayList<>();
   private Catalog catalog = Catalog.EMPTY;
@@ -86,7 +92,8 @@ public final class Router implements JobRunner {
         new ExecutorSupervisor(
             config, clock, pool, plans, dispatcher, metrics, new ProcessListener());
     arrivals = new ArrivalRate(lastTickNanos, 0);
-    scaler = new Scaler(arrivals, lastTickNanos);
+    clusterArrivals = new ArrivalRate(lastTickNanos, 0);
+    scaler = new Scaler(arrivals, clusterArrivals, lastTickNanos);
   }
 
   public void start() {
@@ -151,6 +158,7 @@ public final class Router implements JobRunner {
     long backlogMillis = estimateBacklogMillis(nowNanos);
     boolean canHedge = config.isHedgingEnabled() && pool.getExecutors().size() > 1;
     dispatcher.checkDeadlines(canHedge && !HedgePolicy.isOverloaded(backlogMillis));
+    clusterArrivals.update(nowNanos, cluster.getCommittedRecordCount());
     if (arrivals.update(nowNanos, cluster.getQueuedRecordCount())) {
       scale(nowNanos);
     }
@@ -189,15 +197,18 @@ public final class Router implements JobRunner {
   }
 
   private void scale(long nowNanos) {
+    int readyWorkerCount = pool.getReadyWorkerCount(nowNanos);
     Scaler.Load load =
         new Scaler.Load(
             plans.getMeanNanosPerRecord(),
             plans.getBacklogNanos(),
             measureLocalCores(nowNanos),
+            readyWorkerCount,
             pool.getWorkerUtilization(),
             fleet.isReshaped());
     int target = scaler.computeTarget(load, nowNanos);
-    fleet.resize(target, nowNanos);
+    fleet.resize(target, scaler.getDemandCores() > load.localCores(), nowNanos);
+    pool.setResidentsReserved(canSpareResidents(readyWorkerCount, nowNanos));
     metrics.targetWorkers.set(target);
     metrics.demandCores.set(scaler.getDemandCores());
     if (wasReshaped != fleet.isReshaped()) {
@@ -211,6 +222,21 @@ public final class Router implements JobRunner {
           load.backlogNanos() / MILLISECOND,
           Math.round(100 * load.localCores()));
     }
+  }
+
+  /**
+   * Returns whether the resident executors should leave their cores to the node, which needs them
+   * most while it catches up. They stay in use if no more workers can be had for a long backlog.
+   */
+  private boolean canSpareResidents(int readyWorkerCount, long nowNanos) {
+    boolean areWorkersEnough =
+        readyWorkerCount
+            >= Math.min(
+                SPARE_DEMAND_FACTOR * scaler.getDemandCores(),
+                SPARE_LOCAL_FACTOR * config.localCores());
+    return readyWorkerCount > 0
+        && areWorkersEnough
+        && !(fleet.isExhausted() && HedgePolicy.isOverloaded(estimateBacklogMillis(nowNanos)));
   }
 
   /** Returns the configured capacity, reduced while the resident executors get less than that. */

@@ -2,6 +2,8 @@ package dev.spillway.dataflow.routing;
 
 import static dev.spillway.dataflow.routing.Nanos.SECOND;
 
+import org.jspecify.annotations.Nullable;
+
 /** Computes how many workers the current load needs. See journal/scaler.md for the constants. */
 final class Scaler {
   /** From a launch until the worker is useful. A rise is extrapolated this far to trigger. */
@@ -16,12 +18,25 @@ final class Scaler {
   /** A rise that uses less of the local capacity than this leaves time to watch it for longer. */
   private static final double MIN_RISE_SHARE = 0.45;
 
-  private static final double TARGET_UTILIZATION = 0.7;
+  /**
+   * Producers move between partitions, so a node's own rate is noisy. Unless the whole cluster's
+   * rate rises, a rise must use this share of the local and the workers' capacity.
+   */
+  private static final double MIN_UNCONFIRMED_RISE_SHARE = 0.8;
 
-  /** Rounding up to whole workers must not leave them idle most of the time. */
-  private static final double MAX_WORKERS_PER_CORE = 1.6;
+  /** A node follows the cluster's rise only if it gets this much of its usual share of it. */
+  private static final double MIN_FOLLOWED_SHARE = 0.7;
+
+  /** The rest absorbs surges, and keeps a worker's time below twice that of its tasks. */
+  private static final double TARGET_UTILIZATION = 0.6;
+
+  /** Counts are rounded down after this, because one more of very few workers is mostly idle. */
+  private static final double ROUNDING_MARGIN = 0.2;
 
   private static final double DRAIN_SECONDS = 1;
+
+  /** A backlog that needs no more than this does not justify another worker. */
+  private static final double NORMAL_BACKLOG_CORES = 0.3;
 
   /** The drain time of a backlog that the arrival rate does not explain, as after a failover. */
   private static final double RECOVERY_DRAIN_SECONDS = 2;
@@ -39,6 +54,7 @@ final class Scaler {
   private static final double MIN_OFFLOAD_NANOS_PER_RECORD = 100;
 
   private final ArrivalRate arrivals;
+  private final ArrivalRate clusterArrivals;
   private long idleUntilNanos;
   private double demandCores;
 
@@ -50,6 +66,7 @@ final class Scaler {
    *
    * @param backlogNanos the CPU time of committed input that has no partial yet
    * @param localCores the capacity of the resident executors, or 0 if they cannot run the input
+   * @param readyWorkerCount the workers that take tasks now
    * @param workerUtilization the share of their time that workers spend on tasks
    * @param isReshaped whether workers are connected or starting
    */
@@ -57,10 +74,12 @@ final class Scaler {
       double nanosPerRecord,
       long backlogNanos,
       double localCores,
+      int readyWorkerCount,
       double workerUtilization,
       boolean isReshaped) {}
 
-  Scaler(ArrivalRate arrivals, long nowNanos) {
+  Scaler(ArrivalRate arrivals, ArrivalRate clusterArrivals, long nowNanos) {
+    this.clusterArrivals = clusterArrivals;
     this.arrivals = arrivals;
     idleUntilNanos = nowNanos;
   }
@@ -79,14 +98,15 @@ final class Scaler {
       idleUntilNanos = nowNanos;
     }
     // The fleet holds the highest recent target, so during a burst any noise costs workers.
-    double recentRate =
-        load.isReshaped() ? arrivals.getMeanRate(1_000) : arrivals.getSustainedRate();
-    demandCores = Math.max(recentRate, meanRate) * secondsPerRecord;
+    double rate =
+        load.isReshaped()
+            ? arrivals.getMeanRate(1_000)
+            : Math.max(arrivals.getSustainedRate(), meanRate);
+    demandCores = rate * secondsPerRecord;
     boolean isStartingUp = nowNanos - idleUntilNanos < START_UP_NANOS && !load.isReshaped();
     double limitCores =
         load.localCores() * (isStartingUp ? 2 : load.isReshaped() ? COLLAPSE_SHARE : 1);
-    double peakCores =
-        isStartingUp ? 0 : predictPeakCores(secondsPerRecord, load.localCores(), load.isReshaped());
+    double peakCores = isStartingUp ? 0 : predictPeakCores(secondsPerRecord, load);
     boolean isOverloaded =
         peakCores > 0
             || demandCores > limitCores
@@ -96,16 +116,25 @@ final class Scaler {
     }
     boolean areWorkersBusy = load.workerUtilization() >= BUSY_UTILIZATION;
     double drainableSeconds = areWorkersBusy ? backlogSeconds : 0;
-    int workerCount = getWorkerCount(Math.max(demandCores, peakCores), drainableSeconds);
+    // Input that no executor can take now is a backlog by the time that a new worker is useful.
+    double missingCores =
+        Math.min(Math.max(demandCores, peakCores), arrivals.getMeanRate(100) * secondsPerRecord)
+            - load.localCores()
+            - load.readyWorkerCount();
+    double drainCores =
+        areWorkersBusy ? Math.max(backlogSeconds, missingCores * LEAD_SECONDS) / DRAIN_SECONDS : 0;
+    int workerCount =
+        getWorkerCount(Math.max(demandCores, peakCores), drainCores - NORMAL_BACKLOG_CORES);
     return demandCores < load.localCores()
         ? Math.max(workerCount, (int) (drainableSeconds / RECOVERY_DRAIN_SECONDS))
         : workerCount;
   }
 
-  /** Returns 0 unless a rise will exceed {@code localCores} before a worker could be useful. */
-  private double predictPeakCores(double secondsPerRecord, double localCores, boolean isReshaped) {
-    ArrivalRate.Rise rise = arrivals.detectRise();
-    if (rise != null && !isReshaped) {
+  /** Returns 0 unless a rise will exceed the local capacity before a worker could be useful. */
+  private double predictPeakCores(double secondsPerRecord, Load load) {
+    double localCores = load.localCores();
+    ArrivalRate.Rise rise = detectRise(secondsPerRecord, localCores + load.readyWorkerCount());
+    if (rise != null && !load.isReshaped()) {
       normalRate = rise.baseline();
     }
     if (rise == null
@@ -116,16 +145,34 @@ final class Scaler {
     return extrapolate(rise, PEAK_SECONDS) * secondsPerRecord;
   }
 
+  /** Returns this node's share of the cluster's rise, or its own rise if that is much higher. */
+  private ArrivalRate.@Nullable Rise detectRise(double secondsPerRecord, double capacityCores) {
+    ArrivalRate.Rise ownRise = arrivals.detectRise();
+    if (ownRise != null
+        && ownRise.rate() * secondsPerRecord < MIN_UNCONFIRMED_RISE_SHARE * capacityCores) {
+      ownRise = null;
+    }
+    ArrivalRate.Rise clusterRise = clusterArrivals.detectRise();
+    if (clusterRise == null) {
+      return ownRise;
+    }
+    ArrivalRate.Rise share =
+        clusterRise.scale(arrivals.getMeanRate(2_000) / clusterArrivals.getMeanRate(2_000));
+    boolean isFollowed = arrivals.getMeanRate(100) >= MIN_FOLLOWED_SHARE * share.rate();
+    return isFollowed && (ownRise == null || share.rate() > MIN_FOLLOWED_SHARE * ownRise.rate())
+        ? share
+        : ownRise;
+  }
+
   private double extrapolate(ArrivalRate.Rise rise, double seconds) {
     double limit = Math.max(rise.rate(), MAX_PREDICTED_FACTOR * normalRate);
     return Math.min(limit, rise.rate() + rise.slope() * seconds);
   }
 
-  private static int getWorkerCount(double cores, double backlogSeconds) {
-    double withHeadroom =
-        Math.min(Math.ceil(cores / TARGET_UTILIZATION), Math.floor(cores * MAX_WORKERS_PER_CORE));
+  private static int getWorkerCount(double cores, double drainCores) {
+    double withHeadroom = Math.floor(cores / TARGET_UTILIZATION - ROUNDING_MARGIN);
     // A long backlog at most doubles the workers.
-    double drainCores = Math.min(backlogSeconds / DRAIN_SECONDS, Math.max(cores, 2));
-    return Math.max(1, (int) Math.max(withHeadroom, Math.ceil(cores + drainCores)));
+    double withDrain = Math.ceil(cores + Math.clamp(drainCores, 0, Math.max(cores, 2)));
+    return Math.max(1, (int) Math.max(withHeadroom, withDrain));
   }
 }

@@ -3,18 +3,11 @@ package dev.spillway.dataflow.routing;
 import static dev.spillway.dataflow.routing.Nanos.SECOND;
 
 import dev.spillway.log.state.Member;
-import java.util.ArrayDeque;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
 
 /** Brings the number of workers to the scaler's target: up at once, down after a hold time. */
 final class WorkerFleet {
-  private static final long HOLD_NANOS = 3 * SECOND;
-
-  /** The hold time after a burst has come back soon after its workers were released. */
-  private static final long EXTENDED_HOLD_NANOS = 9 * SECOND;
-
   private static final double SLOW_WORKER_FACTOR = 2.5;
 
   private final RouterConfig config;
@@ -22,15 +15,9 @@ final class WorkerFleet {
   private final ExecutorPool pool;
   private final Launches launches;
   private final RouterMetrics metrics;
-
-  /** The targets of the hold time that no later target has reached, highest first. */
-  private final Deque<Target> recentTargets = new ArrayDeque<>();
-
-  private long holdNanos = HOLD_NANOS;
-  private long lastReleaseNanos;
+  private final TargetHold hold;
   private long lastSlowRetirementNanos;
-
-  private record Target(int workerCount, long timeNanos) {}
+  private boolean isExhausted;
 
   WorkerFleet(
       RouterConfig config,
@@ -44,7 +31,7 @@ final class WorkerFleet {
     this.pool = pool;
     this.launches = launches;
     this.metrics = metrics;
-    lastReleaseNanos = nowNanos - EXTENDED_HOLD_NANOS;
+    hold = new TargetHold(nowNanos);
     lastSlowRetirementNanos = nowNanos;
   }
 
@@ -57,26 +44,32 @@ final class WorkerFleet {
     if (!launches.complete(worker.workerId, nowNanos)) {
       // It comes from a lost node, whose load is about to follow.
       worker.assumeWarm();
-      recordTarget(pool.getWorkerCount(), nowNanos);
+      hold.recordTarget(pool.getWorkerCount(), nowNanos);
     }
   }
 
-  /** Launches workers, or marks some as retiring. */
-  void resize(int measuredTarget, long nowNanos) {
+  /** Returns whether the limit or the launchers keep the fleet below the scaler's target. */
+  boolean isExhausted() {
+    return isExhausted;
+  }
+
+  /**
+   * Launches workers, or marks some as retiring.
+   *
+   * @param isBurst whether the measured demand exceeds the local capacity
+   */
+  void resize(int measuredTarget, boolean isBurst, long nowNanos) {
+    if (isBurst) {
+      hold.recordBurst(nowNanos);
+    }
     int scalerTarget = Math.max(measuredTarget, getRejoinTarget());
     if (scalerTarget == 0 && !isReshaped()) {
       return;
     }
-    if (!isReshaped()) {
-      holdNanos = HOLD_NANOS;
-    }
     int limit = getShare(config.maxWorkers());
     boolean isForced = scalerTarget > 0 && config.forcedWorkers() > 0;
     int target = Math.min(limit, isForced ? getShare(config.forcedWorkers()) : scalerTarget);
-    if (target > 2 * pool.getWorkerCount() && nowNanos - lastReleaseNanos < EXTENDED_HOLD_NANOS) {
-      holdNanos = EXTENDED_HOLD_NANOS;
-    }
-    recordTarget(target, nowNanos);
+    hold.recordTarget(target, nowNanos);
     launches.checkTimeouts(nowNanos);
     List<RemoteExecutor> workers = pool.getUsableExecutors(false, nowNanos);
     int missingCount = target - workers.size() - launches.getTimelyCount(nowNanos);
@@ -91,9 +84,10 @@ final class WorkerFleet {
     if (launchCount > 0) {
       launches.launchWorkers(launchCount, cluster.getIncarnation(), nowNanos);
       // A replacement is kept for the hold time, even if the stalled worker comes back.
-      recordTarget(pool.getWorkerCount() + launches.getTimelyCount(nowNanos), nowNanos);
+      hold.recordTarget(pool.getWorkerCount() + launches.getTimelyCount(nowNanos), nowNanos);
     }
-    retireWorkers(workers, Math.min(limit, recentTargets.getFirst().workerCount()), nowNanos);
+    isExhausted = pool.getWorkerCount() + launches.getTimelyCount(nowNanos) < scalerTarget;
+    retireWorkers(workers, Math.min(limit, hold.getHeldCount()), nowNanos);
   }
 
   /** A node that returns during a burst gets its input in steps, and needs workers before each. */
@@ -113,7 +107,6 @@ final class WorkerFleet {
             .thenComparingDouble(RemoteExecutor::getSlowdown));
     if (workers.size() > keptCount) {
       workers.subList(keptCount, workers.size()).forEach(worker -> worker.isRetiring = true);
-      lastReleaseNanos = nowNanos;
     } else if (nowNanos - lastSlowRetirementNanos >= SECOND) {
       retireSlowWorker(workers.stream().filter(RemoteExecutor::isWarm).toList(), nowNanos);
     }
@@ -129,16 +122,6 @@ final class WorkerFleet {
       sortedWorkers.getLast().isRetiring = true;
       lastSlowRetirementNanos = nowNanos;
       metrics.slowWorkers.inc();
-    }
-  }
-
-  private void recordTarget(int workerCount, long nowNanos) {
-    while (!recentTargets.isEmpty() && recentTargets.getLast().workerCount() <= workerCount) {
-      recentTargets.removeLast();
-    }
-    recentTargets.addLast(new Target(workerCount, nowNanos));
-    while (nowNanos - recentTargets.getFirst().timeNanos() > holdNanos) {
-      recentTargets.removeFirst();
     }
   }
 

@@ -34,6 +34,7 @@ final class FakeCluster implements ClusterView {
   final List<Command.Condemn> proposedVerdicts = new ArrayList<>();
   boolean isCommittingVerdicts = true;
   long queuedRecordCount;
+  double peerRecordCount;
   int incarnation = 1;
   int readCount;
 
@@ -103,6 +104,11 @@ final class FakeCluster implements ClusterView {
   @Override
   public long getQueuedRecordCount() {
     return queuedRecordCount;
+  }
+
+  @Override
+  public long getCommittedRecordCount() {
+    return queuedRecordCount + (long) peerRecordCount;
   }
 
   /** Every other read is asynchronous. */

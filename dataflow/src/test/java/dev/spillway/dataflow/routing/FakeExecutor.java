@@ -109,6 +109,7 @@ final class FakeExecutor implements Connection {
     long cpuNanos = recordCount * fixture.nanosPerRecord;
     fixture.longestTaskNanos = Math.max(fixture.longestTaskNanos, cpuNanos);
     fixture.workerCpuNanos += isResident ? 0 : cpuNanos;
+    fixture.residentCpuNanos += isResident ? cpuNanos : 0;
     replyAfter(
         (long) (cpuNanos * slowdown),
         new WorkerMessage.TaskCompleted(task.taskId(), cpuNanos, partial.toBuffer()));

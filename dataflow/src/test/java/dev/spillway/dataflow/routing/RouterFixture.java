@@ -42,7 +42,12 @@ final class RouterFixture {
   final List<Long> delaysMillis = new ArrayList<>();
 
   long nanosPerRecord = 18_000;
+
+  /** The rate of each other node, or 0 for the same rate as here. */
+  double fixedPeerRate;
+
   boolean isWarmUpFatal;
+  long residentCpuNanos;
   int attemptCount;
   long longestTaskNanos;
   long workerCpuNanos;
@@ -146,6 +151,8 @@ final class RouterFixture {
       }
       InputChunk chunk = createChunk(random.ints(batchCount, 1, 2 * BATCH_RECORD_COUNT).toArray());
       cluster.queuedRecordCount += chunk.recordCount();
+      double peerRate = fixedPeerRate > 0 ? fixedPeerRate : rates.applyAsDouble(millis);
+      cluster.peerRecordCount += (FakeCluster.NODE_COUNT - 1) * peerRate * STEP_MILLIS / 1e3;
       sliceJob.addChunk(chunk);
       time.runFor(STEP_MILLIS);
       workerMillis += (long) STEP_MILLIS * launcher.getWorkerCount();

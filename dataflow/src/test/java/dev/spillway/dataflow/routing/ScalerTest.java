@@ -78,6 +78,47 @@ class ScalerTest {
   }
 
   @Test
+  void ignoresAShortRiseThatOtherNodesDoNotSee() {
+    fixture.nanosPerRecord = 22_000;
+    fixture.fixedPeerRate = NORMAL_RATE;
+    fixture.runLoad(NORMAL_RATE, 10_000);
+    fixture.runLoad(1.8 * NORMAL_RATE, 200);
+    fixture.runLoad(NORMAL_RATE, 1_000);
+    assertThat(launchMillis).isEmpty();
+  }
+
+  @Test
+  void absorbsARampThatOnlyThisNodeSees() {
+    fixture.fixedPeerRate = NORMAL_RATE;
+    fixture.runLoad(NORMAL_RATE, 10_000);
+    fixture.runRamp();
+    fixture.runLoad(PEAK_RATE, 3_000);
+    assertThat(fixture.getWorstDelayMillis()).isLessThan(100);
+  }
+
+  @Test
+  void detectsABurstSoonAfterAnotherAndCollapsesQuicklyAfterIt() {
+    fixture.enterBurst();
+    fixture.runLoad(NORMAL_RATE, 5_500);
+    assertThat(fixture.launcher.getWorkerCount()).isZero();
+    fixture.runRamp();
+    fixture.runLoad(PEAK_RATE, 10_000);
+    assertThat(fixture.getWorstDelayMillis()).isLessThan(60);
+    fixture.runLoad(NORMAL_RATE, 4_000);
+    assertThat(fixture.launcher.getWorkerCount()).isZero();
+  }
+
+  @Test
+  void leavesTheNodesCoresFreeWhileWorkersDrainASurge() {
+    fixture.enterBurst();
+    fixture.residentCpuNanos = 0;
+    fixture.runLoad(2 * PEAK_RATE, 500);
+    fixture.runLoad(PEAK_RATE, 2_000);
+    assertThat(fixture.residentCpuNanos).isLessThan(100 * Nanos.MILLISECOND);
+    fixture.assertExactCoverage();
+  }
+
+  @Test
   void launchesForAPeakThatStartsWithoutNormalLoad() {
     fixture.runLoad(PEAK_RATE, 5_000);
     assertThat(fixture.delaysMillis.getLast()).isLessThan(60);
