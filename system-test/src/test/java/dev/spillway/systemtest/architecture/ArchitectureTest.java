@@ -98,7 +98,7 @@ class ArchitectureTest {
     "transport, codec",
     "log,       codec transport engine.plan",
     "worker,    codec transport.. engine engine.plan",
-    "dataflow,  codec transport engine engine.plan log log.state worker.protocol",
+    "dataflow,  codec transport engine engine.batch engine.plan log log.state worker.protocol",
     "server,    codec transport.. engine.plan sql log log.config log.state dataflow.. worker..",
     "testkit,   ''",
     "cli,       transport.. worker.launcher server.. testkit..",
