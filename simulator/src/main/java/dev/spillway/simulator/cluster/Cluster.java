@@ -129,7 +129,7 @@ public final class Cluster {
         new NodeAddresses(address, address, address),
         seeds.containsKey(machine.getNodeId()) ? seeds : listJoinAddresses(machine),
         new ClusterSettings(scenario.keyGroupCount(), PARTITION_COUNT, retentionMillis, 1L << 30),
-        LogConfig.Timing.DEFAULT,
+        world.scenario().timing(),
         RESERVED_DISK_BYTES,
         scenario.segmentBytes(),
         scenario.snapshotInterval(),

@@ -1,5 +1,6 @@
 package dev.spillway.simulator.cluster;
 
+import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.state.Command;
 import dev.spillway.simulator.environment.NetworkConditions;
 import dev.spillway.simulator.environment.SimulatedDisk;
@@ -93,7 +94,7 @@ public final class FaultInjector {
     world.trace(fault.name(), machine);
     faultCount++;
     switch (fault) {
-      case KILL_NODE -> applyToProcess(machine, SimulatedProcess::kill);
+      case KILL_NODE -> machine.findNode().ifPresent(this::kill);
       case CUT_POWER -> cutPower(machine);
       case CUT_ALL_POWER -> cluster.getMachines().forEach(this::cutPower);
       case PAUSE_NODE -> applyToProcess(machine, this::pause);
@@ -111,6 +112,16 @@ public final class FaultInjector {
       case ADD_NODE -> addNode();
       case DRAIN_NODE -> drainNode(machine);
       case CHANGE_CATALOG -> cluster.advanceCatalog(Integer.MAX_VALUE);
+    }
+  }
+
+  /** One in four is a SIGTERM, on which the node first has itself fenced. */
+  private void kill(NodeProcess node) {
+    if (random.nextInt(4) == 0) {
+      node.call(ReplicatedLog::shutDown, _ -> {});
+      world.runAfter(0, 100, node.getProcess()::kill);
+    } else {
+      node.getProcess().kill();
     }
   }
 

@@ -31,8 +31,12 @@ public record Scenario(
     DelayDistribution diskDelay,
     Set<Fault> faults,
     int faultIntervalMillis,
-    int loadMillis) {
+    int loadMillis,
+    LogConfig.Timing timing) {
   private static final long MILLISECOND = 1_000_000;
+
+  /** A run is too short for the timeouts to recover from their backoff after the start. */
+  private static final LogConfig.Timing SHORT_TIMEOUTS = new LogConfig.Timing(10, 5, 60, 60);
 
   /**
    * The workers and resident executors.
@@ -65,7 +69,8 @@ public record Scenario(
         DelayDistribution.uniform(MILLISECOND, 3 * MILLISECOND),
         Set.of(),
         loadMillis,
-        loadMillis);
+        loadMillis,
+        LogConfig.Timing.DEFAULT);
   }
 
   public static Scenario fromSeed(long seed) {
@@ -98,7 +103,8 @@ public record Scenario(
             .withStalls(pick(random, List.of(0.0, 0.002)), 400 * MILLISECOND),
         faults,
         pick(random, List.of(150, 500, 1500)),
-        random.nextInt(12) == 0 ? 20_000 : random.nextInt(2000, 6000));
+        random.nextInt(12) == 0 ? 20_000 : random.nextInt(2000, 6000),
+        pick(random, List.of(LogConfig.Timing.DEFAULT, LogConfig.Timing.DEFAULT, SHORT_TIMEOUTS)));
   }
 
   static <T> T pick(RandomGenerator random, List<T> choices) {
