@@ -77,6 +77,14 @@ final class CombineStage {
         && !assignment.listPendingOutputs(slice).isEmpty();
   }
 
+  /** Returns the open slices in which this node has input, and so far only valid input. */
+  List<Slice> listSlicesWithoutDeadLetters() {
+    return openJobs.stream()
+        .filter(job -> job.isWhole() && !job.hasDeadLetters())
+        .map(UnitJob::getSlice)
+        .toList();
+  }
+
   void closeCompleteJobs() {
     openJobs.forEach(UnitJob::closeIfComplete);
     openJobs.removeIf(UnitJob::isClosed);

@@ -7,6 +7,7 @@ import dev.spillway.log.Admission;
 import dev.spillway.log.LogListener;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.ReplicatedLog;
+import dev.spillway.log.state.BatchDescriptor;
 import dev.spillway.log.state.CoverUnit;
 import dev.spillway.log.state.InputChunk;
 import dev.spillway.log.state.NodeReport;
@@ -18,6 +19,7 @@ import dev.spillway.transport.PeerNetwork;
 import dev.spillway.transport.Scheduler;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -112,9 +114,11 @@ public final class Dataflow {
     }
     if (pipeline == null && incarnation != 0) {
       ComputeQueue queue = new ComputeQueue(environment.mainLoop());
+      Speculator speculator = new Speculator(environment.jobRunner(), metrics);
       pipeline =
           new Pipeline(
-              new NodeContext(environment, metrics, queue, new Reservations(), incarnation),
+              new NodeContext(
+                  environment, metrics, queue, new Reservations(), speculator, incarnation),
               config);
       pipeline.applyState();
     }
@@ -206,6 +210,13 @@ public final class Dataflow {
       Pipeline current = getOrCreatePipeline();
       if (current != null) {
         windowState = windowState.combine(TableSize.forBuffers(0, current.reserve(chunkId, batch)));
+      }
+    }
+
+    @Override
+    public void onSealed(long chunkId, List<BatchDescriptor> batches) {
+      if (pipeline != null) {
+        pipeline.speculate(chunkId, batches);
       }
     }
   }

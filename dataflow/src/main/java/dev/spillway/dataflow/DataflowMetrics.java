@@ -10,6 +10,8 @@ final class DataflowMetrics {
   final CounterDataPoint acceptedContributions;
   final CounterDataPoint duplicateContributions;
   final CounterDataPoint resentContributions;
+  final CounterDataPoint startedSpeculations;
+  final CounterDataPoint usedSpeculations;
   final Counter lateWindows;
   final Counter recomputedRecords;
   final Gauge memoryBytes;
@@ -26,6 +28,14 @@ final class DataflowMetrics {
     acceptedContributions = contributions.labelValues("accepted");
     duplicateContributions = contributions.labelValues("duplicate");
     resentContributions = contributions.labelValues("resent");
+    Counter speculations =
+        createCounter(
+            registry,
+            "spillway_merge_speculative_chunks_total",
+            "Chunks whose aggregation started before their commit, and those whose partials were used",
+            "outcome");
+    startedSpeculations = speculations.labelValues("started");
+    usedSpeculations = speculations.labelValues("used");
     lateWindows =
         createCounter(
             registry,

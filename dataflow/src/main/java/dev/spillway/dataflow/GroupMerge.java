@@ -72,6 +72,9 @@ final class GroupMerge {
     if (isClosed) {
       trace = context.endStep(contribution.trace(), Step.EXCHANGE, senderId);
       finishIfCovered();
+      if (isCovered && !target.isRanking()) {
+        context.recordStage(Stage.SLOWEST_NODE, contribution.trace().timeMillis() - getEndMillis());
+      }
     }
   }
 
@@ -153,7 +156,9 @@ final class GroupMerge {
       return;
     }
     isCovered = true;
-    context.recordStage(Stage.EXCHANGE, context.getTimeMillis() - closedAtMillis);
+    context.recordStage(
+        target.isRanking() ? Stage.CANDIDATES : Stage.EXCHANGE,
+        context.getTimeMillis() - closedAtMillis);
     long startMillis = target.windowStartMillis();
     long endMillis = window.endMillis();
     if (isFinalStage()) {

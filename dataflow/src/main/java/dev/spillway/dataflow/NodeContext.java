@@ -11,6 +11,7 @@ record NodeContext(
     DataflowMetrics metrics,
     ComputeQueue computeQueue,
     Reservations reservations,
+    Speculator speculator,
     int incarnation) {
   int getNodeId() {
     return environment.log().getNodeId();

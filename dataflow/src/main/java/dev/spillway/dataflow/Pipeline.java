@@ -1,6 +1,7 @@
 package dev.spillway.dataflow;
 
 import dev.spillway.log.ProducerBatch;
+import dev.spillway.log.state.BatchDescriptor;
 import dev.spillway.log.state.CoverUnit;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.Membership;
@@ -53,6 +54,13 @@ final class Pipeline implements Exchange.Receiver {
     return context.reservations().reserve(chunkId, batch, context.getState().getCatalog());
   }
 
+  /** Offers a chunk that has not committed yet to the {@link Speculator}. */
+  void speculate(long chunkId, List<BatchDescriptor> batches) {
+    for (Slice slice : combineStage.listSlicesWithoutDeadLetters()) {
+      context.speculator().startIfDue(slice, context.getTimeMillis(), chunkId, batches);
+    }
+  }
+
   void addInput(Slice slice, CoverUnit unit) {
     combineStage.addInput(slice, unit);
   }
@@ -80,6 +88,7 @@ final class Pipeline implements Exchange.Receiver {
   /** Frees what has committed, and requests what is overdue. */
   void runMaintenance() {
     context.reservations().removeDecided(context.getState().getNodes()::isDecided);
+    context.speculator().cancelDecided(context.getState().getNodes()::isDecided);
     combineStage.removeCommitted();
     outbox.removeCommitted();
     delivered.removeOlderThan(context.getState().getWindows().getSlices());
@@ -120,6 +129,7 @@ final class Pipeline implements Exchange.Receiver {
 
   void close() {
     context.computeQueue().close();
+    context.speculator().cancelDecided(_ -> true);
     combineStage.cancelAll();
   }
 

@@ -15,11 +15,9 @@ import java.util.function.LongPredicate;
  */
 final class Reservations {
   private final DecompressedSize sizes = new DecompressedSize();
-  private final Map<Key, Long> bytesByKey = new HashMap<>();
+  private final Map<TableChunkId, Long> bytesByChunk = new HashMap<>();
   private final Map<Integer, StateBound> boundByTable = new HashMap<>();
   private Catalog catalog = Catalog.EMPTY;
-
-  private record Key(long chunkId, int tableId) {}
 
   /** Returns the bytes reserved for {@code batch}. */
   @SuppressWarnings("ReferenceEquality") // A catalog is immutable and replaced on change.
@@ -39,22 +37,22 @@ final class Reservations {
     int recordCount =
         InputBatch.getPlausibleRecordCount(batch.recordCount(), batch.batch().remaining());
     long byteCount = bound.computeBytes(batch.batch(), recordCount, sizes);
-    bytesByKey.merge(new Key(chunkId, batch.tableId()), byteCount, Long::sum);
+    bytesByChunk.merge(new TableChunkId(batch.tableId(), chunkId), byteCount, Long::sum);
     return byteCount;
   }
 
   /** Removes and returns the reservation of a committed chunk; 0 for another node's chunk. */
   long take(long chunkId, int tableId) {
-    Long byteCount = bytesByKey.remove(new Key(chunkId, tableId));
+    Long byteCount = bytesByChunk.remove(new TableChunkId(tableId, chunkId));
     return byteCount == null ? 0 : byteCount;
   }
 
   /** Frees what the sequencer has dropped, such as duplicates. No job takes those. */
   void removeDecided(LongPredicate isDecided) {
-    bytesByKey.keySet().removeIf(key -> isDecided.test(key.chunkId));
+    bytesByChunk.keySet().removeIf(key -> isDecided.test(key.chunkId()));
   }
 
   long getBytes() {
-    return bytesByKey.values().stream().mapToLong(Long::longValue).sum();
+    return bytesByChunk.values().stream().mapToLong(Long::longValue).sum();
   }
 }

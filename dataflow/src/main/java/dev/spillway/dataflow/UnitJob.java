@@ -45,6 +45,11 @@ final class UnitJob implements JobListener {
   private final long flushReservedBytes;
 
   private final JobReservation reservation = new JobReservation();
+
+  /** They compute chunks of this unit. {@link #job} stays open to take over if one fails. */
+  private final List<SpeculativeJob> speculations = new ArrayList<>();
+
+  private boolean hasDeadLetters;
   private long unflushedRecordCount;
   private long unflushedReservedBytes;
   private DelayTrace trace;
@@ -90,11 +95,11 @@ final class UnitJob implements JobListener {
     while (nextChunkIndex < chunks.size()) {
       InputChunk chunk = chunks.get(nextChunkIndex++);
       if (part.isWhole() || chunk.getLane() == part.lane()) {
-        job.addChunk(chunk);
         long reservedBytes = context.reservations().take(chunk.chunkId(), slice.tableId());
         reservation.addChunk(chunk.recordCount(), reservedBytes);
         unflushedRecordCount += chunk.recordCount();
         unflushedReservedBytes += reservedBytes;
+        addChunk(chunk);
       }
     }
     if (unflushedRecordCount > flushRecordCount || unflushedReservedBytes > flushReservedBytes) {
@@ -107,21 +112,30 @@ final class UnitJob implements JobListener {
   /** Closes the job once its slice has closed. */
   void closeIfComplete() {
     if (!isClosed && slice.isClosed()) {
+      addNewChunks();
       isClosed = true;
       if (!isRecovery) {
         endStep(Step.CLOSING_ENTRY, context.getLeaderId());
       }
-      addNewChunks();
-      job.close();
+      flushOrClose();
     }
   }
 
   void cancel() {
+    speculations.forEach(SpeculativeJob::cancel);
     job.cancel();
   }
 
   boolean isClosed() {
     return isClosed;
+  }
+
+  boolean isWhole() {
+    return part.isWhole();
+  }
+
+  boolean hasDeadLetters() {
+    return hasDeadLetters;
   }
 
   Slice getSlice() {
@@ -136,6 +150,7 @@ final class UnitJob implements JobListener {
 
   @Override
   public void onPartial(ByteBuffer partial) {
+    hasDeadLetters |= Partials.hasDeadLetters(partial);
     reservation.releaseRecords(Partials.readRecordCount(partial));
     context.computeQueue().submitRows(thread, partial, this::combine);
   }
@@ -152,6 +167,36 @@ final class UnitJob implements JobListener {
         .computeQueue()
         .submit(
             thread, () -> split(outputs, keyGroupCount, recordCount), rows -> send(outputs, rows));
+  }
+
+  private void addChunk(InputChunk chunk) {
+    SpeculativeJob speculation = context.speculator().take(slice.plan(), chunk);
+    if (speculation == null) {
+      job.addChunk(chunk);
+      return;
+    }
+    // The input that waits for a full task will get no more.
+    job.flush();
+    speculations.add(speculation);
+    speculation.whenFinished(
+        partials -> {
+          speculations.remove(speculation);
+          if (partials.isPresent()) {
+            context.metrics().usedSpeculations.inc();
+            partials.get().forEach(this::onPartial);
+          } else {
+            job.addChunk(chunk);
+          }
+          flushOrClose();
+        });
+  }
+
+  private void flushOrClose() {
+    if (isClosed && speculations.isEmpty()) {
+      job.close();
+    } else {
+      job.flush();
+    }
   }
 
   private void endStep(Step step, int responsibleNodeId) {

@@ -14,6 +14,11 @@ public final class Partials {
     return openReader(partial).readVarLong();
   }
 
+  /** Returns whether any view rejected any of the partial's records. */
+  public static boolean hasDeadLetters(ByteBuffer partial) {
+    return readContributions(partial).stream().anyMatch(section -> section.deadLetterCount() > 0);
+  }
+
   static ByteBuffer encode(long recordCount, List<Contribution> contributions) {
     int capacity = 32;
     for (Contribution contribution : contributions) {

@@ -27,6 +27,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Packs the batches of a few milliseconds into a chunk, has it replicated and sequenced, and gives
@@ -57,6 +58,7 @@ final class InputAppender {
     final ProposalQueue.Slot slot;
     final long sealNanos;
     String refusalReason = STALE_REPLICA_REASON;
+    @Nullable ByteBuffer content;
     int byteCount;
     long admittedRecordCount;
     long proposedNanos;
@@ -208,6 +210,13 @@ final class InputAppender {
           propose(chunk, descriptor);
           stages.record(Stage.INPUT_REPLICATION, chunk.proposedNanos - chunk.sealNanos);
         });
+    chunk.content = record.getContent();
+    admission.onSealed(slot.id, chunk.batches);
+  }
+
+  /** Returns the content of a chunk of this node that waits for the sequencer. */
+  Optional<ByteBuffer> findPendingContent(long chunkId) {
+    return Optional.ofNullable(pendingChunks.get(chunkId)).map(chunk -> chunk.content);
   }
 
   private Optional<String> findRefusalReason() {

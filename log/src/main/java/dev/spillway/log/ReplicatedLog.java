@@ -256,10 +256,14 @@ public final class ReplicatedLog {
   }
 
   /**
-   * Returns a committed chunk's content, possibly at once. Fails with {@link
-   * java.util.NoSuchElementException} if the chunk is deleted first.
+   * Returns the content of a committed chunk or of a pending one of this node, possibly at once.
+   * Fails with {@link java.util.NoSuchElementException} if the chunk is deleted first.
    */
   public CompletableFuture<ByteBuffer> readChunk(long chunkId) {
+    Optional<ByteBuffer> pendingContent = appender.findPendingContent(chunkId);
+    if (pendingContent.isPresent()) {
+      return CompletableFuture.completedFuture(pendingContent.get());
+    }
     return fetcher
         .fetch(chunkId)
         .thenApply(

@@ -22,8 +22,12 @@ public final class StageMetrics {
     LAST_TASKS,
     /** From there until its contributions are encoded and sent. */
     SPLIT,
+    /** From a window's end until the last of an owner's contributions was sent. */
+    SLOWEST_NODE,
     /** From the closing entry until an owner has every contribution. */
     EXCHANGE,
+    /** From the closing entry until the ranking of an overall top-k has every candidate. */
+    CANDIDATES,
     /** From there until the owner has merged, ranked and encoded the result. */
     MERGE,
     /** From there until two copies of the result are synced. */

@@ -8,7 +8,6 @@ import dev.spillway.simulator.checker.Checker;
 import dev.spillway.simulator.cluster.NodeProcess;
 import dev.spillway.simulator.cluster.Scenario;
 import dev.spillway.simulator.environment.DelayDistribution;
-import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -37,8 +36,7 @@ class RecomputationTest implements Checker {
     simulation.getWorld().history().addChecker(this);
     simulation.run(null);
 
-    double recomputedCount =
-        nodes.stream().mapToDouble(RecomputationTest::getRecomputedCount).sum();
+    double recomputedCount = NodeCounters.sumCounter(nodes, "spillway_merge_recomputed_records");
     assertThat(recomputedCount).isPositive().isLessThan(0.2 * windowRecordCount / NODE_COUNT);
   }
 
@@ -59,12 +57,5 @@ class RecomputationTest implements Checker {
           (int) (windows.getEndMillis() + KILL_OFFSET_MILLIS - windows.publishedMillis());
       simulation.getWorld().runAfter(delayMillis, delayMillis, follower.getProcess()::kill);
     }
-  }
-
-  private static double getRecomputedCount(NodeProcess node) {
-    return node.getRegistry().scrape(name -> name.startsWith("spillway_merge_recomputed")).stream()
-        .flatMap(snapshot -> ((CounterSnapshot) snapshot).getDataPoints().stream())
-        .mapToDouble(CounterSnapshot.CounterDataPointSnapshot::getValue)
-        .sum();
   }
 }

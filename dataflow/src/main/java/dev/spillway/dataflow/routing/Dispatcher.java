@@ -127,6 +127,9 @@ final class Dispatcher {
       Task task = attempt.task;
       task.runningAttemptCount--;
       if (task.isOpen()) {
+        task.ledger.listener.onExecutorLost();
+      }
+      if (task.isOpen()) {
         metrics.retries.inc();
         if (isCurrent) {
           poison.handleFailure(attempt, reason, clock.getMonotonicNanos());

@@ -9,4 +9,10 @@ public interface JobListener {
 
   /** Called once, after {@link Job#close} and the last partial. */
   void onCovered();
+
+  /**
+   * Called when an executor ends with a task of this job, before the task is retried or its records
+   * are suspected. The listener may cancel the job.
+   */
+  default void onExecutorLost() {}
 }
