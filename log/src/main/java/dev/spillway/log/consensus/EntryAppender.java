@@ -18,10 +18,13 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Packs proposals into timestamped Raft entries. One entry is in flight at a time, so the batches
- * grow with the commit latency; an entry is also appended at each window boundary.
+ * Packs proposals into timestamped Raft entries. Input waits for the entry in flight, so its
+ * batches grow with the commit latency. Other proposals, and the entry at each window boundary, do
+ * not.
  */
 final class EntryAppender {
+  static final int MAX_IN_FLIGHT_COUNT = 3;
+
   private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MIN_TIMER_NANOS = 200_000;
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -39,7 +42,8 @@ final class EntryAppender {
   private final ClusterClock clusterClock;
   private final ArrayDeque<Proposal> queue = new ArrayDeque<>();
   private boolean hasUrgentProposal;
-  private boolean isInFlight;
+  private int inFlightCount;
+  private long lastTimeMillis;
   private long lastAppendNanos;
   private long earliestAppendNanos;
   private @Nullable Cancellable timer;
@@ -73,11 +77,13 @@ final class EntryAppender {
   }
 
   void add(Command command) {
-    add(Proposal.create(ProposalId.LEADER, command));
+    queue.add(Proposal.create(ProposalId.LEADER, command));
+    // Reports are frequent, and can share the next entry of input.
+    hasUrgentProposal |= !(command instanceof Command.Report);
   }
 
   void appendIfDue() {
-    if (isInFlight || !replica.isLeader(term)) {
+    if (inFlightCount == MAX_IN_FLIGHT_COUNT || !replica.isLeader(term)) {
       return;
     }
     int majority = replica.getNode().getCommittedMembers().getMajorityQuorumSize();
@@ -110,13 +116,20 @@ final class EntryAppender {
 
   private long getWaitNanos(long nowNanos, long timeMillis) {
     SequencerState state = replica.getState();
-    long boundaryMillis = state.getWindows().getNextBoundary(state.getTimeMillis());
+    long boundaryMillis =
+        state.getWindows().getNextBoundary(Math.max(state.getTimeMillis(), lastTimeMillis));
     long boundaryNanos =
         TimeUnit.MILLISECONDS.toNanos(Math.min(boundaryMillis, timeMillis + 1_000) - timeMillis);
+    if (hasUrgentProposal) {
+      return 0;
+    }
+    if (inFlightCount > 0) {
+      return boundaryNanos;
+    }
     if (queue.isEmpty()) {
       return Math.min(boundaryNanos, lastAppendNanos + MAX_IDLE_NANOS - nowNanos);
     }
-    return hasUrgentProposal ? 0 : Math.min(boundaryNanos, round.getWaitNanos(nowNanos));
+    return Math.min(boundaryNanos, round.getWaitNanos(nowNanos));
   }
 
   private void setTimer(long nowNanos, long waitNanos) {
@@ -143,7 +156,10 @@ final class EntryAppender {
     }
     hasUrgentProposal = !queue.isEmpty();
     round.close();
-    isInFlight = true;
+    if (inFlightCount++ > 0) {
+      replica.allowOverlappingRequests();
+    }
+    lastTimeMillis = timeMillis;
     lastAppendNanos = nowNanos;
     ByteBuffer entry = new SequencerEntry(Math.max(0, timeMillis), proposals).encode();
     var _ =
@@ -154,9 +170,11 @@ final class EntryAppender {
   }
 
   private void finish(@Nullable Throwable failure) {
-    isInFlight = false;
+    inFlightCount--;
     if (failure != null) {
       queue.clear();
+      hasUrgentProposal = false;
+      lastTimeMillis = 0;
       round.close();
       sessions.getAll().forEach(NodeSession::forgetQueued);
       earliestAppendNanos = environment.clock().getMonotonicNanos() + RETRY_NANOS;

@@ -12,6 +12,8 @@ import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.state.RaftState;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.InstallSnapshotRequest;
@@ -43,8 +45,8 @@ final class RaftReplica implements StateMachine, Transport {
   private static final int MAX_PENDING_ENTRIES = 256;
   private static final int ENTRIES_PER_REQUEST = 128;
 
-  /** More than the entries that can be uncommitted: one of each kind. */
-  private static final int SNAPSHOT_MARGIN = 4;
+  /** More than the entries that can be uncommitted, with a new term's and a membership change. */
+  private static final int SNAPSHOT_MARGIN = EntryAppender.MAX_IN_FLIGHT_COUNT + 3;
 
   private final LogEnvironment environment;
   private final RaftImage image;
@@ -180,6 +182,19 @@ final class RaftReplica implements StateMachine, Transport {
     long answeringCount =
         1 + detector.countResponders(VoterId.castAll(members.getVotingMembers()), millis);
     return answeringCount >= members.getMajorityQuorumSize();
+  }
+
+  /**
+   * Lets the next request go to followers that keep up, although their last is unanswered. It
+   * repeats that one's entries, so nothing depends on the order of delivery.
+   */
+  void allowOverlappingRequests() {
+    RaftState raft = ((RaftNodeImpl) node).state();
+    for (FollowerState follower : raft.leaderState().getFollowerStates().values()) {
+      if (follower.matchIndex() > Math.max(0, raft.commitIndex() - 2)) {
+        follower.resetRequestBackoff();
+      }
+    }
   }
 
   private void tick() {
