@@ -2,15 +2,21 @@ package dev.spillway.dataflow;
 
 import dev.spillway.transport.Scheduler;
 import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * Runs one incarnation's table work on the {@link ComputeThreads}, in order per thread. Admission
- * control bounds the queue through {@link #getQueuedBytes}.
+ * Runs one incarnation's table work on the {@link ComputeThreads}. Admission control bounds the
+ * queue through {@link #getQueuedBytes}.
  */
 final class ComputeQueue {
+  /** Merging this much, or splitting or ranking such a table, takes about a millisecond. */
+  private static final int MAX_INLINE_ROW_BYTES = 64 << 10;
+
+  static final int MAX_INLINE_TABLE_BYTES = 2 << 20;
+
   private final Scheduler mainLoop;
   private final AtomicLong queuedBytes = new AtomicLong();
   private volatile boolean isClosed;
@@ -19,37 +25,9 @@ final class ComputeQueue {
     this.mainLoop = mainLoop;
   }
 
-  /** Passes {@code rows} to {@code consumer} on {@code thread}. */
-  void submitRows(Scheduler thread, ByteBuffer rows, Consumer<ByteBuffer> consumer) {
-    int byteCount = rows.remaining();
-    queuedBytes.addAndGet(byteCount);
-    thread.execute(
-        () -> {
-          if (!isClosed) {
-            consumer.accept(rows);
-          }
-          queuedBytes.addAndGet(-byteCount);
-        });
-  }
-
-  /** Runs {@code work} on {@code thread}, then {@code callback} on the main loop. */
-  <T> void submit(Scheduler thread, Supplier<T> work, Consumer<T> callback) {
-    thread.execute(
-        () -> {
-          if (!isClosed) {
-            T result = work.get();
-            runOnMainLoop(() -> callback.accept(result));
-          }
-        });
-  }
-
-  private void runOnMainLoop(Runnable task) {
-    mainLoop.execute(
-        () -> {
-          if (!isClosed) {
-            task.run();
-          }
-        });
+  /** {@code tableSize} must reflect all work of the sequence that has finished. */
+  Sequence createSequence(Scheduler thread, Supplier<TableSize> tableSize) {
+    return new Sequence(thread, tableSize);
   }
 
   long getQueuedBytes() {
@@ -59,5 +37,66 @@ final class ComputeQueue {
   /** Skips all remaining work and callbacks. */
   void close() {
     isClosed = true;
+  }
+
+  /**
+   * The work on one table, in order and never concurrently. On a busy node, waking a thread and the
+   * main loop again takes longer than a short step, so a step that a result waits for runs inside
+   * the call if nothing is queued. Submit on the main loop only.
+   */
+  final class Sequence {
+    private final Scheduler thread;
+    private final Supplier<TableSize> tableSize;
+    private final AtomicInteger queuedCount = new AtomicInteger();
+
+    private Sequence(Scheduler thread, Supplier<TableSize> tableSize) {
+      this.thread = thread;
+      this.tableSize = tableSize;
+    }
+
+    /** Passes {@code rows} to {@code consumer}. */
+    void submitRows(ByteBuffer rows, boolean isUrgent, Consumer<ByteBuffer> consumer) {
+      int byteCount = rows.remaining();
+      queuedBytes.addAndGet(byteCount);
+      runInOrder(
+          isUrgent && byteCount <= MAX_INLINE_ROW_BYTES ? MAX_INLINE_TABLE_BYTES : 0,
+          () -> {
+            consumer.accept(rows);
+            queuedBytes.addAndGet(-byteCount);
+          });
+    }
+
+    /**
+     * Runs {@code work}, and then {@code callback} as a task of the main loop.
+     *
+     * @param maxInlineBytes the work runs inline only if the table is smaller than this
+     */
+    <T> void submit(long maxInlineBytes, Supplier<T> work, Consumer<T> callback) {
+      runInOrder(
+          maxInlineBytes,
+          () -> {
+            T result = work.get();
+            mainLoop.execute(() -> runUnlessClosed(() -> callback.accept(result)));
+          });
+    }
+
+    private void runInOrder(long maxInlineBytes, Runnable task) {
+      if (queuedCount.get() == 0 && tableSize.get().memoryBytes() < maxInlineBytes) {
+        runUnlessClosed(task);
+        return;
+      }
+      queuedCount.incrementAndGet();
+      thread.execute(
+          () -> {
+            runUnlessClosed(task);
+            queuedCount.decrementAndGet();
+          });
+    }
+
+    private void runUnlessClosed(Runnable task) {
+      if (!isClosed) {
+        task.run();
+      }
+    }
   }
 }

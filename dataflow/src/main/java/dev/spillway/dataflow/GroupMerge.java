@@ -4,7 +4,9 @@ import dev.spillway.dataflow.DelayTrace.Step;
 import dev.spillway.engine.EncodedResult;
 import dev.spillway.engine.WindowMerger;
 import dev.spillway.engine.plan.Distribution;
+import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.log.StageMetrics.Stage;
 import dev.spillway.log.WindowResult;
 import dev.spillway.log.state.PendingWindow;
@@ -24,13 +26,16 @@ final class GroupMerge {
   /** Longer than a healthy window needs, so that a pull is sent only after a loss or a stall. */
   private static final long FIRST_PULL_MILLIS = 100;
 
+  /** Encoding a row costs about ten times as much as ranking it. */
+  private static final int MAX_INLINE_RESULT_BYTES = ComputeQueue.MAX_INLINE_TABLE_BYTES / 32;
+
   private final NodeContext context;
   private final Outbox outbox;
   private final MergeTarget target;
   private final PendingWindow window;
   private final TablePlan plan;
   private final Output output;
-  private final Scheduler thread;
+  private final ComputeQueue.Sequence tableWork;
   private final CoverLedger ledger = new CoverLedger();
   private DelayTrace trace;
   private long closedAtMillis;
@@ -39,7 +44,7 @@ final class GroupMerge {
   private boolean isClosed;
   private Backoff pullBackoff;
 
-  /** Used on {@link #thread} only. It exists from the first contribution until the result. */
+  /** Used by {@link #tableWork} only. It exists from the first contribution until the result. */
   private @Nullable WindowMerger merger;
 
   private volatile TableSize tableSize = TableSize.EMPTY;
@@ -56,7 +61,8 @@ final class GroupMerge {
     this.window = window;
     plan = window.getSlices().getFirst().plan();
     output = Output.get(plan, target.outputId());
-    thread = context.environment().compute().getMergeThread(output, mergeIndex);
+    Scheduler thread = context.environment().compute().getMergeThread(output, mergeIndex);
+    tableWork = context.computeQueue().createSequence(thread, () -> tableSize);
     pullBackoff = new Backoff(context.getMonotonicMillis(), FIRST_PULL_MILLIS);
     trace = DelayTrace.startAt(window.endMillis(), context.getNodeId());
   }
@@ -68,7 +74,8 @@ final class GroupMerge {
       return;
     }
     context.metrics().acceptedContributions.inc();
-    context.computeQueue().submitRows(thread, contribution.rows(), this::merge);
+    tableWork.submitRows(
+        contribution.rows(), isClosed && output.distribution() != Distribution.KEYED, this::merge);
     if (isClosed) {
       trace = context.endStep(contribution.trace(), Step.EXCHANGE, senderId);
       finishIfCovered();
@@ -170,21 +177,37 @@ final class GroupMerge {
 
   private <T> void finish(Function<WindowMerger, T> encoder, Consumer<T> consumer) {
     long expectedCount = window.getRecordCount();
-    context
-        .computeQueue()
-        .submit(
-            thread,
-            () -> {
-              WindowMerger table = Objects.requireNonNull(merger, "a covered window has input");
-              CoverLedger.checkRecordCount(target, table.getRecordCount(), expectedCount);
-              merger = null;
-              tableSize = TableSize.EMPTY;
-              return encoder.apply(table);
-            },
-            encoded -> {
-              trace = context.endStep(trace, Step.MERGE, context.getNodeId());
-              consumer.accept(encoded);
-            });
+    tableWork.submit(
+        getMaxInlineFinishBytes(),
+        () -> {
+          WindowMerger table = Objects.requireNonNull(merger, "a covered window has input");
+          CoverLedger.checkRecordCount(target, table.getRecordCount(), expectedCount);
+          merger = null;
+          tableSize = TableSize.EMPTY;
+          return encoder.apply(table);
+        },
+        encoded -> {
+          trace = context.endStep(trace, Step.MERGE, context.getNodeId());
+          consumer.accept(encoded);
+        });
+  }
+
+  /** String functions can cost any amount per group, so they never run on the main loop. */
+  private int getMaxInlineFinishBytes() {
+    boolean hasStringFunction =
+        plan.views().stream()
+            .filter(view -> view.id() == output.id())
+            .flatMap(view -> view.listGroupExpressions().stream())
+            .anyMatch(expression -> expression.containsMatch(GroupMerge::isStringFunction));
+    if (hasStringFunction) {
+      return 0;
+    }
+    return isFinalStage() ? MAX_INLINE_RESULT_BYTES : ComputeQueue.MAX_INLINE_TABLE_BYTES;
+  }
+
+  private static boolean isStringFunction(Expression expression) {
+    return expression.arguments().stream()
+        .anyMatch(argument -> argument.type().kind() == TypeKind.STRING);
   }
 
   private void commitResult(EncodedResult result) {

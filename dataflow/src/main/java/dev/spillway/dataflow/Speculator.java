@@ -13,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongPredicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,15 +94,7 @@ final class Speculator {
   }
 
   private static boolean readsArrivalTime(ViewDefinition view) {
-    Stream<Expression> aggregateInputs =
-        view.aggregates().stream().flatMap(entry -> Stream.of(entry.argument(), entry.filter()));
-    return readsArrivalTime(view.filter())
-        || Stream.concat(view.groupKeys().stream(), aggregateInputs)
-            .anyMatch(Speculator::readsArrivalTime);
-  }
-
-  private static boolean readsArrivalTime(Expression expression) {
-    return expression == Expression.Variable.ARRIVAL_TIME
-        || expression.arguments().stream().anyMatch(Speculator::readsArrivalTime);
+    return view.listRecordExpressions().stream()
+        .anyMatch(expression -> expression.containsMatch(Expression.Variable.ARRIVAL_TIME::equals));
   }
 }

@@ -50,7 +50,6 @@ final class UdfRemover {
   }
 
   private static boolean callsUdf(Expression expression) {
-    return expression instanceof Expression.UdfCall
-        || expression.arguments().stream().anyMatch(UdfRemover::callsUdf);
+    return expression.containsMatch(Expression.UdfCall.class::isInstance);
   }
 }

@@ -9,7 +9,6 @@ import dev.spillway.engine.Partials;
 import dev.spillway.log.state.CoverUnit;
 import dev.spillway.log.state.InputChunk;
 import dev.spillway.log.state.Slice;
-import dev.spillway.transport.Scheduler;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +26,7 @@ final class UnitJob implements JobListener {
   private final CoverUnit unit;
   private final UnitPart part;
   private final Job job;
-  private final Scheduler thread;
+  private final ComputeQueue.Sequence tableWork;
 
   /** Whether a window ends with the slice. Only such jobs are recorded in the stage metrics. */
   private final boolean endsWindow;
@@ -56,7 +55,7 @@ final class UnitJob implements JobListener {
   private int nextChunkIndex;
   private boolean isClosed;
 
-  /** Used on {@link #thread} only. It exists from the first partial until the split. */
+  /** Used by {@link #tableWork} only. It exists from the first partial until the split. */
   private @Nullable Combiner combiner;
 
   private volatile TableSize tableSize = TableSize.EMPTY;
@@ -78,7 +77,10 @@ final class UnitJob implements JobListener {
             / FLUSHES_PER_KEY_LIMIT
             / Math.max(1, slice.plan().views().size());
     flushReservedBytes = config.maxMemoryBytes() / FLUSHES_PER_MEMORY_LIMIT;
-    thread = context.environment().compute().combine();
+    tableWork =
+        context
+            .computeQueue()
+            .createSequence(context.environment().compute().combine(), () -> tableSize);
     long deadlineMillis = getDeadlineMillis();
     endsWindow = deadlineMillis == slice.endMillis();
     trace = DelayTrace.startAt(deadlineMillis, context.getNodeId());
@@ -152,7 +154,7 @@ final class UnitJob implements JobListener {
   public void onPartial(ByteBuffer partial) {
     hasDeadLetters |= Partials.hasDeadLetters(partial);
     reservation.releaseRecords(Partials.readRecordCount(partial));
-    context.computeQueue().submitRows(thread, partial, this::combine);
+    tableWork.submitRows(partial, isClosed && endsWindow, this::combine);
   }
 
   @Override
@@ -163,10 +165,10 @@ final class UnitJob implements JobListener {
     int keyGroupCount = assignment.getKeyGroupCount();
     long recordCount = Assignment.getRecordCount(unit, part);
     context.metrics().recomputedRecords.inc(part.isWhole() ? 0 : recordCount);
-    context
-        .computeQueue()
-        .submit(
-            thread, () -> split(outputs, keyGroupCount, recordCount), rows -> send(outputs, rows));
+    tableWork.submit(
+        endsWindow ? ComputeQueue.MAX_INLINE_TABLE_BYTES : 0,
+        () -> split(outputs, keyGroupCount, recordCount),
+        rows -> send(outputs, rows));
   }
 
   private void addChunk(InputChunk chunk) {

@@ -3,6 +3,7 @@ package dev.spillway.engine.plan;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,12 @@ public sealed interface Expression {
   /** Returns the operands; empty for a leaf. */
   default List<Expression> arguments() {
     return List.of();
+  }
+
+  /** Returns whether this expression, or one below it, satisfies {@code predicate}. */
+  default boolean containsMatch(Predicate<Expression> predicate) {
+    return predicate.test(this)
+        || arguments().stream().anyMatch(argument -> argument.containsMatch(predicate));
   }
 
   default void writeTo(WireWriter writer) {

@@ -2,6 +2,8 @@ package dev.spillway.engine.plan;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -50,6 +52,25 @@ public record ViewDefinition(
       return topK.get().partitionKeys();
     }
     return IntStream.range(0, groupKeys.size()).boxed().toList();
+  }
+
+  /** Returns the expressions that are evaluated before aggregation. */
+  public List<Expression> listRecordExpressions() {
+    List<Expression> expressions = new ArrayList<>(groupKeys);
+    expressions.add(filter);
+    aggregates.forEach(entry -> Collections.addAll(expressions, entry.argument(), entry.filter()));
+    return expressions;
+  }
+
+  /** Returns the expressions that are evaluated after aggregation. */
+  public List<Expression> listGroupExpressions() {
+    List<Expression> expressions = new ArrayList<>(List.of(having));
+    outputs.forEach(output -> expressions.add(output.expression()));
+    if (topK.isPresent()) {
+      expressions.add(topK.get().filter());
+      topK.get().sortKeys().forEach(key -> expressions.add(key.expression()));
+    }
+    return expressions;
   }
 
   public void writeTo(WireWriter writer) {
