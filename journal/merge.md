@@ -41,3 +41,28 @@ which drops the tail every time. Both were found by reading, not by a test.
 Fragments with flow control in the exchange and in chunk replication would remove the limit. We took the
 smaller change: frames between nodes may have 1 GiB, and the fragments are gone. On two real nodes, a
 1-minute window with two results of 203 MB each committed 6.5 s after its end.
+
+## Bounding the state of accepted input
+
+Tables were measured only after aggregation, so a backlog could hold any amount of state. `WindowMemoryIT` sends 40,000
+distinct keys of 10 KB, which compress a hundredfold and more, to a node with a 384 MiB heap. The node ran out of memory after 8 s of the test.
+
+| Option | Verdict |
+|---|---|
+| Compressed bytes times an assumed ratio | No ratio is a bound: repeated bytes compress 30,000-fold in zstd |
+| The measured state per record | Learned from short keys, it misses the first second of long ones, which is the case to cover |
+| A limit on the key length, with dead letters past it | It drops valid records, and at 4 KiB per record the bound would refuse ordinary bursts |
+| Spilling sorted runs to disk | The only complete answer, but results, replicas and the HTTP cache all hold a whole result too. Not built |
+| A reservation from the plan and the batch's decompressed size (kept) | 155 bytes per record for `fraud`, so 768 MiB covers about 10 s of a node's peak. No refusal in ordinary bursts, and the test passes |
+
+The decompressed size is not in a Kafka batch. zstd's block headers bound it at 128 KiB per block, which is close for large batches and far too
+much for small ones, so those are decompressed. That happens only for tables whose views store strings.
+
+The default limit fell from 40% to 20% of the heap. By reading the code, a long key exists in up to seven copies between the combiner and the replicated result.
+
+Two things went wrong. With a memory limit of 1 byte, `OverloadTest` admitted one batch per window and did not drain, so the first 64 KiB of
+reservations never refuse. And the first version of the system test lost rows to dead letters: the Java producer estimates its compression ratio, and
+packed more than 64 MiB of repeated bytes into one batch.
+
+A result above 1 GiB could never commit, with any heap. Admission now keeps a table below 768 MiB. If output columns still inflate the result, it is cut at
+896 MiB with a row that says so, like groups whose `HAVING` fails. Splitting a result over several chunks would need no cut; it was not built.
