@@ -37,11 +37,11 @@ class LauncherTest {
   void refusesWorkersBeyondItsLimitAndFreesTheSlotOfAKilledOne() throws Exception {
     Peer link = startLauncher(1, 0);
     link.connection.send(new LauncherRequest.Launch(List.of(1L, 2L)).encode());
-    assertThat(awaitEndedWorkers(link)).isEqualTo(new LauncherReport(0, List.of(2L)));
+    assertThat(awaitEndedWorkers(link)).isEqualTo(new LauncherReport(1, 0, List.of(2L)));
     Peer worker = node.awaitWorker();
     assertThat(worker.receiveWorkerMessage()).isEqualTo(new Hello(1, false));
     link.connection.send(new LauncherRequest.Kill(1).encode());
-    assertThat(awaitEndedWorkers(link)).isEqualTo(new LauncherReport(1, List.of(1L)));
+    assertThat(awaitEndedWorkers(link)).isEqualTo(new LauncherReport(1, 1, List.of(1L)));
     worker.awaitClose();
   }
 
@@ -50,7 +50,7 @@ class LauncherTest {
     Peer link = startLauncher(1, 600_000);
     link.connection.send(new LauncherRequest.Launch(List.of(1L)).encode());
     link.connection.send(new LauncherRequest.Kill(1).encode());
-    assertThat(awaitEndedWorkers(link)).isEqualTo(new LauncherReport(1, List.of(1L)));
+    assertThat(awaitEndedWorkers(link)).isEqualTo(new LauncherReport(1, 1, List.of(1L)));
   }
 
   @Test
@@ -90,7 +90,7 @@ class LauncherTest {
       }
       link.connection.send(new LauncherRequest.Kill(9).encode());
       link.connection.send(new LauncherRequest.Launch(List.of(10L)).encode());
-      assertThat(awaitEndedWorkers(link)).isEqualTo(new LauncherReport(0, List.of(10L)));
+      assertThat(awaitEndedWorkers(link)).isEqualTo(new LauncherReport(1, 0, List.of(10L)));
     }
   }
 

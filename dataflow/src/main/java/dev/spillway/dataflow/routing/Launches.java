@@ -53,6 +53,14 @@ final class Launches {
     launchesByWorkerId.values().removeIf(launch -> launch.source().launcher.equals(launcher));
   }
 
+  long getCoreCount() {
+    long count = 0;
+    for (Source source : sources) {
+      count += source.launcher.getCoreCount();
+    }
+    return count;
+  }
+
   int getPendingCount() {
     return launchesByWorkerId.size();
   }

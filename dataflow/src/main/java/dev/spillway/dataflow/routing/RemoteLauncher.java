@@ -30,6 +30,7 @@ final class RemoteLauncher implements WorkerLauncher, ConnectionListener {
   private LauncherRequest.@Nullable Configure sentConfiguration;
   private long lastReportNanos;
   private long lastHeartbeatNanos;
+  private int coreCount;
   private int freeSlotCount;
   private boolean isClosed;
 
@@ -62,6 +63,11 @@ final class RemoteLauncher implements WorkerLauncher, ConnectionListener {
   }
 
   @Override
+  public int getCoreCount() {
+    return coreCount;
+  }
+
+  @Override
   public int getFreeSlotCount() {
     boolean isSilent = clock.getMonotonicNanos() - lastReportNanos > REPORT_TIMEOUT_NANOS;
     return isClosed || isSilent ? 0 : freeSlotCount;
@@ -83,6 +89,7 @@ final class RemoteLauncher implements WorkerLauncher, ConnectionListener {
     try {
       LauncherReport report = LauncherReport.decode(message);
       lastReportNanos = clock.getMonotonicNanos();
+      coreCount = report.coreCount();
       freeSlotCount = report.freeSlotCount();
       report.endedWorkerIds().forEach(endListener::accept);
     } catch (FormatException e) {

@@ -32,8 +32,10 @@ public final class Router implements JobRunner {
   /** A busy node lowers the local capacity to this share of the configured one at most. */
   private static final double MIN_LOCAL_SHARE = 0.75;
 
-  /** Resident executors are spared with this many workers per core of demand or local capacity. */
-  private static final double SPARE_DEMAND_FACTOR = 1.25;
+  /**
+   * Resident executors are spared with this many worker cores per core of demand or local capacity.
+   */
+  private static final double SPARE_DEMAND_FACTOR = 1.5;
 
   private static final double SPARE_LOCAL_FACTOR = 5;
 
@@ -207,7 +209,8 @@ public final class Router implements JobRunner {
             pool.getWorkerUtilization(),
             fleet.isReshaped());
     int target = scaler.computeTarget(load, nowNanos);
-    fleet.resize(target, scaler.getDemandCores() > load.localCores(), nowNanos);
+    fleet.resize(
+        target, scaler.getNeededCores(), scaler.getDemandCores() > load.localCores(), nowNanos);
     pool.setResidentsReserved(canSpareResidents(readyWorkerCount, nowNanos));
     metrics.targetWorkers.set(target);
     metrics.demandCores.set(scaler.getDemandCores());
@@ -230,7 +233,7 @@ public final class Router implements JobRunner {
    */
   private boolean canSpareResidents(int readyWorkerCount, long nowNanos) {
     boolean areWorkersEnough =
-        readyWorkerCount
+        Math.min(readyWorkerCount, fleet.getHostCores())
             >= Math.min(
                 SPARE_DEMAND_FACTOR * scaler.getDemandCores(),
                 SPARE_LOCAL_FACTOR * config.localCores());

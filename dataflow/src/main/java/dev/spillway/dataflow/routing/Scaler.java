@@ -57,6 +57,7 @@ final class Scaler {
   private final ArrivalRate clusterArrivals;
   private long idleUntilNanos;
   private double demandCores;
+  private double peakCores;
 
   /** The baseline before the current burst. */
   private double normalRate;
@@ -89,6 +90,11 @@ final class Scaler {
     return demandCores;
   }
 
+  /** Returns the demand, or the predicted peak of a rise if that is higher. */
+  double getNeededCores() {
+    return Math.max(demandCores, peakCores);
+  }
+
   /** Returns the number of workers to have now. The caller delays any decrease. */
   int computeTarget(Load load, long nowNanos) {
     double secondsPerRecord = Nanos.toSeconds(load.nanosPerRecord());
@@ -106,7 +112,7 @@ final class Scaler {
     boolean isStartingUp = nowNanos - idleUntilNanos < START_UP_NANOS && !load.isReshaped();
     double limitCores =
         load.localCores() * (isStartingUp ? 2 : load.isReshaped() ? COLLAPSE_SHARE : 1);
-    double peakCores = isStartingUp ? 0 : predictPeakCores(secondsPerRecord, load);
+    peakCores = isStartingUp ? 0 : predictPeakCores(secondsPerRecord, load);
     boolean isOverloaded =
         peakCores > 0
             || demandCores > limitCores
@@ -118,13 +124,12 @@ final class Scaler {
     double drainableSeconds = areWorkersBusy ? backlogSeconds : 0;
     // Input that no executor can take now is a backlog by the time that a new worker is useful.
     double missingCores =
-        Math.min(Math.max(demandCores, peakCores), arrivals.getMeanRate(100) * secondsPerRecord)
+        Math.min(getNeededCores(), arrivals.getMeanRate(100) * secondsPerRecord)
             - load.localCores()
             - load.readyWorkerCount();
     double drainCores =
         areWorkersBusy ? Math.max(backlogSeconds, missingCores * LEAD_SECONDS) / DRAIN_SECONDS : 0;
-    int workerCount =
-        getWorkerCount(Math.max(demandCores, peakCores), drainCores - NORMAL_BACKLOG_CORES);
+    int workerCount = getWorkerCount(getNeededCores(), drainCores - NORMAL_BACKLOG_CORES);
     return demandCores < load.localCores()
         ? Math.max(workerCount, (int) (drainableSeconds / RECOVERY_DRAIN_SECONDS))
         : workerCount;

@@ -8,6 +8,9 @@ import java.util.List;
 
 /** Brings the number of workers to the scaler's target: up at once, down after a hold time. */
 final class WorkerFleet {
+  /** This many workers per core of demand are launched even if the hosts lack the cores. */
+  private static final double MIN_WORKERS_PER_CORE = 1.1;
+
   private static final double SLOW_WORKER_FACTOR = 2.5;
 
   private final RouterConfig config;
@@ -48,6 +51,12 @@ final class WorkerFleet {
     }
   }
 
+  /** Returns this node's part of the cores of all worker hosts. */
+  double getHostCores() {
+    return (double) launches.getCoreCount()
+        / Math.max(1, cluster.getMembership().getLiveMembers().size());
+  }
+
   /** Returns whether the limit or the launchers keep the fleet below the scaler's target. */
   boolean isExhausted() {
     return isExhausted;
@@ -56,9 +65,10 @@ final class WorkerFleet {
   /**
    * Launches workers, or marks some as retiring.
    *
+   * @param neededCores the measured or predicted demand, without headroom and backlog
    * @param isBurst whether the measured demand exceeds the local capacity
    */
-  void resize(int measuredTarget, boolean isBurst, long nowNanos) {
+  void resize(int measuredTarget, double neededCores, boolean isBurst, long nowNanos) {
     if (isBurst) {
       hold.recordBurst(nowNanos);
     }
@@ -72,7 +82,16 @@ final class WorkerFleet {
     hold.recordTarget(target, nowNanos);
     launches.checkTimeouts(nowNanos);
     List<RemoteExecutor> workers = pool.getUsableExecutors(false, nowNanos);
-    int missingCount = target - workers.size() - launches.getTimelyCount(nowNanos);
+    // On hosts without a free core, a further start only takes time from the running workers.
+    int usefulCount =
+        (int)
+            Math.max(
+                1,
+                Math.max(Math.rint(getHostCores()), Math.ceil(MIN_WORKERS_PER_CORE * neededCores)));
+    int missingCount =
+        (isForced ? target : Math.min(target, usefulCount))
+            - workers.size()
+            - launches.getTimelyCount(nowNanos);
     // When many workers seem stalled at once, the cause is the node or the network, so only a few
     // are replaced.
     int stalledCount = pool.getWorkerCount() - workers.size();

@@ -7,6 +7,9 @@ import java.util.List;
  * loop, so no method may block. Any request may be lost, refused or delayed.
  */
 public interface WorkerLauncher {
+  /** Returns how many workers of all nodes it can run at full speed. */
+  int getCoreCount();
+
   /** Returns how many more workers it would probably start now. */
   int getFreeSlotCount();
 

@@ -10,6 +10,7 @@ final class FakeLauncher implements WorkerLauncher {
   /** The time of the request of each launched worker. */
   final List<Long> launchMillis = new ArrayList<>();
 
+  int coreCount = 1_000;
   int slotCount = 1_000;
   long extraDelayMillis;
 
@@ -22,6 +23,11 @@ final class FakeLauncher implements WorkerLauncher {
 
   int getWorkerCount() {
     return workerIds.size();
+  }
+
+  @Override
+  public int getCoreCount() {
+    return coreCount;
   }
 
   @Override

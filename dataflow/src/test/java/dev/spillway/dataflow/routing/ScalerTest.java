@@ -119,6 +119,18 @@ class ScalerTest {
   }
 
   @Test
+  void launchesOnlyWhatTheHostsCanRunAndUsesItsResidentsForTheRest() {
+    fixture.launcher.coreCount = 7 * FakeCluster.NODE_COUNT;
+    fixture.runLoad(NORMAL_RATE, 10_000);
+    fixture.runLoad(PEAK_RATE, 1_000);
+    fixture.residentCpuNanos = 0;
+    fixture.runLoad(PEAK_RATE, 3_000);
+    assertThat(fixture.peakWorkerCount).isBetween(7, 9);
+    assertThat(fixture.residentCpuNanos).isGreaterThan(Nanos.SECOND);
+    assertThat(fixture.delaysMillis.getLast()).isLessThan(60);
+  }
+
+  @Test
   void launchesForAPeakThatStartsWithoutNormalLoad() {
     fixture.runLoad(PEAK_RATE, 5_000);
     assertThat(fixture.delaysMillis.getLast()).isLessThan(60);

@@ -94,7 +94,7 @@ final class SimulatedLauncher implements ConnectionListener {
   }
 
   private void sendReport() {
-    router.send(new LauncherReport(slotCount - workers.size(), endedWorkerIds).encode());
+    router.send(new LauncherReport(slotCount, slotCount - workers.size(), endedWorkerIds).encode());
     endedWorkerIds.clear();
   }
 }

@@ -118,7 +118,9 @@ final class NodeLink {
     try {
       while (true) {
         endedWorkerIds.drainTo(workerIds);
-        connection.send(new LauncherReport(workers.getFreeSlotCount(), workerIds).encode());
+        connection.send(
+            new LauncherReport(workers.getCoreCount(), workers.getFreeSlotCount(), workerIds)
+                .encode());
         workerIds.clear();
         Long workerId = endedWorkerIds.poll(REPORT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         if (workerId != null) {

@@ -29,6 +29,7 @@ final class WorkerProcesses {
   private final LauncherConfig config;
   private final WorkerCommand command;
   private final FaultInjector faults;
+  private final int coreCount;
   private final ScheduledExecutorService scheduler =
       Executors.newScheduledThreadPool(
           SPAWN_THREAD_COUNT, Thread.ofPlatform().daemon().name("spawn-", 0).factory());
@@ -55,6 +56,7 @@ final class WorkerProcesses {
   WorkerProcesses(LauncherConfig config, WorkerCommand command) {
     this.config = config;
     this.command = command;
+    coreCount = Math.min(config.maxWorkers(), Runtime.getRuntime().availableProcessors());
     faults = new FaultInjector(config.faults());
   }
 
@@ -64,6 +66,10 @@ final class WorkerProcesses {
         FaultInjector.INTERVAL_MILLIS,
         FaultInjector.INTERVAL_MILLIS,
         TimeUnit.MILLISECONDS);
+  }
+
+  int getCoreCount() {
+    return coreCount;
   }
 
   synchronized int getFreeSlotCount() {

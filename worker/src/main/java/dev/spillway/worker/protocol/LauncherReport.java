@@ -8,21 +8,24 @@ import java.util.List;
 /**
  * The only message from a launcher to a router, sent after changes and as a heartbeat.
  *
+ * @param coreCount how many workers the host can run at full speed
  * @param freeSlotCount how many more workers the launcher would start now
  * @param endedWorkerIds the router's workers that were refused or have exited since the last report
  */
-public record LauncherReport(int freeSlotCount, List<Long> endedWorkerIds) {
+public record LauncherReport(int coreCount, int freeSlotCount, List<Long> endedWorkerIds) {
   /** The version of the launcher protocol in both directions. */
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
 
   public static LauncherReport decode(ByteBuffer message) {
     WireReader reader = new WireReader(message);
     reader.readVersion("launcher protocol", VERSION);
-    return new LauncherReport(reader.readVarInt(), reader.readList(WireReader::readLong));
+    return new LauncherReport(
+        reader.readVarInt(), reader.readVarInt(), reader.readList(WireReader::readLong));
   }
 
   public ByteBuffer encode() {
-    WireWriter writer = new WireWriter().writeByte(VERSION).writeVarInt(freeSlotCount);
+    WireWriter writer =
+        new WireWriter().writeByte(VERSION).writeVarInt(coreCount).writeVarInt(freeSlotCount);
     return writer.writeList(endedWorkerIds, (workerId, out) -> out.writeLong(workerId)).toBuffer();
   }
 }
