@@ -16,6 +16,7 @@ import java.util.random.RandomGenerator;
  * @param inputWriter blocks on {@code chunkDisk} for input chunks
  * @param resultWriter blocks on {@code chunkDisk} for result chunks
  * @param chunkReader blocks on reads of {@code chunkDisk}
+ * @param snapshotWriter encodes the sequencer's state, and blocks on {@code consensusDisk} for it
  */
 public record LogEnvironment(
     Clock clock,
@@ -26,6 +27,7 @@ public record LogEnvironment(
     Executor inputWriter,
     Executor resultWriter,
     Executor chunkReader,
+    Executor snapshotWriter,
     Disk consensusDisk,
     Disk chunkDisk,
     PrometheusRegistry registry) {}

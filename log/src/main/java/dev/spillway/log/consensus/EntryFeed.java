@@ -2,6 +2,7 @@ package dev.spillway.log.consensus;
 
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
+import dev.spillway.log.consensus.StateEncoder.EncodedState;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -50,13 +51,12 @@ final class EntryFeed {
   }
 
   private ByteBuffer encodeStatus() {
-    return encode(List.of(), Optional.empty());
+    return encode(List.of());
   }
 
   void sendLatestEntry() {
     long previousCount = replica.getState().getEntryCount() - 1;
-    sendToAll(
-        encode(replica.getHistory().findAfter(previousCount).orElse(List.of()), Optional.empty()));
+    sendToAll(encode(replica.getHistory().findAfter(previousCount).orElse(List.of())));
   }
 
   void sendStatusIfIdle(long idleMillis) {
@@ -74,21 +74,29 @@ final class EntryFeed {
     Optional<List<ByteBuffer>> entries = replica.getHistory().findAfter(entryCount);
     long nowMillis = environment.clock().getMonotonicMillis();
     if (entries.isPresent()) {
-      send(nodeId, encode(entries.get(), Optional.empty()));
+      send(nodeId, encode(entries.get()));
     } else if (nowMillis >= nextSnapshotMillis.getOrDefault(nodeId, nowMillis)) {
-      nextSnapshotMillis.put(nodeId, nowMillis + SNAPSHOT_INTERVAL_MILLIS);
-      send(nodeId, encode(List.of(), Optional.of(replica.getState().encodeSnapshot())));
+      nextSnapshotMillis.put(nodeId, Long.MAX_VALUE);
+      replica.encodeState(encoded -> sendSnapshot(nodeId, encoded));
     }
   }
 
-  private ByteBuffer encode(List<ByteBuffer> entries, Optional<ByteBuffer> snapshot) {
+  private void sendSnapshot(int nodeId, EncodedState encoded) {
+    nextSnapshotMillis.put(
+        nodeId, environment.clock().getMonotonicMillis() + SNAPSHOT_INTERVAL_MILLIS);
+    if (replica.isLeader(term)) {
+      send(nodeId, encode(encoded.entryCount(), List.of(), Optional.of(encoded.bytes())));
+    }
+  }
+
+  private ByteBuffer encode(List<ByteBuffer> entries) {
+    return encode(replica.getState().getEntryCount(), entries, Optional.empty());
+  }
+
+  private ByteBuffer encode(
+      long entryCount, List<ByteBuffer> entries, Optional<ByteBuffer> snapshot) {
     return new FeedMessage(
-            term,
-            voters.getVoterNodeIds(),
-            voters.isSettled(),
-            replica.getState().getEntryCount(),
-            entries,
-            snapshot)
+            term, voters.getVoterNodeIds(), voters.isSettled(), entryCount, entries, snapshot)
         .encode();
   }
 

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a {@link RaftImage} in one file: a checkpoint of the whole image, then the changes since.
- * Each snapshot starts a new file, and the old one is deleted once the new one is synced.
+ * Each snapshot starts a new file, and the old one is deleted once the new one is synced. The bulk
+ * of a snapshot is in one of the {@link SnapshotFiles}.
  */
 final class RaftFileStore implements RaftStore {
   private static final String FILE_PREFIX = "raft-";
@@ -34,13 +35,15 @@ final class RaftFileStore implements RaftStore {
   private static final int MAX_PREALLOCATION_BYTES = 256 << 10;
 
   private final Disk disk;
+  private final SnapshotFiles snapshotFiles;
   private final RaftImage image;
   private @Nullable DiskFile file;
   private long position;
   private long allocatedBytes;
 
   /** Replaces whatever Raft state {@code disk} holds by {@code image}. */
-  RaftFileStore(Disk disk, RaftImage image) throws IOException {
+  RaftFileStore(Disk disk, SnapshotFiles snapshotFiles, RaftImage image) throws IOException {
+    this.snapshotFiles = snapshotFiles;
     this.disk = disk;
     this.image = image;
     writeCheckpoint();
@@ -53,18 +56,32 @@ final class RaftFileStore implements RaftStore {
       try (DiskFile candidate = disk.open(name)) {
         records = DiskRecord.readAll(candidate);
       }
-      if (!records.isEmpty()) {
-        RaftImage image = RaftImage.readFrom(new WireReader(records.getFirst().getContent()));
-        records.subList(1, records.size()).forEach(record -> replay(record, image));
-        return Optional.of(image);
+      Optional<RaftImage> image =
+          records.isEmpty() ? Optional.empty() : readCheckpoint(disk, records.getFirst());
+      if (image.isPresent()) {
+        records.subList(1, records.size()).forEach(record -> replay(record, image.get()));
+        return image;
       }
     }
     return Optional.empty();
   }
 
+  private static Optional<RaftImage> readCheckpoint(Disk disk, DiskRecord checkpoint)
+      throws IOException {
+    WireReader reader = new WireReader(checkpoint.getContent());
+    Optional<String> baseName = reader.readOptional(WireReader::readString);
+    if (baseName.isEmpty()) {
+      return Optional.of(RaftImage.readWithoutBase(Optional.empty(), reader));
+    }
+    return SnapshotFiles.read(disk, baseName.get())
+        .map(base -> RaftImage.readWithoutBase(Optional.of(base), reader));
+  }
+
   static void deleteAll(Disk disk) throws IOException {
-    for (String name : listFiles(disk)) {
-      disk.delete(name);
+    for (String name : disk.listFiles()) {
+      if (name.startsWith(FILE_PREFIX) || name.startsWith(SnapshotFiles.FILE_PREFIX)) {
+        disk.delete(name);
+      }
     }
   }
 
@@ -92,20 +109,43 @@ final class RaftFileStore implements RaftStore {
       }
     }
     String name = prefix + "%012x".formatted(number);
-    close();
-    file = disk.open(name);
+    Optional<ByteBuffer> base = image.getSnapshotBase();
+    Optional<String> baseName =
+        base.isEmpty() ? Optional.empty() : Optional.of(snapshotFiles.store(base.get()));
+    DiskFile oldFile = file;
+    try {
+      startFile(name, baseName);
+      for (String oldName : oldNames) {
+        disk.delete(oldName);
+      }
+    } finally {
+      // A deleted file's blocks are freed when it is closed, which takes long for a large one.
+      if (oldFile != null) {
+        snapshotFiles.runInBackground(oldFile::close);
+      }
+    }
+    snapshotFiles.deleteAllExcept(baseName);
+  }
+
+  private void startFile(String name, Optional<String> baseName) throws IOException {
+    file = null;
     position = 0;
     allocatedBytes = 0;
     try {
-      write(CHECKPOINT, image::writeTo);
+      file = disk.open(name);
+      write(
+          CHECKPOINT,
+          writer ->
+              image.writeWithoutBase(
+                  writer.writeOptional(baseName, (text, target) -> target.writeString(text))));
       flush();
     } catch (IOException e) {
       close();
       disk.delete(name);
+      if (baseName.isPresent()) {
+        disk.delete(baseName.get());
+      }
       throw e;
-    }
-    for (String oldName : oldNames) {
-      disk.delete(oldName);
     }
   }
 

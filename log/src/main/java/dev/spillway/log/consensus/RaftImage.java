@@ -68,9 +68,14 @@ final class RaftImage {
     return copy;
   }
 
+  Optional<ByteBuffer> getSnapshotBase() {
+    return snapshot.map(chunk -> RaftLogCodec.getContent(chunk).base());
+  }
+
   ByteBuffer encode() {
     WireWriter writer = new WireWriter();
-    writeTo(writer);
+    writeWithoutBase(
+        writer.writeOptional(getSnapshotBase(), (base, target) -> target.writeBytes(base)));
     return writer.toBuffer();
   }
 
@@ -172,19 +177,21 @@ final class RaftImage {
   }
 
   static RaftImage readFrom(WireReader reader) {
+    return readWithoutBase(reader.readOptional(WireReader::readBuffer), reader);
+  }
+
+  static RaftImage readWithoutBase(Optional<ByteBuffer> snapshotBase, WireReader reader) {
     RaftImage image = new RaftImage(VoterId.readFrom(reader));
     image.readRole(reader);
-    image.snapshot = reader.readOptional(RaftLogCodec::readSnapshot);
+    image.snapshot = snapshotBase.map(base -> RaftLogCodec.readSnapshotWithoutBase(base, reader));
     reader.readList(RaftLogCodec::readEntry).forEach(image::append);
     return image;
   }
 
-  void writeTo(WireWriter writer) {
+  void writeWithoutBase(WireWriter writer) {
     id.writeTo(writer);
-
     writeRole(writer);
-    writer
-        .writeOptional(snapshot, RaftLogCodec::writeSnapshot)
-        .writeList(entries, RaftLogCodec::writeEntry);
+    snapshot.ifPresent(chunk -> RaftLogCodec.writeSnapshotWithoutBase(chunk, writer));
+    writer.writeList(entries, RaftLogCodec::writeEntry);
   }
 }

@@ -67,20 +67,32 @@ final class RaftLogCodec {
     };
   }
 
-  /** A snapshot is always a single chunk. */
   static void writeSnapshot(SnapshotChunk snapshot, WireWriter writer) {
-    writer.writeVarLong(snapshot.getIndex()).writeVarInt(snapshot.getTerm());
-    writeMembers(snapshot.getGroupMembersView(), writer);
-    writer.writeBytes((ByteBuffer) snapshot.getOperation());
+    writeSnapshotWithoutBase(snapshot, writer.writeBytes(getContent(snapshot).base()));
   }
 
   static SnapshotChunk readSnapshot(WireReader reader) {
+    return readSnapshotWithoutBase(reader.readBuffer(), reader);
+  }
+
+  /** A snapshot is always a single chunk. */
+  static Snapshot getContent(SnapshotChunk snapshot) {
+    return (Snapshot) snapshot.getOperation();
+  }
+
+  static void writeSnapshotWithoutBase(SnapshotChunk snapshot, WireWriter writer) {
+    writer.writeVarLong(snapshot.getIndex()).writeVarInt(snapshot.getTerm());
+    writeMembers(snapshot.getGroupMembersView(), writer);
+    writer.writeList(getContent(snapshot).entries(), (entry, target) -> target.writeBytes(entry));
+  }
+
+  static SnapshotChunk readSnapshotWithoutBase(ByteBuffer base, WireReader reader) {
     return MODELS
         .createSnapshotChunkBuilder()
         .setIndex(reader.readVarLong())
         .setTerm(reader.readVarInt())
         .setGroupMembersView(readMembers(reader))
-        .setOperation(reader.readBuffer())
+        .setOperation(new Snapshot(base, reader.readList(WireReader::readBuffer)))
         .setSnapshotChunkIndex(0)
         .setSnapshotChunkCount(1)
         .build();

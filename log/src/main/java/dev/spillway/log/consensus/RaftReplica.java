@@ -2,6 +2,7 @@ package dev.spillway.log.consensus;
 
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
+import dev.spillway.log.consensus.StateEncoder.EncodedState;
 import dev.spillway.log.state.SequencerEntry;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.StateListener;
@@ -30,6 +31,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -45,9 +47,6 @@ final class RaftReplica implements StateMachine, Transport {
   private static final int MAX_PENDING_ENTRIES = 256;
   private static final int ENTRIES_PER_REQUEST = 128;
 
-  /** More than the entries that can be uncommitted, with a new term's and a membership change. */
-  private static final int SNAPSHOT_MARGIN = EntryAppender.MAX_IN_FLIGHT_COUNT + 3;
-
   private final LogEnvironment environment;
   private final RaftImage image;
   private final RaftFileStore store;
@@ -57,13 +56,16 @@ final class RaftReplica implements StateMachine, Transport {
   private final long heartbeatGapMillis;
   private final FailureDetector detector;
   private final CandidateOrder candidates;
-  private final int snapshotInterval;
+  private final SnapshotSchedule snapshotSchedule;
+  private final SnapshotFiles snapshotFiles;
+  private final StateEncoder encoder;
   private final Consumer<RaftReplica> onLeadership;
   private final Map<Integer, Long> lastAppendMillis = new HashMap<>();
   private final MajorityGate majorityGate = new MajorityGate();
   private final EntryHistory history = new EntryHistory();
   private SequencerState state = new SequencerState();
   private OptionalLong clockOffsetMillis = OptionalLong.empty();
+  private Optional<EncodedState> preparedState = Optional.empty();
   private Runnable onApplied = () -> {};
 
   /**
@@ -82,13 +84,15 @@ final class RaftReplica implements StateMachine, Transport {
     this.environment = environment;
     this.image = image;
     this.floor = floor;
-    snapshotInterval = config.snapshotInterval();
+    snapshotSchedule = new SnapshotSchedule(config.snapshotInterval());
+    snapshotFiles = new SnapshotFiles(environment, random);
+    encoder = new StateEncoder(environment);
     this.onLeadership = onLeadership;
     long heartbeatPeriodMillis = config.timing().getIdleMillis();
     heartbeatGapMillis = heartbeatPeriodMillis / 2;
     detector = new FailureDetector(environment.clock(), config.timing());
     candidates = new CandidateOrder(environment.clock(), 2 * heartbeatPeriodMillis);
-    store = new RaftFileStore(environment.consensusDisk(), image);
+    store = new RaftFileStore(environment.consensusDisk(), snapshotFiles, image);
     time = new ScaledTime(environment.clock(), environment.consensusLoop(), heartbeatPeriodMillis);
     RaftConfig raftConfig =
         RaftConfig.newBuilder()
@@ -160,18 +164,42 @@ final class RaftReplica implements StateMachine, Transport {
     return image.getLastPosition().compareTo(floor) < 0;
   }
 
-  /**
-   * Takes a snapshot, unless it would lie near another. MicroRaft keeps a tenth of the snapshot
-   * interval before each snapshot, and fails on those entries if the previous one dropped them.
-   */
+  /** Takes a snapshot soon, unless it would lie near another. */
   void takeSnapshotIfSafe() {
-    long minDistance = snapshotInterval / 10L + SNAPSHOT_MARGIN;
-    long index = image.getLastPosition().index();
-    if (index - image.getSnapshotIndex() > minDistance
-        && index % snapshotInterval > SNAPSHOT_MARGIN
-        && snapshotInterval - index % snapshotInterval > minDistance) {
-      var _ = node.takeSnapshot();
+    if (isExtraSnapshotSafe()) {
+      prepareSnapshot(
+          () -> {
+            if (isExtraSnapshotSafe()) {
+              var _ = node.takeSnapshot();
+            }
+          });
     }
+  }
+
+  private boolean isExtraSnapshotSafe() {
+    return snapshotSchedule.isExtraSnapshotSafe(
+        image.getLastPosition().index(), image.getSnapshotIndex());
+  }
+
+  /** Gives {@code callback} the present state later, unless this replica has stopped by then. */
+  void encodeState(Consumer<EncodedState> callback) {
+    encoder.encode(
+        encoded -> {
+          if (!isTerminated()) {
+            callback.accept(encoded);
+          }
+        });
+  }
+
+  private void prepareSnapshot(Runnable onPrepared) {
+    encodeState(
+        encoded ->
+            snapshotFiles.prepare(
+                encoded.bytes(),
+                () -> {
+                  preparedState = Optional.of(encoded);
+                  onPrepared.run();
+                }));
   }
 
   /**
@@ -385,6 +413,10 @@ final class RaftReplica implements StateMachine, Transport {
       if (operation instanceof ByteBuffer bytes) {
         state.apply(SequencerEntry.decode(bytes), StateListener.NONE);
         history.add(state.getEntryCount(), bytes);
+        encoder.apply(bytes);
+        if (snapshotSchedule.startPreparation(commitIndex)) {
+          prepareSnapshot(() -> {});
+        }
         clockOffsetMillis =
             OptionalLong.of(state.getTimeMillis() - environment.clock().getMonotonicMillis());
         onApplied.run();
@@ -408,12 +440,22 @@ final class RaftReplica implements StateMachine, Transport {
 
   @Override
   public void takeSnapshot(long commitIndex, Consumer<Object> chunkConsumer) {
-    chunkConsumer.accept(state.encodeSnapshot());
+    chunkConsumer.accept(
+        preparedState
+            .flatMap(
+                base ->
+                    history
+                        .findAfter(base.entryCount())
+                        .map(entries -> new Snapshot(base.bytes(), entries)))
+            .orElseGet(() -> new Snapshot(state.encodeSnapshot(), List.of())));
+    preparedState = Optional.empty();
   }
 
   @Override
   public void installSnapshot(long commitIndex, List<Object> chunks) {
-    state = SequencerState.decodeSnapshot((ByteBuffer) chunks.getFirst());
+    Snapshot snapshot = (Snapshot) chunks.getFirst();
+    state = snapshot.decode();
+    encoder.install(snapshot);
     history.clear();
   }
 

@@ -188,6 +188,7 @@ public final class Node implements AutoCloseable {
         startThread("input-writer"),
         startThread("result-writer"),
         startThread("chunk-reader"),
+        startThread("snapshot-writer"),
         new FileDisk(directory.resolve("raft")),
         new FileDisk(directory.resolve("chunks")),
         registry);

@@ -160,6 +160,7 @@ public final class NodeProcess {
         process.createScheduler(diskDelay),
         process.createScheduler(diskDelay),
         process.createScheduler(diskDelay),
+        process.createScheduler(diskDelay),
         machine.getDisk().mount(process, "consensus"),
         machine.getDisk().mount(process, "chunks"),
         registry);

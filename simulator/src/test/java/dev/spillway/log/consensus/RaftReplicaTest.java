@@ -89,6 +89,7 @@ class RaftReplicaTest {
                 loop,
                 loop,
                 loop,
+                loop,
                 disk.mount(process, "raft"),
                 disk.mount(process, "chunks"),
                 new PrometheusRegistry()),

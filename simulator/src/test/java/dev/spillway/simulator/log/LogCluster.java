@@ -96,6 +96,7 @@ final class LogCluster {
                 process.createScheduler(slow),
                 process.createScheduler(slow),
                 process.createScheduler(slow),
+                process.createScheduler(slow),
                 disk.mount(process, "raft"),
                 disk.mount(process, "chunks"),
                 new PrometheusRegistry()));

@@ -1,0 +1,19 @@
+package dev.spillway.log.consensus;
+
+import dev.spillway.log.state.SequencerEntry;
+import dev.spillway.log.state.SequencerState;
+import dev.spillway.log.state.StateListener;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * The content of a Raft snapshot. MicroRaft wants it at once, at an index of its choice, so it is a
+ * state that was encoded a little earlier and the entries that were applied since.
+ */
+record Snapshot(ByteBuffer base, List<ByteBuffer> entries) {
+  SequencerState decode() {
+    SequencerState state = SequencerState.decodeSnapshot(base);
+    entries.forEach(entry -> state.apply(SequencerEntry.decode(entry), StateListener.NONE));
+    return state;
+  }
+}
