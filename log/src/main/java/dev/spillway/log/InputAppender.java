@@ -128,7 +128,7 @@ final class InputAppender {
             : nowNanos - pendingChunks.values().iterator().next().sealNanos);
   }
 
-  /** Wakes the main loop once per chunk, not once per batch. The endpoints bound the queue. */
+  /** Wakes the main loop only after an interval without input. The endpoints bound the queue. */
   CompletableFuture<AppendResult> append(ProducerBatch batch) {
     long nowNanos = environment.clock().getMonotonicNanos();
     CompletableFuture<AppendResult> result = new CompletableFuture<>();
@@ -141,8 +141,14 @@ final class InputAppender {
 
   private void sealArrivals() {
     lastSealNanos = environment.clock().getMonotonicNanos();
-    nextSealNanos = timer.computeNextSealNanos();
-    isSealScheduled.set(false);
+    if (arrivals.isEmpty()) {
+      // A batch that arrives just before this write is sealed by the loop below.
+      isSealScheduled.set(false);
+    } else {
+      nextSealNanos = timer.computeNextSealNanos();
+      long delayNanos = nextSealNanos - environment.clock().getMonotonicNanos();
+      environment.mainLoop().schedule(Math.max(0, delayNanos), this::sealArrivals);
+    }
     while (!arrivals.isEmpty()) {
       if (!isServing.getAsBoolean()) {
         rejectNextArrival(

@@ -40,7 +40,7 @@ final class LogNodeService implements NodeService, LogListener {
     results = new LogResultStreams(log, mainLoop);
     view = createView();
     log.addListener(this);
-    mainLoop.repeat(REFRESH_INTERVAL_MILLIS, () -> view = createView());
+    mainLoop.repeat(REFRESH_INTERVAL_MILLIS, this::refreshView);
   }
 
   /** Sets what the node still waits for, apart from its log. */
@@ -60,12 +60,12 @@ final class LogNodeService implements NodeService, LogListener {
 
   @Override
   public void onReset() {
-    view = createView();
+    refreshView();
   }
 
   @Override
   public void onEntryApplied() {
-    view = createView();
+    refreshView();
   }
 
   @Override
@@ -124,6 +124,14 @@ final class LogNodeService implements NodeService, LogListener {
   @Override
   public CompletableFuture<Map<String, String>> getValues(String prefix) {
     return access.readLatest(state -> state.getValues().getByPrefix(prefix));
+  }
+
+  /** Keeps an unchanged view, so that each request can compare it by identity. */
+  private void refreshView() {
+    ClusterView latest = createView();
+    if (!latest.equals(view)) {
+      view = latest;
+    }
   }
 
   private ClusterView createView() {

@@ -2,6 +2,7 @@ package dev.spillway.server.kafka.metadata;
 
 import dev.spillway.server.api.ClusterView;
 import dev.spillway.server.api.NodeService;
+import java.util.Objects;
 
 /** Indexes the node's view once per change rather than once per request. Thread-safe. */
 public final class MetadataCache {
@@ -17,7 +18,7 @@ public final class MetadataCache {
   public ClusterMetadata getMetadata() {
     ClusterView view = node.getCluster();
     ClusterMetadata metadata = cached;
-    if (!metadata.view().equals(view)) {
+    if (!Objects.equals(metadata.view(), view)) {
       boolean sameEpoch = metadata.getLeaderEpoch() == view.membership().getEpoch();
       long epochSinceNanos = sameEpoch ? metadata.epochSinceNanos() : System.nanoTime();
       metadata = new ClusterMetadata(view, Topic.indexByName(view), epochSinceNanos);
