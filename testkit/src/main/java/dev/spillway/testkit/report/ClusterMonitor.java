@@ -34,7 +34,7 @@ public final class ClusterMonitor implements AutoCloseable {
   private static final long NORMAL_SCRAPE_INTERVAL_SECONDS = 5;
 
   /** Where in a window the metrics are scraped: away from the work on the previous window. */
-  private static final long SCRAPE_PHASE_MICROS = 800_000;
+  private static final long SCRAPE_PHASE_MICROS = 550_000;
 
   private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -60,19 +60,24 @@ public final class ClusterMonitor implements AutoCloseable {
     this.target = target;
   }
 
+  private List<Optional<String>> fetchAllMetrics() {
+    List<CompletableFuture<Optional<String>>> responses =
+        IntStream.range(0, target.httpAddresses().size())
+            .mapToObj(
+                index ->
+                    CompletableFuture.supplyAsync(
+                        () -> fetchBody(index, "/metrics"), Thread::startVirtualThread))
+            .toList();
+    return responses.stream().map(CompletableFuture::join).toList();
+  }
+
   private void scrapeMetrics(RunClock runClock) {
     synchronized (counters) {
       double seconds = runClock.getMicros() / 1e6;
-      List<CompletableFuture<Optional<String>>> responses =
-          IntStream.range(0, target.httpAddresses().size())
-              .mapToObj(
-                  index ->
-                      CompletableFuture.supplyAsync(
-                          () -> fetchBody(index, "/metrics"), Thread::startVirtualThread))
-              .toList();
+      List<Optional<String>> responses = fetchAllMetrics();
       Map<String, Double> previous = counters.getIncreases();
       for (int index = 0; index < responses.size(); index++) {
-        Optional<String> text = responses.get(index).join();
+        Optional<String> text = responses.get(index);
         if (text.isPresent()) {
           counters.addScrape(index, text.get());
         }
@@ -102,6 +107,8 @@ public final class ClusterMonitor implements AutoCloseable {
     }
     executor.scheduleWithFixedDelay(
         () -> sampleStatus(runClock), 0, STATUS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    // A node's first response loads many classes, which would delay the first timed window.
+    executor.execute(this::fetchAllMetrics);
     long warmUpMicros = (long) (rates.warmUpSeconds() * 1e6);
     long delayMicros = warmUpMicros - runClock.getMicros();
     executor.schedule(() -> scrapeMetrics(runClock), delayMicros, TimeUnit.MICROSECONDS);
