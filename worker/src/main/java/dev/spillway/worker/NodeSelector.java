@@ -1,36 +1,38 @@
 package dev.spillway.worker;
 
-import dev.spillway.transport.Address;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses the node that a worker serves, and ends the connection to a fenced one. Thread-safe. */
+/**
+ * Chooses the node that a worker serves, and ends the connection to a fenced one. Thread-safe.
+ * Addresses are strings, because the first call of a record's {@code equals} takes about 50 ms.
+ */
 final class NodeSelector {
   /** Bounds the life of a worker that no node accepts. */
   private static final int MAX_FAILED_NODE_COUNT = 4;
 
   private final long workerId;
-  private final Address firstNode;
-  private final List<Address> failedNodes = new ArrayList<>();
-  private List<Address> liveNodes;
-  private @Nullable Address currentNode;
+  private final String firstNode;
+  private final List<String> failedNodes = new ArrayList<>();
+  private List<String> liveNodes;
+  private @Nullable String currentNode;
   private @Nullable SocketConnection connection;
 
   /** The first of {@code nodes} has requested the worker. */
-  NodeSelector(long workerId, List<Address> nodes) {
+  NodeSelector(long workerId, List<String> nodes) {
     this.workerId = workerId;
     firstNode = nodes.getFirst();
     liveNodes = nodes;
   }
 
   /** Returns the next node to dial, or null if the worker should exit. */
-  synchronized @Nullable Address selectNode() {
+  synchronized @Nullable String selectNode() {
     connection = null;
     if (currentNode != null) {
       failedNodes.add(currentNode);
     }
-    List<Address> candidates = new ArrayList<>(liveNodes);
+    List<String> candidates = new ArrayList<>(liveNodes);
     candidates.removeAll(failedNodes);
     if (candidates.isEmpty() || failedNodes.size() >= MAX_FAILED_NODE_COUNT) {
       return null;
@@ -52,7 +54,7 @@ final class NodeSelector {
     failedNodes.clear();
   }
 
-  synchronized void setLiveNodes(List<Address> nodes) {
+  synchronized void setLiveNodes(List<String> nodes) {
     liveNodes = nodes;
     closeIfFenced();
   }

@@ -10,7 +10,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -40,7 +40,7 @@ public final class WorkerMain {
     if (arguments.length < 3) {
       throw new IllegalArgumentException("expected a mode, an id or file, and a node address");
     }
-    List<Address> nodes = parseAddresses(arguments, 2);
+    List<String> nodes = List.of(Arrays.copyOfRange(arguments, 2, arguments.length));
     WorkerMain process = new WorkerMain();
     process.watchdog.start();
     switch (arguments[0]) {
@@ -53,31 +53,23 @@ public final class WorkerMain {
     System.exit(0);
   }
 
-  private static List<Address> parseAddresses(String[] words, int firstIndex) {
-    List<Address> addresses = new ArrayList<>();
-    for (int index = firstIndex; index < words.length; index++) {
-      addresses.add(Address.parse(words[index]));
-    }
-    return addresses;
-  }
-
-  private void runWorker(long workerId, List<Address> nodes) {
+  private void runWorker(long workerId, List<String> nodes) {
     NodeSelector selector = new NodeSelector(workerId, nodes);
     followLiveNodes(selector);
-    Address node;
+    String node;
     do {
       node = selector.selectNode();
     } while (node != null && !serveNode(node, selector, workerId, false));
   }
 
-  private void runResident(long workerId, Address node) {
+  private void runResident(long workerId, String node) {
     Thread.ofPlatform().daemon().name("parent-monitor").start(WorkerMain::haltAtEndOfInput);
     NodeSelector selector = new NodeSelector(workerId, List.of(node));
     selector.selectNode();
     serveNode(node, selector, workerId, true);
   }
 
-  private void runTraining(Path planFile, Address node) throws IOException {
+  private void runTraining(Path planFile, String node) throws IOException {
     followLiveNodes(new NodeSelector(0, List.of(node)));
     try (BlockingConnection socket = connect(node)) {
       socket.setReceiveTimeout(ROUTER_TIMEOUT_MILLIS);
@@ -87,8 +79,7 @@ public final class WorkerMain {
   }
 
   /** Returns true if the process must exit, and false if the connection broke. */
-  private boolean serveNode(
-      Address node, NodeSelector selector, long workerId, boolean isResident) {
+  private boolean serveNode(String node, NodeSelector selector, long workerId, boolean isResident) {
     try (BlockingConnection socket = connect(node)) {
       socket.setReceiveTimeout(isResident ? 0 : ROUTER_TIMEOUT_MILLIS);
       SocketConnection connection = new SocketConnection(socket);
@@ -117,21 +108,23 @@ public final class WorkerMain {
       BufferedReader input =
           new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
       for (String line = input.readLine(); line != null; line = input.readLine()) {
-        selector.setLiveNodes(parseAddresses(line.split(" ", -1), 0));
+        selector.setLiveNodes(List.of(line.split(" ", -1)));
       }
     } catch (IOException e) {
       System.err.println("Cannot read standard input: " + e);
     }
   }
 
-  private static BlockingConnection connect(Address node) throws IOException {
+  private static BlockingConnection connect(String node) throws IOException {
     String credential = System.getenv(CREDENTIAL_VARIABLE);
     if (credential == null) {
       throw new IllegalStateException(CREDENTIAL_VARIABLE + " is not set");
     }
     String caFile = System.getenv(TLS_CA_FILE_VARIABLE);
     return BlockingConnection.connect(
-        node, Credential.decode(credential), caFile == null ? null : Path.of(caFile));
+        Address.parse(node),
+        Credential.decode(credential),
+        caFile == null ? null : Path.of(caFile));
   }
 
   /** The parent holds the other end of standard input, so the stream ends when the parent does. */

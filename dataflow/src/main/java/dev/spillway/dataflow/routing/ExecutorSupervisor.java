@@ -30,6 +30,9 @@ final class ExecutorSupervisor {
   /** While no input is waiting, a longer warm-up costs nothing. */
   private static final int IDLE_WARM_UP_FACTOR = 20;
 
+  /** With more backlog, a worker warms up on real tasks: they are late in either case. */
+  private static final long URGENT_BACKLOG_NANOS = 300 * MILLISECOND;
+
   private static final double SLOWDOWN_MEMORY_SECONDS = 2;
 
   private final RouterConfig config;
@@ -115,7 +118,8 @@ final class ExecutorSupervisor {
   }
 
   private int getWarmUpMillis(RemoteExecutor executor, RoutedPlan plan) {
-    if (!plan.isWarmUpSafe() || executor.isWarm()) {
+    boolean isNeededNow = !executor.isResident && plans.getBacklogNanos() > URGENT_BACKLOG_NANOS;
+    if (!plan.isWarmUpSafe() || executor.isWarm() || isNeededNow) {
       return 0;
     }
     return config.warmUpMillis()

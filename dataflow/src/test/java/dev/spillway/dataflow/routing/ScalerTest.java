@@ -126,7 +126,7 @@ class ScalerTest {
     fixture.residentCpuNanos = 0;
     fixture.runLoad(PEAK_RATE, 3_000);
     assertThat(fixture.peakWorkerCount).isBetween(7, 9);
-    assertThat(fixture.residentCpuNanos).isGreaterThan(Nanos.SECOND);
+    assertThat(fixture.residentCpuNanos).isGreaterThan(500 * Nanos.MILLISECOND);
     assertThat(fixture.delaysMillis.getLast()).isLessThan(60);
   }
 
