@@ -203,6 +203,8 @@ final class RaftFileStore implements RaftStore {
 
   @Override
   public void persistSnapshotChunk(SnapshotChunk snapshot) throws IOException {
+    // A task of a stopped replica must not replace the files of its successor.
+    var _ = getFile();
     image.setSnapshot(snapshot);
     writeCheckpoint();
   }

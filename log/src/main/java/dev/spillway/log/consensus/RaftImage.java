@@ -136,12 +136,19 @@ final class RaftImage {
             .build());
   }
 
+  /** MicroRaft stores a snapshot before the promotion in it, and cannot start from in between. */
+  private boolean isVoterInSnapshot() {
+    return snapshot
+        .filter(chunk -> chunk.getGroupMembersView().getVotingMembers().contains(id))
+        .isPresent();
+  }
+
   RestoredRaftState toRestoredState() {
     return new RestoredRaftState(
         MODELS
             .createRaftEndpointPersistentStateBuilder()
             .setLocalEndpoint(id)
-            .setVoting(isVoting)
+            .setVoting(isVoting || isVoterInSnapshot())
             .build(),
         MODELS
             .createRaftGroupMembersViewBuilder()

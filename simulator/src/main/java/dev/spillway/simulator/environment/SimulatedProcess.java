@@ -1,6 +1,5 @@
 package dev.spillway.simulator.environment;
 
-import dev.spillway.transport.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -33,7 +32,7 @@ public final class SimulatedProcess {
   }
 
   /** Creates a thread on which each task waits for a sample of {@code taskDelay}. */
-  public Scheduler createScheduler(DelayDistribution taskDelay) {
+  public SimulatedScheduler createScheduler(DelayDistribution taskDelay) {
     SimulatedScheduler scheduler = new SimulatedScheduler(this, time, random, taskDelay);
     schedulers.add(scheduler);
     return scheduler;

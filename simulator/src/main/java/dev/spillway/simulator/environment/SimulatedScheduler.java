@@ -9,7 +9,7 @@ import java.util.random.RandomGenerator;
  * One thread of a {@link SimulatedProcess}. Tasks run in FIFO order, each after a random delay, so
  * the seed decides how threads interleave. An exception that escapes a task fails the simulation.
  */
-final class SimulatedScheduler implements Scheduler {
+public final class SimulatedScheduler implements Scheduler {
   private final SimulatedProcess process;
   private final VirtualTime time;
   private final RandomGenerator random;
@@ -17,6 +17,7 @@ final class SimulatedScheduler implements Scheduler {
   private final ArrayDeque<Runnable> readyTasks = new ArrayDeque<>();
   private final Runnable nextTaskEvent = this::runNextTask;
   private boolean isNextTaskScheduled;
+  private long stallEndNanos = Long.MIN_VALUE;
 
   SimulatedScheduler(
       SimulatedProcess process,
@@ -44,8 +45,18 @@ final class SimulatedScheduler implements Scheduler {
     return timer;
   }
 
+  /** Blocks the thread, as a slow system call does, while the rest of the process runs. */
+  public void stall(long nanos) {
+    stallEndNanos = time.getNowNanos() + nanos;
+    time.schedule(nanos, this::scheduleNextTask);
+  }
+
+  private boolean isBlocked() {
+    return process.isPaused() || time.getNowNanos() < stallEndNanos;
+  }
+
   void scheduleNextTask() {
-    if (!isNextTaskScheduled && !readyTasks.isEmpty() && !process.isPaused()) {
+    if (!isNextTaskScheduled && !readyTasks.isEmpty() && !isBlocked()) {
       isNextTaskScheduled = true;
       time.schedule(taskDelay.sampleNanos(random), nextTaskEvent);
     }
@@ -55,7 +66,7 @@ final class SimulatedScheduler implements Scheduler {
     isNextTaskScheduled = false;
     if (!process.isAlive()) {
       readyTasks.clear();
-    } else if (!process.isPaused()) {
+    } else if (!isBlocked()) {
       time.setRunningProcess(process);
       try {
         readyTasks.remove().run();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.state.NodeAddresses;
+import dev.spillway.log.state.SequencerState;
 import dev.spillway.simulator.environment.DelayDistribution;
 import dev.spillway.simulator.environment.SimulatedClock;
 import dev.spillway.simulator.environment.SimulatedDisk;
@@ -45,8 +46,8 @@ class RaftReplicaTest {
   @Test
   void electsTheBestLogAfterACandidateBelowTheFloorHasRaisedItsTerm() throws IOException {
     network.blockLink(AHEAD.nodeId(), BEHIND.nodeId());
-    RaftReplica behind = startReplica(BEHIND, 1);
-    RaftReplica ahead = startReplica(AHEAD, 2);
+    RaftReplica behind = startReplica(createImage(BEHIND, 1));
+    RaftReplica ahead = startReplica(createImage(AHEAD, 2));
     time.runFor(TimeUnit.MILLISECONDS.toNanos(500));
     // Granted before the sender's log grew, and delayed since.
     behind.receive(
@@ -67,15 +68,43 @@ class RaftReplicaTest {
     assertThat(leaders).containsExactly(ahead);
   }
 
-  /** Starts a replica whose log, and floor, end at {@code lastIndex}. */
-  private RaftReplica startReplica(VoterId id, int lastIndex) throws IOException {
+  @Test
+  void learnerThatStoppedBetweenASnapshotAndItsPromotionResumesAsAVoter() throws IOException {
+    List<RaftEndpoint> voters = List.of(BEHIND, AHEAD);
+    RaftImage learner = new RaftImage(AHEAD);
+    learner.setTerm(TERM, Optional.of(AHEAD));
+    learner.setSnapshot(
+        MODELS
+            .createSnapshotChunkBuilder()
+            .setIndex(2)
+            .setTerm(TERM)
+            .setGroupMembersView(
+                MODELS
+                    .createRaftGroupMembersViewBuilder()
+                    .setLogIndex(1)
+                    .setMembers(voters)
+                    .setVotingMembers(voters)
+                    .build())
+            .setOperation(new Snapshot(new SequencerState().encodeSnapshot(), List.of()))
+            .setSnapshotChunkCount(1)
+            .build());
+
+    RaftReplica ahead = startReplica(learner);
+    startReplica(createImage(BEHIND, 1));
+    time.runFor(TimeUnit.SECONDS.toNanos(5));
+
+    assertThat(leaders).containsExactly(ahead);
+  }
+
+  /** Starts a replica whose floor is the end of its own log. */
+  private RaftReplica startReplica(RaftImage image) throws IOException {
+    VoterId id = image.getId();
     SimulatedProcess process = new SimulatedProcess("node " + id.nodeId(), time, random.split());
     Scheduler loop = process.createScheduler(DelayDistribution.uniform(0, 100_000));
     SimulatedDisk disk = new SimulatedDisk(random.split());
     PeerNetwork peers = network.attachNode(id.nodeId(), process);
     Map<Integer, Address> seeds = Map.of(BEHIND.nodeId(), ADDRESS, AHEAD.nodeId(), ADDRESS);
     seeds.forEach(peers::setAddress);
-    RaftImage image = createImage(id, lastIndex);
     RaftReplica replica =
         new RaftReplica(
             LogConfig.withDefaults(

@@ -110,6 +110,20 @@ class FailoverTest {
   }
 
   @Test
+  void leaderWhoseRaftLogStallsIsReplacedButNotFenced() {
+    LogCluster cluster = startCluster(NODE_COUNT, 5);
+    ReplicatedLog log = cluster.getAnyLog();
+    int leaderId = log.getLeaderId();
+    int epoch = log.getState().getMembership().getEpoch();
+
+    cluster.consensusLoops.get(leaderId).stall(TimeUnit.SECONDS.toNanos(1));
+    cluster.runForMillis(2_000);
+
+    assertThat(log.getLeaderId()).isNotIn(leaderId, -1);
+    assertThat(log.getState().getMembership().getEpoch()).isEqualTo(epoch);
+  }
+
+  @Test
   void closedConnectionsOfLiveNodesFenceNobody() {
     LogCluster cluster = startCluster(NODE_COUNT, 2);
     int epoch = cluster.getAnyLog().getState().getMembership().getEpoch();

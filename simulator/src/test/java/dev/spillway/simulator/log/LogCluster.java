@@ -18,6 +18,7 @@ import dev.spillway.simulator.environment.SimulatedClock;
 import dev.spillway.simulator.environment.SimulatedDisk;
 import dev.spillway.simulator.environment.SimulatedNetwork;
 import dev.spillway.simulator.environment.SimulatedProcess;
+import dev.spillway.simulator.environment.SimulatedScheduler;
 import dev.spillway.simulator.environment.VirtualTime;
 import dev.spillway.sql.SqlPlanner;
 import dev.spillway.transport.Address;
@@ -52,6 +53,7 @@ final class LogCluster {
   final Map<Integer, SimulatedProcess> processes = new TreeMap<>();
   final Map<Integer, ReplicatedLog> logs = new TreeMap<>();
   final Map<Integer, SimulatedClock> clocks = new TreeMap<>();
+  final Map<Integer, SimulatedScheduler> consensusLoops = new TreeMap<>();
   private final Map<Integer, Address> seeds = new TreeMap<>();
   private int nextSequence;
 
@@ -75,6 +77,7 @@ final class LogCluster {
     DelayDistribution slow = DelayDistribution.uniform(200_000, 2_000_000);
     Address address = getAddress(nodeId);
     clocks.put(nodeId, new SimulatedClock(time, random.nextLong(-1L << 50, 1L << 50)));
+    consensusLoops.put(nodeId, process.createScheduler(fast));
     ReplicatedLog log =
         new ReplicatedLog(
             new LogConfig(
@@ -92,7 +95,7 @@ final class LogCluster {
                 network.attachNode(nodeId, process),
                 random.split(),
                 process.createScheduler(fast),
-                process.createScheduler(fast),
+                consensusLoops.get(nodeId),
                 process.createScheduler(slow),
                 process.createScheduler(slow),
                 process.createScheduler(slow),
