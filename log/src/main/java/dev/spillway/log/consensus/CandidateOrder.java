@@ -2,6 +2,7 @@ package dev.spillway.log.consensus;
 
 import dev.spillway.transport.Clock;
 import io.microraft.model.message.PreVoteRequest;
+import io.microraft.model.message.VoteResponse;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +11,8 @@ import java.util.TreeMap;
 /**
  * Prevents split votes. All voters lose their leader at about the same time and ask for pre-votes,
  * but only the one with the best log, and then the lowest node id, acts on the answers. The others
- * yield for a limited time, after which MicroRaft's randomized retries decide.
+ * yield for a limited time. If delays still split the vote, that one repeats it at once. After
+ * that, MicroRaft's randomized retries decide.
  */
 final class CandidateOrder {
   private static final Comparator<Candidate> RANK =
@@ -24,6 +26,7 @@ final class CandidateOrder {
   private final Clock clock;
   private final long yieldMillis;
   private final Map<Integer, Arrival> arrivals = new TreeMap<>();
+  private final Map<Integer, VoteResponse> ballots = new TreeMap<>();
   private long campaignEndMillis = Long.MIN_VALUE;
   private long voteEndMillis = Long.MIN_VALUE;
 
@@ -44,6 +47,19 @@ final class CandidateOrder {
   /** Notes that this voter has voted for another, which needs time to announce its victory. */
   void recordVote() {
     voteEndMillis = clock.getMonotonicMillis() + yieldMillis;
+  }
+
+  /**
+   * Notes an answer to this voter's candidacy. Returns whether all {@code answerCount} expected
+   * answers are in and leave no rival with more votes, so that waiting cannot produce a winner.
+   */
+  boolean recordBallot(VoteResponse response, long answerCount) {
+    ballots.values().removeIf(ballot -> ballot.getTerm() != response.getTerm());
+    ballots.put(((VoterId) response.getSender()).nodeId(), response);
+    long refusalCount = ballots.values().stream().filter(ballot -> !ballot.isGranted()).count();
+    return clock.getMonotonicMillis() < campaignEndMillis
+        && ballots.size() == answerCount
+        && refusalCount <= 1 + answerCount - refusalCount;
   }
 
   /** Returns each other candidate's latest request, if it is recent. */

@@ -15,6 +15,7 @@ import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.RaftState;
+import io.microraft.impl.task.LeaderElectionTask;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.InstallSnapshotRequest;
@@ -313,7 +314,7 @@ final class RaftReplica implements StateMachine, Transport {
       }
       case PreVoteResponse response -> {
         adoptTerm(response);
-        if (candidates.isYielding(image.getId().nodeId(), image.getLastPosition())) {
+        if (isYielding()) {
           return;
         }
       }
@@ -323,10 +324,37 @@ final class RaftReplica implements StateMachine, Transport {
         majorityGate.admit(response, voters).forEach(node::handle);
         return;
       }
+      case VoteResponse response when response.getTerm() == node.getTerm().getTerm() -> {
+        detector.recordResponse(sender);
+        node.handle(response);
+        repeatSplitVote(response);
+        return;
+      }
       case VoteRequest _ -> {}
       default -> detector.recordResponse(sender);
     }
     node.handle(message);
+  }
+
+  private void repeatSplitVote(VoteResponse response) {
+    long answerCount =
+        VoterId.castAll(node.getEffectiveMembers().getVotingMembers()).stream()
+            .filter(id -> !id.equals(image.getId()) && !detector.isLastLeader(id.nodeId()))
+            .count();
+    if (candidates.recordBallot(response, answerCount) && !isYielding()) {
+      RaftNodeImpl implementation = (RaftNodeImpl) node;
+      time.execute(
+          () -> {
+            if (implementation.state().role() == RaftRole.CANDIDATE
+                && node.getTerm().getTerm() == response.getTerm()) {
+              new LeaderElectionTask(implementation, true).run();
+            }
+          });
+    }
+  }
+
+  private boolean isYielding() {
+    return candidates.isYielding(image.getId().nodeId(), image.getLastPosition());
   }
 
   /**
