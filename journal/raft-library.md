@@ -23,13 +23,34 @@ so it runs in the simulator.
 
 | Finding | What we do |
 |---|---|
-| Timeouts are whole seconds | Its clock and executor run about 33 times faster than real time |
-| Election jitter is fixed below 100 of its milliseconds, which is then 3 real ones | We supply the `Random`, and widen the range while no leader exists |
+| Timeouts are whole seconds | Its timers run 20 times faster than real time. Its clock stands still, and our own detector starts [elections](timeouts.md) |
+| Election jitter is fixed below 100 of its milliseconds, which is then 5 real ones | We supply the `Random`, and widen the range while no leader exists |
 | Each commit is followed by an empty request to each follower, and an answer | Dropped unless a heartbeat is due. Nodes learn commits from the leader's feed. That saves 8 of the leader's 16 Raft messages per entry |
 | A new follower is probed backwards one entry per round trip | The leader takes a snapshot before it adds a learner |
 | An exception in the state machine is logged and ignored | We rethrow it, and the process halts |
-| With four voters it commits on two | The recovery rule needs all four then |
-| A follower waits out the timeout even when the leader's process has exited | A closed connection skips the clock forward |
+| With four voters it commits on two | That is [unsafe](#two-of-four). We withhold acknowledgements until three have the entry |
+| A follower waits out the timeout even when the leader's process has exited | A closed connection starts the election |
+
+We now call a few public methods of its `impl` package, to start an election and to overlap requests. An upgrade must check those.
+
+## Two of four
+
+We had read that MicroRaft commits on half of an even group, and took it for safe, because an election needs three of four. That holds only
+within one configuration. In simulator seed 2100588 a leader of {0, 1, 3, 4} appended the removal of node 3 and lost its leadership. Node 3 then led,
+and committed with node 1. The old leader still had its uncommitted configuration {0, 1, 4}, and was elected by node 4 alone, without those commits.
+Single-server changes rely on majorities of neighboring configurations overlapping. Every replacement of a voter passes through an even count.
+
+The quorum is computed in a final class. A phantom fifth voter would need two changes at once. So `MajorityGate` holds back acknowledgements.
+
+## Entries in flight
+
+With one entry in flight, a result or a closing entry waited for half a commit on average. Now up to three are, but input still waits, because
+each entry costs a message to every node. MicroRaft sends one request per follower at a time, so we clear that state, and the next request repeats the
+unanswered entries. `CommitLatencyTest`, with round trips of 8 ms and so a floor of 16 ms: 20.3 ms before and 16.5 after, with 115 and 120 entries/s.
+This is virtual time, and was not measured alone on real machines.
+
+At 32 separate machines a commit took 14 ms for the leader's own node, about 25 for relays and 30 for the others. Sending urgent entries directly
+would save the relay's hop, but would cost the leader, whose network was the busiest, 31 messages at once. Not tried.
 
 ## The old disk
 

@@ -32,6 +32,9 @@ situation (one voter lags, one rolls back, the leader is cut off) did not clearl
 | 416, 3663, 4990 | A removed node came back as a dead member, through its last heartbeat or a delayed first one | A registration must have seen the latest membership |
 | 125339, 138333 | A draining learner left, was promoted, and was then missing from every quorum | No promotion while draining, no removal while a member |
 | 127341 | A chunk waited for a second copy in a cluster drained to one node | The copy count is checked again at each retry |
+| 2100588 | **Lost commits.** Two of four voters committed, and the other two elected a leader under an uncommitted configuration | [A majority is enforced](raft-library.md#two-of-four) |
+| 1050490 | No leader, for ever. A candidate raised its term, unseen by a voter whose floor dropped its requests, and refused that voter's pre-votes as stale. We had suspected the flipped bits and the voter replacement; they only led to two voters and a floor | A refused pre-vote passes on its term |
+| 5032548 | A learner stopped between a snapshot and the promotion in it, and MicroRaft's constructor then failed at every start | The role is derived from the snapshot |
 | 739 | A new learner answered a null leader | The answer is dropped |
 
 Two more came from reading the code around those: if a learner held the best log, or the holder's disk was
