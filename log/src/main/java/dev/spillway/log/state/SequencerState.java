@@ -18,7 +18,7 @@ import java.util.TreeMap;
  * thread-safe.
  */
 public final class SequencerState {
-  private static final int SNAPSHOT_VERSION = 1;
+  private static final int SNAPSHOT_VERSION = 2;
 
   /** A longer gap between entries is an outage, or a step of the clocks. */
   private static final long OUTAGE_MILLIS = 10_000;

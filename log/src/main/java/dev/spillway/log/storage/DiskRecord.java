@@ -19,7 +19,7 @@ import java.util.zip.CRC32C;
 public record DiskRecord(ByteBuffer bytes) {
   public static final int HEADER_BYTES = 21;
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int LENGTH_OFFSET = 1;
   private static final int KEY_OFFSET = 5;
   private static final int CONTENT_CHECKSUM_OFFSET = 13;
