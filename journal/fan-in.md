@@ -70,6 +70,7 @@ delays**. The two-level delay should not depend on the worker count, and its spr
 - With uniform keys neither design combines much before the exchange: a node's 375,000 events name about
   310,000 products (the expected value). An owner then needs 160 to 220 ms of CPU after the close in either design, which alone
   takes the whole 200 ms target. That case needs more owners or compute threads, not another topology.
+  [close-to-commit.md](close-to-commit.md) has what followed.
 
 We had guessed that the direct merge would send the nodes more rows, because small tables combine less.
 It sends fewer. In the two-level merge each row of a task enters a node too, and that is most of its cost.

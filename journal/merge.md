@@ -53,7 +53,7 @@ distinct keys of 10 KB, which compress a hundredfold and more, to a node with a 
 | The measured state per record | Learned from short keys, it misses the first second of long ones, which is the case to cover |
 | A limit on the key length, with dead letters past it | It drops valid records, and at 4 KiB per record the bound would refuse ordinary bursts |
 | Spilling sorted runs to disk | The only complete answer, but results, replicas and the HTTP cache all hold a whole result too. Not built |
-| A reservation from the plan and the batch's decompressed size (kept) | 155 bytes per record for `fraud`, so 768 MiB covers about 10 s of a node's peak. No refusal in ordinary bursts, and the test passes |
+| A reservation from the plan and the batch's decompressed size (kept) | 155 bytes per record for `fraud`, so by calculation a node with 16 GiB can hold about 8 s of its peak. The test passes |
 
 The decompressed size is not in a Kafka batch. zstd's block headers bound it at 128 KiB per block, which is close for large batches and far too
 much for small ones, so those are decompressed. That happens only for tables whose views store strings.
