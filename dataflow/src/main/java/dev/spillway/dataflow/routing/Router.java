@@ -209,8 +209,8 @@ public final class Router implements JobRunner {
             pool.getWorkerUtilization(),
             fleet.isReshaped());
     int target = scaler.computeTarget(load, nowNanos);
-    fleet.resize(
-        target, scaler.getNeededCores(), scaler.getDemandCores() > load.localCores(), nowNanos);
+    fleet.recordDemand(scaler.getDemandCores(), load.localCores(), nowNanos);
+    fleet.resize(target, scaler.getNeededCores(), nowNanos);
     pool.setResidentsReserved(canSpareResidents(readyWorkerCount, nowNanos));
     metrics.targetWorkers.set(target);
     metrics.demandCores.set(scaler.getDemandCores());

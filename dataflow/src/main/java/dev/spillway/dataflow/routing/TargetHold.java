@@ -20,9 +20,14 @@ final class TargetHold {
   /** A shorter gap is a stall within one burst. */
   private static final long MIN_GAP_NANOS = 500 * MILLISECOND;
 
+  /** A demand that stays above this share of the burst's is noise around the local capacity. */
+  private static final double MAX_GAP_SHARE = 0.4;
+
   /** No target is both lower and shorter-lived than another. */
   private final List<Target> targets = new ArrayList<>();
 
+  private double highestBurstCores;
+  private double lowestGapCores;
   private long lastBurstNanos;
   private long extensionEndNanos;
 
@@ -33,12 +38,21 @@ final class TargetHold {
     extensionEndNanos = nowNanos;
   }
 
-  /** Notes that the measured demand exceeds the local capacity. */
-  void recordBurst(long nowNanos) {
-    long gapNanos = nowNanos - lastBurstNanos;
-    if (gapNanos > MIN_GAP_NANOS && gapNanos < EXTENDED_HOLD_NANOS) {
-      extensionEndNanos = nowNanos + EXTENDED_ONSET_NANOS;
+  /** Follows the measured demand. A burst is a demand above {@code localCores}. */
+  void recordDemand(double demandCores, double localCores, long nowNanos) {
+    if (demandCores <= localCores) {
+      lowestGapCores = Math.min(lowestGapCores, demandCores);
+      return;
     }
+    long gapNanos = nowNanos - lastBurstNanos;
+    if (gapNanos > MIN_GAP_NANOS) {
+      if (gapNanos < EXTENDED_HOLD_NANOS && lowestGapCores < MAX_GAP_SHARE * highestBurstCores) {
+        extensionEndNanos = nowNanos + EXTENDED_ONSET_NANOS;
+      }
+      highestBurstCores = 0;
+    }
+    highestBurstCores = Math.max(highestBurstCores, demandCores);
+    lowestGapCores = demandCores;
     lastBurstNanos = nowNanos;
   }
 

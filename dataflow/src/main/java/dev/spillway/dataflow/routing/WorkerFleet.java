@@ -62,16 +62,17 @@ final class WorkerFleet {
     return isExhausted;
   }
 
+  /** Passes the measured demand to the hold, which recognizes repeated bursts by it. */
+  void recordDemand(double demandCores, double localCores, long nowNanos) {
+    hold.recordDemand(demandCores, localCores, nowNanos);
+  }
+
   /**
    * Launches workers, or marks some as retiring.
    *
    * @param neededCores the measured or predicted demand, without headroom and backlog
-   * @param isBurst whether the measured demand exceeds the local capacity
    */
-  void resize(int measuredTarget, double neededCores, boolean isBurst, long nowNanos) {
-    if (isBurst) {
-      hold.recordBurst(nowNanos);
-    }
+  void resize(int measuredTarget, double neededCores, long nowNanos) {
     int scalerTarget = Math.max(measuredTarget, getRejoinTarget());
     if (scalerTarget == 0 && !isReshaped()) {
       return;

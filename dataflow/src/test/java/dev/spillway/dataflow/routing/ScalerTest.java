@@ -131,6 +131,16 @@ class ScalerTest {
   }
 
   @Test
+  void collapsesQuicklyAfterADemandThatVariesAroundTheLocalCapacity() {
+    double capacityRate = CONFIG.localCores() * 1e9 / fixture.nanosPerRecord;
+    fixture.runLoad(NORMAL_RATE, 6_000);
+    fixture.runLoad(millis -> capacityRate * (millis / 2_000 % 2 == 0 ? 1.2 : 0.9), 14_000);
+    assertThat(fixture.getWorkers()).isNotEmpty();
+    fixture.runLoad(NORMAL_RATE, 4_000);
+    assertThat(fixture.getWorkers()).isEmpty();
+  }
+
+  @Test
   void launchesForAPeakThatStartsWithoutNormalLoad() {
     fixture.runLoad(PEAK_RATE, 5_000);
     assertThat(fixture.delaysMillis.getLast()).isLessThan(60);
