@@ -305,6 +305,8 @@ public final class Consensus implements PeerListener {
 
   private void setStored(Optional<RaftImage> stored) {
     image = stored;
+    // This node's own reply in the current round describes the previous image.
+    comparison.reset();
     status = new VoterStatus(stored.map(RaftImage::getId), false);
   }
 }
