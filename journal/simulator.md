@@ -35,6 +35,7 @@ situation (one voter lags, one rolls back, the leader is cut off) did not clearl
 | 2100588 | **Lost commits.** Two of four voters committed, and the other two elected a leader under an uncommitted configuration | [A majority is enforced](raft-library.md#two-of-four) |
 | 1050490 | No leader, for ever. A candidate raised its term, unseen by a voter whose floor dropped its requests, and refused that voter's pre-votes as stale. We had suspected the flipped bits and the voter replacement; they only led to two voters and a floor | A refused pre-vote passes on its term |
 | 5032548 | A learner stopped between a snapshot and the promotion in it, and MicroRaft's constructor then failed at every start | The role is derived from the snapshot |
+| 7060358 | A voter was dismissed in the middle of a comparison, and crashed on resuming its deleted log | A change of the stored log restarts the comparison |
 | 739 | A new learner answered a null leader | The answer is dropped |
 
 Two more came from reading the code around those: if a learner held the best log, or the holder's disk was

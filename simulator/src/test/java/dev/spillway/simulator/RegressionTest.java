@@ -33,6 +33,7 @@ class RegressionTest {
     "1050490, a candidate below the floor refused every pre-vote for its higher term",
     "2100588, two of four voters committed, and the other two elected a leader",
     "5032548, a learner could not restart from a snapshot that promoted it",
+    "7060358, a voter was dismissed while it compared logs",
     "1076067, a chunk committed on the sync of a disk that had been rolled back",
     "1001115, the same with a later rollback",
   })

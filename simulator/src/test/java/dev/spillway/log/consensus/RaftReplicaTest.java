@@ -30,13 +30,15 @@ import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
-/** Elections between two replicas that start from prepared logs. */
+/** Elections and recovery of two voters that start from prepared logs. */
 class RaftReplicaTest {
   private static final RaftModelFactory MODELS = new DefaultRaftModelFactory();
   private static final Address ADDRESS = new Address("node", 1);
   private static final VoterId BEHIND = VoterId.create(0, 1, 1);
   private static final VoterId AHEAD = VoterId.create(1, 1, 2);
   private static final int TERM = 2;
+  private static final Map<Integer, Address> SEEDS =
+      Map.of(BEHIND.nodeId(), ADDRESS, AHEAD.nodeId(), ADDRESS);
 
   private final VirtualTime time = new VirtualTime();
   private final SplittableRandom random = new SplittableRandom(1);
@@ -96,45 +98,103 @@ class RaftReplicaTest {
     assertThat(leaders).containsExactly(ahead);
   }
 
+  @Test
+  void voterThatIsDismissedDuringTheComparisonDoesNotResume() throws IOException {
+    LogEnvironment environment = createEnvironment(BEHIND.nodeId());
+    new RaftFileStore(
+            environment.consensusDisk(),
+            new SnapshotFiles(environment, random),
+            createImage(BEHIND, 1))
+        .close();
+    Consensus consensus =
+        new Consensus(
+            createConfig(BEHIND.nodeId()),
+            environment,
+            new PeerDirectory(environment.network()),
+            () -> false);
+    consensus.start();
+    LogEnvironment peer = createEnvironment(AHEAD.nodeId());
+    peer.network()
+        .listen(
+            PeerChannel.CONSENSUS,
+            peer.consensusLoop(),
+            (senderId, bytes) -> {
+              if (ConsensusMessage.decode(bytes) instanceof ConsensusMessage.LogQuery query) {
+                if (query.minTerm() > 0) {
+                  peer.network()
+                      .send(
+                          senderId,
+                          PeerChannel.CONSENSUS,
+                          new ConsensusMessage.Dismissal(BEHIND).encode());
+                }
+                ConsensusMessage reply =
+                    new ConsensusMessage.LogReply(
+                        query.nonce(),
+                        false,
+                        true,
+                        false,
+                        Optional.of(LogSummary.of(createImage(AHEAD, 2))),
+                        Optional.empty(),
+                        -1,
+                        new Roster(1, SEEDS),
+                        SEEDS);
+                peer.network().send(senderId, PeerChannel.CONSENSUS, reply.encode());
+              }
+            });
+
+    time.runFor(TimeUnit.SECONDS.toNanos(1));
+
+    assertThat(consensus.getStatus()).isEqualTo(VoterStatus.NONE);
+  }
+
   /** Starts a replica whose floor is the end of its own log. */
   private RaftReplica startReplica(RaftImage image) throws IOException {
-    VoterId id = image.getId();
-    SimulatedProcess process = new SimulatedProcess("node " + id.nodeId(), time, random.split());
-    Scheduler loop = process.createScheduler(DelayDistribution.uniform(0, 100_000));
-    SimulatedDisk disk = new SimulatedDisk(random.split());
-    PeerNetwork peers = network.attachNode(id.nodeId(), process);
-    Map<Integer, Address> seeds = Map.of(BEHIND.nodeId(), ADDRESS, AHEAD.nodeId(), ADDRESS);
-    seeds.forEach(peers::setAddress);
+    int nodeId = image.getId().nodeId();
+    LogEnvironment environment = createEnvironment(nodeId);
     RaftReplica replica =
         new RaftReplica(
-            LogConfig.withDefaults(
-                id.nodeId(), new NodeAddresses(ADDRESS, ADDRESS, ADDRESS), seeds),
-            new LogEnvironment(
-                new SimulatedClock(time, 0),
-                peers,
-                random.split(),
-                loop,
-                loop,
-                loop,
-                loop,
-                loop,
-                loop,
-                disk.mount(process, "raft"),
-                disk.mount(process, "chunks"),
-                new PrometheusRegistry()),
+            createConfig(nodeId),
+            environment,
             random.split(),
             image,
             image.getLastPosition(),
             leaders::add);
-    peers.listen(
-        PeerChannel.CONSENSUS,
-        loop,
-        (_, bytes) -> {
-          if (ConsensusMessage.decode(bytes) instanceof ConsensusMessage.Raft raft) {
-            replica.receive(raft.message());
-          }
-        });
+    environment
+        .network()
+        .listen(
+            PeerChannel.CONSENSUS,
+            environment.consensusLoop(),
+            (_, bytes) -> {
+              if (ConsensusMessage.decode(bytes) instanceof ConsensusMessage.Raft raft) {
+                replica.receive(raft.message());
+              }
+            });
     return replica;
+  }
+
+  private LogEnvironment createEnvironment(int nodeId) {
+    SimulatedProcess process = new SimulatedProcess("node " + nodeId, time, random.split());
+    Scheduler loop = process.createScheduler(DelayDistribution.uniform(0, 100_000));
+    SimulatedDisk disk = new SimulatedDisk(random.split());
+    PeerNetwork peers = network.attachNode(nodeId, process);
+    SEEDS.forEach(peers::setAddress);
+    return new LogEnvironment(
+        new SimulatedClock(time, 0),
+        peers,
+        random.split(),
+        loop,
+        loop,
+        loop,
+        loop,
+        loop,
+        loop,
+        disk.mount(process, "raft"),
+        disk.mount(process, "chunks"),
+        new PrometheusRegistry());
+  }
+
+  private static LogConfig createConfig(int nodeId) {
+    return LogConfig.withDefaults(nodeId, new NodeAddresses(ADDRESS, ADDRESS, ADDRESS), SEEDS);
   }
 
   private static RaftImage createImage(VoterId id, int lastIndex) {
