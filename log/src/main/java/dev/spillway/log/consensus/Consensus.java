@@ -120,7 +120,7 @@ public final class Consensus implements PeerListener {
             .registration()
             .ifPresent(request -> peers.put(senderId, request.addresses().internal()));
         if (replica != null) {
-          replica.getDetector().recordHeartbeat(senderId);
+          replica.getElections().getDetector().recordHeartbeat(senderId);
         }
         if (leader != null) {
           leader.onHeartbeat(senderId, heartbeat);
@@ -132,8 +132,8 @@ public final class Consensus implements PeerListener {
         }
       }
       case StepDown(int term) -> {
-        if (replica != null && replica.getNode().getTerm().getTerm() == term) {
-          replica.suspect(senderId, 0, "hears too few voters");
+        if (replica != null && replica.getTerm() == term) {
+          replica.getElections().suspect(senderId, 0, "hears too few voters");
         }
       }
       case Dismissal(VoterId id) -> dismiss(id);
@@ -155,7 +155,7 @@ public final class Consensus implements PeerListener {
 
   private void suspect(int nodeId, long graceMillis, String evidence) {
     if (replica != null) {
-      replica.suspect(nodeId, graceMillis, evidence);
+      replica.getElections().suspect(nodeId, graceMillis, evidence);
     }
     if (leader != null) {
       leader.suspect(nodeId, graceMillis);

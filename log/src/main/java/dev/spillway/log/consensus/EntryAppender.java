@@ -54,7 +54,7 @@ final class EntryAppender {
     this.environment = environment;
     this.replica = replica;
     this.sessions = sessions;
-    term = replica.getNode().getTerm().getTerm();
+    term = replica.getTerm();
     round =
         new InputRound(
             TimeUnit.MILLISECONDS.toNanos(config.timing().entryIntervalMillis()),
@@ -88,7 +88,7 @@ final class EntryAppender {
     }
     int majority = replica.getNode().getCommittedMembers().getMajorityQuorumSize();
     OptionalLong offsetMillis =
-        sessions.getClockOffsetMillis(majority, replica.getClockOffsetMillis());
+        sessions.getClockOffsetMillis(majority, replica.getStateMachine().getClockOffsetMillis());
     long nowNanos = environment.clock().getMonotonicNanos();
     if (offsetMillis.isEmpty() || needsMoreClocks(offsetMillis.getAsLong(), nowNanos)) {
       return;
@@ -157,7 +157,7 @@ final class EntryAppender {
     hasUrgentProposal = !queue.isEmpty();
     round.close();
     if (inFlightCount++ > 0) {
-      replica.allowOverlappingRequests();
+      MicroRaftInternals.allowOverlappingRequests(replica.getNode());
     }
     lastTimeMillis = timeMillis;
     lastAppendNanos = nowNanos;

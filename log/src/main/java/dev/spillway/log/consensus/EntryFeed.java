@@ -41,7 +41,7 @@ final class EntryFeed {
     this.replica = replica;
     this.sessions = sessions;
     this.voters = voters;
-    term = replica.getNode().getTerm().getTerm();
+    term = replica.getTerm();
   }
 
   /** Tells {@code nodeIds} who leads, whether or not they have sent a heartbeat. */
@@ -56,7 +56,8 @@ final class EntryFeed {
 
   void sendLatestEntry() {
     long previousCount = replica.getState().getEntryCount() - 1;
-    sendToAll(encode(replica.getHistory().findAfter(previousCount).orElse(List.of())));
+    sendToAll(
+        encode(replica.getStateMachine().getHistory().findAfter(previousCount).orElse(List.of())));
   }
 
   void sendStatusIfIdle(long idleMillis) {
@@ -71,13 +72,14 @@ final class EntryFeed {
       send(nodeId, encodeStatus());
       return;
     }
-    Optional<List<ByteBuffer>> entries = replica.getHistory().findAfter(entryCount);
+    Optional<List<ByteBuffer>> entries =
+        replica.getStateMachine().getHistory().findAfter(entryCount);
     long nowMillis = environment.clock().getMonotonicMillis();
     if (entries.isPresent()) {
       send(nodeId, encode(entries.get()));
     } else if (nowMillis >= nextSnapshotMillis.getOrDefault(nodeId, nowMillis)) {
       nextSnapshotMillis.put(nodeId, Long.MAX_VALUE);
-      replica.encodeState(encoded -> sendSnapshot(nodeId, encoded));
+      replica.getStateMachine().encodeState(encoded -> sendSnapshot(nodeId, encoded));
     }
   }
 

@@ -61,7 +61,7 @@ final class SequencerLeader {
     this.random = random;
     this.peers = peers;
     this.replica = replica;
-    term = replica.getNode().getTerm().getTerm();
+    term = replica.getTerm();
     tickMillis = config.timing().getTickMillis();
     timeout = new FailureTimeout(environment.clock(), config.timing().nodeTimeoutMillis());
     voters = new VoterManager(config, environment, replica, sessions);
@@ -71,9 +71,9 @@ final class SequencerLeader {
 
   void start() {
     LOGGER.info("node {} leads the sequencer in term {}", config.nodeId(), term);
-    replica.setOnApplied(this::onApplied);
+    replica.getStateMachine().setOnApplied(this::onApplied);
     learnAddresses();
-    replica.getDetector().transferSuspicion(sessions);
+    replica.getElections().getDetector().transferSuspicion(sessions);
     replica
         .getState()
         .getMembership()
@@ -256,7 +256,7 @@ final class SequencerLeader {
     NodeSession session = sessions.get(nodeId);
     if (session.hasIncarnationFailed(timeoutMillis)) {
       // A leader that only sends would leave a fence of every node for its successor to commit.
-      if (replica.hasHeardQuorumWithin(timeoutMillis / 2)) {
+      if (replica.getElections().hasHeardQuorumWithin(timeoutMillis / 2)) {
         long silenceMillis = session.getIncarnationSilenceMillis();
         fence(
             member,

@@ -61,8 +61,8 @@ class RaftReplicaTest {
             .setGranted(true)
             .build());
     time.runFor(TimeUnit.SECONDS.toNanos(3));
-    assertThat(behind.getNode().getTerm().getTerm()).isGreaterThan(TERM + 1);
-    assertThat(ahead.getNode().getTerm().getTerm()).isEqualTo(TERM);
+    assertThat(behind.getTerm()).isGreaterThan(TERM + 1);
+    assertThat(ahead.getTerm()).isEqualTo(TERM);
 
     network.healPartitions();
     time.runFor(TimeUnit.SECONDS.toNanos(20));
