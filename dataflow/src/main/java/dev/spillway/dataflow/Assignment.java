@@ -16,6 +16,12 @@ import org.jspecify.annotations.Nullable;
  * state. When a node fails, only its own key groups move.
  */
 record Assignment(SequencerState state) {
+  /** The shortest slice of a 1-second window. */
+  private static final int SLICE_INDEX_MILLIS = 200;
+
+  /** Keeps the owner index of a lane within an int. */
+  private static final int SLICE_INDEX_COUNT = 3600;
+
   int getKeyGroupCount() {
     return state.getSettings().keyGroupCount();
   }
@@ -55,7 +61,7 @@ record Assignment(SequencerState state) {
       return state.getMembership().findByIncarnation(part.incarnation()).orElseThrow();
     }
     // Consecutive slices use different nodes where the cluster has more nodes than lanes.
-    int sliceIndex = Math.floorMod(part.sliceStartMillis() / 200, 3600);
+    int sliceIndex = Math.floorMod(part.sliceStartMillis() / SLICE_INDEX_MILLIS, SLICE_INDEX_COUNT);
     return state.getMembership().getOwner(sliceIndex * CoverUnit.LANE_COUNT + part.lane());
   }
 

@@ -30,7 +30,7 @@ public record ComputeThreads(Scheduler combine, Scheduler rank, List<Scheduler> 
             .toList());
   }
 
-  /** Deals the merges that are not ranked round-robin by {@code mergeIndex}. */
+  /** Assigns the merges that are not ranked round-robin by {@code mergeIndex}. */
   Scheduler getMergeThread(Output output, int mergeIndex) {
     return output.distribution() == Distribution.TOP_K
         ? rank

@@ -128,7 +128,7 @@ final class ArrivalRate {
     double[] rates = getRates(BASELINE_AGE, bucketCount, SAMPLES_PER_BUCKET);
     baseline = getMedian(rates);
     if (deficit > MAX_STALL_SECONDS * baseline) {
-      // The rate has fallen for good, as after a burst, and the deficit would hide the next one.
+      // The rate has fallen permanently, as after a burst, and the deficit would hide the next one.
       deficit = 0;
     }
     for (int index = 0; index < rates.length; index++) {

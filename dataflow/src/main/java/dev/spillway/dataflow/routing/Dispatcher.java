@@ -129,6 +129,7 @@ final class Dispatcher {
       if (task.isOpen()) {
         task.ledger.listener.onExecutorLost();
       }
+      // The listener may have cancelled the job.
       if (task.isOpen()) {
         metrics.retries.inc();
         if (isCurrent) {
@@ -210,6 +211,7 @@ final class Dispatcher {
    */
   private void readAhead(Ledger ledger, int taskCount, long nowNanos) {
     while (ledger.getUncutRecordCount() > 0 && ledger.getWaitingTaskCount() < taskCount) {
+      // A closed slice never waits for input, so each call cuts a task.
       cutTask(ledger, nowNanos);
     }
   }

@@ -26,7 +26,7 @@ final class CandidateOrder {
   private final Clock clock;
   private final long yieldMillis;
   private final Map<Integer, Arrival> arrivals = new TreeMap<>();
-  private final Map<Integer, VoteResponse> ballots = new TreeMap<>();
+  private final Map<Integer, VoteResponse> voteResponses = new TreeMap<>();
   private long campaignEndMillis = Long.MIN_VALUE;
   private long voteEndMillis = Long.MIN_VALUE;
 
@@ -44,21 +44,21 @@ final class CandidateOrder {
     campaignEndMillis = clock.getMonotonicMillis() + yieldMillis;
   }
 
-  /** Notes that this voter has voted for another, which needs time to announce its victory. */
+  /** Notes that this voter has voted for another, which needs time to announce its leadership. */
   void recordVote() {
     voteEndMillis = clock.getMonotonicMillis() + yieldMillis;
   }
 
   /**
    * Notes an answer to this voter's candidacy. Returns whether all {@code answerCount} expected
-   * answers are in and leave no rival with more votes, so that waiting cannot produce a winner.
+   * answers are in and leave no other candidate more votes, so that waiting cannot elect a leader.
    */
-  boolean recordBallot(VoteResponse response, long answerCount) {
-    ballots.values().removeIf(ballot -> ballot.getTerm() != response.getTerm());
-    ballots.put(((VoterId) response.getSender()).nodeId(), response);
-    long refusalCount = ballots.values().stream().filter(ballot -> !ballot.isGranted()).count();
+  boolean recordVoteResponse(VoteResponse response, long answerCount) {
+    voteResponses.values().removeIf(earlier -> earlier.getTerm() != response.getTerm());
+    voteResponses.put(((VoterId) response.getSender()).nodeId(), response);
+    long refusalCount = voteResponses.values().stream().filter(vote -> !vote.isGranted()).count();
     return clock.getMonotonicMillis() < campaignEndMillis
-        && ballots.size() == answerCount
+        && voteResponses.size() == answerCount
         && refusalCount <= 1 + answerCount - refusalCount;
   }
 

@@ -92,7 +92,7 @@ final class ElectionDriver {
         replica.listVoters().stream()
             .filter(id -> !id.equals(replica.getId()) && !detector.isLastLeader(id.nodeId()))
             .count();
-    if (candidates.recordBallot(response, answerCount) && !isYielding()) {
+    if (candidates.recordVoteResponse(response, answerCount) && !isYielding()) {
       time.execute(() -> MicroRaftInternals.repeatElection(replica.getNode(), response.getTerm()));
     }
   }

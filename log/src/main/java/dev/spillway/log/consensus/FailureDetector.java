@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tells a follower when its leader has failed, and a leader when its quorum has. Silence counts
- * only time in which this replica ran, so its own pause accuses nobody.
+ * only time in which this replica ran, so its own pause causes no suspicion.
  */
 final class FailureDetector {
   private static final Logger LOGGER = LoggerFactory.getLogger(FailureDetector.class);

@@ -7,8 +7,8 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
- * The content of a Raft snapshot. MicroRaft wants it at once, at an index of its choice, so it is a
- * state that was encoded a little earlier and the entries that were applied since.
+ * The content of a Raft snapshot. MicroRaft requires it at once, at an index of its choice, so it
+ * is a state that was encoded a little earlier and the entries that were applied since.
  */
 record Snapshot(ByteBuffer base, List<ByteBuffer> entries) {
   SequencerState decode() {

@@ -47,7 +47,7 @@ final class RampPolicy {
   int chooseFirstStep(
       Incarnation incarnation, Membership membership, List<NodeReport> reports, long nowMillis) {
     incarnation.nextStepMillis = nowMillis + STEP_MILLIS;
-    return canRelieve(membership.getWarmMembers().size(), membership, reports)
+    return canMoveWork(membership.getWarmMembers().size(), membership, reports)
         ? 0
         : Member.WARM_STEP;
   }
@@ -59,7 +59,7 @@ final class RampPolicy {
       List<NodeReport> reports,
       long nowMillis) {
     int otherWarmCount = membership.getWarmMembers().size() - (member.isWarm() ? 1 : 0);
-    if (!canRelieve(otherWarmCount, membership, reports)) {
+    if (!canMoveWork(otherWarmCount, membership, reports)) {
       return Member.WARM_STEP;
     }
     if (isSlow(incarnation.getReport(), reports)) {
@@ -74,7 +74,7 @@ final class RampPolicy {
   }
 
   /** Returns whether the load is high, and {@code warmCount} nodes are able to carry it. */
-  private boolean canRelieve(int warmCount, Membership membership, List<NodeReport> reports) {
+  private boolean canMoveWork(int warmCount, Membership membership, List<NodeReport> reports) {
     return 3 * warmCount >= 2 * membership.getPermanentCount()
         && reports.stream().allMatch(report -> report.overloadReason().isEmpty())
         && (reports.stream().anyMatch(NodeReport::isReshaped)

@@ -97,7 +97,7 @@ class RampPolicyTest {
   }
 
   @Test
-  void relievesAtMostAThirdOfTheNodes() {
+  void movesWorkFromAtMostAThirdOfTheNodes() {
     sequencer.applyAsLeader(new Command.Fence(1));
     reportLatency(INCARNATION, 300);
     runSeconds(3, PEAK_EVENT_COUNT);
