@@ -15,14 +15,15 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * An HTTP producer that sends each attempt to a random node. It also repeats acknowledged requests,
- * and reuses their headers for other events.
+ * An HTTP producer that sends each attempt to a random node. It also sends some requests twice at
+ * once, repeats acknowledged requests, and reuses their headers for other events.
  */
 final class HttpSender implements Session.Client {
   /** Fewer than the 32 requests that the cluster remembers per producer. */
   private static final int REPEATABLE_REQUEST_COUNT = 8;
 
   private static final double REPEAT_PROBABILITY = 0.05;
+  private static final double CONCURRENT_PROBABILITY = 0.05;
   private static final double ABANDON_PROBABILITY = 0.3;
 
   private record Request(long id, List<String> headers) {}
@@ -53,7 +54,14 @@ final class HttpSender implements Session.Client {
           usesSequence
               ? List.of("Producer-Id", producerId, "Producer-Sequence", Integer.toString(sequence))
               : List.of("Idempotency-Key", producerId + "/" + sequence);
-      deliver(new Request(session.beginRequest(getName()), headers));
+      var request = new Request(session.beginRequest(getName()), headers);
+      if (random.nextDouble() < CONCURRENT_PROBABILITY) {
+        Thread duplicateSender = session.startClient(getName(), () -> attemptUnchanged(request));
+        deliver(request);
+        duplicateSender.join();
+      } else {
+        deliver(request);
+      }
       if (!acknowledgedRequests.isEmpty() && random.nextDouble() < REPEAT_PROBABILITY) {
         repeat(acknowledgedRequests.get(random.nextInt(acknowledgedRequests.size())));
       }
@@ -78,10 +86,14 @@ final class HttpSender implements Session.Client {
     }
   }
 
-  private void repeat(Request original) throws InterruptedException {
-    if (attempt(original) == Outcome.MISMATCH) {
-      recordError("content_mismatch for the unchanged request " + original.id);
+  private void attemptUnchanged(Request request) throws InterruptedException {
+    if (attempt(request) == Outcome.MISMATCH) {
+      recordError("content_mismatch for the unchanged request " + request.id);
     }
+  }
+
+  private void repeat(Request original) throws InterruptedException {
+    attemptUnchanged(original);
     var changed = new Request(session.beginRequest(getName()), original.headers);
     session.record(new Entry.Abandonment(changed.id));
     if (attempt(changed) == Outcome.ACKNOWLEDGED) {

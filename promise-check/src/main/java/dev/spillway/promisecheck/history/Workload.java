@@ -12,7 +12,15 @@ public record Workload(long seed) {
 
   private static final int PRODUCT_COUNT = 500;
   private static final int VIEWER_COUNT = 4096;
-  private static final int BAD_EVENT_INTERVAL = 1000;
+  private static final int BAD_EVENT_INTERVAL = 250;
+
+  /**
+   * Only every fourth run of this many requests has bad events, because a dead letter turns off the
+   * speculative aggregation of its slice.
+   */
+  private static final int REQUESTS_PER_RUN = 2000;
+
+  private static final int BAD_RUN_INTERVAL = 4;
   private static final int SCORES_PER_EVENT = 8;
   private static final String USER_AGENT = "Mozilla/5.0";
   private static final int[] RISK_BY_VIEWER =
@@ -55,7 +63,8 @@ public record Workload(long seed) {
         (int) (rank * rank * rank * PRODUCT_COUNT),
         random.nextInt(100_000),
         random.nextInt(VIEWER_COUNT),
-        random.nextInt(BAD_EVENT_INTERVAL) == 0);
+        requestId / REQUESTS_PER_RUN % BAD_RUN_INTERVAL == 0
+            && random.nextInt(BAD_EVENT_INTERVAL) == 0);
   }
 
   private static String formatIp(int viewerId) {
