@@ -44,3 +44,32 @@ CPU is the nodes' alone; executors add 0.8 to 1.0.
 
 The last three rows are single runs. Not tried: another collector (G1's threads take 0.02), serving Kafka on the main loop,
 direct buffers from socket to disk (at most 0.1), and an AOT cache for nodes.
+
+## A second profile
+
+Three nodes, 500,000 events/s, full C2, after 75 s, with the profiler attached. Per node:
+
+| Thread | CPU, ms per second | Times scheduled per second |
+|---|---|---|
+| Main loop | 146 | 760 |
+| Kafka loop | 87 | 800, for 700 requests |
+| Consensus | 64; 110 on the leader | 570; 870 |
+| Disk writer | 51 | 480 |
+| Merge | 43 | 35 |
+| Compilers | 110 to 145 | |
+
+At 15,000 events/s the three nodes used about as much. A round has 12 chunk messages and 6 of consensus over the cluster, and all but the second
+acknowledgement of a chunk are needed. Idle timers are about 150 of the main loop's wake-ups.
+
+| Change | Gain |
+|---|---|
+| The main loop schedules its next seal itself, so the Kafka loop no longer wakes it | One of about eight wake-ups per round; below the noise |
+| Requests compare the cluster view by identity | 4% of the Kafka loop's samples before C2 compiles it |
+
+| Not built | Estimate, and why not |
+|---|---|
+| Align the timers with the seal | 1% |
+| Start the sync when three chunks are queued, instead of after 0.6 ms | 1% with three nodes; more syncs with eight |
+| Read client sockets only just before a seal | 10%, but every Fetch would wait up to 10 ms |
+
+The wrong guess was that many wake-ups carry nothing. A third of Flink + Kafka at this rate needs half the rounds, and that is delay.

@@ -54,3 +54,53 @@ on 32), and each row is one run, so only large differences mean anything.
 `ResultCheckerTest` plants a dropped, repeated, wrong and reordered row, an offset gap, and wrong receipts and dead letters.
 `LoadIT` deploys a slightly different query on a real cluster and expects the run to fail. The oracle also agrees row by row with Flink's
 DataStream and SQL jobs on `fraud`, so two independent implementations accept it.
+
+## Overload runs
+
+With no workers, the 300 s `fraud` burst leaves a backlog that takes over 45 minutes to send.
+
+| Option | Verdict |
+|---|---|
+| Close the producers at the end | Not built: a batch in flight then has no known outcome, and its windows cannot be checked |
+| Stop handing events over, and await the rest | **Chosen** (`--stop-at-end`) |
+
+The 250 buffers of 64 MiB could still hold 240 million events, or about five minutes, so the option lowers them to 8 MiB. An unsent event
+counts with its wait until the stop. That bound falls to zero at the end of the run and would look like a recovery, so the plot shows
+such seconds as "never sent". Retried events also widen the clock bounds to seconds; windows with bounds over 200 ms no longer set the offset.
+
+## Where the generator's time goes
+
+async-profiler, 4 cores, one run each.
+
+| | 31 producers, 375,000/s | 160 producers, 120,000/s |
+|---|---|---|
+| CPU per event, µs | 7.1 | 32 |
+| Kafka client with zstd | 66% | 77% |
+| Generating and encoding events | 17% | about 6% |
+
+A batch costs about 0.3 ms whatever its size, and a producer sends 50 per second. The late run with 2,000 producers therefore needed
+30 cores for batches alone. Our own code is too small a share to be worth tuning.
+
+On separate machines the generator stalled for about 1 s just after the ramp, and for 2 s after a node was paused. In the second case its
+collection log showed the heap at 1,876 of the 2,048 MiB that were pre-touched, and a cycle of 3.9 s. The first case is probably the same
+growth; it did not reproduce on one machine. The benchmark scripts now pre-touch 6 GiB. The first retries also deoptimized the client: without
+uncommon traps, the two seconds after a pause cost 3.0 and 3.3 cores instead of 3.3 and 4.1, the lag was 14 ms instead of 39, and the steady cost
+rose by 5% (one run each).
+
+## The subscriber
+
+The stock consumer needs 0.3 µs per row before the receive time can be taken, and the parser 0.85 µs. The parser held its view's lock, so more
+consumers did not help it; it now takes the lock only to store. Rows took 32 bytes each until the end of the run, which is 9 GB for 300 s of
+uniform keys, and now take about 7. The oracle's boxed maps became primitive tables. Why the earlier run with uniform keys gave no report is unknown.
+
+Time from a window's commit to its receipt after a node was paused, in ms. Four nodes, the same pauses for each setting:
+
+| Request timeout | Metadata age | Commit to receipt |
+|---|---|---|
+| 400 | 10,000 | 490, 530, 220 |
+| **400** | **100** | 50, 110 |
+
+With a timeout of 1,000 and an age of 100, some windows waited for the end of the pause: the metadata request can go to the paused node itself.
+
+The monitor disturbed what it measured. A node's first `/metrics` response loads classes, and on one-core nodes the first timed window took
+360 to 390 ms instead of about 150. The monitor now scrapes once when the warm-up starts.

@@ -30,3 +30,23 @@ twice the resident memory (530 against 260 MB), but showed no gain in delay here
 
 An earlier comparison at 225,000 events/s overloaded the three cores with every collector (p99 24 to
 29 s) and showed only the longest pauses: Serial 259 ms, G1 129 ms, ZGC 54 ms.
+
+## The delay at normal load
+
+The one-machine p99 at normal load was 98 to 139 ms, against 80 to 93 for the baseline, which used C1 alone. With C2 for the engine, all other
+code stays in C1's profiling tier until C2 declines it, which takes a minute or more at 100 rounds per second.
+
+Eight nodes on eight cores of a quiet machine, `fraud`, 12 s at 40,000 events/s after 10 s, then 5 s at 600,000/s. Three runs each, in turn:
+
+| Compiler | Normal load p50, ms | Normal load p99, ms | Burst p99, ms |
+|---|---|---|---|
+| The baseline's code, C1 alone | 62 / 70 / 79 | 84 / 114 / 139 | not comparable: 1 s at the peak |
+| **C2 for the engine** | 72 / 64 / 79 | 124 / 95 / 129 | 277 / 200 / 169 |
+| C1 alone | 56 / 58 / 67 | 174 / 89 / 130 | 243 / 199 / 1,277 |
+| C2 for the engine, with C1's profiling off (`-XX:-C1Profile*`) | 59 / 60 / 58 | 86 / 102 / 81 | 407 / 1,015 / 722 |
+
+The profiling tier costs about 10 ms of the median. The rest of the difference was noise: the p99 of twelve windows is their worst one, and
+the baseline spans 84 to 139 itself. Both alternatives lost in the burst, although those runs may have met a busy host, so the setting stays.
+
+Also tried, in single runs on a shared machine, with no clear gain: lower C2 thresholds, with and without smaller inlining limits, and
+`-XX:Tier3DelayOn=0`. An AOT cache for nodes was not built: its training run needs a cluster under load and a clean exit.
