@@ -36,6 +36,7 @@ situation (one voter lags, one rolls back, the leader is cut off) did not clearl
 | 1050490 | No leader, for ever. A candidate raised its term, unseen by a voter whose floor dropped its requests, and refused that voter's pre-votes as stale. We had suspected the flipped bits and the voter replacement; they only led to two voters and a floor | A refused pre-vote passes on its term |
 | 5032548 | A learner stopped between a snapshot and the promotion in it, and MicroRaft's constructor then failed at every start | The role is derived from the snapshot |
 | 7060358 | A voter was dismissed in the middle of a comparison, and crashed on resuming its deleted log | A change of the stored log restarts the comparison |
+| 7089688 | No leader, for ever. One of two voters returned with an old disk and followed a delayed invitation. A running replica never compares logs, and no leader was left to dismiss it | It stops when another log lists a later id of its node |
 | 739 | A new learner answered a null leader | The answer is dropped |
 
 Two more came from reading the code around those: if a learner held the best log, or the holder's disk was

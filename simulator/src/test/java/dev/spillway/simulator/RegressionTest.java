@@ -34,6 +34,7 @@ class RegressionTest {
     "2100588, two of four voters committed, and the other two elected a leader",
     "5032548, a learner could not restart from a snapshot that promoted it",
     "7060358, a voter was dismissed while it compared logs",
+    "7089688, a voter with an old disk followed an outdated invitation and never resumed",
     "1076067, a chunk committed on the sync of a disk that had been rolled back",
     "1001115, the same with a later rollback",
   })

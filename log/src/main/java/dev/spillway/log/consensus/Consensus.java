@@ -172,7 +172,7 @@ public final class Consensus implements PeerListener {
       comparison.reset();
     }
     if (!isReceivingFeed) {
-      // A running replica ignores the replies. Its query tells restarted nodes its address.
+      // A running replica compares nothing. Its query tells restarted nodes its address.
       LogQuery query = comparison.getQuery(environment.clock().getMonotonicMillis());
       peers.broadcast(PeerChannel.CONSENSUS, query.encode());
     }
@@ -214,9 +214,21 @@ public final class Consensus implements PeerListener {
 
   private void compare(int senderId, LogReply reply) {
     reply.peers().forEach(peers::putIfAbsent);
+    if (replica != null && reply.log().filter(this::hasLaterOwnId).isPresent()) {
+      // An old disk has followed an outdated invitation, and the group may need the later id's
+      // vote.
+      stopReplica();
+      reloadImage();
+    }
     if (replica == null) {
       comparison.accept(senderId, reply).ifPresent(this::leaveRecovery);
     }
+  }
+
+  private boolean hasLaterOwnId(LogSummary log) {
+    VoterId own = status.id().orElseThrow();
+    return log.voters().stream()
+        .anyMatch(id -> id.nodeId() == own.nodeId() && id.generation() > own.generation());
   }
 
   private void leaveRecovery(LogComparison.Outcome outcome) {

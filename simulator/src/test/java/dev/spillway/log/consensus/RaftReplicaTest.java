@@ -28,6 +28,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** Elections and recovery of two voters that start from prepared logs. */
@@ -106,6 +108,27 @@ class RaftReplicaTest {
             new SnapshotFiles(environment, random),
             createImage(BEHIND, 1))
         .close();
+    Consensus consensus = startConsensus(environment);
+    answerQueries(query -> query.minTerm() > 0, new ConsensusMessage.Dismissal(BEHIND));
+
+    time.runFor(TimeUnit.SECONDS.toNanos(1));
+
+    assertThat(consensus.getStatus()).isEqualTo(VoterStatus.NONE);
+  }
+
+  @Test
+  void voterWithAnEmptyDiskResumesAfterAnOutdatedInvitation() throws IOException {
+    Consensus consensus = startConsensus(createEnvironment(BEHIND.nodeId()));
+    VoterId outdated = new VoterId(BEHIND.nodeId(), BEHIND.generation() - 1);
+    AtomicBoolean isFirstQuery = new AtomicBoolean(true);
+    answerQueries(_ -> isFirstQuery.getAndSet(false), new ConsensusMessage.Invitation(outdated));
+
+    time.runFor(TimeUnit.SECONDS.toNanos(1));
+
+    assertThat(consensus.getStatus()).isEqualTo(new VoterStatus(Optional.of(BEHIND), true));
+  }
+
+  private static Consensus startConsensus(LogEnvironment environment) throws IOException {
     Consensus consensus =
         new Consensus(
             createConfig(BEHIND.nodeId()),
@@ -113,19 +136,22 @@ class RaftReplicaTest {
             new PeerDirectory(environment.network()),
             () -> false);
     consensus.start();
+    return consensus;
+  }
+
+  /** Acts as a stopped {@link #AHEAD}. A {@code delayed} message precedes the chosen answers. */
+  private void answerQueries(
+      Predicate<ConsensusMessage.LogQuery> isChosen, ConsensusMessage delayed) {
     LogEnvironment peer = createEnvironment(AHEAD.nodeId());
+    RaftImage image = createImage(AHEAD, 2);
     peer.network()
         .listen(
             PeerChannel.CONSENSUS,
             peer.consensusLoop(),
             (senderId, bytes) -> {
               if (ConsensusMessage.decode(bytes) instanceof ConsensusMessage.LogQuery query) {
-                if (query.minTerm() > 0) {
-                  peer.network()
-                      .send(
-                          senderId,
-                          PeerChannel.CONSENSUS,
-                          new ConsensusMessage.Dismissal(BEHIND).encode());
+                if (isChosen.test(query)) {
+                  peer.network().send(senderId, PeerChannel.CONSENSUS, delayed.encode());
                 }
                 ConsensusMessage reply =
                     new ConsensusMessage.LogReply(
@@ -133,18 +159,14 @@ class RaftReplicaTest {
                         false,
                         true,
                         false,
-                        Optional.of(LogSummary.of(createImage(AHEAD, 2))),
-                        Optional.empty(),
+                        Optional.of(LogSummary.of(image)),
+                        Optional.of(image.encode()),
                         -1,
                         new Roster(1, SEEDS),
                         SEEDS);
                 peer.network().send(senderId, PeerChannel.CONSENSUS, reply.encode());
               }
             });
-
-    time.runFor(TimeUnit.SECONDS.toNanos(1));
-
-    assertThat(consensus.getStatus()).isEqualTo(VoterStatus.NONE);
   }
 
   /** Starts a replica whose floor is the end of its own log. */
