@@ -46,3 +46,34 @@ start, and the watchdog counts CPU time and its own checks, so a pause produces 
   killed executors at a fixed time after each start did exactly that, and condemned a valid record.
   An executor must now outlive a varying 200 to 400 ms before it gets such a record again. The rule
   remains statistical for silent exits; exit codes from the parent process would make it exact.
+
+## Malformed partials
+
+The combiner folds a partial on another thread, after the ledger has accepted it, so an exception there
+had to stop the node. Undoing a half-folded partial would need a copy of the table. The router now
+checks the encoding before it accepts a result, in one pass without hashing: 17 to 29 µs for the 10 kB
+partial of 1,920 `fraud` records, whose folding takes 74 to 114 µs. At 200 tasks a second that is about
+0.5% of a core. The compressed rows of dead letters are checked by their checksum only.
+
+A rejected result is no evidence against a record. Otherwise one faulty worker that reconnects could
+get a valid record condemned.
+
+## A node without executors
+
+Silence alone does not show that executors are broken: a task may be long, its input unreadable, or a
+poison verdict uncommitted. The node therefore needs 8 s without an answer **and** a missing or lost
+executor. Giving up the incarnation reuses the path of a fence. Moving only the units of a live node
+would have needed a second kind of failover in the exchange.
+
+A missing UDF jar can affect every node, and a cluster without live nodes could not drop the view. So a
+majority stays. `ExecutorDefectTest` has four defects; without the two reactions, five of its nine runs fail.
+
+## The workers of a failed node
+
+A killed node resets its connections, but a paused one kept its workers for their 3 s timeout. A shorter
+timeout would need heartbeats every few tens of milliseconds on every connection. Launchers already get
+the membership from each node, so they pass the newest one to their workers on standard input. They also
+ignore a fenced node's requests to kill workers that now serve another node.
+
+Reading ahead for closed slices took a survivor's share of one second of input, with reads of 25 ms and
+twice the peak rate of new input, from 168 to 151 ms in virtual time.

@@ -37,9 +37,64 @@ the first 350 ms of the ramp anyway. We chose the row without false launches.
 | 1 core, ramp | 270 / 360 | 2 / 2 | 6 / 7 | 4.6 | 1.62 |
 | 1 core, step | 80 / 100 | 2 / 2 | 6 / 74 | 4.6 | 1.62 |
 
-The cost ratio needs a demand above about one core per router, and hosts that are not oversubscribed.
-Three real nodes at 0.8 cores each, on a machine whose load average was 38 to 110, had ratios of 5.4
-and 3.6.
+These figures are from before the changes of the next section. The cost ratio needs a demand above
+about one core per router, and hosts that are not oversubscribed. Three real nodes at 0.8 cores each,
+on a machine whose load average was 38 to 110, had ratios of 5.4 and 3.6.
+
+## Cost, collapse and false launches
+
+Runs on eight machines showed three faults: single nodes launched 7 to 9 workers at normal load, the
+last worker left after up to 14 s, and a node that caught up had all four cores busy.
+
+| Cause | Change | Effect in virtual time (4 cores, 18 s burst, median of 11 seeds) |
+|---|---|---|
+| The sticky partitioner moves producers between nodes, so one node saw 40,000 records/s for 100 ms instead of 25,000. The Poisson model had no such noise | A rise must also show in the cluster's committed rate, which that noise does not affect, or need 80% of the capacity | First launch unchanged at 165 ms; the worst seed went from 230 to 170 ms |
+| Any release followed by a launch extended the hold to 9 s for the rest of the burst. Killed workers and a fence did that too | Only the first second of a repeated burst is held longer. The hold is 2.5 s, on a 1 s mean instead of 2 s | Last worker gone after 3.4 s; before, 4.8 s, and 10.8 s (worst 19.7) after a kill or a second burst |
+| The end of a burst counted as a stall, whose deficit hid the next burst | The deficit is dropped when the baseline falls | A ramp 4.5 s after a burst is detected after 325 ms instead of 1,235; worst slice 6 ms instead of 325 |
+| Resident executors took 1.6 of the node's cores whenever the workers were busy | They get only repeated attempts while enough workers are ready, and the target utilization is 60% instead of 70% | None, as the model has no contention |
+
+The one-machine profile, on a machine that ran nothing else, with every worker killed 15 s into a 25 s
+burst. Commits `b16d088` and `29050c9` in turn:
+
+| | Before | After |
+|---|---|---|
+| Worker-seconds per task CPU-second | 2.73 / 2.62 / 2.69 | 1.90 / 1.93 / 1.92 |
+| Last worker gone after, s | 11.1 / 11.1 / 19.9 | 3.6 / 3.6 / 3.7 |
+| p99 of the first 10 s, ms | 867 / 225 / 390 | 227 / 480 / 628 |
+| Windows over 500 ms after the kill | 2 / 1 / 2 | 3 / 3 / 4 |
+
+**Sparing the resident executors made the recovery slower here.** The burst needs 13.5 of the 18
+worker cores, the routers launched up to 34 workers, and each start costs about 0.5 CPU-seconds. More
+workers added no capacity, and the resident executors were a third of what was spare. Launchers now
+report their cores. A router launches its headroom only within its share of them, and spares its
+resident executors only if that share is large enough.
+
+That limit was not timed against its parent commit. On eight machines with 160 worker cores, commit
+`6afde5d` used 1.94 worker-seconds per task CPU-second in a 25 s step, and collapsed after 3.7 s; the
+same step on `fa5ae01` had 2.18 and 14.1 s. Each is one run, with different faults and machines. False
+launches are not gone: another run launched 7.5 s after its first event, while the nodes were still cold.
+
+A demand that varied around the local capacity still counted as repeated bursts, and two of three real
+nodes collapsed after 9 s. The demand must now fall to 40% of the previous burst in between.
+
+## Timeline of a step
+
+Three real nodes with one core each and four worker cores, on a machine with a load average of 25.
+Milliseconds after the step, in the first burst after the nodes' start:
+
+| Event | ms |
+|---|---|
+| Launch decided | 115 to 145 (70 to 105 in virtual time) |
+| Request at the launcher | 2 to 9 later |
+| Spawn | after the injected 100 to 300 |
+| Spawn call returns | 7 to 18 later |
+| Connected | 470 to 900, with six starts on four shared cores |
+| Asks for work | 650 to 1,070 |
+
+**Wrong guess:** that cold code on the node matters. The first launch decision took 8 to 9 ms of CPU
+against 1 ms in the second burst, and a worker's hello 0.3 to 0.9 ms in both. The resident executors
+keep the rest of the path warm, so we added no warm-up. The time is in the injected delay and in the
+[worker's start](worker-start-up.md).
 
 ## What failed
 

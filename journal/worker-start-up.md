@@ -39,8 +39,26 @@ C2, 1.5 with C1 only, and 2.1 with C2 for UDFs only.
 - The JNI binding of zstd with its library unpacked once, the serial collector, and a class path of
   eight jars come from probes made before this code. Their separate gains were not measured again.
 
-The result is 222 ms with two cores and 400 ms with one: the goal is met only where a start finds a
+The result was 222 ms with two cores and 400 ms with one: the goal is met only where a start finds a
 spare core.
+
+## Generated classes
+
+The AOT cache does not hold the classes that method handles generate at run time. The class loading log
+of a worker on one core showed three sources. Medians of five starts, side by side, at a load average of 13 to 30:
+
+| Source | Change | Effect |
+|---|---|---|
+| `Method.invoke` of the UDF | `jdk.reflect.useNativeAccessorOnly`, for workers only | Asks for work after 281 to 297 ms instead of 349 to 372; 120 ms less CPU outside tasks. No change in the final cost was visible in the noise |
+| A pattern switch in the plan's encoding | `instanceof` | One class less; not timed by itself |
+| `Address.equals`, a record's, which the choice of a node had just introduced | Strings | Connected after 143 ms instead of about 190 (not side by side) |
+
+Without the synthetic warm-up the CPU outside tasks is 460 instead of 510 ms, and the worker is useful
+after 270 instead of 285 ms, having done a task by then. It is skipped only when there is a backlog.
+
+Tried and not kept: transparent huge pages (10 to 30 ms sooner, but a page fault may then wait for
+compaction), a 4 MB young generation, less C1 inlining, higher compile thresholds, no background
+compilation, and less profiling. None of the last five was clearly outside the noise.
 
 ## Wrong guesses
 
