@@ -9,11 +9,13 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
- * Checks that any payload is either read within its bounds or rejected with a DataException, and
- * that the verdict does not depend on the range. Also a Jazzer target (see docs/engine.md).
+ * Checks that any payload is either read within its bounds or rejected with a DataException, that
+ * the verdict does not depend on the range, and that {@link DecompressedSize}, which runs on a
+ * node, bounds it without throwing. Also a Jazzer target (see docs/engine.md).
  */
 public final class BatchFuzzTarget {
   private static final ByteArena ARENA = new ByteArena(0);
+  private static final DecompressedSize SIZES = new DecompressedSize();
 
   private BatchFuzzTarget() {}
 
@@ -42,6 +44,7 @@ public final class BatchFuzzTarget {
   }
 
   private static String readVerdict(ByteBuffer batch, int declaredCount, int firstRecord) {
+    long maxBytes = SIZES.computeUpperBound(batch);
     int start = firstRecord % 7;
     ARENA.reserve(start);
     ARENA.setSize(start);
@@ -52,6 +55,7 @@ public final class BatchFuzzTarget {
       assertThat(ARENA.getSize()).isEqualTo(start);
       return e.getReason();
     }
+    assertThat((long) ARENA.getSize() - start).isLessThanOrEqualTo(maxBytes);
     for (int index = 0; index < declaredCount - firstRecord; index++) {
       long value = reader.getValue(index);
       if (value != RecordBatchReader.NULL_VALUE) {
