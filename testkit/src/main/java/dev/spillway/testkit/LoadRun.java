@@ -194,6 +194,7 @@ public final class LoadRun implements Closeable {
       }
       getClock().sleepUntil(lastEndMicros + ORACLE_DELAY_MICROS);
     }
+    subscribers.forEach(Subscriber::onLoadEnded);
     // The idle time while the oracle runs is not part of the nodes' CPU, unless results are late.
     Map<String, Double> counters = monitor.readCounterIncreases();
     boolean isLate =

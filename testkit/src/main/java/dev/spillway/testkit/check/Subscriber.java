@@ -15,6 +15,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
@@ -33,6 +34,7 @@ public final class Subscriber implements AutoCloseable {
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final BlockingQueue<PolledRecords> queue = new ArrayBlockingQueue<>(MAX_QUEUED_POLLS);
   private final AtomicLong blockedMicros = new AtomicLong();
+  private volatile boolean hasLoadEnded;
   private List<Thread> threads = List.of();
 
   public Subscriber(Target target, TopicLog log) {
@@ -107,6 +109,13 @@ public final class Subscriber implements AutoCloseable {
     return blockedMicros.get();
   }
 
+  /**
+   * Another run's cluster may now take the addresses. Any row that is still missing is reported.
+   */
+  public void onLoadEnded() {
+    hasLoadEnded = true;
+  }
+
   private void pollRecords(RunClock clock) {
     try {
       while (true) {
@@ -121,7 +130,9 @@ public final class Subscriber implements AutoCloseable {
       // Cleared, so that the consumer can be closed.
       Thread.interrupted();
     } catch (RuntimeException e) {
-      log.violations.add(Violations.Kind.SUBSCRIBER_FAILURE, log.getTopic() + ": " + e);
+      if (!(hasLoadEnded && e instanceof AuthenticationException)) {
+        log.violations.add(Violations.Kind.SUBSCRIBER_FAILURE, log.getTopic() + ": " + e);
+      }
     } finally {
       closeConsumer();
     }
