@@ -203,7 +203,7 @@ public final class ReplicatedLog {
   }
 
   /**
-   * Resigns for ever, so that the others take over the node's work before it exits. The future
+   * Resigns permanently, so that the others take over the node's work before it exits. The future
    * completes once the incarnation is fenced, and at once if the node is not serving.
    */
   public CompletableFuture<Void> shutDown() {

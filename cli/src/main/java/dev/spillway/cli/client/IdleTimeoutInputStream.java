@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Closes a response body when one read blocks for too long. The JDK's HTTP client times out only
- * the response headers, so a paused node would otherwise block its reader for ever.
+ * the response headers, so a paused node would otherwise block its reader indefinitely.
  */
 final class IdleTimeoutInputStream extends FilterInputStream {
   private final Duration timeout;

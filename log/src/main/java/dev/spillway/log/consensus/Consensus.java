@@ -286,7 +286,7 @@ public final class Consensus implements PeerListener {
     }
   }
 
-  /** Returns the generation up to which this node's ids have been removed for ever, or -1. */
+  /** Returns the generation up to which this node's ids have been removed permanently, or -1. */
   private long getRetiredGeneration() {
     // A node is invited only while none of its ids is a member.
     long replacedGeneration = status.id().map(id -> id.generation() - 1).orElse(-1L);

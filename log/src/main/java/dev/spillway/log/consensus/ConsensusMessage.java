@@ -108,7 +108,7 @@ public sealed interface ConsensusMessage {
   /**
    * Part of the heartbeats of a node that has no incarnation.
    *
-   * @param isReady false while the node only wants the feed, and no work yet
+   * @param isReady false while the node only requests the feed, and no work yet
    */
   record Registration(int previousIncarnation, boolean isReady, NodeAddresses addresses) {
     private static Registration readFrom(WireReader reader) {
@@ -164,7 +164,7 @@ public sealed interface ConsensusMessage {
    *
    * @param hasJoined whether the disk has ever belonged to a cluster
    * @param encodedImage the whole log, if the query asked this node for it
-   * @param retiredGeneration the node's ids up to this generation have been removed for ever
+   * @param retiredGeneration the node's ids up to this generation have been removed permanently
    * @param peers the addresses that the answering node knows
    */
   record LogReply(

@@ -72,8 +72,8 @@ final class ElectionDriver {
 
   /**
    * MicroRaft learns a higher term from vote requests only, and the floor can drop all of those. A
-   * candidate with a worse log would then refuse this replica's pre-votes for ever. A response may
-   * also just repeat the requested term, which is one above the current one.
+   * candidate with a worse log would then refuse this replica's pre-votes indefinitely. A response
+   * may also just repeat the requested term, which is one above the current one.
    */
   void adoptTerm(PreVoteResponse response) {
     if (!replica.hasLeader() && response.getTerm() > replica.getTerm() + 1) {
@@ -115,8 +115,8 @@ final class ElectionDriver {
   }
 
   /**
-   * A leader that cannot commit would keep restarted voters from resuming for ever, and one that
-   * can still send would keep the others from electing a successor.
+   * A leader that cannot commit would keep restarted voters from resuming indefinitely, and one
+   * that can still send would keep the others from electing a successor.
    */
   private void stepDown(int term) {
     LOGGER.warn("giving up the leadership of term {}: too few voters answer", term);

@@ -15,7 +15,7 @@ public sealed interface Command {
   record Register(int nodeId, long token, int previousIncarnation, NodeAddresses addresses)
       implements Command {}
 
-  /** Ends an incarnation for ever: its later proposals are ignored and its work moves. */
+  /** Ends an incarnation permanently: its later proposals are ignored and its work moves. */
   record Fence(int incarnation) implements Command {}
 
   /** Publishes an incarnation's load. */

@@ -17,7 +17,8 @@ public record StreamAccess(Errors error, int streamId) {
   public static StreamAccess resolve(
       ClusterMetadata metadata, ClientSession session, String topicName, int partition) {
     Topic topic = metadata.findTopic(topicName);
-    // Tables are write-only. Consumers report this code at once, and retry most others for ever.
+    // Tables are write-only. Consumers report this code at once, and retry most others
+    // indefinitely.
     if (!session.hasRight(Right.READ) || (topic != null && topic.kind() != Topic.Kind.STREAM)) {
       return new StreamAccess(Errors.TOPIC_AUTHORIZATION_FAILED, 0);
     }
