@@ -49,6 +49,9 @@ each entry costs a message to every node. MicroRaft sends one request per follow
 unanswered entries. `CommitLatencyTest`, with round trips of 8 ms and so a floor of 16 ms: 20.3 ms before and 16.5 after, with 115 and 120 entries/s.
 This is virtual time, and was not measured alone on real machines.
 
+The first version paused commits for 50 ms in one of 1,200 such commits. A heartbeat took the cleared state and repeated the old entry, and MicroRaft sends nothing
+after an answer without progress. We now send what is missing after every answer.
+
 At 32 separate machines a commit took 14 ms for the leader's own node, about 25 for relays and 30 for the others. Sending urgent entries directly
 would save the relay's hop, but would cost the leader, whose network was the busiest, 31 messages at once. Not tried.
 

@@ -29,6 +29,20 @@ final class MicroRaftInternals {
   }
 
   /**
+   * Sends {@code id} the entries that it lacks, unless a request is unanswered. MicroRaft does so
+   * only after an answer that shows progress, which the answer to a repeated request does not.
+   */
+  static void sendMissingEntries(RaftNode node, VoterId id) {
+    RaftNodeImpl implementation = (RaftNodeImpl) node;
+    RaftState raft = implementation.state();
+    FollowerState follower =
+        raft.leaderState() == null ? null : raft.leaderState().getFollowerStateOrNull(id);
+    if (follower != null && follower.nextIndex() <= raft.log().lastLogOrSnapshotIndex()) {
+      implementation.sendAppendEntriesRequest(id);
+    }
+  }
+
+  /**
    * Lets a leader's next request go to followers that keep up, although their last is unanswered.
    * It repeats that one's entries, so nothing depends on the order of delivery.
    */

@@ -181,7 +181,7 @@ final class RaftReplica {
       }
       case AppendEntriesSuccessResponse response when isLeader(response.getTerm()) -> {
         detector.recordResponse(sender);
-        majorityGate.admit(response, listVoters()).forEach(node::handle);
+        majorityGate.admit(response, listVoters()).forEach(this::handleAcknowledgement);
         return;
       }
       case VoteResponse response when response.getTerm() == getTerm() -> {
@@ -223,6 +223,16 @@ final class RaftReplica {
       elections.getDetector().recordElection(term);
       onLeadership.accept(this);
     }
+  }
+
+  private void handleAcknowledgement(AppendEntriesSuccessResponse response) {
+    node.handle(response);
+    time.execute(
+        () -> {
+          if (isLeader(response.getTerm())) {
+            MicroRaftInternals.sendMissingEntries(node, (VoterId) response.getSender());
+          }
+        });
   }
 
   void stop() throws IOException {

@@ -35,7 +35,7 @@ class CommitLatencyTest {
     long firstEntryCount = follower.getState().getEntryCount();
     long firstNanos = cluster.time.getNowNanos();
 
-    for (int round = 0; round < 60; round++) {
+    for (int round = 0; round < 600; round++) {
       cluster.runForMillis(cluster.random.nextLong(20, 60));
       long startNanos = cluster.time.getNowNanos();
       cluster.await(follower.submit(new Command.Barrier()));
@@ -51,6 +51,8 @@ class CommitLatencyTest {
             / (cluster.time.getNowNanos() - firstNanos));
     // To the leader, to the voters, back, and from the leader.
     assertThat(nanos.getAverage()).isLessThan(4.4 * ONE_WAY_NANOS);
+    // No entry waits for Raft's next heartbeat to be sent.
+    assertThat(nanos.getMax()).isLessThan(8 * ONE_WAY_NANOS);
   }
 
   private void appendRepeatedly(int sequence) {
