@@ -69,6 +69,9 @@ garbage too early for fewer entries than that, unless its last copy is deleted.
 | About 45,000 | 8 | Stopped early: two false alarms, and six seeds for the four defects with six-digit seeds above |
 | 100,000 | 0 | New seeds, after those fixes |
 | 100,000 | 3 | New seeds on `6aa57f6`. See below |
+| Several runs, stopped when the code changed | 2 | Seeds 2100588 and 5032548 |
+| 100,000 | 2 | New seeds after the new failover, with shutdowns and short timeouts. Both failures had the short timeouts, but neither cause depends on them |
+| 100,000 | 0 | New seeds on `b9bcf99` |
 
 The rate of defects fell with each tenfold longer run, and the worst early one took 34,000 seeds. One clean
 run of 100,000 did not mean that none were left.
