@@ -20,6 +20,18 @@ so "the same bytes on every node" needs raw Fetch requests.
 
 The limit of 30 s without progress was set before the first run. No check changed between the runs.
 
+**Leave most slices without a bad event (from run 5).** A slice with a dead letter has no speculation. With one bad
+event in 1,000 and 7,500 events/s per node, nearly every slice would have had one by its last 70 ms, and the check would
+have passed with little use of that code. This was found by reading, and the old workload was not measured. Now every fourth run
+of 2,000 requests has one in 250. Run 6 started 41,610 speculative chunks and used 37,117. One HTTP request in 20 is also
+sent twice at once, so that both copies can be aggregated before the sequencer calls one a duplicate.
+
+**Stop the process first, then cut the power (run 6).** A power loss cannot be timed to a snapshot, which takes
+milliseconds and came every 73 s. Each machine therefore polled its Raft directory every 0.5 ms and sent SIGSTOP
+to its node when a new file appeared; the power loss followed 4 s later. That caught five voters with an empty snapshot
+file, three with an empty checkpoint beside the old one, and three just after the old checkpoint was deleted. Two more
+power losses came after `ADD_LEARNER` and before the promotion.
+
 ## Runs
 
 A schedule injected the faults of machines, disks and the network. Each machine also killed, paused and changed
@@ -33,8 +45,29 @@ run 1). The counts omit what a replaced machine had injected before it was destr
 | Control | `e50a6c6` without `fsync` | 60 s | 1 | 1 | 2.3 million | 36.6 s | 11 checks failed; 547,723 events missing |
 | 3 | `4309e7b` | 330 s | 72 | 5, each erasing one disk | 12.9 million | 44.4 s | **`RECOVERY` failed** |
 | 4 | `d6eb6a5` | 560 s | 149 | 5, two erasing one disk | 21.3 million | 20.0 s | Passed |
+| 5 | `151cab5` | 560 s | 151 | 4, two erasing one disk | 22.7 million | 13.3 s | 16 passed; **`RECOVERY` failed, by a deployment error** |
+| 6 | `b9bcf99` | 1,060 s | 205 | 7, one erasing one disk | 45.6 million | 13.7 s | Passed |
 
 No run of the real product lost, repeated, reordered or changed anything.
+
+In run 5, the installation was overwritten 520 s into the load with the files for run 6, which lacked the third-party jars.
+Two nodes that were killed afterwards could not start (`NoClassDefFoundError`), nor could new workers. The one violation is that
+one of them was not ready 60 s after the load. Both became ready once the jars were back. Run 6 repeated the random faults on the later commit.
+
+Two rehearsals had 6 nodes, their workers and the clients on 4 and 6 shared cores, where a JVM took up to 15 s to start. Both
+failed `RECOVERY`, with stalls of up to 61 s in which tasks kept finishing at a small part of their normal rate. In the first, the recorder gave up
+on its producers and ended before their last windows were published, so it also reported `NO_LOSS`. The missing requests that
+were looked up had been acknowledged 55 s after the recorded horizon. After such a timeout, `NO_LOSS` therefore does not prove a loss. The same chain of erased disks on
+separate machines caused no stall of 5 s.
+
+What run 6 showed of the new mechanisms, from status samples about a second apart:
+
+| Fault | Observed |
+|---|---|
+| 12 disks erased in 77 s, each as soon as all nodes were ready | All were ready again 6.3 to 7.6 s after each kill, including a restart delay of 2 s |
+| Rolling SIGTERM of 6 nodes | 5.4 to 8.6 s per node |
+| Six clocks of eight set back by 2 minutes | Windows kept closing, and the cluster's time lost 6.7 s in 69 s |
+| A disk at 60 operations per second in a burst | Its node began to give work away within 3 s, had none after 9 s, and had all again 32 s after the fault ended |
 
 ## Found and fixed
 
@@ -63,13 +96,16 @@ saw status 500. It now counts as the ordinary `unavailable`.
 
 ## Found and left
 
-- If most reachable clocks run ahead and are corrected, windows still stop until time catches up. Letting time
-  advance at half speed would avoid that. The limit is in [guarantees.md](../docs/guarantees.md#availability).
+- After run 4, windows still stopped if most reachable clocks ran ahead and were corrected. Time now runs 10% slower
+  instead, which run 6 confirmed.
+- After a restart of the whole cluster, the recomputation is uneven. In run 5 one node had 15.8 s of backlog, five had 2.5 to 8 s and one had
+  none; in run 6 it was 0 to 12.8 s. Windows wait for the slowest node, and input is refused meanwhile, so producers
+  waited for another 5 to 8 s after the nodes were back. The cause was not analyzed.
 - Run 4 had two stalls of 19 to 20 s, and one client waited 28.8 s, close to the limit. One coincided with two
   killed nodes followed by a power loss of all, the other with a partition of two nodes during which two more
   were killed, and ended when the partition did. A restarted voter does not vote until it is admitted again, so
   restarts in quick succession leave no majority. These stalls were not analyzed further.
 - After a restart of the whole cluster, the leader logs "no heartbeat for 23 ms" when it fences the old
   incarnations. The number is the silence of the node, not of the incarnation.
-- Once in run 4, a Raft replica handled a vote request after its file had been closed, and logged a fatal
+- Once in run 4 and once in run 6, a Raft replica handled a vote request after its file had been closed, and logged a fatal
   failure. It could not persist the term, so it did not vote, and the node became ready without a restart.
