@@ -1,7 +1,7 @@
 # CPU per event of the whole system
 
 The goal was a third of Flink + Kafka on `counts` at 800,000 events/s, which is about 1.75 CPU-seconds per million events.
-**It was not reached**: three nodes cost 2.3 to 2.7 against 5.2 to 6.0
+**It was not reached**: three nodes cost 2.4 to 2.6 against 5.2 to 5.6
 ([the figures](../docs/performance-one-machine.md)).
 
 ## What the profile showed

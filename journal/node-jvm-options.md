@@ -50,3 +50,7 @@ the baseline spans 84 to 139 itself. Both alternatives lost in the burst, althou
 
 Also tried, in single runs on a shared machine, with no clear gain: lower C2 thresholds, with and without smaller inlining limits, and
 `-XX:Tier3DelayOn=0`. An AOT cache for nodes was not built: its training run needs a cluster under load and a clean exit.
+
+A later comparison at a constant rate, with 25 windows per run, gave a p99 of 111 / 103 / 91 against the baseline's 83 / 90 / 97, and equal medians.
+So "noise" was too strong: a part of the difference is probably real. In runs with a burst, the normal phase also includes events whose window
+holds burst traffic, which gave a p99 of 149 ms where the phase's worst window was 73 ms.
