@@ -166,7 +166,7 @@ final class FeedFollower {
 
   private void updateMembership() {
     Optional<Member> oldOwn = findOwnMember();
-    boolean wasOwnMember = oldOwn.isPresent();
+
     membership = state.getMembership();
     consensus.recordCluster(state.getClusterId(), membership);
     for (Member member : membership.getLiveMembers()) {
@@ -182,7 +182,7 @@ final class FeedFollower {
       LOGGER.info(
           "node {} now takes {} of {} steps of its work", nodeId, own.rampStep(), Member.WARM_STEP);
     }
-    if (own == null && wasOwnMember && hasRegistered) {
+    if (own == null && oldOwn.isPresent() && hasRegistered) {
       LOGGER.info("node {} has left the cluster", nodeId);
       removal.complete(null);
     } else if (own != null && own.token() == link.getToken() && incarnation == 0) {

@@ -2,9 +2,7 @@ package dev.spillway.log.consensus;
 
 import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.consensus.StateEncoder.EncodedState;
-import dev.spillway.log.state.SequencerEntry;
 import dev.spillway.log.state.SequencerState;
-import dev.spillway.log.state.StateListener;
 import io.microraft.statemachine.StateMachine;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -99,7 +97,7 @@ final class RaftStateMachine implements StateMachine {
   }
 
   private void applyEntry(long commitIndex, ByteBuffer entry) {
-    state.apply(SequencerEntry.decode(entry), StateListener.NONE);
+    state.applyEncoded(entry);
     history.add(state.getEntryCount(), entry);
     encoder.apply(entry);
     if (snapshotSchedule.startPreparation(commitIndex)) {

@@ -215,16 +215,7 @@ final class SequencerLeader {
         .seeds()
         .forEach(
             (nodeId, address) ->
-                seeds.add(
-                    new Member(
-                        nodeId,
-                        0,
-                        0,
-                        new NodeAddresses(address, address, address),
-                        false,
-                        false,
-                        0,
-                        Member.WARM_STEP)));
+                seeds.add(Member.forSeed(nodeId, new NodeAddresses(address, address, address), 0)));
     issue("initialize", new Command.Initialize(random.nextLong() | 1, config.settings(), seeds));
   }
 

@@ -1,8 +1,6 @@
 package dev.spillway.log.consensus;
 
-import dev.spillway.log.state.SequencerEntry;
 import dev.spillway.log.state.SequencerState;
-import dev.spillway.log.state.StateListener;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -13,7 +11,7 @@ import java.util.List;
 record Snapshot(ByteBuffer base, List<ByteBuffer> entries) {
   SequencerState decode() {
     SequencerState state = SequencerState.decodeSnapshot(base);
-    entries.forEach(entry -> state.apply(SequencerEntry.decode(entry), StateListener.NONE));
+    entries.forEach(state::applyEncoded);
     return state;
   }
 }

@@ -1,9 +1,7 @@
 package dev.spillway.log.consensus;
 
 import dev.spillway.log.config.LogEnvironment;
-import dev.spillway.log.state.SequencerEntry;
 import dev.spillway.log.state.SequencerState;
-import dev.spillway.log.state.StateListener;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,11 +54,6 @@ final class StateEncoder {
   private void sendEntries() {
     List<ByteBuffer> entries = unsentEntries;
     unsentEntries = new ArrayList<>();
-    environment
-        .snapshotWriter()
-        .execute(
-            () ->
-                entries.forEach(
-                    entry -> copy.apply(SequencerEntry.decode(entry), StateListener.NONE)));
+    environment.snapshotWriter().execute(() -> entries.forEach(copy::applyEncoded));
   }
 }

@@ -26,6 +26,11 @@ public record Member(
   /** The step at which a node has all its partitions, and also its key groups and lanes. */
   public static final int WARM_STEP = 5;
 
+  /** Returns a seed that has not registered yet. */
+  public static Member forSeed(int nodeId, NodeAddresses addresses, long sinceMillis) {
+    return new Member(nodeId, 0, 0, addresses, false, false, sinceMillis, WARM_STEP);
+  }
+
   /** Returns whether the node takes new replicas, and work as far as its step allows. */
   public boolean isActive() {
     return isLive && !isDraining;
@@ -33,6 +38,15 @@ public record Member(
 
   public boolean isWarm() {
     return rampStep == WARM_STEP;
+  }
+
+  Member toFenced(long nowMillis) {
+    return new Member(
+        nodeId, incarnation, token, addresses, false, isDraining, nowMillis, rampStep);
+  }
+
+  Member toDraining() {
+    return new Member(nodeId, incarnation, token, addresses, isLive, true, sinceMillis, rampStep);
   }
 
   Member withRampStep(int step) {

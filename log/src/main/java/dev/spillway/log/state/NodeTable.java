@@ -56,16 +56,7 @@ public final class NodeTable {
   void addSeeds(List<Member> seeds, long nowMillis) {
     for (Member seed : seeds) {
       membership =
-          membership.withMember(
-              new Member(
-                  seed.nodeId(),
-                  0,
-                  0,
-                  seed.addresses(),
-                  false,
-                  false,
-                  nowMillis,
-                  Member.WARM_STEP));
+          membership.withMember(Member.forSeed(seed.nodeId(), seed.addresses(), nowMillis));
     }
   }
 
@@ -117,17 +108,7 @@ public final class NodeTable {
       return false;
     }
     liveIncarnations.remove(incarnation);
-    membership =
-        membership.withMember(
-            new Member(
-                old.nodeId(),
-                incarnation,
-                old.token(),
-                old.addresses(),
-                false,
-                old.isDraining(),
-                nowMillis,
-                old.rampStep()));
+    membership = membership.withMember(old.toFenced(nowMillis));
     updatePlanEpoch();
     return true;
   }
@@ -147,17 +128,7 @@ public final class NodeTable {
     if (membership.getActiveMembers().stream().allMatch(member -> member.nodeId() == nodeId)) {
       return false;
     }
-    membership =
-        membership.withMember(
-            new Member(
-                nodeId,
-                old.incarnation(),
-                old.token(),
-                old.addresses(),
-                old.isLive(),
-                true,
-                old.sinceMillis(),
-                old.rampStep()));
+    membership = membership.withMember(old.toDraining());
     return true;
   }
 

@@ -121,6 +121,11 @@ public final class SequencerState {
         && chunks.stream().noneMatch(chunk -> chunk.replicas().contains(member.nodeId()));
   }
 
+  /** Applies an encoded entry to a copy of the state that nobody listens to. */
+  public void applyEncoded(ByteBuffer entry) {
+    apply(SequencerEntry.decode(entry), StateListener.NONE);
+  }
+
   public void apply(SequencerEntry entry, StateListener listener) {
     entryCount++;
     advanceTime(entry.timeMillis());
