@@ -57,8 +57,13 @@ public interface ResultStreams {
   /** Returns up to {@code limit} retained windows that start at or after {@code fromMillis}. */
   CompletableFuture<WindowPage> listWindows(int viewId, long fromMillis, int limit);
 
-  /** Returns all rows of a window: the record batches of each partition that has any, in order. */
-  CompletableFuture<List<ByteBuffer>> readWindow(int viewId, long startMillis);
+  /**
+   * Returns record batches of a window, from the one that contains {@code firstRow}: at least one,
+   * and no more past {@code maxBytes}. Their offsets are row indexes, which count from 0 through
+   * all partitions. Equal arguments give equal batches.
+   */
+  CompletableFuture<ByteBuffer> readWindow(
+      int viewId, long startMillis, long firstRow, int maxBytes);
 
   /** Calls {@code listener} with a stream's id whenever the stream gains windows or rows. */
   void addPublishListener(IntConsumer listener);

@@ -18,6 +18,7 @@ final class HttpThreads implements AutoCloseable {
   final ExecutorService ingestEncoders;
   final ExecutorService recentWindowEncoders;
   final ExecutorService backgroundEncoder;
+  final ExecutorService sortThread;
 
   /** Never rejects, because the node's publish listener outlives the endpoint. */
   final Executor virtualThreads = task -> Thread.ofVirtual().name("http-request").start(task);
@@ -27,6 +28,7 @@ final class HttpThreads implements AutoCloseable {
     ingestEncoders = createPool("http-ingest", threadCount);
     recentWindowEncoders = createPool("http-windows", threadCount);
     backgroundEncoder = createPool("http-background", 1);
+    sortThread = createPool("http-sort", 1);
   }
 
   private static ExecutorService createPool(String name, int threadCount) {
@@ -37,7 +39,7 @@ final class HttpThreads implements AutoCloseable {
   @Override
   public void close() {
     eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
-    List.of(ingestEncoders, recentWindowEncoders, backgroundEncoder)
+    List.of(ingestEncoders, recentWindowEncoders, backgroundEncoder, sortThread)
         .forEach(ExecutorService::shutdownNow);
   }
 }

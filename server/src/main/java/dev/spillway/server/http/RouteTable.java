@@ -43,7 +43,8 @@ final class RouteTable {
             node.getResults(),
             settings.windowCacheBytes(),
             threads.recentWindowEncoders,
-            threads.backgroundEncoder);
+            threads.backgroundEncoder,
+            threads.sortThread);
     ingest = new IngestApi(node, threads.ingestEncoders);
     results = new ResultsApi(node, cache, threads.virtualThreads);
     catalog = new CatalogApi(node);

@@ -16,20 +16,19 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Reads published results from the log's index and chunks. */
 public final class LogResultStreams implements ResultStreams {
-  /** Bounds the chunks that one fetch reads, for views with many small windows. */
-  private static final int MAX_PARTS_PER_FETCH = 64;
 
   private final ReplicatedLog log;
   private final Executor mainLoop;
+  private final ChunkReader reader;
 
   public LogResultStreams(ReplicatedLog log, Executor mainLoop) {
     this.log = log;
     this.mainLoop = mainLoop;
+    reader = new ChunkReader(log);
   }
 
   @Override
@@ -79,7 +78,13 @@ public final class LogResultStreams implements ResultStreams {
                 new FetchResult(range, ReceiptEncoder.encode(entries, offset, maxBytes)));
           }
           long startNanos = System.nanoTime();
-          return readFrom(selectParts(stream, partition, offset, maxBytes), offset, maxBytes)
+          Stream<Part> parts =
+              stream
+                  .getEntriesFrom(entry -> entry.parts().get(partition).getEndOffset() > offset)
+                  .stream()
+                  .map(entry -> entry.parts().get(partition));
+          return reader
+              .readBatches(parts, offset, maxBytes)
               .thenApply(
                   batches -> {
                     log.getStages().record(Stage.FETCH, System.nanoTime() - startNanos);
@@ -115,10 +120,11 @@ public final class LogResultStreams implements ResultStreams {
   }
 
   @Override
-  public CompletableFuture<List<ByteBuffer>> readWindow(int viewId, long startMillis) {
+  public CompletableFuture<ByteBuffer> readWindow(
+      int viewId, long startMillis, long firstRow, int maxBytes) {
     return callOnMainLoop(
         () -> {
-          List<Part> parts =
+          PublishedWindows window =
               getStream(viewId, 0)
                   .getEntriesFrom(entry -> entry.getEndMillis() > startMillis)
                   .stream()
@@ -127,21 +133,14 @@ public final class LogResultStreams implements ResultStreams {
                   .orElseThrow(
                       () ->
                           new NoSuchElementException(
-                              "view " + viewId + " has no retained window at " + startMillis))
-                  .parts()
-                  .stream()
-                  .filter(part -> part.rowCount() > 0)
-                  .toList();
-          return readAll(parts)
-              .thenApply(
-                  chunks ->
-                      IntStream.range(0, parts.size())
-                          .mapToObj(
-                              index ->
-                                  new StoredBatches(chunks.get(index).remaining())
-                                      .add(chunks.get(index), parts.get(index).baseOffset())
-                                      .toBuffer())
-                          .toList());
+                              "view " + viewId + " has no retained window at " + startMillis));
+          List<Part> parts = new ArrayList<>();
+          long rowCount = 0;
+          for (Part part : window.parts()) {
+            parts.add(new Part(rowCount, part.rowCount(), part.chunkId()));
+            rowCount += part.rowCount();
+          }
+          return reader.readBatches(parts.stream(), firstRow, maxBytes);
         });
   }
 
@@ -206,47 +205,5 @@ public final class LogResultStreams implements ResultStreams {
                     entry.acknowledgedCount(),
                     entry.deadLetterCount(),
                     entry.getRowCount()));
-  }
-
-  /** Returns the part that contains {@code offset}, and the next ones that fit whole. */
-  private List<Part> selectParts(ResultStream stream, int partition, long offset, int maxBytes) {
-    List<Part> parts = new ArrayList<>();
-    long byteCount = 0;
-    for (PublishedWindows entry :
-        stream.getEntriesFrom(other -> other.parts().get(partition).getEndOffset() > offset)) {
-      Part part = entry.parts().get(partition);
-      if (part.rowCount() > 0) {
-        byteCount += log.getState().getChunks().find(part.chunkId()).orElseThrow().length();
-        if (!parts.isEmpty() && (byteCount > maxBytes || parts.size() == MAX_PARTS_PER_FETCH)) {
-          break;
-        }
-        parts.add(part);
-      }
-    }
-    return parts;
-  }
-
-  private CompletableFuture<ByteBuffer> readFrom(List<Part> parts, long offset, int maxBytes) {
-    return readAll(parts)
-        .thenApply(
-            chunks -> {
-              List<ByteBuffer> selected = new ArrayList<>(chunks);
-              ByteBuffer first =
-                  StoredBatches.skipTo(chunks.getFirst(), offset - parts.getFirst().baseOffset());
-              selected.set(0, parts.size() == 1 ? StoredBatches.limitTo(first, maxBytes) : first);
-              StoredBatches batches =
-                  new StoredBatches(selected.stream().mapToInt(ByteBuffer::remaining).sum());
-              for (int index = 0; index < parts.size(); index++) {
-                batches.add(selected.get(index), parts.get(index).baseOffset());
-              }
-              return batches.toBuffer();
-            });
-  }
-
-  private CompletableFuture<List<ByteBuffer>> readAll(List<Part> parts) {
-    List<CompletableFuture<ByteBuffer>> reads =
-        parts.stream().map(part -> log.readChunk(part.chunkId())).toList();
-    return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> reads.stream().map(CompletableFuture::join).toList());
   }
 }

@@ -165,11 +165,12 @@ class EventStreamTest extends EndpointFixture {
         assertRows(healthy.readEvent(), 30_000, i);
       }
       assertThat(getMetric("spillway_http_window_cache_bytes")).isLessThanOrEqualTo(4 << 20);
-      assertThat(node.results.getReadCount()).isEqualTo(10);
+      int pageCount = 10 * 3;
+      assertThat(node.results.getReadCount()).isEqualTo(pageCount);
       for (int i = 0; i < 10; i++) {
         assertRows(stalled.readEvent(), 30_000, i);
       }
-      assertThat(node.results.getReadCount()).isGreaterThan(10);
+      assertThat(node.results.getReadCount()).isGreaterThan(pageCount);
     }
   }
 

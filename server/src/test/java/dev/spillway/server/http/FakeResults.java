@@ -22,8 +22,9 @@ final class FakeResults implements ResultStreams {
   static final long ORIGIN_MILLIS = 1_893_456_000_000L;
 
   private static final int SYSTEM_BATCH_ROWS = 3;
+  private static final int WINDOW_BATCH_ROWS = 10_000;
 
-  private record StoredWindow(Window window, List<ByteBuffer> batches) {}
+  private record StoredWindow(Window window, List<String> rows) {}
 
   private final int viewId;
   private final TreeMap<Long, StoredWindow> windows = new TreeMap<>();
@@ -37,14 +38,10 @@ final class FakeResults implements ResultStreams {
     this.viewId = viewId;
   }
 
-  /** Spreads the rows over two partitions. */
   synchronized void publishWindow(List<String> rows) {
     long start = range.endMillis();
-    int half = rows.size() / 2;
-    List<ByteBuffer> batches =
-        List.of(encode(0, rows.subList(0, half)), encode(0, rows.subList(half, rows.size())));
-    windows.put(
-        start, new StoredWindow(new Window(start, start + 1000, 7, 1, rows.size()), batches));
+
+    windows.put(start, new StoredWindow(new Window(start, start + 1000, 7, 1, rows.size()), rows));
     range = new WindowRange(range.startMillis(), start + 1000);
     listener.accept(viewId);
   }
@@ -113,11 +110,15 @@ final class FakeResults implements ResultStreams {
   }
 
   @Override
-  public synchronized CompletableFuture<List<ByteBuffer>> readWindow(int id, long startMillis) {
+  public synchronized CompletableFuture<ByteBuffer> readWindow(
+      int id, long startMillis, long firstRow, int maxBytes) {
     readCount++;
-    return windows.containsKey(startMillis)
-        ? completedFuture(windows.get(startMillis).batches())
-        : CompletableFuture.failedFuture(new NoSuchElementException());
+    if (!windows.containsKey(startMillis)) {
+      return CompletableFuture.failedFuture(new NoSuchElementException());
+    }
+    List<String> rows = windows.get(startMillis).rows();
+    return completedFuture(
+        encode(firstRow, rows.stream().skip(firstRow).limit(WINDOW_BATCH_ROWS).toList()));
   }
 
   @Override

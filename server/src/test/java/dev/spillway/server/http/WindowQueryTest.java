@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -25,9 +26,9 @@ class WindowQueryTest extends EndpointFixture {
     assertThat(sendGet(LATEST).body())
         .isEqualTo(
             "{\"view\":\"sales\",\"window_start\":\"2030-01-01T00:00:01Z\",\"window_end\":\"2030-01-01T00:00:02Z\","
-                + "\"acknowledged_count\":7,\"dead_letter_count\":1,\"row_count\":4,\"rows\":["
+                + "\"acknowledged_count\":7,\"dead_letter_count\":1,\"rows\":["
                 + String.join(",", ROWS)
-                + "]}\n");
+                + "],\"row_count\":4}\n");
   }
 
   @ParameterizedTest
@@ -46,9 +47,50 @@ class WindowQueryTest extends EndpointFixture {
   })
   void querySelectsRows(String query, int matchedCount, String products) throws Exception {
     node.results.publishWindow(ROWS);
+    assertSelection(query, matchedCount, products);
+  }
+
+  private void assertSelection(String query, int matchedCount, String products) throws Exception {
     JsonNode window = getJson(LATEST + "?" + query);
     assertThat(window.path("row_count").asInt()).isEqualTo(matchedCount);
     assertThat(String.join(" ", window.findValuesAsText("product"))).isEqualTo(products);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "key.product=3&key.product=24999, 2, 3 24999",
+    "key.product=10000, 1, 10000",
+    "key.revenue=1, 4, 1 7001 14001 21001",
+    "key.revenue=1&limit=3, 4, 1 7001 14001",
+    "key.revenue=1&limit=0, 4, ''",
+    "limit=2, 25000, 0 1",
+    "order_by=-revenue&limit=4, 25000, 6999 13999 20999 6998",
+    "order_by=revenue&limit=0, 25000, ''",
+    "key.revenue=1&order_by=-product, 4, 21001 14001 7001 1"
+  })
+  void querySelectsRowsFromSeveralPages(String query, int matchedCount, String products)
+      throws Exception {
+    publishThreePages();
+    assertSelection(query, matchedCount, products);
+  }
+
+  @Test
+  void sortPastTheMemoryLimitIsRefused() throws Exception {
+    restartEndpoint(SETTINGS.withWindowCacheBytes(1 << 20), TokenSecurity.OPEN);
+    publishThreePages();
+    assertError(sendGet(LATEST + "?order_by=product"), 422, "sort_too_large", "524288 bytes");
+    assertError(
+        sendGet("/v1/views/sales/windows?order_by=product"), 422, "sort_too_large", "limit");
+    assertThat(sendGet("/v1/views/sales/stream?from=earliest&order_by=product").body())
+        .contains("event: error", "sort_too_large");
+    assertSelection("order_by=-product&limit=1", 25_000, "24999");
+  }
+
+  private void publishThreePages() {
+    node.results.publishWindow(
+        IntStream.range(0, 25_000)
+            .mapToObj(id -> "{\"product\":" + id + ",\"revenue\":" + id % 7000 + "}")
+            .toList());
   }
 
   @Test

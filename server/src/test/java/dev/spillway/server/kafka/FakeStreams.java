@@ -87,7 +87,8 @@ final class FakeStreams implements ResultStreams {
   }
 
   @Override
-  public CompletableFuture<List<ByteBuffer>> readWindow(int viewId, long startMillis) {
+  public CompletableFuture<ByteBuffer> readWindow(
+      int viewId, long startMillis, long firstRow, int maxBytes) {
     throw new UnsupportedOperationException();
   }
 

@@ -16,8 +16,16 @@ final class Futures {
 
   /** Rethrows an unchecked failure as it is, so that callers can catch it by type. */
   static <T> T await(CompletableFuture<T> future) {
+    return awaitWithin(future, TIMEOUT.toNanos());
+  }
+
+  static <T> T awaitWithoutTimeout(CompletableFuture<T> future) {
+    return awaitWithin(future, Long.MAX_VALUE);
+  }
+
+  private static <T> T awaitWithin(CompletableFuture<T> future, long timeoutNanos) {
     try {
-      return future.get(TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+      return future.get(timeoutNanos, TimeUnit.NANOSECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw ApiException.from(e);

@@ -105,6 +105,10 @@ public final class ResultsApi {
             .put("retained_from", Json.formatTime(page.range().startMillis()))
             .put("published_to", Json.formatTime(page.range().endMillis()))
             .put("next_from", hasMore ? Json.formatTime(windows.getLast().startMillis()) : null);
+    if (!windows.isEmpty()) {
+      // Only the first window can fail with a status. A later one closes the connection.
+      var _ = writer.prepareWindow(windows.getFirst(), page.range());
+    }
     return Response.ofStream(
         Response.JSON_TYPE,
         output -> {

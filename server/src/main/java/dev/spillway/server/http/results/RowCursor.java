@@ -7,13 +7,14 @@ import dev.spillway.server.http.protocol.ApiException;
 import dev.spillway.server.http.protocol.BodyOutput;
 import dev.spillway.server.http.protocol.Json;
 import java.io.IOException;
-import java.util.List;
 import java.util.Map;
 
 /** Follows a system stream, which is addressed by offset: each event holds the next few rows. */
 final class RowCursor implements Subscription.Cursor {
-  /** A stalled subscriber holds one fetch, which is one record batch unless those are tiny. */
   private static final int FETCH_BYTES = 8 * 1024;
+
+  /** A stalled subscriber holds the decoded rows: one record batch, unless those are small. */
+  private static final int DECODED_BYTES = 32 * 1024;
 
   private final ResultStreams results;
   private final String name;
@@ -38,7 +39,7 @@ final class RowCursor implements Subscription.Cursor {
   void writeRows(int rowCount, BodyOutput output) throws IOException, InterruptedException {
     writeHeader(rowCount, output);
     for (int remaining = rowCount; remaining > 0; ) {
-      RowSet rows = new RowQuery(Map.of(), null, false, remaining).apply(readRows());
+      RowSet rows = new RowQuery(Map.of(), null, false, remaining).selectRows(readRows());
       if (rows.getRowCount() == 0) {
         throw new IOException(name + " ends before offset " + nextOffset);
       }
@@ -60,7 +61,7 @@ final class RowCursor implements Subscription.Cursor {
   private RowSet readRows() {
     FetchResult fetched = Futures.await(results.fetch(streamId, 0, nextOffset, FETCH_BYTES));
     checkRetained(fetched.range());
-    RowSet rows = RowSet.decode(List.of(fetched.batches()), nextOffset);
+    RowSet rows = RowSet.decode(fetched.batches(), nextOffset, DECODED_BYTES);
     nextOffset += rows.getRowCount();
     return rows;
   }

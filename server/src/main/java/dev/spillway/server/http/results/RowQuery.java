@@ -5,10 +5,8 @@ import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.server.http.protocol.ApiException;
 import dev.spillway.server.http.protocol.Request;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -24,10 +22,10 @@ record RowQuery(
     @Nullable String orderColumn,
     boolean isDescending,
     int limit) {
-  static final RowQuery ALL = new RowQuery(Map.of(), null, false, Integer.MAX_VALUE);
-  static final String FILTER_PREFIX = "key.";
+  private static final int NO_LIMIT = Integer.MAX_VALUE;
 
-  private record Candidate(ColumnValue value, int row) {}
+  static final RowQuery ALL = new RowQuery(Map.of(), null, false, NO_LIMIT);
+  static final String FILTER_PREFIX = "key.";
 
   static RowQuery parse(Request request, ViewDefinition view) {
     Map<String, Set<ColumnValue>> filters = new HashMap<>();
@@ -51,11 +49,27 @@ record RowQuery(
     if (orderColumn != null) {
       getColumnType(view, orderColumn);
     }
-    int limit = request.findIntParameter("limit", 0, Integer.MAX_VALUE).orElse(Integer.MAX_VALUE);
+    int limit = request.findIntParameter("limit", 0, Integer.MAX_VALUE).orElse(NO_LIMIT);
     return new RowQuery(Map.copyOf(filters), orderColumn, isDescending, limit);
   }
 
-  RowSet apply(RowSet rows) {
+  /** Returns the query for the rest of a window, after {@code selectedCount} of its rows. */
+  RowQuery reduceLimit(int selectedCount) {
+    return limit == NO_LIMIT
+        ? this
+        : new RowQuery(filters, orderColumn, isDescending, limit - selectedCount);
+  }
+
+  /** Applies the filters and the limit, in the stored order. */
+  RowSet selectRows(RowSet rows) {
+    BitSet matches = findMatches(rows);
+    return RowSet.copyOf(
+        matches.stream().limit(limit).mapToObj(rows::getRow).toList(),
+        matches.cardinality(),
+        rows.getRowCount());
+  }
+
+  BitSet findMatches(RowSet rows) {
     BitSet matches = new BitSet();
     matches.set(0, rows.getRowCount());
     filters.forEach(
@@ -64,27 +78,7 @@ record RowQuery(
           values.forEach(value -> rows.findRows(column, value).forEach(columnMatches::set));
           matches.and(columnMatches);
         });
-    int[] selected =
-        orderColumn == null
-            ? matches.stream().limit(limit).toArray()
-            : selectFirst(rows, matches, orderColumn);
-    return rows.copyRows(selected, matches.cardinality());
-  }
-
-  /** Ties keep the stored order, so that every node, and every evaluation, gives the same bytes. */
-  private int[] selectFirst(RowSet rows, BitSet matches, String column) {
-    Comparator<Candidate> order =
-        Comparator.comparing(
-                Candidate::value, isDescending ? ColumnValue.ORDER.reversed() : ColumnValue.ORDER)
-            .thenComparingInt(Candidate::row);
-    PriorityQueue<Candidate> best = new PriorityQueue<>(order.reversed());
-    for (int row = matches.nextSetBit(0); row >= 0; row = matches.nextSetBit(row + 1)) {
-      best.add(new Candidate(rows.readValue(row, column), row));
-      if (best.size() > limit) {
-        best.remove();
-      }
-    }
-    return best.stream().sorted(order).mapToInt(Candidate::row).toArray();
+    return matches;
   }
 
   private static DataType getColumnType(ViewDefinition view, String column) {

@@ -18,44 +18,65 @@ import org.apache.kafka.common.utils.internals.CloseableIterator;
 
 /** Result rows as the comma-separated elements of a JSON array. Immutable and thread-safe. */
 final class RowSet {
-  static final RowSet EMPTY = new Builder(0).build(0);
 
   private static final int ESTIMATED_COMPRESSION_RATIO = 12;
   private static final int OVERHEAD_BYTES = 512;
 
+  /** A row's end offset and one index entry. */
+  private static final long ROW_OVERHEAD_BYTES = Integer.BYTES + Long.BYTES;
+
+  /** The usual size of the batch that takes a decoding past its limit. */
+  private static final int LAST_BATCH_BYTES = 128 << 10;
+
   private final byte[] json;
   private final int[] rowEnds;
-  private final int matchedCount;
+  private final long matchedCount;
+  private final long scannedCount;
 
   /** Per column, sorted entries that hold a value's hash in the high half and a row in the low. */
   private final Map<String, long[]> indexes = new ConcurrentHashMap<>();
 
-  private RowSet(byte[] json, int[] rowEnds, int matchedCount) {
+  private RowSet(byte[] json, int[] rowEnds, long matchedCount, long scannedCount) {
     this.json = json;
     this.rowEnds = rowEnds;
     this.matchedCount = matchedCount;
+    this.scannedCount = scannedCount;
   }
 
-  /** Decodes the rows of record batches, skipping those before {@code minOffset}. */
-  static RowSet decode(List<ByteBuffer> batches, long minOffset) {
-    long compressedBytes = batches.stream().mapToLong(ByteBuffer::remaining).sum();
+  /**
+   * Decodes the rows from {@code minOffset} on, and stops after the batch that reaches {@code
+   * maxBytes} of memory.
+   */
+  static RowSet decode(ByteBuffer batches, long minOffset, int maxBytes) {
     Builder builder =
-        new Builder((int) Math.min(16 << 20, compressedBytes * ESTIMATED_COMPRESSION_RATIO));
+        new Builder(
+            (int)
+                Math.min(
+                    maxBytes + LAST_BATCH_BYTES,
+                    (long) batches.remaining() * ESTIMATED_COMPRESSION_RATIO));
     try (BufferSupplier buffers = BufferSupplier.create()) {
-      for (ByteBuffer buffer : batches) {
-        for (RecordBatch batch : MemoryRecords.readableRecords(buffer.slice()).batches()) {
-          try (CloseableIterator<Record> records = batch.streamingIterator(buffers)) {
-            while (records.hasNext()) {
-              Record record = records.next();
-              if (record.offset() >= minOffset) {
-                builder.add(record.value());
-              }
+      for (RecordBatch batch : MemoryRecords.readableRecords(batches.slice()).batches()) {
+        try (CloseableIterator<Record> records = batch.streamingIterator(buffers)) {
+          while (records.hasNext()) {
+            Record record = records.next();
+            if (record.offset() >= minOffset) {
+              builder.add(record.value());
             }
           }
         }
+        if (builder.length + ROW_OVERHEAD_BYTES * builder.rowCount >= maxBytes) {
+          break;
+        }
       }
     }
-    return builder.build(builder.rowCount);
+    return builder.build(builder.rowCount, builder.rowCount);
+  }
+
+  /** Copies {@code rows}, in that order. */
+  static RowSet copyOf(List<ByteBuffer> rows, long matchedCount, long scannedCount) {
+    Builder builder = new Builder(rows.stream().mapToInt(row -> row.remaining() + 1).sum());
+    rows.forEach(builder::add);
+    return builder.build(matchedCount, scannedCount);
   }
 
   /** Returns the shared array, which callers must not modify. */
@@ -68,21 +89,22 @@ final class RowSet {
   }
 
   /** Returns the number of rows before a limit was applied. */
-  int getMatchedCount() {
+  long getMatchedCount() {
     return matchedCount;
   }
 
-  long getMemoryBytes() {
-    return OVERHEAD_BYTES + json.length + (long) (Integer.BYTES + Long.BYTES) * rowEnds.length;
+  /** Returns the number of stored rows that these were selected from. */
+  long getScannedCount() {
+    return scannedCount;
   }
 
-  /** Returns a copy of {@code rows}, in that order. */
-  RowSet copyRows(int[] rows, int matchedCount) {
-    Builder builder = new Builder(IntStream.of(rows).map(row -> getLength(row) + 1).sum());
-    for (int row : rows) {
-      builder.add(ByteBuffer.wrap(json, getStart(row), getLength(row)));
-    }
-    return builder.build(matchedCount);
+  long getMemoryBytes() {
+    return OVERHEAD_BYTES + json.length + ROW_OVERHEAD_BYTES * rowEnds.length;
+  }
+
+  /** Returns a view of one row's text. */
+  ByteBuffer getRow(int row) {
+    return ByteBuffer.wrap(json, getStart(row), getLength(row));
   }
 
   /** Uses an index that the first lookup in {@code column} builds for all later ones. */
@@ -157,9 +179,12 @@ final class RowSet {
       rowEnds[rowCount++] = length;
     }
 
-    RowSet build(int matchedCount) {
+    RowSet build(long matchedCount, long scannedCount) {
       return new RowSet(
-          Arrays.copyOf(json, length), Arrays.copyOf(rowEnds, rowCount), matchedCount);
+          Arrays.copyOf(json, length),
+          Arrays.copyOf(rowEnds, rowCount),
+          matchedCount,
+          scannedCount);
     }
   }
 }

@@ -9,11 +9,16 @@ import java.io.IOException;
 import java.time.Duration;
 
 /**
- * Writes windows of one view as JSON objects. While the client is not reading, only a byte offset
- * is held, never the rows: they stay evictable, and encoding them again gives the same bytes.
+ * Writes windows of one view as JSON objects, page by page. While the client is not reading, only a
+ * position is held, never the rows: they stay evictable, and encoding them again gives the same
+ * bytes.
  */
 final class WindowWriter {
   private static final Duration RECENT_AGE = Duration.ofSeconds(2);
+  private static final byte[] SEPARATOR = {','};
+
+  /** A long scan with few matches sends a space this often, so that both ends see a live peer. */
+  private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(1);
 
   private final WindowCache cache;
   private final ViewDefinition view;
@@ -25,25 +30,30 @@ final class WindowWriter {
     this.query = query;
   }
 
-  /** Reads the window's rows, so that a failure comes before any of its bytes are sent. */
+  /** Reads the first page, or sorts, so that most failures come before any byte is sent. */
   PreparedWindow prepareWindow(Window window, WindowRange published) {
     return new PreparedWindow(window, published);
   }
 
-  /** A window that is ready to be written. */
+  /** A window that is ready to be written once. */
   final class PreparedWindow {
     private final Window window;
     private final long recentUntilNanos;
-    private final int matchedCount;
-    private final int byteCount;
+    private RowQuery remainingQuery = query;
+    private long scannedCount;
+    private long matchedCount;
+    private boolean needsSeparator;
+
+    /** The bytes of the current page that are written. */
+    private int pageOffset;
 
     private PreparedWindow(Window window, WindowRange published) {
       this.window = window;
       Duration age = Duration.ofMillis(published.endMillis() - window.endMillis());
       recentUntilNanos = System.nanoTime() + RECENT_AGE.minus(age).toNanos();
-      RowSet rows = getRows();
-      matchedCount = rows.getMatchedCount();
-      byteCount = rows.getJson().length;
+      if (hasNextPage()) {
+        var _ = getPage();
+      }
     }
 
     void writeTo(BodyOutput output) throws IOException, InterruptedException {
@@ -54,27 +64,59 @@ final class WindowWriter {
                   .put("window_start", Json.formatTime(window.startMillis()))
                   .put("window_end", Json.formatTime(window.endMillis()))
                   .put("acknowledged_count", window.acknowledgedCount())
-                  .put("dead_letter_count", window.deadLetterCount())
-                  .put("row_count", matchedCount),
+                  .put("dead_letter_count", window.deadLetterCount()),
               "rows"));
-      for (int offset = offerRows(output, 0);
-          offset < byteCount;
-          offset += offerRows(output, offset)) {
+      long lastFlushNanos = System.nanoTime();
+      while (hasNextPage()) {
+        if (!offerPage(output)) {
+          if (System.nanoTime() - lastFlushNanos < KEEP_ALIVE_INTERVAL.toNanos()) {
+            continue;
+          }
+          output.write(" ");
+        }
         output.flush();
+        lastFlushNanos = System.nanoTime();
       }
-      output.write("]}");
+      // The count comes last, because a filter knows it only after the last page.
+      output.write(
+          "],\"row_count\":"
+              + (query.filters().isEmpty() ? window.rowCount() : matchedCount)
+              + "}");
     }
 
-    private int offerRows(BodyOutput output, int offset) {
-      return output.offer(getRows().getJson(), offset);
+    private boolean hasNextPage() {
+      return scannedCount < window.rowCount()
+          && (remainingQuery.limit() > 0 || !query.filters().isEmpty());
     }
 
-    private RowSet getRows() {
-      if (window.rowCount() == 0) {
-        return RowSet.EMPTY;
+    /**
+     * Buffers more of the current page without blocking on the client. Returns whether the buffer
+     * is full.
+     */
+    private boolean offerPage(BodyOutput output) {
+      RowSet page = getPage();
+      byte[] json = page.getJson();
+      if (json.length > 0) {
+        if (needsSeparator && output.offer(SEPARATOR, 0) == 0) {
+          return true;
+        }
+        needsSeparator = false;
+        pageOffset += output.offer(json, pageOffset);
+        if (pageOffset < json.length) {
+          return true;
+        }
+        needsSeparator = true;
       }
-      WindowCache.Key key = new WindowCache.Key(view.id(), window.startMillis(), query);
-      return Futures.await(cache.getRows(key, System.nanoTime() - recentUntilNanos < 0));
+      pageOffset = 0;
+      scannedCount += page.getScannedCount();
+      matchedCount += page.getMatchedCount();
+      remainingQuery = remainingQuery.reduceLimit(page.getRowCount());
+      return false;
+    }
+
+    private RowSet getPage() {
+      WindowCache.Key key = new WindowCache.Key(view.id(), window, scannedCount, remainingQuery);
+      return cache.awaitRows(key, System.nanoTime() - recentUntilNanos < 0);
     }
   }
 }

@@ -1,0 +1,63 @@
+package dev.spillway.server.streams;
+
+import dev.spillway.log.ReplicatedLog;
+import dev.spillway.log.state.PublishedWindows.Part;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Reads a bounded range of record batches from consecutive result chunks. Main loop only. */
+final class ChunkReader {
+  /** Bounds the chunks of one read, for views with many small windows. */
+  private static final int MAX_CHUNK_COUNT = 64;
+
+  private final ReplicatedLog log;
+
+  ChunkReader(ReplicatedLog log) {
+    this.log = log;
+  }
+
+  /** Returns the batch that contains {@code offset}, and later ones within {@code maxBytes}. */
+  CompletableFuture<ByteBuffer> readBatches(Stream<Part> candidates, long offset, int maxBytes) {
+    List<Part> chunks =
+        selectChunks(
+            candidates
+                .filter(chunk -> chunk.rowCount() > 0 && chunk.getEndOffset() > offset)
+                .limit(MAX_CHUNK_COUNT)
+                .toList(),
+            maxBytes);
+    List<CompletableFuture<ByteBuffer>> reads =
+        chunks.stream().map(chunk -> log.readChunk(chunk.chunkId())).toList();
+    return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            _ -> {
+              List<ByteBuffer> contents =
+                  new ArrayList<>(reads.stream().map(CompletableFuture::join).toList());
+              ByteBuffer first =
+                  StoredBatches.skipTo(
+                      contents.getFirst(), offset - chunks.getFirst().baseOffset());
+              contents.set(0, StoredBatches.limitTo(first, maxBytes));
+              StoredBatches batches =
+                  new StoredBatches(contents.stream().mapToInt(ByteBuffer::remaining).sum());
+              for (int index = 0; index < chunks.size(); index++) {
+                batches.add(contents.get(index), chunks.get(index).baseOffset());
+              }
+              return batches.toBuffer();
+            });
+  }
+
+  /** Returns the first of {@code candidates}, and the next ones that fit whole. */
+  private List<Part> selectChunks(List<Part> candidates, int maxBytes) {
+    long byteCount = 0;
+    for (int index = 0; index < candidates.size(); index++) {
+      byteCount +=
+          log.getState().getChunks().find(candidates.get(index).chunkId()).orElseThrow().length();
+      if (index > 0 && byteCount > maxBytes) {
+        return candidates.subList(0, index);
+      }
+    }
+    return candidates;
+  }
+}
