@@ -31,7 +31,9 @@ record Assignment(SequencerState state) {
     return state
         .getWindows()
         .findPendingWindow(target.outputId(), target.windowStartMillis())
-        .filter(window -> !window.hasResult(getResultGroup(window, target)))
+        .filter(
+            window ->
+                target.endsInResult() ? !window.hasResult(target.group()) : !window.hasAllResults())
         .orElse(null);
   }
 
@@ -39,12 +41,11 @@ record Assignment(SequencerState state) {
     return findPendingWindow(target) != null;
   }
 
-  static int getResultGroup(PendingWindow window, MergeTarget target) {
-    return window.getResultGroupCount() == 1 ? 0 : target.group();
-  }
-
   Member getOwner(MergeTarget target) {
-    int ownerIndex = state.getSettings().getMergeOwnerIndex(target.outputId(), target.group());
+    int ownerIndex =
+        state
+            .getSettings()
+            .getMergeOwnerIndex(target.outputId(), target.group(), target.isRanking());
     return state.getMembership().getOwner(ownerIndex);
   }
 
@@ -52,7 +53,8 @@ record Assignment(SequencerState state) {
   Member getProducer(MergeTarget target, Source source) {
     return switch (source) {
       case UnitPart part -> getProducer(part);
-      case Candidates candidates -> getOwner(target.withGroup(candidates.keyGroup()));
+      case Candidates candidates ->
+          getOwner(target.withGroup(MergeTarget.Kind.CANDIDATES, candidates.keyGroup()));
     };
   }
 

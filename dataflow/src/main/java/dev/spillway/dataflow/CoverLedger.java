@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Records which sources one merge has taken, so that each record counts once. A unit is taken whole
@@ -34,12 +35,14 @@ final class CoverLedger {
     return acceptedSources.add(source);
   }
 
-  /** Returns the parts of the window's manifest that no accepted source covers. */
-  List<Source> listMissingParts(PendingWindow window, Assignment assignment) {
+  /** Returns the parts of the manifest of {@code group} that no accepted source covers. */
+  List<Source> listMissingParts(PendingWindow window, int group, Assignment assignment) {
     List<Source> missing = new ArrayList<>();
+    Predicate<CoverUnit> isExpected = window.getUnitFilter(group);
     for (Slice slice : window.getSlices()) {
       for (CoverUnit unit : slice.getUnits()) {
-        if (!acceptedSources.contains(UnitPart.forWholeUnit(slice, unit))) {
+        if (isExpected.test(unit)
+            && !acceptedSources.contains(UnitPart.forWholeUnit(slice, unit))) {
           missing.addAll(assignment.listParts(slice, unit));
         }
       }

@@ -8,7 +8,7 @@ import java.util.List;
 
 /** The wire protocol between the nodes that hold contributions and the owners that merge them. */
 final class Exchange {
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
   private static final Kind[] KINDS = Kind.values();
 
   private final Sender network;

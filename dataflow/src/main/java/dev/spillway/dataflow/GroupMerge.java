@@ -12,6 +12,7 @@ import dev.spillway.log.WindowResult;
 import dev.spillway.log.state.PendingWindow;
 import dev.spillway.transport.Scheduler;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -118,7 +119,7 @@ final class GroupMerge {
     Assignment assignment = context.getAssignment();
     return target.isRanking()
         ? ledger.listMissingCandidates(assignment.getKeyGroupCount())
-        : ledger.listMissingParts(window, assignment);
+        : ledger.listMissingParts(window, target.group(), assignment);
   }
 
   boolean isCovered() {
@@ -127,7 +128,7 @@ final class GroupMerge {
 
   /** Returns whether this merge ends in a result, and not in top-k candidates. */
   boolean isFinalStage() {
-    return target.isRanking() || output.distribution() != Distribution.TOP_K;
+    return target.endsInResult();
   }
 
   Output getOutput() {
@@ -171,12 +172,15 @@ final class GroupMerge {
     if (isFinalStage()) {
       finish(table -> table.finish(startMillis, endMillis), this::commitResult);
     } else {
-      finish(table -> table.selectCandidates(startMillis, endMillis), this::sendCandidates);
+      int resultGroupCount = window.getResultGroupCount();
+      finish(
+          table -> table.selectCandidates(startMillis, endMillis, resultGroupCount),
+          this::sendCandidates);
     }
   }
 
   private <T> void finish(Function<WindowMerger, T> encoder, Consumer<T> consumer) {
-    long expectedCount = window.getRecordCount();
+    long expectedCount = window.getRecordCount(target.group());
     tableWork.submit(
         getMaxInlineFinishBytes(),
         () -> {
@@ -218,16 +222,20 @@ final class GroupMerge {
             new WindowResult(
                 target.outputId(),
                 target.windowStartMillis(),
-                Assignment.getResultGroup(window, target),
+                target.group(),
                 result.batches(),
                 result.rowCount(),
                 result.recordCount(),
                 result.deadLetterCount()));
   }
 
-  private void sendCandidates(ByteBuffer candidates) {
-    MergeTarget ranking = target.withGroup(MergeTarget.RANKING_GROUP);
-    ContributionId id = new ContributionId(ranking, new Source.Candidates(target.group()));
-    outbox.add(List.of(new Contribution(id, window.endMillis(), trace, candidates)));
+  private void sendCandidates(List<ByteBuffer> candidatesByResultGroup) {
+    List<Contribution> contributions = new ArrayList<>();
+    for (ByteBuffer candidates : candidatesByResultGroup) {
+      MergeTarget ranking = target.withGroup(MergeTarget.Kind.RANKING, contributions.size());
+      ContributionId id = new ContributionId(ranking, new Source.Candidates(target.group()));
+      contributions.add(new Contribution(id, window.endMillis(), trace, candidates));
+    }
+    outbox.add(contributions);
   }
 }

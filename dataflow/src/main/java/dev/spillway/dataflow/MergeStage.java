@@ -97,17 +97,25 @@ final class MergeStage {
   }
 
   private void closeWindow(PendingWindow window) {
-    if (window.getRecordCount() == 0) {
-      return;
-    }
+
     Output output = Output.get(window.getSlices().getFirst().plan(), window.outputId());
-    int firstGroup = output.distribution() == Distribution.TOP_K ? MergeTarget.RANKING_GROUP : 0;
-    int groupCount = output.getKeyGroupCount(context.getAssignment().getKeyGroupCount());
-    for (int group = firstGroup; group < groupCount; group++) {
-      GroupMerge merge = openMerge(new MergeTarget(output.id(), window.startMillis(), group));
-      if (merge != null) {
-        merge.close();
+    int groupCount =
+        output.distribution().isRanked()
+            ? context.getAssignment().getKeyGroupCount()
+            : window.getResultGroupCount();
+    for (int group = 0; group < groupCount; group++) {
+      MergeTarget target = output.getTarget(window.startMillis(), group);
+      if (!target.endsInResult() && group < window.getResultGroupCount()) {
+        closeMerge(target.withGroup(MergeTarget.Kind.RANKING, group));
       }
+      closeMerge(target);
+    }
+  }
+
+  private void closeMerge(MergeTarget target) {
+    GroupMerge merge = openMerge(target);
+    if (merge != null) {
+      merge.close();
     }
   }
 

@@ -25,6 +25,18 @@ record Output(int id, String name, long windowMillis, Distribution distribution)
     return listAll(plan).stream().filter(output -> output.id == outputId).findAny().orElseThrow();
   }
 
+  boolean isDeadLetters() {
+    return id < 0;
+  }
+
+  /** Returns the merge that takes the rows of {@code group} from cover units. */
+  MergeTarget getTarget(long windowStartMillis, int group) {
+    MergeTarget.Kind kind =
+        distribution.isRanked() ? MergeTarget.Kind.CANDIDATES : MergeTarget.Kind.DIRECT;
+    return new MergeTarget(id, windowStartMillis, kind, group);
+  }
+
+  /** Returns the number of contributions of one cover unit. */
   int getKeyGroupCount(int clusterKeyGroupCount) {
     return distribution == Distribution.SINGLE ? 1 : clusterKeyGroupCount;
   }

@@ -236,8 +236,9 @@ final class UnitJob implements JobListener {
       Output output = outputs.get(index);
       long windowStartMillis = output.getWindowStartMillis(slice.startMillis());
       ByteBuffer[] rowsByGroup = rowsByOutput.get(index);
+      int firstGroup = output.isDeadLetters() ? findDeadLetterGroup(output, windowStartMillis) : 0;
       for (int group = 0; group < rowsByGroup.length; group++) {
-        MergeTarget target = new MergeTarget(output.id(), windowStartMillis, group);
+        MergeTarget target = output.getTarget(windowStartMillis, firstGroup + group);
         contributions.add(
             new Contribution(
                 new ContributionId(target, part), slice.endMillis(), trace, rowsByGroup[group]));
@@ -247,6 +248,16 @@ final class UnitJob implements JobListener {
     if (part.isWhole()) {
       outbox.sendBackups(contributions);
     }
+  }
+
+  /** Any group will do for a published window, whose contributions the outbox drops. */
+  private int findDeadLetterGroup(Output output, long windowStartMillis) {
+    return context
+        .getState()
+        .getWindows()
+        .findPendingWindow(output.id(), windowStartMillis)
+        .map(window -> window.assignDeadLetterGroups().get(part.incarnation()))
+        .orElse(0);
   }
 
   /**

@@ -5,7 +5,6 @@ import dev.spillway.engine.SyntheticInput;
 import dev.spillway.engine.TaskExecutor;
 import dev.spillway.engine.WindowMerger;
 import dev.spillway.engine.plan.Catalog;
-import dev.spillway.engine.plan.Distribution;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.transport.Scheduler;
 import java.nio.ByteBuffer;
@@ -81,8 +80,8 @@ final class WarmUp {
       // The first contribution inserts every key, and the second finds every key.
       merger.add(rows);
       merger.add(rows);
-      if (output.distribution() == Distribution.TOP_K) {
-        ByteBuffer candidates = merger.selectCandidates(0, output.windowMillis());
+      if (output.distribution().isRanked()) {
+        ByteBuffer candidates = merger.selectCandidates(0, output.windowMillis(), 1).getFirst();
         merger = new WindowMerger(plan, output.id());
         merger.addCandidates(candidates);
       }

@@ -69,8 +69,11 @@ class ExchangeTest implements Exchange.Sender, Exchange.Receiver {
   void pullCarriesEveryKindOfId() {
     List<ContributionId> ids =
         List.of(
-            new ContributionId(new MergeTarget(-3, 5000, 0), new Source.UnitPart(5000, 9, -1)),
-            new ContributionId(new MergeTarget(4, 5000, -1), new Source.Candidates(6)));
+            new ContributionId(
+                new MergeTarget(-3, 5000, MergeTarget.Kind.DIRECT, 0),
+                new Source.UnitPart(5000, 9, -1)),
+            new ContributionId(
+                new MergeTarget(4, 5000, MergeTarget.Kind.RANKING, 1), new Source.Candidates(6)));
 
     exchange.pull(0, ids);
     messages.forEach(this::receive);
@@ -96,7 +99,9 @@ class ExchangeTest implements Exchange.Sender, Exchange.Receiver {
               byte[] rows = new byte[rowBytes];
               new Random(group).nextBytes(rows);
               ContributionId id =
-                  new ContributionId(new MergeTarget(2, 0, group), new Source.UnitPart(0, 1, 3));
+                  new ContributionId(
+                      new MergeTarget(2, 0, MergeTarget.Kind.DIRECT, group),
+                      new Source.UnitPart(0, 1, 3));
               return new Contribution(id, 1000, DelayTrace.startAt(1000, 0), ByteBuffer.wrap(rows));
             })
         .toList();

@@ -9,13 +9,13 @@ import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.result.ViewFinalizer;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Merges the contributions to one output, window and key group, and produces its rows. An overall
- * top-k has two stages: a merger per key group calls {@link #selectCandidates}, and a separate
- * merger receives those through {@link #addCandidates}. No method fails on users' data. Not
- * thread-safe.
+ * Merges the contributions to one output, window and key group, and produces its rows. A top-k has
+ * two stages: a merger per key group calls {@link #selectCandidates}, and a separate merger
+ * receives those through {@link #addCandidates}. No method fails on users' data. Not thread-safe.
  */
 public final class WindowMerger {
   /**
@@ -70,16 +70,23 @@ public final class WindowMerger {
     return state.getMemoryBytes();
   }
 
-  /** Returns this key group's best groups, with their complete aggregates. */
-  public ByteBuffer selectCandidates(long windowStart, long windowEnd) {
+  /** Returns this key group's best groups for each result group, with their complete aggregates. */
+  public List<ByteBuffer> selectCandidates(long windowStart, long windowEnd, int resultGroupCount) {
     if (view == null) {
       throw new IllegalStateException("the dead letters have no top-k");
     }
-    GroupTable table = (GroupTable) state;
-    ViewFinalizer finalizer = new ViewFinalizer(view, table, windowStart, windowEnd);
-    ByteBuffer groups = table.encodeGroups(finalizer.selectCandidates());
-    long omittedCount = finalizer.getUnlistedOmissionCount();
-    return new Contribution(outputId, recordCount, deadLetterCount, omittedCount, groups).encode();
+    return new ViewFinalizer(view, (GroupTable) state, windowStart, windowEnd)
+        .selectCandidates(resultGroupCount).stream()
+            .map(
+                candidates ->
+                    new Contribution(
+                            outputId,
+                            recordCount,
+                            deadLetterCount,
+                            candidates.unlistedOmissionCount(),
+                            candidates.groups())
+                        .encode())
+            .toList();
   }
 
   /**

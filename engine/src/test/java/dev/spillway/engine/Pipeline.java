@@ -101,12 +101,19 @@ final class Pipeline {
         mergers.get(keyGroup).add(contributions[keyGroup]);
       }
     }
-    if (outputId > 0 && plan.views().get(outputId - 1).getDistribution() == Distribution.TOP_K) {
-      WindowMerger ranker = new WindowMerger(plan, outputId);
+    Distribution distribution =
+        outputId > 0 ? plan.views().get(outputId - 1).getDistribution() : Distribution.SINGLE;
+    if (distribution.isRanked()) {
+      List<WindowMerger> rankers =
+          Stream.generate(() -> new WindowMerger(plan, outputId))
+              .limit(distribution.getResultGroupCount(keyGroupCount))
+              .toList();
       for (WindowMerger merger : mergers) {
-        ranker.addCandidates(merger.selectCandidates(WINDOW_START, WINDOW_START + 1000));
+        var candidates =
+            merger.selectCandidates(WINDOW_START, WINDOW_START + 1000, rankers.size()).iterator();
+        rankers.forEach(ranker -> ranker.addCandidates(candidates.next()));
       }
-      mergers = List.of(ranker);
+      mergers = rankers;
     }
     return mergers.stream()
         .map(merger -> merger.finish(WINDOW_START, WINDOW_START + 1000, maxResultBytes))

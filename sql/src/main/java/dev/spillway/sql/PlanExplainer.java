@@ -77,9 +77,7 @@ final class PlanExplainer {
     addOperator("Combine", "the partials of a window into one contribution per key group");
     addOperator(
         "Exchange",
-        isSingle
-            ? "to one key group"
-            : "by hash of [" + printKeys(view.getDistributionKeys()) + "]");
+        isSingle ? "to one key group" : "by hash of [" + printer.printAll(view.groupKeys()) + "]");
     addStage(isSingle ? "the key group's owner" : "each key group's owner");
     addOperator("FinalAggregate", "once the contributions cover the window");
     addFilter(view.having());
@@ -95,9 +93,13 @@ final class PlanExplainer {
     String partition =
         topK.partitionKeys().isEmpty() ? "" : " per [" + printKeys(topK.partitionKeys()) + "]";
     String description = "first " + topK.limit() + partition + " by " + order;
-    if (view.getDistribution() == Distribution.TOP_K) {
+    if (view.getDistribution().isRanked()) {
       addOperator("TopKCandidates", description);
-      addOperator("Exchange", "to one result group");
+      addOperator(
+          "Exchange",
+          topK.partitionKeys().isEmpty()
+              ? "to one result group"
+              : "by hash of [" + printKeys(topK.partitionKeys()) + "]");
       addStage("the result group's owner");
     }
     addOperator("TopK", description);

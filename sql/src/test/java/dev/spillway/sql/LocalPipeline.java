@@ -96,13 +96,21 @@ final class LocalPipeline {
     long windowEnd = WINDOW_START + view.windowMillis();
     int keyGroupCount = view.getDistribution() == Distribution.SINGLE ? 1 : 1 + random.nextInt(8);
     List<WindowMerger> mergers = merge(view.id(), keyGroupCount);
-    if (view.getDistribution() == Distribution.TOP_K) {
-      WindowMerger ranker = new WindowMerger(plan, view.id());
-      mergers.forEach(
-          merger -> ranker.addCandidates(merger.selectCandidates(WINDOW_START, windowEnd)));
-      mergers = List.of(ranker);
+    if (!view.getDistribution().isRanked()) {
+      return finish(mergers, windowEnd);
     }
-    return finish(mergers, windowEnd);
+    int resultGroupCount = view.getDistribution().getResultGroupCount(keyGroupCount);
+    List<List<ByteBuffer>> candidates =
+        mergers.stream()
+            .map(merger -> merger.selectCandidates(WINDOW_START, windowEnd, resultGroupCount))
+            .toList();
+    List<WindowMerger> rankers = new ArrayList<>();
+    while (rankers.size() < resultGroupCount) {
+      WindowMerger ranker = new WindowMerger(plan, view.id());
+      candidates.forEach(byResultGroup -> ranker.addCandidates(byResultGroup.get(rankers.size())));
+      rankers.add(ranker);
+    }
+    return finish(rankers, windowEnd);
   }
 
   Result finishDeadLetters() {

@@ -157,7 +157,7 @@ class SqlPlannerTest {
         planView(
             "SELECT k FROM $windows $group, k, tag"
                 + " QUALIFY ROW_NUMBER() OVER (PARTITION BY window_end, tag ORDER BY COUNT(*)) = 1");
-    assertThat(perTag.getDistribution()).isEqualTo(Distribution.KEYED);
+    assertThat(perTag.getDistribution()).isEqualTo(Distribution.PARTITIONED_TOP_K);
     assertThat(perTag.getDistributionKeys()).containsExactly(1);
   }
 

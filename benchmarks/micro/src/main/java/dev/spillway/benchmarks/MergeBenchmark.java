@@ -124,7 +124,7 @@ public class MergeBenchmark {
   public void selectTopK(Counter counter, Blackhole blackhole) {
     for (WindowMerger merger : topKMergers) {
       counter.rows += merger.getKeyCount();
-      blackhole.consume(merger.selectCandidates(0, 1000));
+      blackhole.consume(merger.selectCandidates(0, 1000, 1));
     }
   }
 

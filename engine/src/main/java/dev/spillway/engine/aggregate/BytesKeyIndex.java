@@ -120,13 +120,22 @@ final class BytesKeyIndex implements KeyIndex {
   }
 
   @Override
+  public long computeKeyHash(int group) {
+    return computeHash(group, true);
+  }
+
+  @Override
   public long computeDistributionHash(int group) {
+    return computeHash(group, false);
+  }
+
+  private long computeHash(int group, boolean includesAllKeys) {
     byte[] bytes = keyBytes.getArray();
     long hash = 0;
     int position = keyOffsets[group];
     for (boolean isHashed : isDistributionKey) {
       int end = KeyEncoding.skip(bytes, position);
-      if (isHashed) {
+      if (isHashed || includesAllKeys) {
         hash = Bytes.computeHash(bytes, position, end - position, hash);
       }
       position = end;

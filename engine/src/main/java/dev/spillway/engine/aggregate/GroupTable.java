@@ -102,8 +102,8 @@ public final class GroupTable implements OutputState {
     int[] keyGroupByGroup = new int[keys.getSize()];
     int[] sizes = new int[keyGroupCount];
     for (int group = 0; group < keyGroupByGroup.length; group++) {
-      long hash = keyGroupCount == 1 ? 0 : keys.computeDistributionHash(group) >>> 32;
-      keyGroupByGroup[group] = (int) ((hash * keyGroupCount) >>> 32);
+      keyGroupByGroup[group] =
+          keyGroupCount == 1 ? 0 : reduceHash(keys.computeKeyHash(group), keyGroupCount);
       sizes[keyGroupByGroup[group]]++;
     }
     int[][] members = new int[keyGroupCount][];
@@ -120,6 +120,16 @@ public final class GroupTable implements OutputState {
       encoded[keyGroup] = encodeGroups(members[keyGroup]);
     }
     return encoded;
+  }
+
+  public int getResultGroup(int group, int resultGroupCount) {
+    return resultGroupCount == 1
+        ? 0
+        : reduceHash(keys.computeDistributionHash(group), resultGroupCount);
+  }
+
+  private static int reduceHash(long hash, int bucketCount) {
+    return (int) (((hash >>> 32) * bucketCount) >>> 32);
   }
 
   /** Encodes {@code groups} for {@link #merge}. */

@@ -22,7 +22,7 @@ public interface KeyIndex {
   /** A key's share of a full index, without the bytes of its {@link KeyEncoding}. */
   int MAX_BYTES_PER_KEY = 20;
 
-  /** {@code distributionKeys} are the indexes of the keys that select a group's key group. */
+  /** {@code distributionKeys} are the indexes of the keys that select a group's result group. */
   static KeyIndex create(List<DataType> types, List<Integer> distributionKeys) {
     boolean fitsLong =
         types.isEmpty() || (types.size() == 1 && KeyEncoding.isFixedWidth(types.getFirst()));
@@ -47,8 +47,13 @@ public interface KeyIndex {
   /** Sets {@code row} of each key vector to the key of {@code group}. */
   void load(int group, ValueVector[] keys, int row);
 
-  /** Hashes the distribution keys. The result is the same in every process and release. */
-  long computeDistributionHash(int group);
+  /** Hashes all keys. The result is the same in every process and release. */
+  long computeKeyHash(int group);
+
+  /** As {@link #computeKeyHash}, for the distribution keys only. */
+  default long computeDistributionHash(int group) {
+    return computeKeyHash(group);
+  }
 
   /** Compares two groups by key, with NULL lowest. */
   int compareGroups(int left, int right);

@@ -97,7 +97,7 @@ final class LongKeyIndex implements KeyIndex {
   }
 
   @Override
-  public long computeDistributionHash(int group) {
+  public long computeKeyHash(int group) {
     return Bytes.mixBits(Bytes.mixBits(keyByGroup[group]));
   }
 

@@ -42,11 +42,15 @@ public record ViewDefinition(
     if (groupKeys.isEmpty()) {
       return Distribution.SINGLE;
     }
-    boolean isOverallTopK = topK.isPresent() && topK.get().partitionKeys().isEmpty();
-    return isOverallTopK ? Distribution.TOP_K : Distribution.KEYED;
+    if (topK.isEmpty() || topK.get().partitionKeys().size() == groupKeys.size()) {
+      return Distribution.KEYED;
+    }
+    return topK.get().partitionKeys().isEmpty()
+        ? Distribution.TOP_K
+        : Distribution.PARTITIONED_TOP_K;
   }
 
-  /** Returns the indexes of the group keys whose hash selects a group's key group. */
+  /** Returns the indexes of the group keys whose hash selects a group's result group. */
   public List<Integer> getDistributionKeys() {
     if (topK.isPresent() && !topK.get().partitionKeys().isEmpty()) {
       return topK.get().partitionKeys();

@@ -9,8 +9,11 @@ import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.RowFailures;
 import dev.spillway.engine.vector.ValueVector;
-import java.util.Arrays;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The part of a view after the cut, for one window: HAVING, top-k and the output rows. An instance
@@ -28,9 +31,23 @@ public final class ViewFinalizer {
   private final GroupCursor cursor;
   private final Evaluator having;
   private final RowFailures failures;
-  private long omittedCount;
-  private int firstOmittedGroup = -1;
-  private String firstOmissionReason = "";
+
+  /** One per result group. */
+  private Omissions[] omissions = {new Omissions()};
+
+  private static final class Omissions {
+    long count;
+    int firstGroup;
+    String firstReason = "";
+  }
+
+  /**
+   * The groups that can affect the top-k of one result group, including its first omitted one.
+   *
+   * @param groups encoded for {@link GroupTable#merge}
+   * @param unlistedOmissionCount the omitted groups that are not among them
+   */
+  public record Candidates(ByteBuffer groups, long unlistedOmissionCount) {}
 
   public ViewFinalizer(ViewDefinition view, GroupTable table, long windowStart, long windowEnd) {
     this.view = view;
@@ -42,17 +59,26 @@ public final class ViewFinalizer {
     failures = new RowFailures(cursor.capacity);
   }
 
-  /** Returns the groups that can affect an overall top-k, including the first omitted one. */
-  public int[] selectCandidates() {
-    int[] groups = rankGroups(view.topK().orElseThrow()).groups;
-    return firstOmittedGroup < 0
-        ? groups
-        : IntStream.concat(Arrays.stream(groups), IntStream.of(firstOmittedGroup)).toArray();
-  }
-
-  /** Returns how many omitted groups are not among the result of {@link #selectCandidates}. */
-  public long getUnlistedOmissionCount() {
-    return Math.max(omittedCount - 1, 0);
+  /** Returns the candidates of each result group. */
+  public List<Candidates> selectCandidates(int resultGroupCount) {
+    omissions = Stream.generate(Omissions::new).limit(resultGroupCount).toArray(Omissions[]::new);
+    List<IntStream.Builder> members =
+        Stream.generate(IntStream::builder).limit(resultGroupCount).toList();
+    for (int group : rankGroups(view.topK().orElseThrow()).groups) {
+      members.get(table.getResultGroup(group, resultGroupCount)).add(group);
+    }
+    List<Candidates> candidates = new ArrayList<>();
+    for (int resultGroup = 0; resultGroup < resultGroupCount; resultGroup++) {
+      IntStream.Builder groups = members.get(resultGroup);
+      Omissions omitted = omissions[resultGroup];
+      if (omitted.count > 0) {
+        groups.add(omitted.firstGroup);
+      }
+      candidates.add(
+          new Candidates(
+              table.encodeGroups(groups.build().toArray()), Math.max(omitted.count - 1, 0)));
+    }
+    return candidates;
   }
 
   /**
@@ -71,8 +97,8 @@ public final class ViewFinalizer {
         recordOmissions(groups, start, count);
       }
     }
-    if (omittedCount > 0) {
-      writeOmissionRow(writer, omittedCount + unlistedOmissionCount);
+    if (omissions[0].count > 0) {
+      writeOmissionRow(writer, omissions[0].count + unlistedOmissionCount);
     }
   }
 
@@ -125,9 +151,10 @@ public final class ViewFinalizer {
       String reason = failures.getReason(row);
       if (reason != null) {
         int group = groups[start + row];
-        if (omittedCount++ == 0 || table.compareGroups(group, firstOmittedGroup) < 0) {
-          firstOmittedGroup = group;
-          firstOmissionReason = reason;
+        Omissions omitted = omissions[table.getResultGroup(group, omissions.length)];
+        if (omitted.count++ == 0 || table.compareGroups(group, omitted.firstGroup) < 0) {
+          omitted.firstGroup = group;
+          omitted.firstReason = reason;
         }
       }
     }
@@ -140,9 +167,9 @@ public final class ViewFinalizer {
     JsonOutput.appendSyntax(text, ",\"window_end\":");
     JsonOutput.appendTimestamp(text, windowEnd);
     JsonOutput.appendSyntax(text, ",\"_error\":");
-    JsonOutput.appendString(text, firstOmissionReason);
+    JsonOutput.appendString(text, omissions[0].firstReason);
     JsonOutput.appendSyntax(text, ",\"_omitted_group_count\":" + groupCount + ",\"_first_key\":[");
-    cursor.load(new int[] {firstOmittedGroup}, 0);
+    cursor.load(new int[] {omissions[0].firstGroup}, 0);
     for (int index = 0; index < cursor.keys.length; index++) {
       JsonOutput.appendSyntax(text, index == 0 ? "" : ",");
       JsonOutput.appendValue(text, cursor.keys[index], 0);

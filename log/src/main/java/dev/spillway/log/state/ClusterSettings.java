@@ -2,7 +2,6 @@ package dev.spillway.log.state;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
-import dev.spillway.engine.plan.Distribution;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.time.Duration;
 
@@ -16,8 +15,6 @@ import java.time.Duration;
  */
 public record ClusterSettings(
     int keyGroupCount, int partitionCount, long retentionMillis, long retentionBytes) {
-  /** Stands for the merge that ranks the candidates of all key groups of an overall top-k. */
-  public static final int RANKING_GROUP = -1;
 
   /**
    * Returns the defaults for a cluster that starts with {@code nodeCount} nodes. Where that is few
@@ -31,21 +28,21 @@ public record ClusterSettings(
 
   /** Returns the number of result groups, and so of Kafka partitions, of {@code view}. */
   public int getResultGroupCount(ViewDefinition view) {
-    return view.getDistribution() == Distribution.KEYED ? keyGroupCount : 1;
+    return view.getDistribution().getResultGroupCount(keyGroupCount);
   }
 
   /**
-   * Returns the {@link Membership#getOwner} index of the node that merges {@code keyGroup}. Each
-   * output starts on another node, so outputs with one group do not share an owner.
+   * Returns the {@link Membership#getOwner} index of the node that merges {@code group}, or ranks
+   * its candidates. Each output starts on another node, so outputs with one group do not share an
+   * owner.
    */
-  public int getMergeOwnerIndex(int outputId, int keyGroup) {
-    return Math.abs(outputId) * (keyGroupCount + 1) + keyGroup;
+  public int getMergeOwnerIndex(int outputId, int group, boolean isRanking) {
+    return Math.abs(outputId) * (keyGroupCount + 1) + group - (isRanking ? 1 : 0);
   }
 
   /** Returns the owner index of the node that commits partition 0 of {@code view}. */
   public int getFirstResultOwnerIndex(ViewDefinition view) {
-    return getMergeOwnerIndex(
-        view.id(), view.getDistribution() == Distribution.TOP_K ? RANKING_GROUP : 0);
+    return getMergeOwnerIndex(view.id(), 0, view.getDistribution().isRanked());
   }
 
   static ClusterSettings readFrom(WireReader reader) {

@@ -3,9 +3,12 @@ package dev.spillway.log.state;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** The manifest of a window that has input and is not published yet. It may still be open. */
 public final class PendingWindow {
@@ -41,16 +44,48 @@ public final class PendingWindow {
     return Collections.unmodifiableList(slices);
   }
 
-  public long getRecordCount() {
+  /** Returns the number of records that the merge of {@code group} must cover. */
+  public long getRecordCount(int group) {
+    Predicate<CoverUnit> isCovered = getUnitFilter(group);
     long recordCount = 0;
     for (Slice slice : slices) {
-      recordCount += slice.getRecordCount();
+      for (CoverUnit unit : slice.getUnits()) {
+        recordCount += isCovered.test(unit) ? unit.getRecordCount() : 0;
+      }
     }
     return recordCount;
   }
 
+  /** Selects the units that contribute to {@code group}. In a view, all do. */
+  public Predicate<CoverUnit> getUnitFilter(int group) {
+    if (outputId > 0) {
+      return _ -> true;
+    }
+    Map<Integer, Integer> groups = assignDeadLetterGroups();
+    return unit -> groups.getOrDefault(unit.incarnation(), -1) == group;
+  }
+
+  /**
+   * Returns the result group of each incarnation's dead letters. They have no key, and one owner
+   * could not hold those of every node. An entry is final once its first slice has closed.
+   */
+  public Map<Integer, Integer> assignDeadLetterGroups() {
+    Map<Integer, Integer> groups = new HashMap<>();
+    for (Slice slice : slices) {
+      for (CoverUnit unit : slice.getUnits()) {
+        groups.putIfAbsent(unit.incarnation(), groups.size() % groupCount);
+      }
+    }
+    return groups;
+  }
+
+  /** For dead letters, the count is final only when the window has closed. */
   public int getResultGroupCount() {
-    return groupCount;
+    return outputId > 0 ? groupCount : Math.min(groupCount, assignDeadLetterGroups().size());
+  }
+
+  public boolean hasAllResults() {
+    return !results.isEmpty() && results.size() == getResultGroupCount();
   }
 
   public boolean hasResult(int group) {

@@ -196,7 +196,7 @@ public final class WindowTable {
         || window.endMillis() > nowMillis
         || header.group() >= window.getResultGroupCount()
         || window.hasResult(header.group())
-        || header.recordCount() != window.getRecordCount()) {
+        || header.recordCount() != window.getRecordCount(header.group())) {
       return false;
     }
     window.addResult(result);
@@ -234,7 +234,7 @@ public final class WindowTable {
         continue;
       }
       PendingWindow window = first.getValue();
-      if (window.getResults().size() < window.getResultGroupCount()) {
+      if (!window.hasAllResults()) {
         return;
       }
       results.publish(output, 1, window.getResults(), nowMillis, listener);

@@ -5,8 +5,10 @@ import dev.spillway.simulator.workload.Batch.Event;
 import dev.spillway.sql.SqlPlanner;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -15,6 +17,7 @@ import java.util.TreeMap;
  */
 public final class Schema {
   private static final int TOP_PRODUCT_COUNT = 3;
+  private static final int CATEGORY_COUNT = 3;
   private static final String SCRIPT =
       """
       CREATE TABLE events (product BIGINT, amount BIGINT, arrival_time AS PROCTIME())
@@ -35,6 +38,13 @@ public final class Schema {
           GROUP BY window_start, window_end, product))
       WHERE row_num <= 3;
 
+      CREATE VIEW top_per_category AS
+      SELECT product, COUNT(*) AS event_count, SUM(amount) AS total
+      FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival_time), INTERVAL '1' SECOND))
+      GROUP BY window_start, window_end, product, MOD(product, 3)
+      QUALIFY ROW_NUMBER() OVER (
+        PARTITION BY window_start, window_end, MOD(product, 3) ORDER BY SUM(amount) DESC) = 1;
+
       CREATE VIEW totals AS
       SELECT COUNT(*) AS event_count, SUM(amount) AS total
       FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival_time), INTERVAL '2' SECOND))
@@ -48,7 +58,7 @@ public final class Schema {
       GROUP BY window_start, window_end, product;
       """;
 
-  /** The catalog at deployment, after a fourth view is created, and after it is dropped. */
+  /** The catalog at deployment, after another view is created, and after it is dropped. */
   public static final List<Catalog> CATALOG_VERSIONS = planCatalogs();
 
   public static final Catalog CATALOG = CATALOG_VERSIONS.getFirst();
@@ -65,8 +75,13 @@ public final class Schema {
         groups.computeIfAbsent(isTotals ? 0 : event.product(), _ -> new ArrayList<>()).add(event);
       }
     }
+    Set<Integer> seenCategories = new HashSet<>();
     return groups.values().stream()
         .sorted(Comparator.comparingLong(Schema::sumAmounts).reversed())
+        .filter(
+            group ->
+                !viewName.equals("top_per_category")
+                    || seenCategories.add(group.getFirst().product() % CATEGORY_COUNT))
         .limit(viewName.equals("top_products") ? TOP_PRODUCT_COUNT : Long.MAX_VALUE)
         .map(
             group ->

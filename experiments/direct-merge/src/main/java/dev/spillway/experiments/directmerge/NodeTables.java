@@ -60,7 +60,8 @@ final class NodeTables {
       WindowMerger merger = mergers.get(viewIndex);
       if (plan.views().get(viewIndex).getDistribution() == Distribution.TOP_K) {
         WireWriter message = MessageType.CANDIDATES.startMessage().writeVarInt(viewIndex);
-        message.writeBytes(merger.selectCandidates(Window.START_MILLIS, Window.END_MILLIS));
+        message.writeBytes(
+            merger.selectCandidates(Window.START_MILLIS, Window.END_MILLIS, 1).getFirst());
         network.send(viewIndex % Window.NODE_COUNT, PeerChannel.EXCHANGE, message.toBuffer());
       } else {
         finishResult(merger);
