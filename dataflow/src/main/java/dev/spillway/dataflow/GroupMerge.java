@@ -1,22 +1,20 @@
 package dev.spillway.dataflow;
 
 import dev.spillway.dataflow.DelayTrace.Step;
-import dev.spillway.engine.EncodedResult;
+import dev.spillway.engine.ResultChunk;
+import dev.spillway.engine.ResultEncoder;
 import dev.spillway.engine.WindowMerger;
 import dev.spillway.engine.plan.Distribution;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.log.StageMetrics.Stage;
-import dev.spillway.log.WindowResult;
 import dev.spillway.log.state.PendingWindow;
 import dev.spillway.transport.Scheduler;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +30,7 @@ final class GroupMerge {
 
   private final NodeContext context;
   private final Outbox outbox;
+  private final ResultSender resultSender;
   private final MergeTarget target;
   private final PendingWindow window;
   private final TablePlan plan;
@@ -48,16 +47,21 @@ final class GroupMerge {
   /** Used by {@link #tableWork} only. It exists from the first contribution until the result. */
   private @Nullable WindowMerger merger;
 
+  /** Used by {@link #tableWork} only. It holds the table from the first chunk until the last. */
+  private @Nullable ResultEncoder resultEncoder;
+
   private volatile TableSize tableSize = TableSize.EMPTY;
 
   GroupMerge(
       NodeContext context,
       Outbox outbox,
+      ResultSender resultSender,
       MergeTarget target,
       PendingWindow window,
       int mergeIndex) {
     this.context = context;
     this.outbox = outbox;
+    this.resultSender = resultSender;
     this.target = target;
     this.window = window;
     plan = window.getSlices().getFirst().plan();
@@ -167,33 +171,51 @@ final class GroupMerge {
     context.recordStage(
         target.isRanking() ? Stage.CANDIDATES : Stage.EXCHANGE,
         context.getTimeMillis() - closedAtMillis);
-    long startMillis = target.windowStartMillis();
-    long endMillis = window.endMillis();
+    long expectedCount = window.getRecordCount(target.group());
     if (isFinalStage()) {
-      finish(table -> table.finish(startMillis, endMillis), this::commitResult);
+      resultSender.send(
+          new ResultSender.Result(
+              target,
+              tableWork,
+              getMaxInlineFinishBytes(),
+              chunkBytes -> encodeChunk(expectedCount, chunkBytes),
+              this::endMergeStep));
     } else {
       int resultGroupCount = window.getResultGroupCount();
-      finish(
-          table -> table.selectCandidates(startMillis, endMillis, resultGroupCount),
+      tableWork.submit(
+          getMaxInlineFinishBytes(),
+          () -> selectCandidates(expectedCount, resultGroupCount),
           this::sendCandidates);
     }
   }
 
-  private <T> void finish(Function<WindowMerger, T> encoder, Consumer<T> consumer) {
-    long expectedCount = window.getRecordCount(target.group());
-    tableWork.submit(
-        getMaxInlineFinishBytes(),
-        () -> {
-          WindowMerger table = Objects.requireNonNull(merger, "a covered window has input");
-          CoverLedger.checkRecordCount(target, table.getRecordCount(), expectedCount);
-          merger = null;
-          tableSize = TableSize.EMPTY;
-          return encoder.apply(table);
-        },
-        encoded -> {
-          trace = context.endStep(trace, Step.MERGE, context.getNodeId());
-          consumer.accept(encoded);
-        });
+  private ResultChunk encodeChunk(long expectedCount, int chunkBytes) {
+    if (resultEncoder == null) {
+      resultEncoder = takeMerger(expectedCount).finish(target.windowStartMillis(), getEndMillis());
+    }
+    ResultChunk chunk = resultEncoder.encodeChunk(chunkBytes);
+    if (chunk.isLast()) {
+      resultEncoder = null;
+      tableSize = TableSize.EMPTY;
+    }
+    return chunk;
+  }
+
+  private List<ByteBuffer> selectCandidates(long expectedCount, int resultGroupCount) {
+    tableSize = TableSize.EMPTY;
+    return takeMerger(expectedCount)
+        .selectCandidates(target.windowStartMillis(), getEndMillis(), resultGroupCount);
+  }
+
+  private WindowMerger takeMerger(long expectedCount) {
+    WindowMerger table = Objects.requireNonNull(merger, "a covered window has input");
+    CoverLedger.checkRecordCount(target, table.getRecordCount(), expectedCount);
+    merger = null;
+    return table;
+  }
+
+  private void endMergeStep() {
+    trace = context.endStep(trace, Step.MERGE, context.getNodeId());
   }
 
   /** String functions can cost any amount per group, so they never run on the main loop. */
@@ -214,22 +236,8 @@ final class GroupMerge {
         .anyMatch(argument -> argument.type().kind() == TypeKind.STRING);
   }
 
-  private void commitResult(EncodedResult result) {
-    context
-        .environment()
-        .log()
-        .commitResult(
-            new WindowResult(
-                target.outputId(),
-                target.windowStartMillis(),
-                target.group(),
-                result.batches(),
-                result.rowCount(),
-                result.recordCount(),
-                result.deadLetterCount()));
-  }
-
   private void sendCandidates(List<ByteBuffer> candidatesByResultGroup) {
+    endMergeStep();
     List<Contribution> contributions = new ArrayList<>();
     for (ByteBuffer candidates : candidatesByResultGroup) {
       MergeTarget ranking = target.withGroup(MergeTarget.Kind.RANKING, contributions.size());

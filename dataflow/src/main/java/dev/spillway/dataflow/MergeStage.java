@@ -15,16 +15,18 @@ final class MergeStage {
   private final NodeContext context;
   private final Outbox outbox;
   private final Exchange exchange;
+  private final ResultSender resultSender;
   private final LateWindowLog lateWindows;
   private final Map<MergeTarget, GroupMerge> merges = new LinkedHashMap<>();
 
   /** Windows that ended by this time have their merges, under the current membership. */
   private long scannedUntilMillis;
 
-  MergeStage(NodeContext context, Outbox outbox, Exchange exchange) {
+  MergeStage(NodeContext context, Outbox outbox, Exchange exchange, ResultSender resultSender) {
     this.context = context;
     this.outbox = outbox;
     this.exchange = exchange;
+    this.resultSender = resultSender;
     lateWindows = new LateWindowLog(context);
   }
 
@@ -93,7 +95,7 @@ final class MergeStage {
   TableSize getTableSize() {
     return merges.values().stream()
         .map(GroupMerge::getTableSize)
-        .reduce(TableSize.EMPTY, TableSize::combine);
+        .reduce(TableSize.forBuffers(resultSender.getPendingBytes(), 0), TableSize::combine);
   }
 
   private void closeWindow(PendingWindow window) {
@@ -125,7 +127,10 @@ final class MergeStage {
     return window == null
         ? null
         : merges.computeIfAbsent(
-            target, _ -> new GroupMerge(context, outbox, target, window, countUnrankedMerges()));
+            target,
+            _ ->
+                new GroupMerge(
+                    context, outbox, resultSender, target, window, countUnrankedMerges()));
   }
 
   private int countUnrankedMerges() {

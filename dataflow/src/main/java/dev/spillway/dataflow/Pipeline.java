@@ -42,7 +42,12 @@ final class Pipeline implements Exchange.Receiver {
     exchange = new Exchange(relay::send, config.maxMessageBytes());
     outbox = new Outbox(context, exchange);
     combineStage = new CombineStage(context, outbox, config);
-    mergeStage = new MergeStage(context, outbox, exchange);
+    mergeStage =
+        new MergeStage(
+            context,
+            outbox,
+            exchange,
+            new ResultSender(environment.log(), config.resultChunkBytes()));
   }
 
   int getIncarnation() {

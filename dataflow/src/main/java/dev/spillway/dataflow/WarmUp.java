@@ -85,7 +85,7 @@ final class WarmUp {
         merger = new WindowMerger(plan, output.id());
         merger.addCandidates(candidates);
       }
-      merger.finish(0, output.windowMillis());
+      merger.finish(0, output.windowMillis()).encodeAll();
     }
   }
 }

@@ -1,17 +1,16 @@
 package dev.spillway.engine;
 
-import dev.spillway.codec.BatchFormat;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.aggregate.OutputState;
 import dev.spillway.engine.batch.RecordBatchWriter;
-import dev.spillway.engine.json.JsonOutput;
-import dev.spillway.engine.result.ViewFinalizer;
-import dev.spillway.engine.vector.ByteArena;
+import dev.spillway.engine.result.RowSource;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Queue;
 
 /**
  * A table's dead letters, as blocks of finished, compressed rows. Nodes reorder and renumber the
@@ -79,37 +78,17 @@ final class DeadLetterBlocks implements OutputState {
     return memoryBytes;
   }
 
-  /**
-   * Writes the rows in order of partition, offset and view. Past {@code maxBytes}, one last row
-   * reports how many are omitted.
-   */
-  void writeRows(RecordBatchWriter writer, int maxBytes) {
+  /** Returns the rows in order of partition, offset and view. */
+  RowSource openRows() {
     blocks.sort(Comparator.comparingInt(Block::partition).thenComparingLong(Block::firstOffset));
-    long omittedCount = 0;
-    for (Block block : blocks) {
-      if (omittedCount == 0
-          && block.batches.remaining() <= maxBytes - writer.getCompressedBytes()) {
-        writer.appendBatches(block.batches);
-      } else {
-        omittedCount += countRows(block.batches);
+    Queue<ByteBuffer> unwritten =
+        new ArrayDeque<>(blocks.stream().map(block -> block.batches.duplicate()).toList());
+    return writer -> {
+      while (!unwritten.isEmpty() && writer.appendBatches(unwritten.element())) {
+        unwritten.remove();
       }
-    }
-    if (omittedCount > 0) {
-      ByteArena text = new ByteArena(128);
-      JsonOutput.appendSyntax(text, "{\"_error\":");
-      JsonOutput.appendString(text, ViewFinalizer.getSizeLimitReason(maxBytes));
-      JsonOutput.appendSyntax(text, ",\"_omitted_row_count\":" + omittedCount + "}");
-      writer.appendRecord(text);
-    }
-  }
-
-  private static long countRows(ByteBuffer batches) {
-    long rowCount = 0;
-    for (int start = 0; start < batches.limit(); ) {
-      rowCount += batches.getInt(start + BatchFormat.RECORD_COUNT);
-      start += BatchFormat.LEADER_EPOCH + batches.getInt(start + BatchFormat.LENGTH);
-    }
-    return rowCount;
+      return unwritten.isEmpty();
+    };
   }
 
   private record Block(int partition, long firstOffset, ByteBuffer batches) {}

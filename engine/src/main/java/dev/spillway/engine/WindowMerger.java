@@ -4,9 +4,9 @@ import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.engine.aggregate.GroupTable;
 import dev.spillway.engine.aggregate.OutputState;
-import dev.spillway.engine.batch.RecordBatchWriter;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.result.RowSource;
 import dev.spillway.engine.result.ViewFinalizer;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -18,11 +18,6 @@ import org.jspecify.annotations.Nullable;
  * receives those through {@link #addCandidates}. No method fails on users' data. Not thread-safe.
  */
 public final class WindowMerger {
-  /**
-   * A result travels as one message of at most 1 GiB. Admission control keeps tables smaller than
-   * this, but cannot foresee output columns that are far larger than their group.
-   */
-  private static final int MAX_RESULT_BYTES = 896 << 20;
 
   private final int outputId;
 
@@ -107,21 +102,20 @@ public final class WindowMerger {
     omittedGroupCount += candidates.omittedGroupCount();
   }
 
-  /** Encodes the rows, which are the same however the records were split and merged. */
-  public EncodedResult finish(long windowStart, long windowEnd) {
-    return finish(windowStart, windowEnd, MAX_RESULT_BYTES);
+  /** Ends the merge. The rows are the same however the records were split and merged. */
+  public ResultEncoder finish(long windowStart, long windowEnd) {
+    return new ResultEncoder(
+        openRows(windowStart, windowEnd), windowEnd - 1, recordCount, deadLetterCount);
   }
 
-  EncodedResult finish(long windowStart, long windowEnd, int maxBytes) {
-    RecordBatchWriter writer = new RecordBatchWriter(windowEnd - 1);
+  private RowSource openRows(long windowStart, long windowEnd) {
     if (view == null) {
-      ((DeadLetterBlocks) state).writeRows(writer, maxBytes);
-    } else if (state.getKeyCount() > 0) {
-      new ViewFinalizer(view, (GroupTable) state, windowStart, windowEnd)
-          .writeRows(writer, maxBytes, omittedGroupCount);
+      return ((DeadLetterBlocks) state).openRows();
     }
-    return new EncodedResult(
-        writer.finish(), writer.getRecordCount(), recordCount, deadLetterCount);
+    return state.getKeyCount() == 0
+        ? _ -> true
+        : new ViewFinalizer(view, (GroupTable) state, windowStart, windowEnd)
+            .openRows(omittedGroupCount);
   }
 
   private Contribution readContribution(ByteBuffer encoded) {

@@ -254,7 +254,7 @@ class AggregationTest {
         createCall(DataType.BOOLEAN, ScalarFunction.EQUAL, NAME, createLiteral("purchase"));
     TablePlan plan = createPlan(new ViewBuilder(List.of(ID), ALL_AGGREGATES).setFilter(isPurchase));
 
-    EncodedResult result =
+    ResultChunk result =
         new Pipeline(plan, SyntheticInput.generate(plan, 1234, 1), 0).finishOutput(1, 1).getFirst();
 
     assertThat(result.recordCount()).isEqualTo(1234);

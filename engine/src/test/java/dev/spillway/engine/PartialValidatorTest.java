@@ -80,7 +80,7 @@ class PartialValidatorTest {
       for (ByteBuffer contribution : combiner.split(outputId, 2)) {
         merger.add(contribution);
       }
-      assertThat(merger.finish(0, 1_000).rowCount()).isPositive();
+      assertThat(merger.finish(0, 1_000).encodeAll().rowCount()).isPositive();
     }
   }
 }

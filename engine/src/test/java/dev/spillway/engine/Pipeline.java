@@ -24,7 +24,7 @@ final class Pipeline {
 
   private final TablePlan plan;
   private final List<Combiner> combiners;
-  private int maxResultBytes = Integer.MAX_VALUE;
+  private int chunkBytes = Integer.MAX_VALUE;
 
   /** The seed 0 runs everything as one task. */
   Pipeline(TablePlan plan, List<BatchRange> batches, long seed) {
@@ -49,8 +49,8 @@ final class Pipeline {
     this(plan, List.of(createRange(0, 0, Arrays.asList(events))), 0);
   }
 
-  Pipeline setMaxResultBytes(int byteCount) {
-    maxResultBytes = byteCount;
+  Pipeline setChunkBytes(int byteCount) {
+    chunkBytes = byteCount;
     return this;
   }
 
@@ -91,8 +91,8 @@ final class Pipeline {
     return ranges;
   }
 
-  /** Returns one result per result group. */
-  List<EncodedResult> finishOutput(int outputId, int keyGroupCount) {
+  /** Returns the chunks of all result groups. */
+  List<ResultChunk> finishOutput(int outputId, int keyGroupCount) {
     List<WindowMerger> mergers =
         Stream.generate(() -> new WindowMerger(plan, outputId)).limit(keyGroupCount).toList();
     for (Combiner combiner : combiners) {
@@ -115,9 +115,14 @@ final class Pipeline {
       }
       mergers = rankers;
     }
-    return mergers.stream()
-        .map(merger -> merger.finish(WINDOW_START, WINDOW_START + 1000, maxResultBytes))
-        .toList();
+    List<ResultChunk> chunks = new ArrayList<>();
+    for (WindowMerger merger : mergers) {
+      ResultEncoder encoder = merger.finish(WINDOW_START, WINDOW_START + 1000);
+      do {
+        chunks.add(encoder.encodeChunk(chunkBytes));
+      } while (!chunks.getLast().isLast());
+    }
+    return chunks;
   }
 
   List<String> getRows(int outputId) {
@@ -127,7 +132,7 @@ final class Pipeline {
   /** Returns the rows of all result groups, with single quotes for double quotes. */
   List<String> getRows(int outputId, int keyGroupCount) {
     List<String> rows = new ArrayList<>();
-    for (EncodedResult result : finishOutput(outputId, keyGroupCount)) {
+    for (ResultChunk result : finishOutput(outputId, keyGroupCount)) {
       int expectedSize = rows.size() + result.rowCount();
       for (var record : MemoryRecords.readableRecords(result.batches()).records()) {
         assertThat(record.timestamp()).isEqualTo(WINDOW_START + 999);

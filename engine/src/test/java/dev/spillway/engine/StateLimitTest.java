@@ -18,7 +18,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The bound on the state of input that is not aggregated yet, and the size limit of a result. */
+/**
+ * The bound on the state of input that is not aggregated yet, and the size of a result's chunks.
+ */
 class StateLimitTest {
   private static final int RECORD_COUNT = 2000;
 
@@ -45,36 +47,36 @@ class StateLimitTest {
     assertThat(computeBound(plan, createBatch(5000))).isLessThan(100L * RECORD_COUNT);
   }
 
-  @Test
-  void groupsPastTheResultLimitAreReportedInOneRow() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3000})
+  void chunksHoldAllRowsOfAView(int chunkBytes) {
     ViewBuilder view = new ViewBuilder(List.of(ID, NAME), COUNT_ALL);
     TablePlan plan = createPlan(view, new ViewBuilder(List.of(ID, NAME), COUNT_ALL).setTopK(1, 0));
-    Pipeline pipeline = new Pipeline(plan, List.of(createBatch(500)), 7).setMaxResultBytes(1);
-
     for (int outputId = 1; outputId <= 2; outputId++) {
-      List<String> rows = pipeline.getRows(outputId);
-      int writtenCount = rows.size() - 1;
-      assertThat(writtenCount).isBetween(1, RECORD_COUNT / 2);
-      assertThat(rows.getLast())
-          .contains(
-              "'_error':'the result exceeds the limit of 1 compressed bytes'",
-              "'_omitted_group_count':" + (RECORD_COUNT - writtenCount),
-              "'_first_key':[" + writtenCount + ",");
+      assertChunksHoldAllRows(
+          new Pipeline(plan, List.of(createBatch(500)), 7), outputId, chunkBytes, RECORD_COUNT);
     }
   }
 
   @Test
-  void deadLettersPastTheResultLimitAreReportedInOneRow() {
+  void chunksHoldAllDeadLetters() {
     List<BatchRange> batches =
         List.of(
             Pipeline.createRange(0, 0, List.of("{")),
             Pipeline.createRange(0, 1, IntStream.range(0, 3000).mapToObj(i -> "{" + i).toList()));
     Pipeline pipeline = new Pipeline(createPlan(new ViewBuilder(List.of(ID))), batches, 0);
 
-    List<String> rows = pipeline.setMaxResultBytes(1000).getRows(DEAD_LETTERS);
+    assertChunksHoldAllRows(pipeline, DEAD_LETTERS, 1000, 3001);
+  }
 
-    assertThat(rows).hasSize(2);
-    assertThat(rows.getLast()).contains("limit of 1000 compressed", "'_omitted_row_count':3000");
+  private static void assertChunksHoldAllRows(
+      Pipeline pipeline, int outputId, int chunkBytes, int rowCount) {
+    List<String> expectedRows = pipeline.getRows(outputId);
+    pipeline.setChunkBytes(chunkBytes);
+    assertThat(pipeline.getRows(outputId)).hasSize(rowCount).isEqualTo(expectedRows);
+    assertThat(pipeline.finishOutput(outputId, 1))
+        .hasSizeGreaterThan(2)
+        .allMatch(chunk -> chunk.rowCount() > 0);
   }
 
   private static long computeBound(TablePlan plan, BatchRange batch) {

@@ -14,6 +14,7 @@ import dev.spillway.log.state.Command;
 import dev.spillway.log.state.NodeReport;
 import dev.spillway.log.state.ProposalId;
 import dev.spillway.log.state.ProposalKind;
+import dev.spillway.log.state.ResultHeader;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.storage.ChunkStore;
 import dev.spillway.log.storage.DiskRecord;
@@ -248,11 +249,16 @@ public final class ReplicatedLog {
     return link.proposeCommand(command);
   }
 
-  /** Replicates and commits a result, retrying until that is done or the node is reset. */
-  public void commitResult(WindowResult result) {
-    if (getIncarnation() != 0) {
-      results.commit(result);
-    }
+  /**
+   * Replicates and proposes one chunk of a result, and returns whether it was accepted. Only then
+   * may the next one follow. After a reset the future fails with {@link UnavailableException}.
+   *
+   * @param batches Kafka record batches whose offsets count from 0
+   */
+  public CompletableFuture<Boolean> commitResultChunk(ResultHeader header, ByteBuffer batches) {
+    return getIncarnation() == 0
+        ? CompletableFuture.failedFuture(new UnavailableException("the node has no incarnation"))
+        : results.commit(header, batches);
   }
 
   /**
@@ -260,9 +266,12 @@ public final class ReplicatedLog {
    * Fails with {@link java.util.NoSuchElementException} if the chunk is deleted first.
    */
   public CompletableFuture<ByteBuffer> readChunk(long chunkId) {
-    Optional<ByteBuffer> pendingContent = appender.findPendingContent(chunkId);
-    if (pendingContent.isPresent()) {
-      return CompletableFuture.completedFuture(pendingContent.get());
+    Optional<ByteBuffer> content =
+        appender
+            .findPendingContent(chunkId)
+            .or(() -> store.findCachedResult(chunkId).map(DiskRecord::getContent));
+    if (content.isPresent()) {
+      return CompletableFuture.completedFuture(content.get());
     }
     return fetcher
         .fetch(chunkId)

@@ -2,6 +2,7 @@ package dev.spillway.log;
 
 import dev.spillway.log.StageMetrics.Stage;
 import dev.spillway.log.replication.ChunkReplicator;
+import dev.spillway.log.state.ChunkDescriptor;
 import dev.spillway.log.state.Command;
 import dev.spillway.log.state.ProposalKind;
 import dev.spillway.log.state.ResultHeader;
@@ -9,11 +10,13 @@ import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.storage.ChunkStore;
 import dev.spillway.log.storage.DiskRecord;
 import dev.spillway.transport.Clock;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** Replicates a result's rows, and then proposes its commit. Main loop only. */
+/** Replicates a chunk of a result, and then proposes it. Main loop only. */
 final class ResultCommitter {
   private final Clock clock;
   private final LeaderLink link;
@@ -37,38 +40,34 @@ final class ResultCommitter {
     this.state = state;
   }
 
-  /** Requires that this node has an incarnation. */
-  void commit(WindowResult result) {
-    ResultHeader header =
-        new ResultHeader(
-            result.outputId(),
-            result.windowStartMillis(),
-            result.group(),
-            result.rowCount(),
-            result.recordCount(),
-            result.deadLetterCount());
-    if (result.rowCount() == 0) {
-      var _ = link.proposeCommand(new Command.CommitResult(header, Optional.empty()));
-      return;
+  /**
+   * Returns whether the sequencer accepted the chunk. Requires that this node has an incarnation.
+   */
+  CompletableFuture<Boolean> commit(ResultHeader header, ByteBuffer batches) {
+    if (header.rowCount() == 0) {
+      return link.proposeCommand(new Command.CommitResult(header, Optional.empty()));
     }
     ProposalQueue.Slot slot = link.getQueue(ProposalKind.RESULT).reserve();
-    DiskRecord chunk = DiskRecord.create(slot.id, List.of(result.batches()));
+    DiskRecord chunk = DiskRecord.create(slot.id, List.of(batches));
     store.cache(chunk);
     long startNanos = clock.getMonotonicNanos();
+    CompletableFuture<ChunkDescriptor> durable = new CompletableFuture<>();
     replicator.replicate(
         chunk,
         descriptor -> {
+          durable.complete(descriptor);
           long durableNanos = clock.getMonotonicNanos();
           stages.record(Stage.RESULT_REPLICATION, durableNanos - startNanos);
           var _ =
               slot.outcome.thenAccept(
-                  isAccepted -> {
-                    stages.record(Stage.RESULT_COMMIT, clock.getMonotonicNanos() - durableNanos);
-                    if (!isAccepted && descriptor.hasStaleReplica(state.get().getMembership())) {
-                      commit(result);
-                    }
-                  });
+                  _ ->
+                      stages.record(Stage.RESULT_COMMIT, clock.getMonotonicNanos() - durableNanos));
           link.propose(slot, new Command.CommitResult(header, Optional.of(descriptor)));
         });
+    return slot.outcome.thenCompose(
+        isAccepted ->
+            !isAccepted && durable.join().hasStaleReplica(state.get().getMembership())
+                ? commit(header, chunk.getContent())
+                : CompletableFuture.completedFuture(isAccepted));
   }
 }

@@ -9,9 +9,9 @@ import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.BatchRange;
 import dev.spillway.engine.Combiner;
-import dev.spillway.engine.EncodedResult;
 import dev.spillway.engine.PartialValidator;
 import dev.spillway.engine.Partials;
+import dev.spillway.engine.ResultChunk;
 import dev.spillway.engine.TaskExecutor;
 import dev.spillway.engine.WindowMerger;
 import dev.spillway.engine.plan.Distribution;
@@ -155,7 +155,7 @@ final class LocalPipeline {
     List<String> rows = new ArrayList<>();
     long deadLetterCount = 0;
     for (WindowMerger merger : mergers) {
-      EncodedResult result = merger.finish(WINDOW_START, windowEnd);
+      ResultChunk result = merger.finish(WINDOW_START, windowEnd).encodeAll();
       int expectedRowCount = rows.size() + result.rowCount();
       MemoryRecords.readableRecords(result.batches().slice())
           .records()

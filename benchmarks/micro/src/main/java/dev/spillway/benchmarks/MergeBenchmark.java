@@ -115,7 +115,7 @@ public class MergeBenchmark {
   @Benchmark
   public void encodeRows(Counter counter) {
     for (WindowMerger merger : keyedMergers) {
-      counter.rows += merger.finish(1_800_000_000_000L, 1_800_000_001_000L).rowCount();
+      counter.rows += merger.finish(1_800_000_000_000L, 1_800_000_001_000L).encodeAll().rowCount();
     }
   }
 

@@ -20,13 +20,20 @@ public final class RecordBatchWriter {
       ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL));
 
   private final long timestampMillis;
+  private final int targetBytes;
   private final ByteArena records = new ByteArena(256);
   private final ByteArena batches = new ByteArena(256);
   private int pendingCount;
   private int flushedCount;
 
   public RecordBatchWriter(long timestampMillis) {
+    this(timestampMillis, Integer.MAX_VALUE);
+  }
+
+  /** The writer is full once its complete batches have {@code targetBytes}. */
+  public RecordBatchWriter(long timestampMillis, int targetBytes) {
     this.timestampMillis = timestampMillis;
+    this.targetBytes = targetBytes;
   }
 
   /** Appends a record without key or headers, whose value is the content of {@code value}. */
@@ -43,24 +50,25 @@ public final class RecordBatchWriter {
     System.arraycopy(value.getArray(), 0, bytes, position, length);
     bytes[position + length] = 0; // header count
     records.setSize(position + length + 1);
-    if (records.getSize() >= TARGET_BATCH_BYTES) {
+    if (records.getSize() >= Math.min(TARGET_BATCH_BYTES, targetBytes)) {
       flush();
     }
   }
 
   /**
-   * Appends another writer's batches, with new offsets and timestamps but without recompression.
+   * Appends another writer's batches, with new offsets and timestamps but without recompression,
+   * until this writer is full. Advances {@code source}, and returns true if no batch remains.
    */
-  public void appendBatches(ByteBuffer source) {
+  public boolean appendBatches(ByteBuffer source) {
     flush();
-    int start = batches.getSize();
-    batches.append(source);
-    while (start < batches.getSize()) {
-      ByteBuffer batch = batches.toBuffer().position(start).slice();
-      batch.limit(BatchFormat.LEADER_EPOCH + batch.getInt(BatchFormat.LENGTH));
-      sealBatch(batch);
-      start += batch.limit();
+    while (source.hasRemaining() && !isFull()) {
+      int start = batches.getSize();
+      int length = BatchFormat.LEADER_EPOCH + source.getInt(source.position() + BatchFormat.LENGTH);
+      source.get(batches.reserve(length), start, length);
+      batches.setSize(start + length);
+      sealBatch(batches.toBuffer().slice(start, length));
     }
+    return !source.hasRemaining();
   }
 
   /**
@@ -97,9 +105,8 @@ public final class RecordBatchWriter {
     return flushedCount + pendingCount;
   }
 
-  /** Returns the size of the batches that are complete. */
-  public int getCompressedBytes() {
-    return batches.getSize();
+  public boolean isFull() {
+    return batches.getSize() >= targetBytes;
   }
 
   /** Ends the current batch and returns a view of all batches. */

@@ -15,7 +15,7 @@ import java.util.List;
  * Evaluates a view's output columns and writes one JSON object per row. A column that fails is
  * null, and the row then has an extra member {@code _error} with the column and the cause.
  */
-final class RowEncoder {
+final class RowEncoder implements RowSource {
   private final GroupCursor cursor;
   private final List<OutputColumn> columns = new ArrayList<>();
 
@@ -24,6 +24,8 @@ final class RowEncoder {
 
   private final RowFailures failures;
   private final ByteArena text = new ByteArena(256);
+  private int evaluatedCount;
+  private int writtenCount;
 
   /** Renders the member names and the window bounds once, as the text between variable values. */
   RowEncoder(List<NamedExpression> outputs, GroupCursor cursor) {
@@ -49,17 +51,22 @@ final class RowEncoder {
     suffix = text.toArray();
   }
 
-  /** Returns how many of the cursor's rows it wrote before the result reached {@code maxBytes}. */
-  int encodeRows(RecordBatchWriter writer, int maxBytes) {
+  /**
+   * Evaluates the cursor's rows. They must stay loaded until {@link #writeRows} has written all.
+   */
+  void evaluateRows() {
+    evaluatedCount = cursor.rows.count;
+    writtenCount = 0;
     failures.clear();
     for (OutputColumn column : columns) {
       failures.collect(column.evaluator.evaluate(cursor.rows), cursor.rows, column.label);
     }
-    for (int index = 0; index < cursor.rows.count; index++) {
-      if (writer.getCompressedBytes() >= maxBytes) {
-        return index;
-      }
-      int row = cursor.rows.rows[index];
+  }
+
+  @Override
+  public boolean writeRows(RecordBatchWriter writer) {
+    while (writtenCount < evaluatedCount && !writer.isFull()) {
+      int row = cursor.rows.rows[writtenCount++];
       text.setSize(0);
       for (OutputColumn column : columns) {
         text.append(column.prefix);
@@ -74,7 +81,7 @@ final class RowEncoder {
       text.appendByte('}');
       writer.appendRecord(text);
     }
-    return cursor.rows.count;
+    return writtenCount == evaluatedCount;
   }
 
   private static final class OutputColumn {

@@ -20,8 +20,7 @@ import java.util.stream.Stream;
  * serves one call. Rows are in key order, or in partition and rank order.
  *
  * <p>A group whose HAVING, ORDER BY or rank filter fails cannot be classified. It is omitted, and
- * one last row reports how many were, with the cause and the key of the first. So are the groups
- * past the size limit of a result.
+ * one last row reports how many were, with the cause and the key of the first.
  */
 public final class ViewFinalizer {
   private final ViewDefinition view;
@@ -31,6 +30,7 @@ public final class ViewFinalizer {
   private final GroupCursor cursor;
   private final Evaluator having;
   private final RowFailures failures;
+  private int evaluatedGroupCount;
 
   /** One per result group. */
   private Omissions[] omissions = {new Omissions()};
@@ -84,47 +84,52 @@ public final class ViewFinalizer {
   /**
    * {@code unlistedOmissionCount} is the sum over the candidates that were merged into the table.
    */
-  public void writeRows(RecordBatchWriter writer, int maxBytes, long unlistedOmissionCount) {
+  public RowSource openRows(long unlistedOmissionCount) {
     RowEncoder encoder = new RowEncoder(view.outputs(), cursor);
-    if (view.topK().isPresent()) {
-      writeRankedRows(view.topK().get(), encoder, writer, maxBytes);
-    } else {
-      int[] groups = table.sortGroups();
-      for (int start = 0; start < groups.length; start += cursor.capacity) {
-        int count = cursor.load(groups, start);
-        filterRows(having, "HAVING");
-        encodeRows(encoder, writer, maxBytes);
-        recordOmissions(groups, start, count);
+    if (view.topK().isEmpty()) {
+      return createRowSource(
+          encoder, table.sortGroups(), () -> filterRows(having, "HAVING"), unlistedOmissionCount);
+    }
+    Evaluator rankFilter = cursor.compiler.compile(view.topK().get().filter());
+    TopKSelector.Ranking ranking = rankGroups(view.topK().get());
+    Runnable filter =
+        () -> {
+          for (int row = 0; row < cursor.rows.count; row++) {
+            cursor.rowNumbers.setRaw(row, ranking.rowNumbers[evaluatedGroupCount + row]);
+          }
+          filterRows(rankFilter, "WHERE");
+        };
+    return createRowSource(encoder, ranking.groups, filter, unlistedOmissionCount);
+  }
+
+  /** {@code filter} narrows the cursor's rows after each load of {@code groups}. */
+  private RowSource createRowSource(
+      RowEncoder encoder, int[] groups, Runnable filter, long unlistedOmissionCount) {
+    return writer -> {
+      while (encoder.writeRows(writer)) {
+        if (evaluatedGroupCount == groups.length) {
+          return writeOmissions(writer, unlistedOmissionCount);
+        }
+        int count = cursor.load(groups, evaluatedGroupCount);
+        filter.run();
+        recordOmissions(groups, evaluatedGroupCount, count);
+        encoder.evaluateRows();
+        evaluatedGroupCount += count;
       }
-    }
-    if (omissions[0].count > 0) {
-      writeOmissionRow(writer, omissions[0].count + unlistedOmissionCount);
-    }
+      return false;
+    };
   }
 
-  private void writeRankedRows(
-      TopK topK, RowEncoder encoder, RecordBatchWriter writer, int maxBytes) {
-    Evaluator rankFilter = cursor.compiler.compile(topK.filter());
-    TopKSelector.Ranking ranking = rankGroups(topK);
-    for (int start = 0; start < ranking.groups.length; start += cursor.capacity) {
-      int count = cursor.load(ranking.groups, start);
-      for (int row = 0; row < count; row++) {
-        cursor.rowNumbers.setRaw(row, ranking.rowNumbers[start + row]);
-      }
-      filterRows(rankFilter, "WHERE");
-      encodeRows(encoder, writer, maxBytes);
-      recordOmissions(ranking.groups, start, count);
+  /** Returns false if there are omissions, and {@code writer} is too full for their row. */
+  private boolean writeOmissions(RecordBatchWriter writer, long unlistedOmissionCount) {
+    if (omissions[0].count == 0) {
+      return true;
     }
-  }
-
-  private void encodeRows(RowEncoder encoder, RecordBatchWriter writer, int maxBytes) {
-    for (int index = encoder.encodeRows(writer, maxBytes); index < cursor.rows.count; index++) {
-      failures.setReason(cursor.rows.rows[index], getSizeLimitReason(maxBytes));
+    if (writer.isFull()) {
+      return false;
     }
-  }
-
-  public static String getSizeLimitReason(int maxBytes) {
-    return "the result exceeds the limit of " + maxBytes + " compressed bytes";
+    writeOmissionRow(writer, omissions[0].count + unlistedOmissionCount);
+    return true;
   }
 
   private TopKSelector.Ranking rankGroups(TopK topK) {

@@ -4,6 +4,7 @@ import dev.spillway.log.state.ChunkDescriptor;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.Membership;
 import dev.spillway.log.state.ProposalId;
+import dev.spillway.log.state.ProposalKind;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.storage.DiskRecord;
 import dev.spillway.transport.Clock;
@@ -12,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -23,11 +25,22 @@ public final class ChunkFetcher {
   private static final long MAX_TIMEOUT_MILLIS = 2_000;
   private static final int BYTES_PER_MILLI = 20_000;
 
+  /**
+   * Any number of subscribers read results, so those fetches are queued. The router bounds the
+   * fetches of input.
+   */
+  private static final long MAX_ACTIVE_BYTES_PER_QUEUE = 8 << 20;
+
+  /** Shorter chunks have their own queue, so that readers of large results do not delay them. */
+  private static final int LARGE_CHUNK_BYTES = 512 << 10;
+
   private static final class Fetch {
     final CompletableFuture<DiskRecord> result = new CompletableFuture<>();
     final ArrayDeque<Integer> untried = new ArrayDeque<>();
     int source;
     int roundCount;
+
+    /** There is no timeout while the fetch is queued. */
     long timeoutAtMillis;
   }
 
@@ -36,6 +49,10 @@ public final class ChunkFetcher {
   private final ChunkProtocol protocol;
   private final Supplier<SequencerState> state;
   private final Map<Long, Fetch> fetches = new LinkedHashMap<>();
+  private final TransferQueue smallResults =
+      new TransferQueue(MAX_ACTIVE_BYTES_PER_QUEUE, this::askNext);
+  private final TransferQueue largeResults =
+      new TransferQueue(MAX_ACTIVE_BYTES_PER_QUEUE, this::askNext);
 
   public ChunkFetcher(
       int localId, Clock clock, ChunkProtocol protocol, Supplier<SequencerState> state) {
@@ -54,7 +71,7 @@ public final class ChunkFetcher {
     if (fetch == null) {
       fetch = new Fetch();
       fetches.put(chunkId, fetch);
-      askNext(chunkId, fetch);
+      enqueueRound(chunkId, fetch);
     }
     return fetch.result;
   }
@@ -65,10 +82,10 @@ public final class ChunkFetcher {
       return;
     }
     if (chunk.isPresent()) {
-      fetches.remove(chunkId);
+      removeFetch(chunkId);
       fetch.result.complete(chunk.get());
     } else if (nodeId == fetch.source && !fetch.untried.isEmpty()) {
-      askNext(chunkId, fetch);
+      askNext(chunkId);
     }
   }
 
@@ -77,15 +94,42 @@ public final class ChunkFetcher {
     for (long chunkId : List.copyOf(fetches.keySet())) {
       Fetch fetch = fetches.get(chunkId);
       if (fetch != null && nowMillis >= fetch.timeoutAtMillis) {
-        askNext(chunkId, fetch);
+        if (fetch.untried.isEmpty()) {
+          enqueueRound(chunkId, fetch);
+        } else {
+          askNext(chunkId);
+        }
       }
     }
   }
 
-  private void askNext(long chunkId, Fetch fetch) {
+  /** Each round is queued anew, so that a chunk without a live replica blocks no other. */
+  private void enqueueRound(long chunkId, Fetch fetch) {
+    if (ProposalId.getKind(chunkId) == ProposalKind.INPUT) {
+      askNext(chunkId);
+      return;
+    }
+    fetch.timeoutAtMillis = Long.MAX_VALUE;
+    dequeue(chunkId);
+    int length = state.get().getChunks().getLength(chunkId);
+    (length < LARGE_CHUNK_BYTES ? smallResults : largeResults).add(chunkId, length);
+  }
+
+  private void removeFetch(long chunkId) {
+    fetches.remove(chunkId);
+    dequeue(chunkId);
+  }
+
+  private void dequeue(long chunkId) {
+    smallResults.finish(chunkId);
+    largeResults.finish(chunkId);
+  }
+
+  private void askNext(long chunkId) {
+    Fetch fetch = Objects.requireNonNull(fetches.get(chunkId));
     ChunkDescriptor chunk = state.get().getChunks().find(chunkId).orElse(null);
     if (chunk == null) {
-      fetches.remove(chunkId);
+      removeFetch(chunkId);
       fetch.result.completeExceptionally(
           new java.util.NoSuchElementException(
               "chunk " + ProposalId.format(chunkId) + " is deleted"));

@@ -29,7 +29,10 @@ public final class ChunkRepair {
 
   private static final long SCAN_INTERVAL_MILLIS = 1_000;
   private static final int MAX_ACTIVE_COPIES = 16;
+  private static final long MAX_ACTIVE_BYTES = 8 << 20;
   private static final long COPY_TIMEOUT_MILLIS = 5_000;
+
+  private record Copy(int length, long deadlineMillis) {}
 
   private final int localId;
   private final LogEnvironment environment;
@@ -38,7 +41,7 @@ public final class ChunkRepair {
   private final Supplier<SequencerState> state;
   private final Consumer<Command> submitter;
   private final ArrayDeque<Long> queue = new ArrayDeque<>();
-  private final Map<Long, Long> copyDeadlines = new HashMap<>();
+  private final Map<Long, Copy> copies = new HashMap<>();
 
   /** The chunks that the previous scan missed. One seen for the first time may be on its way. */
   private Set<Long> missing = Set.of();
@@ -72,7 +75,7 @@ public final class ChunkRepair {
     SequencerState current = state.get();
     store.removeInputIf(current::isGarbage);
     long nowMillis = environment.clock().getMonotonicMillis();
-    copyDeadlines.values().removeIf(deadline -> deadline <= nowMillis);
+    copies.values().removeIf(copy -> copy.deadlineMillis() <= nowMillis);
     if (nowMillis >= nextScanMillis) {
       nextScanMillis = nowMillis + SCAN_INTERVAL_MILLIS;
       store.removeResultsIf(current::isGarbage);
@@ -138,11 +141,15 @@ public final class ChunkRepair {
   }
 
   private void startCopies() {
-    while (copyDeadlines.size() < MAX_ACTIVE_COPIES && !queue.isEmpty()) {
+    while (!queue.isEmpty()
+        && copies.size() < MAX_ACTIVE_COPIES
+        && copies.values().stream().mapToLong(Copy::length).sum() < MAX_ACTIVE_BYTES) {
       long chunkId = queue.removeFirst();
-      if (copyDeadlines.putIfAbsent(
-              chunkId, environment.clock().getMonotonicMillis() + COPY_TIMEOUT_MILLIS)
-          == null) {
+      Copy copy =
+          new Copy(
+              state.get().getChunks().getLength(chunkId),
+              environment.clock().getMonotonicMillis() + COPY_TIMEOUT_MILLIS);
+      if (copies.putIfAbsent(chunkId, copy) == null) {
         var _ =
             fetcher
                 .fetch(chunkId)
@@ -160,7 +167,7 @@ public final class ChunkRepair {
   }
 
   private void finishCopy(long chunkId) {
-    copyDeadlines.remove(chunkId);
+    copies.remove(chunkId);
     SequencerState current = state.get();
     boolean isListOutdated =
         current

@@ -23,6 +23,11 @@ public final class ChunkTable {
     return Optional.ofNullable(entries.get(chunkId)).map(Entry::descriptor);
   }
 
+  /** Returns 0 for a chunk that is deleted. */
+  public int getLength(long chunkId) {
+    return find(chunkId).map(ChunkDescriptor::length).orElse(0);
+  }
+
   public boolean contains(long chunkId) {
     return entries.containsKey(chunkId);
   }

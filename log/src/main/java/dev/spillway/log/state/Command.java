@@ -30,7 +30,10 @@ public sealed interface Command {
   /** Sequences the batches of a durable chunk. */
   record CommitInput(ChunkDescriptor chunk, List<BatchDescriptor> batches) implements Command {}
 
-  /** Commits a result, unless its group has one. A result without rows has no chunk. */
+  /**
+   * Stages the next chunk of a result, unless its group has a result. The last chunk commits all of
+   * them. A result without rows has no chunk.
+   */
   record CommitResult(ResultHeader header, Optional<ChunkDescriptor> chunk) implements Command {}
 
   /** Records that {@code nodeId} has stored a chunk, and forgets replicas that are not needed. */

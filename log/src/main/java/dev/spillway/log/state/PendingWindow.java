@@ -4,11 +4,13 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The manifest of a window that has input and is not published yet. It may still be open. */
 public final class PendingWindow {
@@ -17,7 +19,14 @@ public final class PendingWindow {
   private final long endMillis;
   private final int groupCount;
   private final List<Slice> slices = new ArrayList<>();
-  private final NavigableMap<Integer, Command.CommitResult> results = new TreeMap<>();
+  private final NavigableMap<Integer, List<Command.CommitResult>> results = new TreeMap<>();
+
+  /**
+   * The chunks of results that are not complete. After a change of owner, a group can have several.
+   */
+  private final Map<Attempt, List<Command.CommitResult>> stagedResults = new LinkedHashMap<>();
+
+  private record Attempt(int group, int incarnation) {}
 
   PendingWindow(int outputId, long startMillis, long endMillis, int groupCount) {
     this.outputId = outputId;
@@ -97,12 +106,48 @@ public final class PendingWindow {
     slice.retain();
   }
 
-  void addResult(Command.CommitResult result) {
-    results.put(result.header().group(), result);
+  /** Adds a chunk to a group without a result. Returns false unless it is its sender's next one. */
+  boolean addResultChunk(Command.CommitResult command) {
+    ResultHeader header = command.header();
+    int incarnation =
+        command.chunk().map(chunk -> ProposalId.getIncarnation(chunk.chunkId())).orElse(0);
+    Attempt attempt = new Attempt(header.group(), incarnation);
+    List<Command.CommitResult> chunks = stagedResults.getOrDefault(attempt, new ArrayList<>());
+    if (header.chunkIndex() != chunks.size()) {
+      return false;
+    }
+    chunks.add(command);
+    if (header.isLastChunk()) {
+      stagedResults.remove(attempt);
+      results.put(header.group(), chunks);
+    } else {
+      stagedResults.put(attempt, chunks);
+    }
+    return true;
   }
 
-  /** Returns the committed results by ascending group. */
-  Collection<Command.CommitResult> getResults() {
+  /** Removes and returns the staged chunks whose group has a result or whose sender is fenced. */
+  List<Command.CommitResult> removeAbandonedChunks(NodeTable nodes) {
+    List<Command.CommitResult> removed = new ArrayList<>();
+    for (Attempt attempt : List.copyOf(stagedResults.keySet())) {
+      if (hasResult(attempt.group()) || nodes.findLive(attempt.incarnation()).isEmpty()) {
+        removed.addAll(stagedResults.remove(attempt));
+      }
+    }
+    return removed;
+  }
+
+  /** Returns the chunks of each committed result, by ascending group. */
+  Collection<List<Command.CommitResult>> getResults() {
     return results.values();
+  }
+
+  /**
+   * Returns the committed and the staged chunks, in an order that {@link #addResultChunk} accepts.
+   */
+  List<Command.CommitResult> listResultChunks() {
+    return Stream.concat(results.values().stream(), stagedResults.values().stream())
+        .flatMap(List::stream)
+        .toList();
   }
 }

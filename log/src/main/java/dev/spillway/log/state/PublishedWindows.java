@@ -23,18 +23,37 @@ public record PublishedWindows(
     long receiptOffset,
     long publishedMillis) {
 
-  /** The rows of one partition. {@code chunkId} is 0 when there are none. */
-  public record Part(long baseOffset, int rowCount, long chunkId) {
+  /** Consecutive rows of one partition. The offsets that the chunk stores count from 0. */
+  public record Chunk(long baseOffset, int rowCount, long chunkId) {
     public long getEndOffset() {
       return baseOffset + rowCount;
     }
 
-    private static Part readFrom(WireReader reader) {
-      return new Part(reader.readVarLong(), reader.readVarInt(), reader.readVarLong());
+    private static Chunk readFrom(WireReader reader) {
+      return new Chunk(reader.readVarLong(), reader.readVarInt(), reader.readVarLong());
     }
 
     private void writeTo(WireWriter writer) {
       writer.writeVarLong(baseOffset).writeVarInt(rowCount).writeVarLong(chunkId);
+    }
+  }
+
+  /** The rows of one partition. It has no chunks if there are none. */
+  public record Part(long baseOffset, List<Chunk> chunks) {
+    public long getEndOffset() {
+      return chunks.isEmpty() ? baseOffset : chunks.getLast().getEndOffset();
+    }
+
+    public long getRowCount() {
+      return getEndOffset() - baseOffset;
+    }
+
+    private static Part readFrom(WireReader reader) {
+      return new Part(reader.readVarLong(), List.copyOf(reader.readList(Chunk::readFrom)));
+    }
+
+    private void writeTo(WireWriter writer) {
+      writer.writeVarLong(baseOffset).writeList(chunks, Chunk::writeTo);
     }
   }
 
@@ -44,7 +63,12 @@ public record PublishedWindows(
   }
 
   public long getRowCount() {
-    return parts.stream().mapToLong(Part::rowCount).sum();
+    return parts.stream().mapToLong(Part::getRowCount).sum();
+  }
+
+  /** Returns the chunks of all partitions, in order. */
+  public List<Chunk> listChunks() {
+    return parts.stream().flatMap(part -> part.chunks().stream()).toList();
   }
 
   static PublishedWindows readFrom(WireReader reader) {

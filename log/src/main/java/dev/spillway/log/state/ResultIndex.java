@@ -55,28 +55,34 @@ public final class ResultIndex {
   void publish(
       Output output,
       long windowCount,
-      Collection<Command.CommitResult> results,
+      Collection<List<Command.CommitResult>> results,
       long nowMillis,
       StateListener listener) {
     boolean isView = output.getId() > 0;
-    if (!isView && results.stream().allMatch(result -> result.chunk().isEmpty())) {
+    if (!isView && results.stream().allMatch(result -> result.getFirst().chunk().isEmpty())) {
       return;
     }
     int streamId = isView ? output.getId() : DEAD_LETTERS;
     ResultStream stream = getStream(streamId);
     List<PublishedWindows.Part> parts = new ArrayList<>();
+    if (isView) {
+      results.forEach(result -> parts.add(assignOffsets(stream, parts.size(), result)));
+    } else {
+      parts.add(assignOffsets(stream, 0, results.stream().flatMap(List::stream).toList()));
+    }
     long acknowledgedCount = 0;
     long deadLetterCount = 0;
-    for (Command.CommitResult result : results) {
-      ResultHeader header = result.header();
-      long baseOffset = stream.assignOffsets(header.group(), header.rowCount());
-      long chunkId = result.chunk().map(ChunkDescriptor::chunkId).orElse(0L);
-      parts.add(new PublishedWindows.Part(baseOffset, header.rowCount(), chunkId));
-      acknowledgedCount = header.recordCount();
-      deadLetterCount = Math.max(deadLetterCount, header.deadLetterCount());
+    for (List<Command.CommitResult> result : results) {
+      // Each group of a view covers the whole window. Each group of dead letters covers a share.
+      ResultHeader header = result.getLast().header();
+      acknowledgedCount = header.recordCount() + (isView ? 0 : acknowledgedCount);
+      deadLetterCount =
+          isView
+              ? Math.max(deadLetterCount, header.deadLetterCount())
+              : deadLetterCount + header.deadLetterCount();
     }
     while (parts.size() < stream.getPartitionCount()) {
-      parts.add(new PublishedWindows.Part(stream.getEndOffset(parts.size()), 0, 0));
+      parts.add(new PublishedWindows.Part(stream.getEndOffset(parts.size()), List.of()));
     }
     add(
         new PublishedWindows(
@@ -96,6 +102,23 @@ public final class ResultIndex {
     }
   }
 
+  private static PublishedWindows.Part assignOffsets(
+      ResultStream stream, int partition, List<Command.CommitResult> commands) {
+    long baseOffset = stream.getEndOffset(partition);
+    List<PublishedWindows.Chunk> chunks = new ArrayList<>();
+    for (Command.CommitResult command : commands) {
+      int rowCount = command.header().rowCount();
+      command
+          .chunk()
+          .ifPresent(
+              chunk ->
+                  chunks.add(
+                      new PublishedWindows.Chunk(
+                          stream.assignOffsets(partition, rowCount), rowCount, chunk.chunkId())));
+    }
+    return new PublishedWindows.Part(baseOffset, List.copyOf(chunks));
+  }
+
   /** Deletes windows that are too old at {@code expiryMillis}, or that exceed the size limits. */
   void expire(ClusterSettings settings, long expiryMillis, long nowMillis) {
     while (!entries.isEmpty()) {
@@ -109,7 +132,7 @@ public final class ResultIndex {
       getStreamsOf(entry).forEach(ResultStream::removeFirst);
       partCount -= entry.parts().size();
       byteCount -= getByteCount(entry);
-      entry.parts().forEach(part -> chunks.release(part.chunkId()));
+      entry.listChunks().forEach(chunk -> chunks.release(chunk.chunkId()));
     }
   }
 
@@ -134,11 +157,7 @@ public final class ResultIndex {
   }
 
   private long getByteCount(PublishedWindows entry) {
-    long total = 0;
-    for (PublishedWindows.Part part : entry.parts()) {
-      total += chunks.find(part.chunkId()).map(ChunkDescriptor::length).orElse(0);
-    }
-    return total;
+    return entry.listChunks().stream().mapToLong(chunk -> chunks.getLength(chunk.chunkId())).sum();
   }
 
   void restore(WireReader reader) {

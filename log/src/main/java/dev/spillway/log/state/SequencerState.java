@@ -18,7 +18,7 @@ import java.util.TreeMap;
  * thread-safe.
  */
 public final class SequencerState {
-  private static final int SNAPSHOT_VERSION = 2;
+  private static final int SNAPSHOT_VERSION = 3;
 
   /** A longer gap between entries is an outage, or a step of the clocks. */
   private static final long OUTAGE_MILLIS = 10_000;
@@ -142,6 +142,7 @@ public final class SequencerState {
         listener.onProposalApplied(id, apply(proposal, listener));
       }
     }
+    windows.releaseAbandonedChunks(nodes);
     windows.publishWindows(timeMillis, listener);
     results.expire(settings, expiryMillis, timeMillis);
     deduplication.expire(expiryMillis);
@@ -163,7 +164,7 @@ public final class SequencerState {
       case Command.CommitInput command -> commitInput(command, listener);
       case Command.CommitResult command ->
           command.chunk().filter(chunk -> chunk.hasStaleReplica(getMembership())).isEmpty()
-              && windows.addResult(command, timeMillis);
+              && windows.addResultChunk(command, timeMillis);
       case Command.AddReplica(long chunkId, int nodeId) ->
           chunks.addReplica(chunkId, nodeId, getMembership());
       case Command.UpdateCatalog command -> updateCatalog(command);

@@ -88,7 +88,13 @@ public final class WindowTable {
   void applyCatalog(Catalog catalog, ClusterSettings settings, long nowMillis) {
     for (TableDefinition table : catalog.tables()) {
       if (tables.putIfAbsent(table.id(), new TableInput(settings.partitionCount())) == null) {
-        addOutput(-table.id(), table.name(), table.id(), DEAD_LETTER_WINDOW_MILLIS, 1, nowMillis);
+        addOutput(
+            -table.id(),
+            table.name(),
+            table.id(),
+            DEAD_LETTER_WINDOW_MILLIS,
+            settings.keyGroupCount(),
+            nowMillis);
       }
     }
     for (ViewDefinition view : catalog.views()) {
@@ -123,10 +129,18 @@ public final class WindowTable {
     results.dropStream(output.getId());
     for (PendingWindow window : output.getPendingWindows().values()) {
       releaseSlices(window);
-      for (Command.CommitResult result : window.getResults()) {
-        result.chunk().ifPresent(chunk -> chunks.release(chunk.chunkId()));
-      }
+      releaseChunks(window.listResultChunks());
     }
+  }
+
+  private void releaseChunks(List<Command.CommitResult> commands) {
+    commands.forEach(
+        command -> command.chunk().ifPresent(chunk -> chunks.release(chunk.chunkId())));
+  }
+
+  /** Frees the staged chunks of results that can no longer commit. */
+  void releaseAbandonedChunks(NodeTable nodes) {
+    getPendingWindows().forEach(window -> releaseChunks(window.removeAbandonedChunks(nodes)));
   }
 
   void addInput(int tableId, InputChunk chunk, Catalog catalog, StateListener listener) {
@@ -187,8 +201,11 @@ public final class WindowTable {
     }
   }
 
-  /** Accepts the first result of a group that covers its closed window exactly. */
-  boolean addResult(Command.CommitResult result, long nowMillis) {
+  /**
+   * Accepts chunks of results that cover a closed window exactly, until their group has a complete
+   * one.
+   */
+  boolean addResultChunk(Command.CommitResult result, long nowMillis) {
     ResultHeader header = result.header();
     PendingWindow window =
         findPendingWindow(header.outputId(), header.windowStartMillis()).orElse(null);
@@ -196,10 +213,10 @@ public final class WindowTable {
         || window.endMillis() > nowMillis
         || header.group() >= window.getResultGroupCount()
         || window.hasResult(header.group())
-        || header.recordCount() != window.getRecordCount(header.group())) {
+        || header.recordCount() != window.getRecordCount(header.group())
+        || !window.addResultChunk(result)) {
       return false;
     }
-    window.addResult(result);
     result.chunk().ifPresent(chunk -> chunks.add(chunk, 1));
     return true;
   }
@@ -270,7 +287,7 @@ public final class WindowTable {
       ResultHeader header = result.header();
       findPendingWindow(header.outputId(), header.windowStartMillis())
           .orElseThrow()
-          .addResult(result);
+          .addResultChunk(result);
     }
   }
 
@@ -285,7 +302,7 @@ public final class WindowTable {
       writer.writeVarLong(slice.endMillis()).writeList(slice.listChunks(), InputChunk::writeTo);
     }
     writer.writeList(
-        getPendingWindows().stream().flatMap(window -> window.getResults().stream()).toList(),
+        getPendingWindows().stream().flatMap(window -> window.listResultChunks().stream()).toList(),
         CommandCodec::write);
   }
 }

@@ -19,6 +19,8 @@ public final class ChunkStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(ChunkStore.class);
   private static final long FREE_SPACE_INTERVAL_MILLIS = 200;
   private static final long FAILURE_MEMORY_MILLIS = 1_000;
+  private static final long MAX_QUEUED_INPUT_BYTES = 128 << 20;
+  private static final long MAX_QUEUED_RESULT_BYTES = 32 << 20;
 
   /** Nodes seal input at the same moment. This lets the peers' chunks join the local one's sync. */
   private static final long INPUT_LINGER_NANOS = 600_000;
@@ -41,10 +43,16 @@ public final class ChunkStore {
             environment.inputWriter(),
             "input-",
             config.segmentBytes(),
-            INPUT_LINGER_NANOS);
+            INPUT_LINGER_NANOS,
+            MAX_QUEUED_INPUT_BYTES);
     results =
         new SegmentLog(
-            environment, environment.resultWriter(), "result-", config.segmentBytes(), 0);
+            environment,
+            environment.resultWriter(),
+            "result-",
+            config.segmentBytes(),
+            0,
+            MAX_QUEUED_RESULT_BYTES);
   }
 
   /** Reads the disk on the calling thread. */
@@ -71,6 +79,10 @@ public final class ChunkStore {
 
   public void cache(DiskRecord chunk) {
     (isInput(chunk.getKey()) ? inputCache : resultCache).put(chunk);
+  }
+
+  public Optional<DiskRecord> findCachedResult(long chunkId) {
+    return Optional.ofNullable(resultCache.get(chunkId));
   }
 
   /** Gives {@code callback} the chunk, or nothing if this node has no intact copy. */

@@ -29,7 +29,6 @@ import org.slf4j.LoggerFactory;
  */
 final class SegmentLog {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentLog.class);
-  private static final long MAX_QUEUED_BYTES = 128 << 20;
   private static final int MAX_SPARE_SEGMENTS = 24;
 
   private record Location(Segment segment, long position, int size) {}
@@ -41,6 +40,7 @@ final class SegmentLog {
   private final String prefix;
   private final int segmentBytes;
   private final long lingerNanos;
+  private final long maxQueuedBytes;
   private final Map<Long, Location> index = new LinkedHashMap<>();
   private final Map<Long, Write> writes = new LinkedHashMap<>();
   private final ArrayDeque<Segment> spareSegments = new ArrayDeque<>();
@@ -56,12 +56,14 @@ final class SegmentLog {
       Executor writer,
       String prefix,
       int segmentBytes,
-      long lingerNanos) {
+      long lingerNanos,
+      long maxQueuedBytes) {
     this.environment = environment;
     this.writer = writer;
     this.prefix = prefix;
     this.segmentBytes = segmentBytes;
     this.lingerNanos = lingerNanos;
+    this.maxQueuedBytes = maxQueuedBytes;
   }
 
   /** Indexes the intact records of the existing files, on the calling thread. */
@@ -113,7 +115,7 @@ final class SegmentLog {
       onDurable.run();
     } else if (pending != null) {
       pending.onDurable().add(onDurable);
-    } else if (queuedBytes < MAX_QUEUED_BYTES) {
+    } else if (queuedBytes < maxQueuedBytes) {
       writes.put(record.getKey(), new Write(record, new ArrayList<>(List.of(onDurable))));
       queuedBytes += record.getSize();
       if (!isWriting) {

@@ -101,11 +101,15 @@ final class SequencerFixture {
   }
 
   long commitResult(int outputId, long windowStart, int rowCount, long recordCount, int replicaId) {
+    return commitChunk(
+        new ResultHeader(outputId, windowStart, 0, 0, true, rowCount, recordCount, 0), replicaId);
+  }
+
+  long commitChunk(ResultHeader header, int replicaId) {
     long id = allocateId(ProposalKind.RESULT);
-    ResultHeader header = new ResultHeader(outputId, windowStart, 0, rowCount, recordCount, 0);
     Optional<ChunkDescriptor> chunk =
         Optional.of(new ChunkDescriptor(id, 10, 0, List.of(replicaId), incarnation))
-            .filter(_ -> rowCount > 0);
+            .filter(_ -> header.rowCount() > 0);
     apply(List.of(Proposal.create(id, new Command.CommitResult(header, chunk))));
     return id;
   }

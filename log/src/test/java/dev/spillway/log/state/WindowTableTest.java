@@ -71,9 +71,9 @@ class WindowTableTest {
 
     long first = sequencer.commitResult(VIEW_ID, START, 3, 5);
     assertThat(sequencer.getPublished(VIEW_ID))
-        .flatExtracting(PublishedWindows::parts)
+        .flatExtracting(PublishedWindows::listChunks)
         .containsExactly(
-            new PublishedWindows.Part(0, 3, first), new PublishedWindows.Part(3, 2, second));
+            new PublishedWindows.Chunk(0, 3, first), new PublishedWindows.Chunk(3, 2, second));
   }
 
   @Test

@@ -1,7 +1,7 @@
 package dev.spillway.server.streams;
 
 import dev.spillway.log.ReplicatedLog;
-import dev.spillway.log.state.PublishedWindows.Part;
+import dev.spillway.log.state.PublishedWindows.Chunk;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,11 +20,11 @@ final class ChunkReader {
   }
 
   /** Returns the batch that contains {@code offset}, and later ones within {@code maxBytes}. */
-  CompletableFuture<ByteBuffer> readBatches(Stream<Part> candidates, long offset, int maxBytes) {
-    List<Part> chunks =
+  CompletableFuture<ByteBuffer> readBatches(Stream<Chunk> candidates, long offset, int maxBytes) {
+    List<Chunk> chunks =
         selectChunks(
             candidates
-                .filter(chunk -> chunk.rowCount() > 0 && chunk.getEndOffset() > offset)
+                .filter(chunk -> chunk.getEndOffset() > offset)
                 .limit(MAX_CHUNK_COUNT)
                 .toList(),
             maxBytes);
@@ -49,11 +49,10 @@ final class ChunkReader {
   }
 
   /** Returns the first of {@code candidates}, and the next ones that fit whole. */
-  private List<Part> selectChunks(List<Part> candidates, int maxBytes) {
+  private List<Chunk> selectChunks(List<Chunk> candidates, int maxBytes) {
     long byteCount = 0;
     for (int index = 0; index < candidates.size(); index++) {
-      byteCount +=
-          log.getState().getChunks().find(candidates.get(index).chunkId()).orElseThrow().length();
+      byteCount += log.getState().getChunks().getLength(candidates.get(index).chunkId());
       if (index > 0 && byteCount > maxBytes) {
         return candidates.subList(0, index);
       }

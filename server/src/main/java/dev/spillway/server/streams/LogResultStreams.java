@@ -4,7 +4,7 @@ import dev.spillway.log.LogListener;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.StageMetrics.Stage;
 import dev.spillway.log.state.PublishedWindows;
-import dev.spillway.log.state.PublishedWindows.Part;
+import dev.spillway.log.state.PublishedWindows.Chunk;
 import dev.spillway.log.state.ResultStream;
 import dev.spillway.server.api.ResultStreams;
 import java.nio.ByteBuffer;
@@ -46,7 +46,8 @@ public final class LogResultStreams implements ResultStreams {
                 .filter(entry -> entry.getEndMillis() > timestampMillis)
                 .filter(
                     entry ->
-                        streamId == WINDOW_RECEIPTS || entry.parts().get(partition).rowCount() > 0)
+                        streamId == WINDOW_RECEIPTS
+                            || entry.parts().get(partition).getRowCount() > 0)
                 .findFirst()
                 .map(
                     entry -> {
@@ -78,13 +79,13 @@ public final class LogResultStreams implements ResultStreams {
                 new FetchResult(range, ReceiptEncoder.encode(entries, offset, maxBytes)));
           }
           long startNanos = System.nanoTime();
-          Stream<Part> parts =
+          Stream<Chunk> chunks =
               stream
                   .getEntriesFrom(entry -> entry.parts().get(partition).getEndOffset() > offset)
                   .stream()
-                  .map(entry -> entry.parts().get(partition));
+                  .flatMap(entry -> entry.parts().get(partition).chunks().stream());
           return reader
-              .readBatches(parts, offset, maxBytes)
+              .readBatches(chunks, offset, maxBytes)
               .thenApply(
                   batches -> {
                     log.getStages().record(Stage.FETCH, System.nanoTime() - startNanos);
@@ -134,13 +135,13 @@ public final class LogResultStreams implements ResultStreams {
                       () ->
                           new NoSuchElementException(
                               "view " + viewId + " has no retained window at " + startMillis));
-          List<Part> parts = new ArrayList<>();
+          List<Chunk> chunks = new ArrayList<>();
           long rowCount = 0;
-          for (Part part : window.parts()) {
-            parts.add(new Part(rowCount, part.rowCount(), part.chunkId()));
-            rowCount += part.rowCount();
+          for (Chunk chunk : window.listChunks()) {
+            chunks.add(new Chunk(rowCount, chunk.rowCount(), chunk.chunkId()));
+            rowCount += chunk.rowCount();
           }
-          return reader.readBatches(parts.stream(), firstRow, maxBytes);
+          return reader.readBatches(chunks.stream(), firstRow, maxBytes);
         });
   }
 

@@ -45,7 +45,7 @@ final class OrderedWindows implements Checker {
     onPublished(window);
     PublishedWindows.Part part = window.parts().get(partition);
     List<String> firstRows = rowsByPart.computeIfAbsent(part, _ -> rows);
-    if (rows.size() != part.rowCount() || !rows.equals(firstRows)) {
+    if (rows.size() != part.getRowCount() || !rows.equals(firstRows)) {
       throw new InvariantViolation(
           OrderedWindows.class, "%s read as %s and as %s", part, firstRows, rows);
     }

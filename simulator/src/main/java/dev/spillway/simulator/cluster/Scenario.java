@@ -97,6 +97,8 @@ public record Scenario(
             1L << 30,
             pick(random, List.of(8L, 1_000_000L, 1_000_000L)),
             pick(random, List.of(128, 1 << 20, 1 << 20)),
+            // A separate generator, so that the regression seeds keep their other choices.
+            pick(new SplittableRandom(~seed), List.of(1, 400, 2 << 20)),
             random.nextInt(50) == 0 ? 1 : 0),
         pickNetwork(random),
         DelayDistribution.uniform(100_000, pick(random, List.of(1, 5)) * MILLISECOND)

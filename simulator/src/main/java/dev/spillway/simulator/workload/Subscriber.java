@@ -10,7 +10,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
@@ -63,16 +65,30 @@ public final class Subscriber {
       return;
     }
     PublishedWindows window = unread.getFirst();
-    for (int index = 0; index < window.parts().size(); index++) {
-      int partition = index;
-      long chunkId = window.parts().get(partition).chunkId();
-      if (chunkId == 0) {
-        receiveRows(node, window, partition, List.of());
-      } else {
-        node.call(
-            log -> log.readChunk(chunkId),
-            chunk -> receiveRows(node, window, partition, decodeRows(chunk)));
-      }
+    for (int partition = 0; partition < window.parts().size(); partition++) {
+      readPart(node, window, partition);
+    }
+  }
+
+  private void readPart(NodeProcess node, PublishedWindows window, int partition) {
+    List<PublishedWindows.Chunk> chunks = window.parts().get(partition).chunks();
+    if (chunks.isEmpty()) {
+      receiveRows(node, window, partition, List.of());
+    }
+    Map<Long, List<String>> rowsByOffset = new TreeMap<>();
+    for (PublishedWindows.Chunk chunk : chunks) {
+      node.call(
+          log -> log.readChunk(chunk.chunkId()),
+          content -> {
+            rowsByOffset.put(chunk.baseOffset(), decodeRows(content));
+            if (rowsByOffset.size() == chunks.size()) {
+              receiveRows(
+                  node,
+                  window,
+                  partition,
+                  rowsByOffset.values().stream().flatMap(List::stream).toList());
+            }
+          });
     }
   }
 

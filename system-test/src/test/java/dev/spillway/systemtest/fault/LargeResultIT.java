@@ -17,6 +17,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -25,6 +26,9 @@ import java.util.concurrent.Future;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -71,6 +75,69 @@ class LargeResultIT {
     } finally {
       for (Socket socket : stalledReaders) {
         socket.close();
+      }
+    }
+  }
+
+  /** The default compresses to 500 MB. With 24,000 rows the result exceeds a message's 1 GiB. */
+  @Test
+  void resultThatExceedsTheHeapIsReplicatedRepairedAndFetched() throws Exception {
+    int rowCount = Integer.getInteger("large-result.row-count", 11_000);
+    try (FaultRun run = new FaultRun(directory, 3)) {
+      run.getCluster().setSetting("cluster.key-groups", 1);
+      // Each column replaces a third of the characters differently, so columns do not compress each
+      // other.
+      run.addSql(
+          SCRIPT.formatted(
+              IntStream.range(0, 128)
+                  .mapToObj(index -> "REPLACE(content, ' ', '%02x') AS c%d".formatted(index, index))
+                  .collect(joining(","))));
+      run.start();
+      SplittableRandom random = new SplittableRandom(1);
+      publishWindow(run, rowCount, () -> createContent(random));
+
+      int nodeId = run.getLeaderId();
+      run.killNodes(List.of(nodeId));
+      DiskDamage.deleteFiles(run.getCluster().getNode(nodeId).getDirectory());
+      run.startNodes(List.of(nodeId));
+      run.awaitRecovery("the loss of a disk");
+
+      int readerCount = 200;
+      runConcurrently(
+          readerCount,
+          index ->
+              () -> {
+                assertFetchedIds(
+                    run.getCluster().getKafkaPort(nodeId),
+                    index * rowCount / readerCount,
+                    (index + 1) * rowCount / readerCount);
+                return null;
+              });
+      run.assertExact();
+    }
+  }
+
+  private static String createContent(SplittableRandom random) {
+    return random
+        .ints(400, 0, 78)
+        .mapToObj(
+            value -> value >= 52 ? " " : Character.toString((value < 26 ? 'a' : 'A') + value % 26))
+        .collect(joining());
+  }
+
+  /** Rows are in key order, so each one's id is its offset. */
+  private static void assertFetchedIds(int port, long startOffset, long endOffset)
+      throws IOException {
+    try (FetchConnection connection = new FetchConnection(port)) {
+      for (long offset = startOffset; offset < endOffset; ) {
+        connection.sendRequest(new TopicPartition("wide", 0), offset);
+        for (var record : FetchResponse.recordsOrFail(connection.receiveResponse()).records()) {
+          if (record.offset() >= offset && offset < endOffset) {
+            assertThat(record.offset()).isEqualTo(offset);
+            assertThat(JSON.readTree(Utils.toArray(record.value())).path("id").asLong())
+                .isEqualTo(offset++);
+          }
+        }
       }
     }
   }

@@ -77,7 +77,7 @@ final class NodeTables {
   }
 
   private void finishResult(WindowMerger merger) {
-    round.addResult(merger.finish(Window.START_MILLIS, Window.END_MILLIS).batches());
+    round.addResult(merger.finish(Window.START_MILLIS, Window.END_MILLIS).encodeAll().batches());
   }
 
   private static List<WindowMerger> createMergers(TablePlan plan) {

@@ -108,7 +108,7 @@ record Window(TablePlan plan, List<List<Task>> tasksByNode, Set<ByteBuffer> expe
       for (ByteBuffer contribution : combiner.split(view.id(), groupCount)) {
         WindowMerger merger = new WindowMerger(plan, view.id());
         merger.add(contribution);
-        results.add(merger.finish(START_MILLIS, END_MILLIS).batches());
+        results.add(merger.finish(START_MILLIS, END_MILLIS).encodeAll().batches());
       }
     }
     return results;

@@ -1,0 +1,21 @@
+package dev.spillway.engine;
+
+import java.nio.ByteBuffer;
+
+/**
+ * Consecutive rows of one window and result group.
+ *
+ * @param index counts the result's chunks from 0
+ * @param batches concatenated zstd Kafka record batches with offsets from 0; empty only if the
+ *     whole result has no rows
+ * @param recordCount the input records that the whole result covers, dead letters included
+ * @param deadLetterCount how many of them this view did not count; for the dead-letter output, the
+ *     sum of {@code record_count} over the whole result
+ */
+public record ResultChunk(
+    int index,
+    boolean isLast,
+    ByteBuffer batches,
+    int rowCount,
+    long recordCount,
+    long deadLetterCount) {}

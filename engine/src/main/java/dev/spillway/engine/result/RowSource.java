@@ -1,0 +1,9 @@
+package dev.spillway.engine.result;
+
+import dev.spillway.engine.batch.RecordBatchWriter;
+
+/** Rows that can be written in several steps. */
+public interface RowSource {
+  /** Appends the next rows until {@code writer} is full. Returns true if no row remains. */
+  boolean writeRows(RecordBatchWriter writer);
+}
