@@ -1,6 +1,7 @@
 package dev.spillway.log;
 
 import dev.spillway.log.state.AppendResult;
+import dev.spillway.log.state.BatchDescriptor;
 import dev.spillway.log.state.CoverUnit;
 import dev.spillway.log.state.InputChunk;
 import dev.spillway.log.state.ProposalId;
@@ -34,10 +35,12 @@ final class EntryEffects implements StateListener {
   }
 
   @Override
-  public void onBatchesSequenced(long chunkId, List<AppendResult> verdicts) {
+  public void onBatchesSequenced(
+      long chunkId, List<BatchDescriptor> batches, List<AppendResult> verdicts) {
     if (ProposalId.getIncarnation(chunkId) == incarnation) {
       outcomes.add(() -> appender.onBatchesSequenced(chunkId, verdicts));
     }
+    outcomes.add(() -> appender.releaseSuccessors(batches, verdicts));
   }
 
   @Override

@@ -14,6 +14,7 @@ import dev.spillway.log.state.ProposalKind;
 import dev.spillway.log.storage.ChunkStore;
 import dev.spillway.log.storage.DiskRecord;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,10 +51,8 @@ final class InputAppender {
   private static final String DISKS_FULL_REASON = "the nodes' disks are full";
   private static final long DISKS_FULL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private record Arrival(ProducerBatch batch, CompletableFuture<AppendResult> result, long nanos) {}
-
   private static final class PendingChunk {
-    final List<CompletableFuture<AppendResult>> results = new ArrayList<>();
+    final List<Arrival> arrivals = new ArrayList<>();
     final List<BatchDescriptor> batches = new ArrayList<>();
     final ProposalQueue.Slot slot;
     final long sealNanos;
@@ -77,7 +76,12 @@ final class InputAppender {
   private final BooleanSupplier isServing;
   private final ChunkTimer timer;
   private final InputLatency latency;
-  private final Queue<Arrival> arrivals = new ConcurrentLinkedQueue<>();
+  private final ReorderBuffer reorderBuffer;
+  private final Queue<Arrival> newArrivals = new ConcurrentLinkedQueue<>();
+
+  /** The batches of the next chunks: those that the reorder buffer released, and then new ones. */
+  private final Queue<Arrival> arrivals = new ArrayDeque<>();
+
   private final AtomicBoolean isSealScheduled = new AtomicBoolean();
   private final AtomicLong queuedRecordCount = new AtomicLong();
   private final Map<Long, PendingChunk> pendingChunks = new LinkedHashMap<>();
@@ -105,6 +109,13 @@ final class InputAppender {
     timer = new ChunkTimer(environment.clock(), config.timing().chunkIntervalMillis());
     nextSealNanos = environment.clock().getMonotonicNanos();
     latency = new InputLatency(nextSealNanos);
+    reorderBuffer =
+        new ReorderBuffer(
+            nextSealNanos,
+            arrival -> {
+              arrivals.add(arrival);
+              scheduleSeal(environment.clock().getMonotonicNanos());
+            });
   }
 
   void setAdmission(Admission admission) {
@@ -132,22 +143,31 @@ final class InputAppender {
   CompletableFuture<AppendResult> append(ProducerBatch batch) {
     long nowNanos = environment.clock().getMonotonicNanos();
     CompletableFuture<AppendResult> result = new CompletableFuture<>();
-    arrivals.add(new Arrival(batch, result, nowNanos));
+    newArrivals.add(new Arrival(batch, result, nowNanos));
+    scheduleSeal(nowNanos);
+    return result;
+  }
+
+  private void scheduleSeal(long nowNanos) {
     if (!isSealScheduled.get() && isSealScheduled.compareAndSet(false, true)) {
       environment.mainLoop().schedule(Math.max(0, nextSealNanos - nowNanos), this::sealArrivals);
     }
-    return result;
   }
 
   private void sealArrivals() {
     lastSealNanos = environment.clock().getMonotonicNanos();
-    if (arrivals.isEmpty()) {
+    if (newArrivals.isEmpty() && arrivals.isEmpty()) {
       // A batch that arrives just before this write is sealed by the loop below.
       isSealScheduled.set(false);
     } else {
       nextSealNanos = timer.computeNextSealNanos();
       long delayNanos = nextSealNanos - environment.clock().getMonotonicNanos();
       environment.mainLoop().schedule(Math.max(0, delayNanos), this::sealArrivals);
+    }
+    for (Arrival arrival = newArrivals.poll(); arrival != null; arrival = newArrivals.poll()) {
+      if (!reorderBuffer.tryHoldSuccessor(arrival, lastSealNanos)) {
+        arrivals.add(arrival);
+      }
     }
     while (!arrivals.isEmpty()) {
       if (!isServing.getAsBoolean()) {
@@ -180,7 +200,7 @@ final class InputAppender {
       Arrival arrival = arrivals.remove();
       ProducerBatch batch = arrival.batch();
       int length = isRefused ? 0 : batch.batch().remaining();
-      chunk.results.add(arrival.result());
+      chunk.arrivals.add(arrival);
       chunk.batches.add(
           new BatchDescriptor(
               batch.tableId(),
@@ -271,13 +291,32 @@ final class InputAppender {
     latency.record(nowNanos - chunk.sealNanos);
     for (int index = 0; index < verdicts.size(); index++) {
       AppendResult verdict = verdicts.get(index);
+      Arrival arrival = chunk.arrivals.get(index);
+      if (verdict.status() == Status.REFUSED || chunk.batches.get(index).isRefused()) {
+        reorderBuffer.recordRefusal(nowNanos);
+      } else if (verdict.status() == Status.SEQUENCE_GAP
+          && reorderBuffer.tryHold(arrival, nowNanos)) {
+        continue;
+      }
       boolean lacksReason = verdict.status() == Status.REFUSED && verdict.message().isEmpty();
-      chunk
-          .results
-          .get(index)
+      arrival
+          .result()
           .complete(
               lacksReason ? AppendResult.reject(Status.REFUSED, chunk.refusalReason) : verdict);
     }
+  }
+
+  /** Appends again the held batches that follow those of a sequenced chunk of any node. */
+  void releaseSuccessors(List<BatchDescriptor> batches, List<AppendResult> verdicts) {
+    for (int index = 0; index < batches.size() && !reorderBuffer.isEmpty(); index++) {
+      if (verdicts.get(index).isAcknowledged()) {
+        reorderBuffer.releaseSuccessors(batches.get(index));
+      }
+    }
+  }
+
+  void releaseExpiredBatches() {
+    reorderBuffer.releaseExpired(environment.clock().getMonotonicNanos());
   }
 
   /** Tells the waiting producers that the outcome is unknown. Their chunks may still commit. */
@@ -285,7 +324,7 @@ final class InputAppender {
     AppendResult unknown = AppendResult.reject(Status.UNAVAILABLE, cause);
     pendingChunks
         .values()
-        .forEach(chunk -> chunk.results.forEach(result -> result.complete(unknown)));
+        .forEach(chunk -> chunk.arrivals.forEach(arrival -> arrival.result().complete(unknown)));
   }
 
   void reset(String cause) {

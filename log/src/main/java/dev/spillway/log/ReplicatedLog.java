@@ -295,6 +295,7 @@ public final class ReplicatedLog {
     link.tick();
     replicator.retryOverdue();
     appender.refuseUnstorableChunks();
+    appender.releaseExpiredBatches();
     fetcher.retryOverdue();
     boolean isServing = isServing();
     if (wasServing && !isServing && getIncarnation() != 0) {

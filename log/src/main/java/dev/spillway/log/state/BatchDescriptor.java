@@ -16,7 +16,7 @@ public record BatchDescriptor(
     return new BatchDescriptor(tableId, partition, key, recordCount, digest, 0);
   }
 
-  boolean isRefused() {
+  public boolean isRefused() {
     return length == 0;
   }
 

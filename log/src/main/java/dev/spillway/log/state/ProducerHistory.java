@@ -163,8 +163,7 @@ final class ProducerHistory {
   private void advance(BatchDescriptor batch) {
     ProducerKey key = batch.key();
     epoch = key.epoch();
-    int step = key.kind() == ProducerKey.Kind.KAFKA ? batch.recordCount() : 1;
-    nextSequence = (key.sequence() + step) & SEQUENCE_MASK;
+    nextSequence = key.getNextSequence(batch.recordCount());
   }
 
   private int findSlot(int field, long value) {

@@ -38,6 +38,11 @@ public record ProducerKey(Kind kind, long producerId, int epoch, int sequence) {
     return new ProducerKey(Kind.KEYED, hashName(key), 0, 0);
   }
 
+  /** Returns the sequence that follows this batch, which has {@code recordCount} records. */
+  public int getNextSequence(int recordCount) {
+    return (sequence + (kind == Kind.KAFKA ? recordCount : 1)) & Integer.MAX_VALUE;
+  }
+
   private static long hashName(String name) {
     java.util.UUID hash = java.util.UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8));
     return hash.getMostSignificantBits() ^ hash.getLeastSignificantBits();

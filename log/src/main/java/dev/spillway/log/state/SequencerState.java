@@ -247,7 +247,7 @@ public final class SequencerState {
           eventCount += chunk.recordCount();
           windows.addInput(tableId, chunk, catalog, listener);
         });
-    listener.onBatchesSequenced(chunkId, verdicts);
+    listener.onBatchesSequenced(chunkId, command.batches(), verdicts);
     return true;
   }
 

@@ -9,7 +9,8 @@ public interface StateListener {
   default void onInputCommitted(Slice slice, CoverUnit unit, InputChunk chunk) {}
 
   /** Gives the verdict on each batch of an input chunk, in order. */
-  default void onBatchesSequenced(long chunkId, List<AppendResult> verdicts) {}
+  default void onBatchesSequenced(
+      long chunkId, List<BatchDescriptor> batches, List<AppendResult> verdicts) {}
 
   /** Called once for each proposal of a node, when it is accepted or finally rejected. */
   default void onProposalApplied(long proposalId, boolean isAccepted) {}

@@ -127,7 +127,8 @@ final class SequencerFixture {
         entry,
         new StateListener() {
           @Override
-          public void onBatchesSequenced(long chunkId, List<AppendResult> results) {
+          public void onBatchesSequenced(
+              long chunkId, List<BatchDescriptor> batches, List<AppendResult> results) {
             verdicts.addAll(results);
           }
         });

@@ -74,7 +74,15 @@ final class RawClient implements AutoCloseable {
   }
 
   RawClient negotiateVersions() throws IOException {
-    send(new ApiVersionsRequestData().setClientSoftwareName("a").setClientSoftwareVersion("1"), 3);
+    return negotiateVersions("librdkafka");
+  }
+
+  RawClient negotiateVersions(String softwareName) throws IOException {
+    send(
+        new ApiVersionsRequestData()
+            .setClientSoftwareName(softwareName)
+            .setClientSoftwareVersion("1"),
+        3);
     receive();
     return this;
   }

@@ -10,7 +10,6 @@ import dev.spillway.server.kafka.wire.ClientSession;
 import dev.spillway.server.kafka.wire.Request;
 import io.netty.util.AttributeKey;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -35,9 +34,6 @@ public final class ProduceHandler {
   private static final Logger LOG = LoggerFactory.getLogger(ProduceHandler.class);
   private static final AttributeKey<Boolean> REJECTION_LOGGED =
       AttributeKey.valueOf(ProduceHandler.class, "rejectionLogged");
-
-  /** Every node has seen a membership change by then, so that redirects cannot form a cycle. */
-  private static final Duration REDIRECT_DELAY = Duration.ofMillis(250);
 
   private record ValidBatch(ProducerBatch batch, PartitionProduceResponse response) {}
 
@@ -99,27 +95,20 @@ public final class ProduceHandler {
             batch.response(), Errors.forException(rejection), "another batch was rejected");
       }
     } else {
-      // A client without a response cannot be redirected, and kafkajs would repartition its retry.
-      submitBatches(operation, batches, metadata, session.isModernClient() && body.acks() != 0);
+      submitBatches(operation, batches, metadata, session, body.acks() != 0);
     }
     return operation.finishSubmission();
   }
 
-  /**
-   * Clients refresh their metadata only every five minutes, or after an error. Redirects bring them
-   * to a node that has joined since.
-   */
   private void submitBatches(
       ProduceOperation operation,
       List<ValidBatch> batches,
       ClusterMetadata metadata,
-      boolean followsRedirects) {
+      ClientSession session,
+      boolean isResponseExpected) {
     for (ValidBatch entry : batches) {
       int partition = entry.batch().partition();
-      if (followsRedirects
-          && metadata.isServing()
-          && !metadata.isLocal(metadata.getTableLeader(partition))
-          && System.nanoTime() - metadata.epochSinceNanos() > REDIRECT_DELAY.toNanos()) {
+      if (isResponseExpected && RedirectPolicy.tryRedirect(session, metadata, partition)) {
         operation.redirectPartition(
             entry.response(), metadata.getTableLeader(partition), metadata.getLeaderEpoch());
       } else {

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -64,6 +65,9 @@ public final class ApiDispatcher implements ApiHandler {
 
   private ApiMessage negotiateVersions(Request request) {
     request.getSession().setModernClient(request.getVersion() >= FIRST_MODERN_API_VERSIONS_VERSION);
+    request
+        .getSession()
+        .setSoftwareName(request.parseBody(ApiVersionsRequestData::new).clientSoftwareName());
     return listVersions();
   }
 

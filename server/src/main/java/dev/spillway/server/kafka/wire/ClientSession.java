@@ -15,6 +15,7 @@ public final class ClientSession {
   private final ConnectionSet connections;
   private @Nullable User user;
   private boolean modernClient;
+  private String softwareName = "";
 
   ClientSession(Channel channel, ConnectionSet connections, @Nullable User anonymousUser) {
     this.channel = channel;
@@ -45,6 +46,14 @@ public final class ClientSession {
 
   public void setModernClient(boolean modernClient) {
     this.modernClient = modernClient;
+  }
+
+  public boolean isJavaClient() {
+    return softwareName.equals("apache-kafka-java");
+  }
+
+  void setSoftwareName(String softwareName) {
+    this.softwareName = softwareName;
   }
 
   /**

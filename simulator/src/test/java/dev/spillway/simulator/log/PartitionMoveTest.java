@@ -1,0 +1,94 @@
+package dev.spillway.simulator.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.spillway.log.ProducerBatch;
+import dev.spillway.log.state.AppendResult;
+import dev.spillway.log.state.AppendResult.Status;
+import dev.spillway.log.state.ProducerKey;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** A producer's later batches reach a partition's new leader before an earlier one commits. */
+class PartitionMoveTest {
+  private static final int OLD_LEADER_ID = 1;
+  private static final int NEW_LEADER_ID = 2;
+
+  private final LogCluster cluster = new LogCluster(3, 1);
+
+  @Test
+  void commitsOvertakingBatchesInOrderWithoutARetryByTheProducer() {
+    List<CompletableFuture<AppendResult>> results = new ArrayList<>();
+    for (int sequence = 1; sequence < 100; sequence++) {
+      results.add(appendBatch(NEW_LEADER_ID, sequence));
+      if (sequence == 3) {
+        results.addFirst(appendBatch(OLD_LEADER_ID, 0));
+      }
+      cluster.runForMillis(10);
+    }
+
+    for (int sequence = 0; sequence < results.size(); sequence++) {
+      AppendResult result = cluster.await(results.get(sequence));
+      assertThat(result.status()).isEqualTo(Status.COMMITTED);
+      assertThat(result.baseOffset()).isEqualTo(sequence);
+    }
+    assertThat(cluster.logs.get(NEW_LEADER_ID).getQueuedRecordCount())
+        .as("records that the new leader replicated, with repetitions")
+        .isBetween(100L, 103L);
+  }
+
+  @Test
+  void reportsTheGapIfThePredecessorNeverArrives() {
+    var first = appendBatch(NEW_LEADER_ID, 1);
+    cluster.runForMillis(400);
+    var second = appendBatch(NEW_LEADER_ID, 2);
+    assertThat(first).isNotDone();
+
+    cluster.runForMillis(200);
+
+    assertStatus(first, Status.SEQUENCE_GAP);
+    assertThat(second).isNotDone();
+    cluster.runForMillis(400);
+    assertStatus(second, Status.SEQUENCE_GAP);
+    cluster.append(3);
+    cluster.assertNothingLost();
+  }
+
+  @Test
+  void doesNotHoldABatchWhosePredecessorWasRefused() {
+    cluster.logs.get(NEW_LEADER_ID).setAdmission(() -> Optional.of("overloaded"));
+    assertThat(cluster.await(appendBatch(NEW_LEADER_ID, 0)).status()).isEqualTo(Status.REFUSED);
+    cluster.logs.get(NEW_LEADER_ID).setAdmission(Optional::empty);
+
+    var result = appendBatch(NEW_LEADER_ID, 1);
+    cluster.runForMillis(100);
+
+    assertStatus(result, Status.SEQUENCE_GAP);
+  }
+
+  @Test
+  void answersAHeldBatchAfterItsNodeResigns() {
+    var result = appendBatch(NEW_LEADER_ID, 1);
+    cluster.runForMillis(100);
+
+    cluster.logs.get(NEW_LEADER_ID).resign("test", () -> false);
+
+    assertThat(cluster.await(result).status()).isEqualTo(Status.UNAVAILABLE);
+  }
+
+  private CompletableFuture<AppendResult> appendBatch(int nodeId, int sequence) {
+    ProducerKey key = ProducerKey.forKafka(7, 0, sequence);
+    return cluster
+        .logs
+        .get(nodeId)
+        .append(new ProducerBatch(1, 0, key, 1, sequence, ByteBuffer.allocate(300)));
+  }
+
+  private static void assertStatus(CompletableFuture<AppendResult> result, Status expected) {
+    assertThat(result).isCompletedWithValueMatching(verdict -> verdict.status() == expected);
+  }
+}
