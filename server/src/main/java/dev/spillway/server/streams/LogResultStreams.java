@@ -28,6 +28,7 @@ public final class LogResultStreams implements ResultStreams {
   public LogResultStreams(ReplicatedLog log, Executor mainLoop) {
     this.log = log;
     this.mainLoop = mainLoop;
+    ReceiptEncoder.loadClasses();
     reader = new ChunkReader(log);
   }
 

@@ -18,6 +18,14 @@ final class ReceiptEncoder {
   private ReceiptEncoder() {}
 
   /**
+   * Encodes a sample row. The first one loads classes for about 200 ms, which on the main loop
+   * would get the node fenced.
+   */
+  static void loadClasses() {
+    encode(List.of(new PublishedWindows(0, "", 0, 1, 1, 0, 0, List.of(), 0, 0)), 0, 0);
+  }
+
+  /**
    * Returns one batch that starts at {@code offset}, which the first of {@code entries} contains.
    */
   static ByteBuffer encode(List<PublishedWindows> entries, long offset, int maxBytes) {
