@@ -38,7 +38,12 @@ public record HttpSettings(
   }
 
   public HttpSettings withMaxConnections(int count) {
-    return withLimits(new HttpLimits(count, limits.maxBufferedBodyBytes(), limits.idleTimeout()));
+    return withLimits(
+        new HttpLimits(
+            count,
+            limits.maxStreamedResponses(),
+            limits.maxBufferedBodyBytes(),
+            limits.idleTimeout()));
   }
 
   public HttpSettings withWindowCacheBytes(long byteCount) {

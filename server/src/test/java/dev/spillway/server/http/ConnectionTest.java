@@ -63,7 +63,8 @@ class ConnectionTest extends EndpointFixture {
   @Test
   void truncatedBodyIsNotStoredAndReleasesItsMemory() throws Exception {
     restartEndpoint(
-        SETTINGS.withLimits(new HttpLimits(10, 1000, Duration.ofMinutes(1))), TokenSecurity.OPEN);
+        SETTINGS.withLimits(new HttpLimits(10, 10, 1000, Duration.ofMinutes(1))),
+        TokenSecurity.OPEN);
     try (Socket _ = sendRaw(POST_HEAD.formatted(901) + "{}\n".repeat(300))) {
       await().until(() -> getMetric("spillway_http_request_body_bytes") >= 900);
       assertError(sendPost(EVENTS, "{}\n".repeat(100)), 429, "overloaded", "memory");
@@ -86,7 +87,8 @@ class ConnectionTest extends EndpointFixture {
   @Test
   void incompleteRequestTimesOut() throws Exception {
     restartEndpoint(
-        SETTINGS.withLimits(new HttpLimits(10, 1000, Duration.ofMillis(200))), TokenSecurity.OPEN);
+        SETTINGS.withLimits(new HttpLimits(10, 10, 1000, Duration.ofMillis(200))),
+        TokenSecurity.OPEN);
     assertThat(exchangeRaw("GET /readyz HT")).isEmpty();
     assertThat(exchangeRaw(POST_HEAD.formatted(100) + "{}")).isEmpty();
     assertThat(node.appended).isEmpty();

@@ -177,7 +177,7 @@ class EventStreamTest extends EndpointFixture {
   @Test
   void subscriberThatStaysStalledIsDisconnected() throws Exception {
     restartEndpoint(
-        SETTINGS.withLimits(new HttpLimits(10, 1 << 20, Duration.ofMillis(500))),
+        SETTINGS.withLimits(new HttpLimits(10, 10, 1 << 20, Duration.ofMillis(500))),
         TokenSecurity.OPEN);
     try (Socket socket = sendRaw(RAW_REQUEST)) {
       assertThat(new Subscriber(socket.getInputStream()).lastEventId).isNotEmpty();
@@ -185,6 +185,18 @@ class EventStreamTest extends EndpointFixture {
       await().until(() -> getMetric("spillway_http_stalled_clients_total") == 1);
       assertThat(getMetric("spillway_http_subscribers")).isZero();
     }
+  }
+
+  @Test
+  void readerPastTheLimitIsRefusedUntilAnotherEnds() throws Exception {
+    restartEndpoint(
+        SETTINGS.withLimits(new HttpLimits(10, 1, 1 << 20, Duration.ofMinutes(1))),
+        TokenSecurity.OPEN);
+    Subscriber subscriber = subscribe(PATH);
+    assertError(sendGet("/v1/receipts"), 429, "overloaded", "limit of 1 concurrent readers");
+    node.results.dropView();
+    assertThat(subscriber.readFinalError()).isEqualTo("view_dropped");
+    await().until(() -> sendGet("/v1/receipts").statusCode() == 200);
   }
 
   @Test

@@ -188,20 +188,32 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void respond(ChannelHandlerContext context, Exchange exchange, Response response) {
+    HttpRequest head = exchange.head();
+    boolean isStreamed =
+        state == State.RESPONDING
+            && response.bodyWriter != null
+            && !head.method().equals(HttpMethod.HEAD);
+    if (isStreamed && !server.streamedResponses.tryAcquire(1)) {
+      String message =
+          "the node is at its limit of "
+              + server.limits.maxStreamedResponses()
+              + " concurrent readers of results";
+      respond(context, exchange, ApiException.forOverload(message).toResponse());
+      return;
+    }
     exchange.body().release();
     server.pendingRequestCount.decrementAndGet();
     server.recordResponse(routePath, response.status, System.nanoTime() - requestStartNanos);
     if (state != State.RESPONDING) {
       return;
     }
-    HttpRequest head = exchange.head();
     boolean isChunkable = head.protocolVersion().equals(HttpVersion.HTTP_1_1);
-    boolean isStreamed = response.bodyWriter != null && !head.method().equals(HttpMethod.HEAD);
     boolean keepAlive = HttpUtil.isKeepAlive(head) && (isChunkable || !isStreamed);
     Future<?> sent;
     if (isStreamed) {
       sent =
-          ResponseSender.sendStreamed(context.channel(), server, response, isChunkable, keepAlive);
+          ResponseSender.sendStreamed(context.channel(), server, response, isChunkable, keepAlive)
+              .addListener(_ -> server.streamedResponses.release(1));
     } else {
       scheduleClose(context, server.limits.idleTimeout());
       sent = ResponseSender.sendComplete(context.channel(), response, keepAlive);

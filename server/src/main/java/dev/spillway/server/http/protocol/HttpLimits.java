@@ -6,10 +6,25 @@ import java.time.Duration;
  * Bounds on what clients can make a node hold.
  *
  * @param maxConnections further connections get 503 and are closed
+ * @param maxStreamedResponses further reads of results get 429
  * @param maxBufferedBodyBytes the request bodies of all connections, until each is answered
  * @param idleTimeout the wait for a request's headers, for its body, or for a client to read
  */
-public record HttpLimits(int maxConnections, long maxBufferedBodyBytes, Duration idleTimeout) {
+public record HttpLimits(
+    int maxConnections,
+    long maxStreamedResponses,
+    long maxBufferedBodyBytes,
+    Duration idleTimeout) {
+  /**
+   * A stalled response holds 128 KiB of direct memory, whose limit equals the heap's, and at most
+   * about as much heap.
+   */
+  private static final int HEAP_BYTES_PER_STREAMED_RESPONSE = 512 << 10;
+
   public static final HttpLimits DEFAULTS =
-      new HttpLimits(10_000, 128L << 20, Duration.ofSeconds(60));
+      new HttpLimits(
+          10_000,
+          Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_STREAMED_RESPONSE,
+          128L << 20,
+          Duration.ofSeconds(60));
 }

@@ -15,6 +15,7 @@ public final class ServerContext {
   final HttpLimits limits;
   final Executor virtualThreads;
   final Quota connections;
+  final Quota streamedResponses;
   final Quota bodyBytes;
   final AtomicInteger pendingRequestCount = new AtomicInteger();
   final Counter stalledClients;
@@ -33,6 +34,7 @@ public final class ServerContext {
     this.limits = limits;
     this.virtualThreads = virtualThreads;
     connections = new Quota(limits.maxConnections());
+    streamedResponses = new Quota(limits.maxStreamedResponses());
     bodyBytes = new Quota(limits.maxBufferedBodyBytes());
     responses =
         Counter.builder()
