@@ -65,4 +65,5 @@ reservations never refuse. And the first version of the system test lost rows to
 packed more than 64 MiB of repeated bytes into one batch.
 
 A result above 1 GiB could never commit, with any heap. Admission now keeps a table below 768 MiB. If output columns still inflate the result, it is cut at
-896 MiB with a row that says so, like groups whose `HAVING` fails. Splitting a result over several chunks would need no cut; it was not built.
+896 MiB with a row that says so, like groups whose `HAVING` fails. Splitting a result over several chunks would need no cut; it was not built then.
+[memory-bounds.md](memory-bounds.md) continues from here.

@@ -1,5 +1,6 @@
 package dev.spillway.dataflow;
 
+import dev.spillway.engine.StateBound;
 import dev.spillway.log.state.NodeReport;
 import java.util.List;
 import java.util.Optional;
@@ -16,8 +17,11 @@ record AdmissionControl(DataflowConfig config) {
    */
   private static final double BACKLOG_SHARE = 0.75;
 
-  /** Keeps a contribution and a result below the size of the largest message between nodes. */
+  /** Keeps a contribution below the size of the largest message between nodes. */
   static final long MAX_TABLE_BYTES = 768 << 20;
+
+  /** The last batch that is admitted passes {@link #MAX_TABLE_BYTES} by at most this much. */
+  private static final long MAX_BATCH_OUTPUT_BYTES = 250 << 20;
 
   /** So much may always be reserved, or a low limit would admit one small batch per window. */
   private static final int MIN_RESERVED_BYTES = 64 << 10;
@@ -43,6 +47,21 @@ record AdmissionControl(DataflowConfig config) {
           .formatted(MAX_TABLE_BYTES, nodeId);
     }
     return "";
+  }
+
+  /** Returns why a batch that can add {@code size} fits no node, however idle. */
+  Optional<String> findOversizeReason(StateBound.Size size) {
+    if (size.totalBytes() > config.getMaxBatchStateBytes()) {
+      return Optional.of(
+          "the batch could add %d bytes of window state, above the limit of %d; send smaller batches or give the nodes more memory"
+              .formatted(size.totalBytes(), config.getMaxBatchStateBytes()));
+    }
+    if (size.largestOutputBytes() > MAX_BATCH_OUTPUT_BYTES) {
+      return Optional.of(
+          "the batch could add %d bytes of window state to one view, above the limit of %d; send smaller batches"
+              .formatted(size.largestOutputBytes(), MAX_BATCH_OUTPUT_BYTES));
+    }
+    return Optional.empty();
   }
 
   /** Returns why this node should admit nothing more until its input is aggregated. */

@@ -53,13 +53,21 @@ final class CombineStage {
     }
   }
 
-  /** Opens the job for a lane that an owner lacks, unless it exists. */
+  /**
+   * Opens the job for a lane that an owner lacks, unless it is running or its output is retained.
+   */
   void openRequestedJob(ContributionId id) {
     Assignment assignment = context.getAssignment();
     PendingWindow window = assignment.findPendingWindow(id.target());
-    if (window == null || !(id.source() instanceof UnitPart part) || part.isWhole()) {
+    if (window == null
+        || !(id.source() instanceof UnitPart part)
+        || part.isWhole()
+        || outbox.contains(id)) {
       return;
     }
+    jobs.computeIfPresent(
+        new JobKey(window.getSlices().getFirst().tableId(), part),
+        (_, job) -> job.isFinished() ? null : job);
     for (Slice slice : window.getSlices()) {
       if (slice.startMillis() == part.sliceStartMillis()) {
         slice

@@ -8,8 +8,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * Runs one incarnation's table work on the {@link ComputeThreads}. Admission control bounds the
- * queue through {@link #getQueuedBytes}.
+ * Runs one incarnation's table work on the {@link ComputeThreads}. Refusing input does not bound
+ * the queue during a recomputation, so its producers ask before they add to it.
  */
 final class ComputeQueue {
   /** Merging this much, or splitting or ranking such a table, takes about a millisecond. */
@@ -18,10 +18,12 @@ final class ComputeQueue {
   static final int MAX_INLINE_TABLE_BYTES = 2 << 20;
 
   private final Scheduler mainLoop;
+  private final long maxQueuedBytes;
   private final AtomicLong queuedBytes = new AtomicLong();
   private volatile boolean isClosed;
 
-  ComputeQueue(Scheduler mainLoop) {
+  ComputeQueue(Scheduler mainLoop, long maxQueuedBytes) {
+    this.maxQueuedBytes = maxQueuedBytes;
     this.mainLoop = mainLoop;
   }
 
@@ -32,6 +34,16 @@ final class ComputeQueue {
 
   long getQueuedBytes() {
     return queuedBytes.get();
+  }
+
+  /** Tasks stop first, which leaves space for their running attempts and for other nodes. */
+  boolean canStartTasks() {
+    return queuedBytes.get() <= maxQueuedBytes / 4;
+  }
+
+  /** A contribution that is not accepted is requested again later. */
+  boolean canAcceptContributions() {
+    return queuedBytes.get() <= maxQueuedBytes;
   }
 
   /** Skips all remaining work and callbacks. */

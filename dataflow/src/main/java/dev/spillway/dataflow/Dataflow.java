@@ -3,6 +3,7 @@ package dev.spillway.dataflow;
 import dev.spillway.codec.FormatException;
 import dev.spillway.dataflow.routing.JobRunner;
 import dev.spillway.dataflow.routing.RouterStatus;
+import dev.spillway.engine.StateBound;
 import dev.spillway.log.Admission;
 import dev.spillway.log.LogListener;
 import dev.spillway.log.ProducerBatch;
@@ -12,6 +13,7 @@ import dev.spillway.log.state.CoverUnit;
 import dev.spillway.log.state.InputChunk;
 import dev.spillway.log.state.NodeReport;
 import dev.spillway.log.state.PendingWindow;
+import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.Slice;
 import dev.spillway.transport.Clock;
 import dev.spillway.transport.PeerChannel;
@@ -41,6 +43,7 @@ public final class Dataflow {
   private final ReplicatedLog log;
   private final DataflowMetrics metrics;
   private final AdmissionControl admission;
+  private final BatchSizer sizer;
   private final WarmUp warmUp;
   private final Resignation resignation;
   private @Nullable Pipeline pipeline;
@@ -75,6 +78,7 @@ public final class Dataflow {
     log = environment.log();
     metrics = new DataflowMetrics(registry);
     admission = new AdmissionControl(config);
+    sizer = new BatchSizer(config.maxMemoryBytes());
     resignation = new Resignation(log, environment.jobRunner(), environment.clock());
     warmUp = new WarmUp(environment.compute().merge().getFirst(), config.warmUpRoundCount());
   }
@@ -113,7 +117,7 @@ public final class Dataflow {
       closePipeline();
     }
     if (pipeline == null && incarnation != 0) {
-      ComputeQueue queue = new ComputeQueue(environment.mainLoop());
+      ComputeQueue queue = new ComputeQueue(environment.mainLoop(), config.getMaxQueuedBytes());
       Speculator speculator = new Speculator(environment.jobRunner(), metrics);
       pipeline =
           new Pipeline(
@@ -157,6 +161,8 @@ public final class Dataflow {
     RouterStatus router = environment.jobRunner().getStatus();
     backlogSample = new BacklogSample(router, log.getSequencedRecordCount());
     windowState = tables;
+    // A row is in memory at least twice: in its sender's outbox, and in its owner's table.
+    log.reserveResultBytes(tables.memoryBytes() / 2 + tables.reservedBytes());
     String overloadReason = admission.findOverloadReason(log.getNodeId(), tables);
     report =
         new NodeReport(
@@ -206,11 +212,19 @@ public final class Dataflow {
     }
 
     @Override
-    public void onAdmitted(long chunkId, ProducerBatch batch) {
+    public Optional<String> admitBatch(long chunkId, ProducerBatch batch) {
+      SequencerState state = log.getState();
+      int nodeCount = Math.max(1, state.getMembership().getPermanentCount());
+      StateBound.Size size =
+          sizer.computeSize(
+              batch, state.getCatalog(), nodeCount, state.getSettings().keyGroupCount());
+      Optional<String> oversizeReason = admission.findOversizeReason(size);
       Pipeline current = getOrCreatePipeline();
-      if (current != null) {
-        windowState = windowState.combine(TableSize.forBuffers(0, current.reserve(chunkId, batch)));
+      if (current != null && oversizeReason.isEmpty()) {
+        current.reserve(chunkId, batch.tableId(), size.totalBytes());
+        windowState = windowState.combine(TableSize.forBuffers(0, size.totalBytes()));
       }
+      return oversizeReason;
     }
 
     @Override

@@ -55,6 +55,21 @@ public record DataflowConfig(
         maxDelayMillis, maxMemoryBytes, value, maxMessageBytes, resultChunkBytes, warmUpRoundCount);
   }
 
+  /** A lower memory limit does not lower this, because a batch above it can never be sent. */
+  long getMaxBatchStateBytes() {
+    return Math.max(maxMemoryBytes, DEFAULT.maxMemoryBytes) / 2;
+  }
+
+  /** Returns the limit of the partials and contributions that wait for a compute thread. */
+  long getMaxQueuedBytes() {
+    return maxMemoryBytes / 2;
+  }
+
+  /** Returns the limit of the recomputed contributions that a node retains. */
+  long getMaxLaneBytes() {
+    return maxMemoryBytes / 4;
+  }
+
   private static void checkAtLeast(String name, long value, long minimum) {
     if (value < minimum) {
       throw new IllegalArgumentException(name + " is " + value + ", expected at least " + minimum);

@@ -35,6 +35,7 @@ final class GroupMerge {
   private final PendingWindow window;
   private final TablePlan plan;
   private final Output output;
+  private final int keyGroupCount;
   private final ComputeQueue.Sequence tableWork;
   private final CoverLedger ledger = new CoverLedger();
   private DelayTrace trace;
@@ -64,6 +65,7 @@ final class GroupMerge {
     this.resultSender = resultSender;
     this.target = target;
     this.window = window;
+    keyGroupCount = context.getAssignment().getKeyGroupCount();
     plan = window.getSlices().getFirst().plan();
     output = Output.get(plan, target.outputId());
     Scheduler thread = context.environment().compute().getMergeThread(output, mergeIndex);
@@ -120,10 +122,9 @@ final class GroupMerge {
   }
 
   List<Source> listMissingSources() {
-    Assignment assignment = context.getAssignment();
     return target.isRanking()
-        ? ledger.listMissingCandidates(assignment.getKeyGroupCount())
-        : ledger.listMissingParts(window, target.group(), assignment);
+        ? ledger.listMissingCandidates(keyGroupCount)
+        : ledger.listMissingParts(window, target.group(), context.getAssignment());
   }
 
   boolean isCovered() {
@@ -160,7 +161,8 @@ final class GroupMerge {
     } else {
       merger.add(rows);
     }
-    tableSize = TableSize.forTable(merger.getMemoryBytes(), merger.getKeyCount());
+    long resultBytes = merger.computeResultBytes(target.isRanking() ? 0 : keyGroupCount);
+    tableSize = TableSize.forTable(merger.getMemoryBytes() + resultBytes, merger.getKeyCount());
   }
 
   private void finishIfCovered() {

@@ -4,8 +4,11 @@ import dev.spillway.dataflow.DelayTrace.Step;
 import dev.spillway.log.state.Member;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 
 /**
@@ -14,6 +17,9 @@ import java.util.TreeMap;
  *
  * <p>It also keeps what the previous node contributes to its own key groups. If that node fails,
  * their new owners get these backups, and its delivered slices need no recomputation.
+ *
+ * <p>Each lane of a unit can hold all of the unit's keys, so lanes can take many times the memory
+ * that was admitted. The oldest are evicted, and computed again if an owner asks for them.
  */
 final class Outbox {
   /** A pull that arrives sooner than this after a push has probably crossed it on the wire. */
@@ -22,6 +28,9 @@ final class Outbox {
   private final NodeContext context;
   private final Exchange exchange;
   private final Map<ContributionId, Entry> entries = new LinkedHashMap<>();
+  private final SequencedSet<ContributionId> laneIds = new LinkedHashSet<>();
+  private final long maxLaneBytes;
+  private long laneBytes;
   private long retainedBytes;
 
   private static final class Entry {
@@ -36,14 +45,22 @@ final class Outbox {
     }
   }
 
-  Outbox(NodeContext context, Exchange exchange) {
+  Outbox(NodeContext context, Exchange exchange, long maxLaneBytes) {
+    this.maxLaneBytes = maxLaneBytes;
     this.context = context;
     this.exchange = exchange;
   }
 
   /** Retains {@code contributions} and sends one message to each of their owners. */
   void add(List<Contribution> contributions) {
+    while (laneBytes > maxLaneBytes) {
+      release(Objects.requireNonNull(entries.remove(laneIds.getFirst())).contribution);
+    }
     push(retain(contributions));
+  }
+
+  boolean contains(ContributionId id) {
+    return entries.containsKey(id);
   }
 
   /** Copies those of {@code contributions} that this node owns itself to the next live node. */
@@ -81,6 +98,10 @@ final class Outbox {
         Entry entry = new Entry(contribution, owner, context.getMonotonicMillis());
         entries.put(id, entry);
         retainedBytes += contribution.rows().remaining();
+        if (id.source() instanceof Source.UnitPart part && !part.isWhole()) {
+          laneIds.add(id);
+          laneBytes += contribution.rows().remaining();
+        }
         added.add(entry);
       }
     }
@@ -126,10 +147,16 @@ final class Outbox {
     for (var iterator = entries.values().iterator(); iterator.hasNext(); ) {
       Contribution contribution = iterator.next().contribution;
       if (!assignment.isPending(contribution.id().target())) {
-        retainedBytes -= contribution.rows().remaining();
+        release(contribution);
         iterator.remove();
       }
     }
+  }
+
+  private void release(Contribution contribution) {
+    int byteCount = contribution.rows().remaining();
+    retainedBytes -= byteCount;
+    laneBytes -= laneIds.remove(contribution.id()) ? byteCount : 0;
   }
 
   long getRetainedBytes() {

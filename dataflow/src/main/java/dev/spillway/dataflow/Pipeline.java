@@ -1,6 +1,5 @@
 package dev.spillway.dataflow;
 
-import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.state.BatchDescriptor;
 import dev.spillway.log.state.CoverUnit;
 import dev.spillway.log.state.Member;
@@ -40,7 +39,7 @@ final class Pipeline implements Exchange.Receiver {
     Dataflow.Environment environment = context.environment();
     relay = new Relay(environment.network(), environment.clock(), context::getLeaderId);
     exchange = new Exchange(relay::send, config.maxMessageBytes());
-    outbox = new Outbox(context, exchange);
+    outbox = new Outbox(context, exchange, config.getMaxLaneBytes());
     combineStage = new CombineStage(context, outbox, config);
     mergeStage =
         new MergeStage(
@@ -54,9 +53,8 @@ final class Pipeline implements Exchange.Receiver {
     return context.incarnation();
   }
 
-  /** Returns the window state that {@code batch} may add. */
-  long reserve(long chunkId, ProducerBatch batch) {
-    return context.reservations().reserve(chunkId, batch, context.getState().getCatalog());
+  void reserve(long chunkId, int tableId, long byteCount) {
+    context.reservations().reserve(chunkId, tableId, byteCount);
   }
 
   /** Offers a chunk that has not committed yet to the {@link Speculator}. */
@@ -146,7 +144,7 @@ final class Pipeline implements Exchange.Receiver {
       }
     } else if (push.isBackup) {
       outbox.addBackups(push.contributions);
-    } else {
+    } else if (context.computeQueue().canAcceptContributions()) {
       for (Contribution contribution : push.contributions) {
         delivered.add(contribution);
         mergeStage.add(push.senderId, contribution);

@@ -52,7 +52,7 @@ final class Speculator {
     List<InputBatch> tableBatches = new ArrayList<>();
     int byteOffset = 0;
     for (BatchDescriptor batch : batches) {
-      if (batch.tableId() == slice.tableId()) {
+      if (batch.tableId() == slice.tableId() && !batch.isRefused()) {
         tableBatches.add(
             new InputBatch(
                 byteOffset,

@@ -25,6 +25,7 @@ final class UnitJob implements JobListener {
   private final Slice slice;
   private final CoverUnit unit;
   private final UnitPart part;
+  private final int keyGroupCount;
   private final Job job;
   private final ComputeQueue.Sequence tableWork;
 
@@ -54,6 +55,7 @@ final class UnitJob implements JobListener {
   private DelayTrace trace;
   private int nextChunkIndex;
   private boolean isClosed;
+  private boolean isFinished;
 
   /** Used by {@link #tableWork} only. It exists from the first partial until the split. */
   private @Nullable Combiner combiner;
@@ -72,6 +74,7 @@ final class UnitJob implements JobListener {
     this.slice = slice;
     this.unit = unit;
     this.part = part;
+    keyGroupCount = context.getAssignment().getKeyGroupCount();
     flushRecordCount =
         config.maxKeysPerWindow()
             / FLUSHES_PER_KEY_LIMIT
@@ -132,6 +135,10 @@ final class UnitJob implements JobListener {
     return isClosed;
   }
 
+  boolean isFinished() {
+    return isFinished;
+  }
+
   boolean isWhole() {
     return part.isWhole();
   }
@@ -158,16 +165,21 @@ final class UnitJob implements JobListener {
   }
 
   @Override
+  public boolean canAcceptPartials() {
+    return context.computeQueue().canStartTasks();
+  }
+
+  @Override
   public void onCovered() {
     endStep(Step.LAST_TASKS, context.getNodeId());
     Assignment assignment = context.getAssignment();
     List<Output> outputs = assignment.listPendingOutputs(slice);
-    int keyGroupCount = assignment.getKeyGroupCount();
+
     long recordCount = Assignment.getRecordCount(unit, part);
     context.metrics().recomputedRecords.inc(part.isWhole() ? 0 : recordCount);
     tableWork.submit(
         endsWindow ? ComputeQueue.MAX_INLINE_TABLE_BYTES : 0,
-        () -> split(outputs, keyGroupCount, recordCount),
+        () -> split(outputs, recordCount),
         rows -> send(outputs, rows));
   }
 
@@ -213,11 +225,14 @@ final class UnitJob implements JobListener {
       combiner = new Combiner(slice.plan());
     }
     combiner.add(partial);
-    tableSize = TableSize.forTable(combiner.getMemoryBytes(), combiner.getKeyCount());
+    tableSize =
+        TableSize.forTable(
+            combiner.getMemoryBytes() + combiner.computeResultBytes(keyGroupCount),
+            combiner.getKeyCount());
   }
 
   /** Returns the rows of each key group of each output. */
-  private List<ByteBuffer[]> split(List<Output> outputs, int keyGroupCount, long expectedCount) {
+  private List<ByteBuffer[]> split(List<Output> outputs, long expectedCount) {
     Combiner table = Objects.requireNonNull(combiner, "a covered job has at least one partial");
     CoverLedger.checkRecordCount(part, table.getRecordCount(), expectedCount);
     List<ByteBuffer[]> rowsByOutput = new ArrayList<>();
@@ -244,6 +259,7 @@ final class UnitJob implements JobListener {
                 new ContributionId(target, part), slice.endMillis(), trace, rowsByGroup[group]));
       }
     }
+    isFinished = true;
     outbox.add(contributions);
     if (part.isWhole()) {
       outbox.sendBackups(contributions);

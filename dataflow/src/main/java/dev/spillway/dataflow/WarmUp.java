@@ -5,7 +5,9 @@ import dev.spillway.engine.SyntheticInput;
 import dev.spillway.engine.TaskExecutor;
 import dev.spillway.engine.WindowMerger;
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.LengthBound;
 import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.transport.Scheduler;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -24,6 +26,7 @@ final class WarmUp {
   private static final long STEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final int PARTIAL_COUNT = 8;
   private static final int RECORDS_PER_PARTIAL = 500;
+  private static final int MAX_PARTIAL_BYTES = 2 << 20;
   private static final int KEY_GROUP_COUNT = 2;
 
   private final Scheduler compute;
@@ -60,7 +63,7 @@ final class WarmUp {
   private void runStep(TablePlan plan, List<ByteBuffer> partials, int step) {
     if (step < PARTIAL_COUNT) {
       TaskExecutor executor = new TaskExecutor(plan, ClassLoader.getPlatformClassLoader());
-      partials.add(executor.execute(SyntheticInput.generate(plan, RECORDS_PER_PARTIAL, step)));
+      partials.add(executor.execute(SyntheticInput.generate(plan, getRecordCount(plan), step)));
     } else {
       runWindow(plan, partials);
     }
@@ -69,6 +72,16 @@ final class WarmUp {
     } else {
       runningCount.decrementAndGet();
     }
+  }
+
+  /** No admission control limits this input, and views can compute long strings from it. */
+  private static int getRecordCount(TablePlan plan) {
+    double recordBytes = 1;
+    for (ViewDefinition view : plan.views()) {
+      recordBytes += LengthBound.sumComputedBytes(view.listRecordExpressions(), 0, true);
+      recordBytes += LengthBound.sumComputedBytes(view.listGroupExpressions(), 0, true);
+    }
+    return (int) Math.clamp(MAX_PARTIAL_BYTES / recordBytes, 1, RECORDS_PER_PARTIAL);
   }
 
   private static void runWindow(TablePlan plan, List<ByteBuffer> partials) {

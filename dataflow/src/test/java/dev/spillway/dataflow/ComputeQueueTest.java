@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class ComputeQueueTest {
   private final ManualScheduler mainLoop = new ManualScheduler();
   private final ManualScheduler thread = new ManualScheduler();
-  private final ComputeQueue queue = new ComputeQueue(mainLoop);
+  private final ComputeQueue queue = new ComputeQueue(mainLoop, 1000);
   private final List<String> steps = new ArrayList<>();
   private TableSize tableSize = TableSize.EMPTY;
   private final ComputeQueue.Sequence sequence = queue.createSequence(thread, () -> tableSize);

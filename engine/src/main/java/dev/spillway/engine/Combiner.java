@@ -16,6 +16,7 @@ import java.util.List;
 public final class Combiner {
   private final List<Integer> outputIds = new ArrayList<>();
   private final List<OutputState> states = new ArrayList<>();
+  private final List<ResultBound> resultBounds = new ArrayList<>();
   private final long[] deadLetterCounts;
   private long recordCount;
 
@@ -23,6 +24,7 @@ public final class Combiner {
     for (ViewDefinition view : plan.views()) {
       outputIds.add(view.id());
       states.add(new GroupTable(view));
+      resultBounds.add(ResultBound.of(view));
     }
     outputIds.add(-plan.table().id());
     states.add(new DeadLetterBlocks());
@@ -54,6 +56,15 @@ public final class Combiner {
   /** Returns an estimate of the retained heap. */
   public long getMemoryBytes() {
     return states.stream().mapToLong(OutputState::getMemoryBytes).sum();
+  }
+
+  /** Returns the {@link ResultBound} of the groups so far, over all views. */
+  public long computeResultBytes(int keyGroupCount) {
+    long byteCount = 0;
+    for (int index = 0; index < resultBounds.size(); index++) {
+      byteCount += resultBounds.get(index).computeBytes(states.get(index), keyGroupCount);
+    }
+    return byteCount;
   }
 
   /** Returns the number of groups, over all views. */

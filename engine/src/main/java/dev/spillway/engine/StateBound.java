@@ -4,68 +4,137 @@ import dev.spillway.engine.aggregate.GroupTable;
 import dev.spillway.engine.batch.DecompressedSize;
 import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.LengthBound;
 import dev.spillway.engine.plan.TablePlan;
-import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.vector.KeyEncoding;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Bounds the state that a batch can add to the outputs of a table, before it is aggregated: every
- * record may be a new group of every view, or a dead letter. A string expression is assumed to be
- * no longer than the string columns that it reads, plus {@link #COMPUTED_STRING_BYTES}.
+ * record may be a new group of every view, with its {@link ResultBound}, or a dead letter.
  */
 public final class StateBound {
-  private static final int COMPUTED_STRING_BYTES = 64;
-
   /** The compressed members of a dead letter other than its payload. */
   private static final int DEAD_LETTER_BYTES = 16;
+
+  /** The compressed message of a user-defined function's exception. */
+  private static final int UDF_REASON_BYTES = 128;
+
+  /**
+   * Dead letters are compressed in batches of this size, so a longer repetition is stored again.
+   */
+  private static final double RECOMPRESSION_BYTES = 128 << 10;
+
+  // Short records resemble their neighbors, and compress to this share. Long ones may not compress.
+  private static final double SHORT_RECORD_SHARE = 0.25;
+  private static final double LONG_RECORD_BYTES = 2 << 10;
 
   /** The longest key encoding of a number, and the framing of a string. */
   private static final int MAX_SCALAR_BYTES = 17;
 
-  private long bytesPerRecord = DEAD_LETTER_BYTES;
+  /** Far above any heap, and low enough that sums of bounds do not overflow. */
+  private static final double MAX_BYTES = 1e15;
 
-  /** How often the most used string column is stored. The columns share the record's bytes. */
-  private int stringCopyCount;
+  private final int viewCount;
+  private final Growth allViews;
+  private Growth largestView = new Growth(0, 0);
+  private int candidateLimit;
+
+  /** The state of all outputs together, and of the largest one. */
+  public record Size(long totalBytes, long largestOutputBytes) {}
+
+  /**
+   * The state of some views.
+   *
+   * @param stringFactor how often the most used string column is stored. The columns share the
+   *     record's bytes
+   */
+  private record Growth(double bytesPerRecord, double stringFactor) {
+    static Growth of(List<ViewDefinition> views) {
+      LengthBound strings = LengthBound.ZERO;
+      double fixedBytes = DEAD_LETTER_BYTES;
+      for (ViewDefinition view : views) {
+        ResultBound result = ResultBound.of(view);
+        strings = strings.plus(boundStoredStrings(view).times(1 + result.tableFactor()));
+        fixedBytes += computeFixedBytes(view) + result.bytesPerGroup();
+      }
+      return new Growth(fixedBytes + strings.constantBytes(), strings.getMaxFactor());
+    }
+
+    Growth max(Growth other) {
+      return new Growth(
+          Math.max(bytesPerRecord, other.bytesPerRecord),
+          Math.max(stringFactor, other.stringFactor));
+    }
+
+    long computeBytes(int recordCount, long decompressedBytes, double payloadBytes) {
+      return toByteCount(
+          bytesPerRecord * recordCount + Math.max(stringFactor * decompressedBytes, payloadBytes));
+    }
+  }
 
   public StateBound(TablePlan plan) {
-    Map<Integer, Integer> copyCountByColumn = new HashMap<>();
+    viewCount = plan.views().size();
+    allViews = Growth.of(plan.views());
     for (ViewDefinition view : plan.views()) {
-      bytesPerRecord += GroupTable.getBytesPerGroup(view);
-      for (Expression key : view.groupKeys()) {
-        bytesPerRecord +=
-            view.groupKeys().size() == 1 && KeyEncoding.isFixedWidth(key.type())
-                ? 0
-                : MAX_SCALAR_BYTES;
-        includeValue(key, copyCountByColumn);
-      }
-      for (Aggregate aggregate : view.aggregates()) {
-        if (aggregate.type().kind() == TypeKind.STRING) {
-          includeValue(aggregate.argument(), copyCountByColumn);
-        }
-      }
+      largestView = largestView.max(Growth.of(List.of(view)));
+      candidateLimit = Math.max(candidateLimit, ResultBound.of(view).candidateLimit());
     }
   }
 
   /** {@code sizes} is used only if a view stores strings from the input. */
-  public long computeBytes(ByteBuffer batch, int recordCount, DecompressedSize sizes) {
-    long stringBytes = stringCopyCount == 0 ? 0 : stringCopyCount * sizes.computeUpperBound(batch);
-    return bytesPerRecord * recordCount + Math.max(stringBytes, batch.remaining());
+  public Size computeSize(ByteBuffer batch, int recordCount, DecompressedSize sizes) {
+    long decompressedBytes = allViews.stringFactor == 0 ? 0 : sizes.computeUpperBound(batch);
+    double payloadBytes = computePayloadBytes(batch, recordCount);
+    return new Size(
+        allViews.computeBytes(recordCount, decompressedBytes, payloadBytes),
+        largestView.computeBytes(recordCount, decompressedBytes, payloadBytes));
   }
 
-  private void includeValue(Expression value, Map<Integer, Integer> copyCountByColumn) {
-    if (value.type().kind() != TypeKind.STRING) {
-      return;
-    }
-    if (value instanceof Expression.ColumnReference column) {
-      int copyCount = copyCountByColumn.merge(column.index(), 1, Integer::sum);
-      stringCopyCount = Math.max(stringCopyCount, copyCount);
-    } else {
-      bytesPerRecord += COMPUTED_STRING_BYTES;
-      value.arguments().forEach(argument -> includeValue(argument, copyCountByColumn));
-    }
+  /** Returns the highest {@link ResultBound#candidateLimit} of the views. */
+  public int getCandidateLimit() {
+    return candidateLimit;
+  }
+
+  static long toByteCount(double bound) {
+    return (long) Math.min(bound, MAX_BYTES);
+  }
+
+  /** Bounds the payloads of dead letters. Only zstd finds repetitions that their batches miss. */
+  private double computePayloadBytes(ByteBuffer batch, int recordCount) {
+    double repeatedBytes = Math.max(0, DecompressedSize.readZstdBound(batch) - RECOMPRESSION_BYTES);
+    double recordBytes = repeatedBytes / recordCount;
+    double storedShare = Math.clamp(recordBytes / LONG_RECORD_BYTES, SHORT_RECORD_SHARE, 1);
+    // No batch of dead letters holds more information than the whole input batch.
+    storedShare = Math.min(storedShare, batch.remaining() / RECOMPRESSION_BYTES);
+    return batch.remaining() * countPayloadCopies(batch.remaining())
+        + storedShare * repeatedBytes * countPayloadCopies(recordBytes);
+  }
+
+  /** Each view can reject a record. Its adjacent copies compress to one unless it is long. */
+  private double countPayloadCopies(double recordBytes) {
+    return 1 + Math.max(0, viewCount - 1) * Math.min(1, recordBytes / RECOMPRESSION_BYTES);
+  }
+
+  private static LengthBound boundStoredStrings(ViewDefinition view) {
+    List<Expression> values = new ArrayList<>(view.groupKeys());
+    view.aggregates().stream()
+        .filter(Aggregate::storesString)
+        .forEach(aggregate -> values.add(aggregate.argument()));
+    return LengthBound.sum(values);
+  }
+
+  private static long computeFixedBytes(ViewDefinition view) {
+    List<Expression> keys = view.groupKeys();
+    boolean isKeyEncoded = keys.size() != 1 || !KeyEncoding.isFixedWidth(keys.getFirst().type());
+    boolean hasUdf =
+        view.listRecordExpressions().stream()
+            .anyMatch(root -> root.containsMatch(Expression.UdfCall.class::isInstance));
+    return GroupTable.getBytesPerGroup(view)
+        + (isKeyEncoded ? (long) MAX_SCALAR_BYTES * keys.size() : 0)
+        + (hasUdf ? UDF_REASON_BYTES : 0);
   }
 }

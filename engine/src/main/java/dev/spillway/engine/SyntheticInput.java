@@ -65,7 +65,7 @@ public final class SyntheticInput {
       int count = 0;
       // The size bound keeps the writer from starting a second batch.
       for (int byteCount = 0;
-          count < Math.min(RECORDS_PER_BATCH, recordCount - offset) && byteCount < 256 << 10;
+          count < Math.min(RECORDS_PER_BATCH, recordCount - offset) && byteCount < 64 << 10;
           count++) {
         input.event.setSize(0);
         input.appendObject(0, 1);

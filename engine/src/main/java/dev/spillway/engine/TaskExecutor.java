@@ -6,6 +6,7 @@ import dev.spillway.engine.expression.ExpressionCompiler;
 import dev.spillway.engine.json.JsonDecoder;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.LengthBound;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.DataException;
@@ -27,6 +28,7 @@ public final class TaskExecutor {
   private static final int VECTOR_CAPACITY = 512;
   private static final int MAX_PENDING_TEXT_BYTES = 256 << 10;
   private static final int MAX_IDLE_ARENA_BYTES = 4 << 20;
+  private static final int MAX_COMPUTED_BYTES = 32 << 20;
 
   private final TablePlan plan;
   private final ByteArena arena = new ByteArena(64 << 10);
@@ -38,6 +40,7 @@ public final class TaskExecutor {
   private final ExpressionCompiler compiler;
   private final ViewAggregator[] views;
   private final int literalBytes;
+  private final int maxRowCount;
 
   // The origin of each decoded row, for its dead letters.
   private final int[] rangeIndexByRow = new int[VECTOR_CAPACITY];
@@ -50,10 +53,14 @@ public final class TaskExecutor {
     this.plan = plan;
     compiler = new ExpressionCompiler(arena, VECTOR_CAPACITY, udfs, this::bindInput);
     views = new ViewAggregator[plan.views().size()];
+    double rowBytes = 1;
     for (int index = 0; index < views.length; index++) {
+      rowBytes +=
+          LengthBound.sumComputedBytes(plan.views().get(index).listRecordExpressions(), 0, false);
       views[index] = new ViewAggregator(plan.views().get(index), compiler, VECTOR_CAPACITY);
     }
     literalBytes = arena.getSize();
+    maxRowCount = (int) Math.clamp(MAX_COMPUTED_BYTES / rowBytes, 1, VECTOR_CAPACITY);
   }
 
   /** Returns the partial of {@code ranges}, for {@link Combiner#add}. */
@@ -95,7 +102,7 @@ public final class TaskExecutor {
         recordIndexByRow[rowCount] = recordIndex;
         textByRow[rowCount++] = text;
       }
-      if (rowCount + output.getPendingDeadLetterCount() >= VECTOR_CAPACITY) {
+      if (rowCount + output.getPendingDeadLetterCount() >= maxRowCount) {
         aggregateRows(ranges, output, batchEnd);
       }
     }

@@ -25,6 +25,7 @@ public final class WindowMerger {
   private final @Nullable ViewDefinition view;
 
   private final OutputState state;
+  private final ResultBound resultBound;
   private long recordCount;
   private long deadLetterCount;
   private long omittedGroupCount;
@@ -38,6 +39,7 @@ public final class WindowMerger {
           "table " + plan.table().name() + " has no outputId " + outputId);
     }
     state = view == null ? new DeadLetterBlocks() : new GroupTable(view);
+    resultBound = view == null ? ResultBound.NONE : ResultBound.of(view);
   }
 
   /** Adds an element of {@link Combiner#split}, and keeps no reference to it. */
@@ -63,6 +65,11 @@ public final class WindowMerger {
   /** Returns an estimate of the retained heap. */
   public long getMemoryBytes() {
     return state.getMemoryBytes();
+  }
+
+  /** Returns the {@link ResultBound} of the groups so far. */
+  public long computeResultBytes(int keyGroupCount) {
+    return resultBound.computeBytes(state, keyGroupCount);
   }
 
   /** Returns this key group's best groups for each result group, with their complete aggregates. */

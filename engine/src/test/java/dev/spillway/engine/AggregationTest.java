@@ -187,20 +187,36 @@ class AggregationTest {
 
   @Test
   void failuresInHavingAreReportedInOneRow() {
-    var view = new ViewBuilder(List.of(ID), COUNT_ALL).setTopK(1);
+    assertThat(rankOddIds(new ViewBuilder(List.of(ID), COUNT_ALL).setTopK(1)))
+        .containsExactly(
+            "{'k0':1,'a0':1,'rank':1}",
+            "{'window_start':'2027-01-15T08:00:00Z','window_end':'2027-01-15T08:00:01Z',"
+                + "'_error':'HAVING: division by zero','_omitted_group_count':50,'_first_key':[2]}");
+  }
+
+  @Test
+  void eachResultGroupOfAPartitionedTopKReportsItsOwnFailures() {
+    assertThat(rankOddIds(new ViewBuilder(List.of(ID, NAME), COUNT_ALL).setTopK(1, 1)))
+        .map(row -> row.replaceFirst(".*division by zero',", ""))
+        .containsExactlyInAnyOrder(
+            "{'k0':1,'k1':'low','a0':1,'rank':1}",
+            "'_omitted_group_count':10,'_first_key':[2,'low']}",
+            "{'k0':21,'k1':'high','a0':1,'rank':1}",
+            "'_omitted_group_count':40,'_first_key':[22,'high']}");
+  }
+
+  /** Returns the rows of {@code view} with a HAVING clause that fails for even ids. */
+  private static List<String> rankOddIds(ViewBuilder view) {
     Expression parity =
         createCall(DataType.BIGINT, ScalarFunction.MODULO, view.getKey(0), createLiteral(2));
     Expression quotient =
         createCall(DataType.BIGINT, ScalarFunction.DIVIDE, createLiteral(1), parity);
     view.setHaving(createCall(DataType.BOOLEAN, ScalarFunction.EQUAL, quotient, createLiteral(1)));
     String[] events =
-        IntStream.rangeClosed(1, 100).mapToObj(id -> "{'id':" + id + "}").toArray(String[]::new);
-
-    assertThat(new Pipeline(createPlan(view), events).getRows(1, 4))
-        .containsExactly(
-            "{'k0':1,'a0':1,'rank':1}",
-            "{'window_start':'2027-01-15T08:00:00Z','window_end':'2027-01-15T08:00:01Z',"
-                + "'_error':'HAVING: division by zero','_omitted_group_count':50,'_first_key':[2]}");
+        IntStream.rangeClosed(1, 100)
+            .mapToObj(id -> "{'id':%d,'name':'%s'}".formatted(id, id <= 20 ? "low" : "high"))
+            .toArray(String[]::new);
+    return new Pipeline(createPlan(view), events).getRows(1, 4);
   }
 
   @Test

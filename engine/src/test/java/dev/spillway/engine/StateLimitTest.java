@@ -11,11 +11,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.spillway.engine.Plans.ViewBuilder;
 import dev.spillway.engine.batch.DecompressedSize;
 import dev.spillway.engine.plan.AggregateFunction;
+import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.plan.TablePlan;
+import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -39,12 +47,34 @@ class StateLimitTest {
         .isBetween(partialBytes, 2 * partialBytes + 300L * RECORD_COUNT);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 1, 300000", "30, 1, 200000", "5000, 5000, 100"})
+  void theBoundCoversRecordsThatEveryViewRejects(int recordCount, int distinctCount, int length) {
+    Expression failingKey = Plans.createCall(DataType.BIGINT, ScalarFunction.CAST, NAME);
+    TablePlan plan =
+        createPlan(
+            Stream.generate(() -> new ViewBuilder(List.of(failingKey)))
+                .limit(10)
+                .toArray(ViewBuilder[]::new));
+    List<String> events = new ArrayList<>();
+    for (int index = 0; index < recordCount; index++) {
+      byte[] bytes = new byte[length];
+      new SplittableRandom(index % distinctCount).nextBytes(bytes);
+      events.add("{'name':'x','other':'" + Base64.getEncoder().encodeToString(bytes) + "'}");
+    }
+    BatchRange batch = Pipeline.createRange(0, 0, events);
+
+    long partialBytes = new TaskExecutor(plan, Pipeline.UDFS).execute(List.of(batch)).remaining();
+    assertThat(partialBytes)
+        .isBetween((long) batch.batch().remaining(), computeBound(plan, batch) * 11 / 10);
+  }
+
   @Test
-  void theBoundIgnoresStringsThatNoViewStores() {
+  void stringsThatNoViewStoresCountOnlyAsCompressedDeadLetters() {
     TablePlan plan =
         createPlan(new ViewBuilder(List.of(ID), createAggregate(AggregateFunction.COUNT, NAME)));
 
-    assertThat(computeBound(plan, createBatch(5000))).isLessThan(100L * RECORD_COUNT);
+    assertThat(computeBound(plan, createBatch(5000))).isLessThan(1000L * RECORD_COUNT);
   }
 
   @ParameterizedTest
@@ -79,8 +109,10 @@ class StateLimitTest {
         .allMatch(chunk -> chunk.rowCount() > 0);
   }
 
-  private static long computeBound(TablePlan plan, BatchRange batch) {
-    return new StateBound(plan).computeBytes(batch.batch(), RECORD_COUNT, new DecompressedSize());
+  static long computeBound(TablePlan plan, BatchRange batch) {
+    return new StateBound(plan)
+        .computeSize(batch.batch(), batch.recordCount(), new DecompressedSize())
+        .totalBytes();
   }
 
   private static BatchRange createBatch(int paddingLength) {

@@ -10,8 +10,13 @@ public interface Admission {
   /** Returns why the next batch should be refused. It is asked after each admitted batch. */
   Optional<String> findRefusalReason();
 
-  /** Called when {@code batch} enters a chunk. The sequencer may still drop it as a duplicate. */
-  default void onAdmitted(long chunkId, ProducerBatch batch) {}
+  /**
+   * Accounts for {@code batch}, which then enters the chunk, or returns why it is too large ever to
+   * be admitted. The sequencer may still drop it as a duplicate.
+   */
+  default Optional<String> admitBatch(long chunkId, ProducerBatch batch) {
+    return Optional.empty();
+  }
 
   /**
    * Called when a chunk of admitted batches starts its replication. From then on {@link

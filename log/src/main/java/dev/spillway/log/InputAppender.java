@@ -16,6 +16,7 @@ import dev.spillway.log.storage.DiskRecord;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +55,7 @@ final class InputAppender {
   private static final class PendingChunk {
     final List<Arrival> arrivals = new ArrayList<>();
     final List<BatchDescriptor> batches = new ArrayList<>();
+    final Map<Integer, String> oversizeReasonByIndex = new HashMap<>();
     final ProposalQueue.Slot slot;
     final long sealNanos;
     String refusalReason = STALE_REPLICA_REASON;
@@ -65,6 +67,13 @@ final class InputAppender {
     PendingChunk(ProposalQueue.Slot slot, long sealNanos) {
       this.slot = slot;
       this.sealNanos = sealNanos;
+    }
+
+    AppendResult createRefusal(int batchIndex) {
+      String oversizeReason = oversizeReasonByIndex.get(batchIndex);
+      return oversizeReason == null
+          ? AppendResult.reject(Status.REFUSED, refusalReason)
+          : AppendResult.reject(Status.TOO_LARGE, oversizeReason);
     }
   }
 
@@ -199,7 +208,11 @@ final class InputAppender {
         && chunk.batches.size() < MAX_CHUNK_BATCHES) {
       Arrival arrival = arrivals.remove();
       ProducerBatch batch = arrival.batch();
-      int length = isRefused ? 0 : batch.batch().remaining();
+      Optional<String> oversizeReason =
+          isRefused ? Optional.empty() : admission.admitBatch(slot.id, batch);
+      oversizeReason.ifPresent(
+          reason -> chunk.oversizeReasonByIndex.put(chunk.batches.size(), reason));
+      int length = isRefused || oversizeReason.isPresent() ? 0 : batch.batch().remaining();
       chunk.arrivals.add(arrival);
       chunk.batches.add(
           new BatchDescriptor(
@@ -210,12 +223,12 @@ final class InputAppender {
               batch.digest(),
               length));
       chunk.byteCount += length;
-      parts.add(batch.batch());
-      if (!isRefused) {
+      if (length > 0) {
+        parts.add(batch.batch());
         int recordCount = InputBatch.getPlausibleRecordCount(batch.recordCount(), length);
         chunk.admittedRecordCount += recordCount;
         queuedRecordCount.addAndGet(recordCount);
-        admission.onAdmitted(slot.id, batch);
+
         if (admission.findRefusalReason().isPresent()) {
           break;
         }
@@ -224,7 +237,7 @@ final class InputAppender {
     pendingChunks.put(slot.id, chunk);
     pendingBytes += chunk.byteCount;
     pendingBatchCount += chunk.batches.size();
-    if (isRefused) {
+    if (parts.isEmpty()) {
       proposeRefusal(chunk);
       return;
     }
@@ -299,10 +312,7 @@ final class InputAppender {
         continue;
       }
       boolean lacksReason = verdict.status() == Status.REFUSED && verdict.message().isEmpty();
-      arrival
-          .result()
-          .complete(
-              lacksReason ? AppendResult.reject(Status.REFUSED, chunk.refusalReason) : verdict);
+      arrival.result().complete(lacksReason ? chunk.createRefusal(index) : verdict);
     }
   }
 

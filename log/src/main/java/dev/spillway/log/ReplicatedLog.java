@@ -10,6 +10,7 @@ import dev.spillway.log.replication.ChunkProtocol;
 import dev.spillway.log.replication.ChunkRepair;
 import dev.spillway.log.replication.ChunkReplicator;
 import dev.spillway.log.state.AppendResult;
+import dev.spillway.log.state.ChunkTable;
 import dev.spillway.log.state.Command;
 import dev.spillway.log.state.NodeReport;
 import dev.spillway.log.state.ProposalId;
@@ -187,6 +188,14 @@ public final class ReplicatedLog {
 
   public void setAdmission(Admission admission) {
     appender.setAdmission(admission);
+  }
+
+  /**
+   * Keeps disk space free for results of {@code byteCount} from this node, and as much from its
+   * peers.
+   */
+  public void reserveResultBytes(long byteCount) {
+    store.reserveResultBytes(ChunkTable.REPLICA_COUNT * byteCount);
   }
 
   /** Delays the node's first incarnation, and so its first work, until {@code isReady} holds. */

@@ -193,7 +193,7 @@ final class Dispatcher {
 
   /** Cuts and reads input only for available executors, so a backlog stays on disk. */
   private void cutTasks(Ledger ledger, int reservedCount, long nowNanos) {
-    while (ledger.getUncutRecordCount() > 0) {
+    while (canCutTask(ledger)) {
       if (pool.getAvailableCount(ledger.plan, nowNanos)
           <= reservedCount + ledger.loadingTaskCount) {
         return;
@@ -210,10 +210,14 @@ final class Dispatcher {
    * from other nodes, and newer input would take each executor that becomes free during a read.
    */
   private void readAhead(Ledger ledger, int taskCount, long nowNanos) {
-    while (ledger.getUncutRecordCount() > 0 && ledger.getWaitingTaskCount() < taskCount) {
+    while (canCutTask(ledger) && ledger.getWaitingTaskCount() < taskCount) {
       // A closed slice never waits for input, so each call cuts a task.
       cutTask(ledger, nowNanos);
     }
+  }
+
+  private static boolean canCutTask(Ledger ledger) {
+    return ledger.getUncutRecordCount() > 0 && ledger.listener.canAcceptPartials();
   }
 
   /** Returns false if the input should wait until it fills a task. */

@@ -7,6 +7,11 @@ public interface JobListener {
   /** Receives the partial aggregate of records that no other partial of this job covers. */
   void onPartial(ByteBuffer partial);
 
+  /** While this is false, no new task of the job starts. The router asks again at each tick. */
+  default boolean canAcceptPartials() {
+    return true;
+  }
+
   /** Called once, after {@link Job#close} and the last partial. */
   void onCovered();
 

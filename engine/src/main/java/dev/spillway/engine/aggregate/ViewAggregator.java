@@ -2,6 +2,7 @@ package dev.spillway.engine.aggregate;
 
 import dev.spillway.engine.expression.Evaluator;
 import dev.spillway.engine.expression.ExpressionCompiler;
+import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.vector.RowFailures;
@@ -27,15 +28,22 @@ public final class ViewAggregator {
   public ViewAggregator(ViewDefinition view, ExpressionCompiler compiler, int capacity) {
     filter = compileFilter(view.filter(), compiler);
     passingRows = new Selection(capacity);
-    keys = compiler.compileAll(view.groupKeys());
+    keys = new Evaluator[view.groupKeys().size()];
+    for (int index = 0; index < keys.length; index++) {
+      keys[index] = compiler.compileStored(view.groupKeys().get(index));
+    }
     keyVectors = new ValueVector[keys.length];
     int aggregateCount = view.aggregates().size();
     aggregateFilters = new Evaluator[aggregateCount];
     aggregateArguments = new Evaluator[aggregateCount];
     aggregateRows = new Selection[aggregateCount];
     for (int index = 0; index < aggregateCount; index++) {
-      aggregateFilters[index] = compileFilter(view.aggregates().get(index).filter(), compiler);
-      aggregateArguments[index] = compiler.compile(view.aggregates().get(index).argument());
+      Aggregate aggregate = view.aggregates().get(index);
+      aggregateFilters[index] = compileFilter(aggregate.filter(), compiler);
+      aggregateArguments[index] =
+          aggregate.storesString()
+              ? compiler.compileStored(aggregate.argument())
+              : compiler.compile(aggregate.argument());
       aggregateRows[index] =
           aggregateFilters[index] == null ? passingRows : new Selection(capacity);
     }

@@ -39,8 +39,8 @@ public final class DecompressedSize {
     if (length <= 0) {
       return 0;
     }
-    int codec = batch.getShort(batch.position() + BatchFormat.ATTRIBUTES) & BatchFormat.CODEC_MASK;
-    ByteBuffer payload = batch.slice(batch.position() + BatchFormat.HEADER_BYTES, length);
+    int codec = readCodec(batch);
+    ByteBuffer payload = slicePayload(batch);
     long bound = Math.min(Decompressor.MAX_BYTES, computeFormatBound(codec, payload));
     if (bound <= (long) ACCEPTED_RATIO * length) {
       return bound;
@@ -56,6 +56,24 @@ public final class DecompressedSize {
       scratch.setSize(0);
       scratch.shrink(MAX_IDLE_ARENA_BYTES);
     }
+  }
+
+  /** As {@link #computeUpperBound} for a zstd batch, but never decompresses. 0 for other codecs. */
+  public static long readZstdBound(ByteBuffer batch) {
+    return batch.remaining() > BatchFormat.HEADER_BYTES
+            && readCodec(batch) == BatchFormat.CODEC_ZSTD
+        ? Math.min(
+            Decompressor.MAX_BYTES, computeFormatBound(BatchFormat.CODEC_ZSTD, slicePayload(batch)))
+        : 0;
+  }
+
+  private static int readCodec(ByteBuffer batch) {
+    return batch.getShort(batch.position() + BatchFormat.ATTRIBUTES) & BatchFormat.CODEC_MASK;
+  }
+
+  private static ByteBuffer slicePayload(ByteBuffer batch) {
+    return batch.slice(
+        batch.position() + BatchFormat.HEADER_BYTES, batch.remaining() - BatchFormat.HEADER_BYTES);
   }
 
   private static long computeFormatBound(int codec, ByteBuffer payload) {

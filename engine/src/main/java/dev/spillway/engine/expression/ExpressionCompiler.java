@@ -3,6 +3,7 @@ package dev.spillway.engine.expression;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.LengthBound;
 import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.Selection;
@@ -48,7 +49,22 @@ public final class ExpressionCompiler {
     batchNumber++;
   }
 
-  public Evaluator[] compileAll(List<Expression> expressions) {
+  /** As {@link #compile}, for a value that is kept in memory: it obeys its {@link LengthBound}. */
+  public Evaluator compileStored(Expression expression) {
+    Evaluator evaluator = compile(expression);
+    if (evaluator instanceof LeafEvaluator) {
+      return evaluator;
+    }
+    LengthBound bound = LengthBound.of(expression);
+    if (!bound.needsCheck()) {
+      return evaluator;
+    }
+    ValueVector result = createVector(expression.type());
+    RowFunction check = new LengthCheck(bound, inputs, evaluator.getResult(), result);
+    return new CallEvaluator(new Evaluator[] {evaluator}, result, check, true);
+  }
+
+  private Evaluator[] compileAll(List<Expression> expressions) {
     Evaluator[] evaluators = new Evaluator[expressions.size()];
     for (int index = 0; index < evaluators.length; index++) {
       evaluators[index] = compile(expressions.get(index));

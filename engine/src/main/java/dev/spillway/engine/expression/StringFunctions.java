@@ -1,5 +1,6 @@
 package dev.spillway.engine.expression;
 
+import dev.spillway.engine.plan.LengthBound;
 import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.DataException;
@@ -11,8 +12,6 @@ import java.util.Locale;
 
 /** String functions. Most work on UTF-8 slices, and return a part of their input without a copy. */
 final class StringFunctions {
-  /** The limit on results that can be many times longer than their arguments. */
-  static final int MAX_RESULT_LENGTH = 1 << 20;
 
   private final ValueVector[] arguments;
   private final ValueVector result;
@@ -31,8 +30,8 @@ final class StringFunctions {
   }
 
   static void checkResultLength(long length) {
-    if (length > MAX_RESULT_LENGTH) {
-      throw new DataException("string result is longer than " + MAX_RESULT_LENGTH);
+    if (length > LengthBound.MAX_GROWTH) {
+      throw new DataException("string result is longer than " + LengthBound.MAX_GROWTH);
     }
   }
 
@@ -142,7 +141,7 @@ final class StringFunctions {
   /** Releases the partial result before failing, so that failures do not accumulate memory. */
   private void checkGrowth(int offset, int row) {
     int growth = arena.getSize() - offset - ByteArena.getLength(arguments[0].values[row]);
-    if (growth > MAX_RESULT_LENGTH) {
+    if (growth > LengthBound.MAX_GROWTH) {
       arena.setSize(offset);
       checkResultLength(growth);
     }

@@ -12,6 +12,10 @@ import dev.spillway.codec.WireWriter;
  */
 public record Aggregate(
     AggregateFunction function, Expression argument, Expression filter, DataType type) {
+  public boolean storesString() {
+    return type.kind() == TypeKind.STRING;
+  }
+
   public void writeTo(WireWriter writer) {
     writer.writeEnum(function);
     argument.writeTo(writer);

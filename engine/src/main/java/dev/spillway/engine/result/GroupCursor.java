@@ -4,19 +4,16 @@ import dev.spillway.engine.aggregate.GroupTable;
 import dev.spillway.engine.expression.ExpressionCompiler;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
-import dev.spillway.engine.plan.TypeKind;
+import dev.spillway.engine.plan.LengthBound;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.Selection;
 import dev.spillway.engine.vector.ValueVector;
-import java.util.List;
 
 /** Presents a window's groups to group expressions, one batch of rows at a time. */
 final class GroupCursor {
   private static final int MAX_BATCH_ROWS = 512;
-
-  /** A function can return 1 MiB for a tiny group, and a batch keeps every such string. */
-  private static final int MAX_COMPUTED_STRINGS_PER_BATCH = 16;
+  private static final int MAX_BATCH_BYTES = 8 << 20;
 
   /** The planner refuses user-defined functions in group expressions. */
   private static final ClassLoader NO_UDFS = ClassLoader.getPlatformClassLoader();
@@ -40,12 +37,12 @@ final class GroupCursor {
     this.table = table;
     this.windowStart = windowStart;
     this.windowEnd = windowEnd;
-    int stringCallCount = countStringCalls(view.listGroupExpressions());
-    int maxRowCount =
-        stringCallCount == 0
-            ? MAX_BATCH_ROWS
-            : Math.ceilDiv(MAX_COMPUTED_STRINGS_PER_BATCH, stringCallCount);
-    capacity = Math.clamp(table.getGroupCount(), 1, maxRowCount);
+    double groupBytes = (double) table.getMemoryBytes() / Math.max(1, table.getGroupCount());
+    double rowBytes =
+        groupBytes + LengthBound.sumComputedBytes(view.listGroupExpressions(), groupBytes, true);
+    capacity =
+        Math.clamp(
+            Math.min(table.getGroupCount(), (int) (MAX_BATCH_BYTES / rowBytes)), 1, MAX_BATCH_ROWS);
     keys =
         view.groupKeys().stream().map(key -> createVector(key.type())).toArray(ValueVector[]::new);
     aggregates =
@@ -70,16 +67,6 @@ final class GroupCursor {
     table.load(groups, start, count, keys, aggregates);
     rows.selectAll(count);
     compiler.startBatch();
-    return count;
-  }
-
-  private static int countStringCalls(List<Expression> expressions) {
-    int count = 0;
-    for (Expression expression : expressions) {
-      boolean isStringCall =
-          expression instanceof Expression.Call && expression.type().kind() == TypeKind.STRING;
-      count += (isStringCall ? 1 : 0) + countStringCalls(expression.arguments());
-    }
     return count;
   }
 

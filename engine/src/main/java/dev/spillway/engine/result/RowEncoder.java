@@ -39,7 +39,7 @@ final class RowEncoder implements RowSource {
       JsonOutput.appendString(text, output.name());
       text.appendByte(':');
       Expression expression = output.expression();
-      Evaluator evaluator = cursor.compiler.compile(expression);
+      Evaluator evaluator = cursor.compiler.compileStored(expression);
       if (expression == Expression.Variable.WINDOW_START
           || expression == Expression.Variable.WINDOW_END) {
         JsonOutput.appendValue(text, evaluator.getResult(), 0);

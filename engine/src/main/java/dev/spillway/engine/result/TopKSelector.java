@@ -38,7 +38,9 @@ final class TopKSelector {
     this.topK = topK;
     this.cursor = cursor;
     sortKeys =
-        cursor.compiler.compileAll(topK.sortKeys().stream().map(SortKey::expression).toList());
+        topK.sortKeys().stream()
+            .map(key -> cursor.compiler.compileStored(key.expression()))
+            .toArray(Evaluator[]::new);
     partitionKeys =
         topK.partitionKeys().stream().map(index -> cursor.keys[index]).toArray(ValueVector[]::new);
     partitions =

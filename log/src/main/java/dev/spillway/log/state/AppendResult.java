@@ -18,6 +18,8 @@ public record AppendResult(Status status, long baseOffset, long arrivalMillis, S
     OLD_DUPLICATE,
     /** Not stored, because capacity is exhausted. Retry later. */
     REFUSED,
+    /** Not stored, and never will be: it could need too much memory. Send smaller batches. */
+    TOO_LARGE,
     /** Not stored, because an earlier batch of the producer is missing. Retry after that one. */
     SEQUENCE_GAP,
     /** Not stored, and the missing earlier batch has not been retried for several seconds. */

@@ -31,6 +31,7 @@ public final class ChunkStore {
   private final SegmentLog results;
   private final ChunkCache inputCache = new ChunkCache(64 << 20);
   private final ChunkCache resultCache = new ChunkCache(8 << 20);
+  private long expectedResultBytes;
   private boolean isFull;
   private boolean isMeasuring;
 
@@ -65,6 +66,11 @@ public final class ChunkStore {
   /** Returns whether only the reserved space is left, or a write has just failed. */
   public boolean isFull() {
     return isFull;
+  }
+
+  /** Keeps {@code byteCount} free for results, in addition to the configured reserve. */
+  public void reserveResultBytes(long byteCount) {
+    expectedResultBytes = byteCount;
   }
 
   /** Returns whether the chunk is durable here. */
@@ -138,15 +144,16 @@ public final class ChunkStore {
     isMeasuring = false;
     long sinceMillis = environment.clock().getMonotonicMillis() - FAILURE_MEMORY_MILLIS;
     boolean wasFull = isFull;
+    long reservedBytes = config.reservedDiskBytes() + expectedResultBytes;
     isFull =
-        freeBytes + input.getSpareBytes() < config.reservedDiskBytes()
+        freeBytes + input.getSpareBytes() < reservedBytes
             || input.hasFailedSince(sinceMillis)
             || results.hasFailedSince(sinceMillis);
     if (isFull && !wasFull) {
       LOGGER.warn(
           "the disk takes no more input: {} bytes are free and {} reserved, or a write failed",
           freeBytes,
-          config.reservedDiskBytes());
+          reservedBytes);
     }
   }
 }

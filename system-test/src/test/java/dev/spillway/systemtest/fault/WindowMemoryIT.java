@@ -1,97 +1,224 @@
 package dev.spillway.systemtest.fault;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.spillway.systemtest.UdfJar;
 import java.io.IOException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A producer sends more distinct keys than fit the 384 MiB heap, under the default limits. */
+/** Producers send more window state than fits a node's 384 MiB heap, under the default limits. */
 class WindowMemoryIT {
+  private static final String VIEW = "by_content";
   private static final String SCRIPT =
       """
       CREATE TABLE documents (id INT, content STRING, arrival AS PROCTIME());
-      CREATE VIEW by_content AS SELECT window_start, id, content, COUNT(*) AS copy_count
-      FROM TABLE(TUMBLE(TABLE documents, DESCRIPTOR(arrival), INTERVAL '2' SECOND))
-      GROUP BY window_start, window_end, id, content;
+      CREATE FUNCTION create_key AS 'dev.spillway.systemtest.fault.LongKeyFunction.createKey';
+      CREATE VIEW by_content AS SELECT window_start, id, %2$s AS long_key, COUNT(*) AS copy_count
+      FROM TABLE(TUMBLE(TABLE documents, DESCRIPTOR(arrival), INTERVAL '%1$d' SECOND))
+      GROUP BY window_start, window_end, id, %2$s %3$s;
       """;
+  private static final int BATCH_BYTES = 16 << 10;
 
+  private final SplittableRandom random = new SplittableRandom(1);
   @TempDir Path directory;
+  private FaultRun run;
+  private KafkaProducer<String, String> producer;
 
-  @ParameterizedTest(name = "{0} keys with {1} repeated and {2} random bytes")
-  @CsvSource({"15000, 0, 7500", "40000, 10000, 0"})
-  void longKeysAreRefusedInsteadOfExhaustingTheHeap(
-      int recordCount, int repeatedLength, int randomLength) throws Exception {
-    try (FaultRun run = new FaultRun(directory, 1)) {
-      run.addSql(SCRIPT);
-      run.startSeeds();
-      String servers = run.getCluster().getBootstrapServers();
-      KafkaProducer<String, String> producer = createProducer(servers);
-      try {
-        SplittableRandom random = new SplittableRandom(1);
-        byte[] randomBytes = new byte[randomLength];
-        for (int id = 0; id < recordCount; id++) {
-          random.nextBytes(randomBytes);
-          String content =
-              "x".repeat(repeatedLength) + Base64.getEncoder().encodeToString(randomBytes);
-          String event = "{\"id\":" + id + ",\"content\":\"" + content + "\"}";
-          var _ = producer.send(new ProducerRecord<>("documents", event));
-          run.assertNoExit();
-        }
-        awaitRows(run, servers, recordCount);
-        assertThat(producer.metrics())
-            .anySatisfy(
-                (name, metric) -> {
-                  assertThat(name.name()).isEqualTo("record-retry-total");
-                  assertThat((double) metric.metricValue()).isPositive();
-                });
-      } finally {
+  @AfterEach
+  void stopCluster() throws IOException {
+    try (var _ = run) {
+      if (producer != null) {
         producer.close(Duration.ZERO);
       }
     }
   }
 
-  private static KafkaProducer<String, String> createProducer(String servers) {
+  @ParameterizedTest(name = "{0} keys with {1} repeated and {2} random bytes")
+  @CsvSource({"15000, 0, 7500", "40000, 10000, 0"})
+  void longKeysAreRefusedInsteadOfExhaustingTheHeap(
+      int recordCount, int repeatedLength, int randomLength) throws Exception {
+    startCluster(1, SCRIPT.formatted(2, "content", ""), BATCH_BYTES);
+    sendDocuments(recordCount, () -> "x".repeat(repeatedLength) + createRandomText(randomLength));
+
+    awaitRows(recordCount);
+    assertThat(producer.metrics())
+        .anySatisfy(
+            (name, metric) -> {
+              assertThat(name.name()).isEqualTo("record-retry-total");
+              assertThat((double) metric.metricValue()).isPositive();
+            });
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"LPAD(content, 20000, 'padding-padding-')", "LEFT(create_key(id), 20000)"})
+  void computedKeysAreReservedAtTheirDeclaredLength(String key) throws Exception {
+    startCluster(1, SCRIPT.formatted(1, key, ""), BATCH_BYTES);
+    sendDocuments(8000, () -> "");
+
+    awaitRows(8000);
+  }
+
+  @Test
+  void longIntermediateValuesAreComputedForFewGroupsAtOnce() throws Exception {
+    String having = "HAVING STARTSWITH(RPAD(content, 1000000, content), content)";
+    startCluster(1, SCRIPT.formatted(2, "content", having), BATCH_BYTES);
+    sendDocuments(1200, () -> "x".repeat(1000));
+
+    awaitRows(1200);
+  }
+
+  @Test
+  void theClientSplitsABatchWhoseStateFitsNoNode() throws Exception {
+    startCluster(1, SCRIPT.formatted(1, "content", ", REVERSE(content), LOWER(content)"), 30 << 20);
+    sendDocuments(600, () -> "x".repeat(100_000));
+
+    awaitRows(600);
+  }
+
+  @Test
+  void anHttpRequestWhoseStateFitsNoNodeIsRejectedWhole() throws Exception {
+    startCluster(1, SCRIPT.formatted(1, "LEFT(create_key(id), 20000)", ""), BATCH_BYTES);
+
+    HttpResponse<String> response = postDocuments(20_000);
+    assertThat(response.statusCode()).isEqualTo(413);
+    assertThat(response.body()).contains("window state", "send smaller batches");
+    assertThat(postDocuments(100).statusCode()).isEqualTo(200);
+    awaitRows(100);
+  }
+
+  /** Every lane of the recomputation holds every key. */
+  @Test
+  void aRestartedNodeRecomputesALongWindow() throws Exception {
+    int windowSeconds = 12;
+    startCluster(1, SCRIPT.formatted(windowSeconds, "content", ""), 2 << 20);
+    long windowEnd =
+        windowSeconds
+            + run.awaitValue(
+                "the start of a window",
+                () -> Instant.now().getEpochSecond(),
+                second -> second % windowSeconds == 0);
+    String content = "x".repeat(100_000);
+    int copyCount = 0;
+    for (; copyCount == 0 || Instant.now().getEpochSecond() < windowEnd - 1; copyCount++) {
+      sendDocuments(30, () -> content);
+      producer.flush();
+    }
+    run.killNodes(List.of(0));
+    run.startNodes(List.of(0));
+
+    int expectedCount = 30 * copyCount;
+    try (KafkaConsumer<String, String> consumer = createConsumer()) {
+      AtomicInteger total = new AtomicInteger();
+      run.awaitValue(
+          "the count of every record",
+          () ->
+              total.addAndGet(
+                  pollRows(consumer).stream()
+                      .mapToInt(row -> row.path("copy_count").asInt())
+                      .sum()),
+          count -> count == expectedCount);
+    }
+  }
+
+  private void startCluster(int nodeCount, String script, int batchBytes) throws IOException {
+    run = new FaultRun(directory, nodeCount);
+    run.getCluster().setSetting("sql.udf-jars", UdfJar.write(directory, LongKeyFunction.class));
+    run.addSql(script);
+    run.startSeeds();
+    producer = createProducer(run.getCluster().getBootstrapServers(), batchBytes);
+  }
+
+  private void sendDocuments(int recordCount, Supplier<String> contents) {
+    for (int id = 0; id < recordCount; id++) {
+      String event = "{\"id\":" + id + ",\"content\":\"" + contents.get() + "\"}";
+      var _ = producer.send(new ProducerRecord<>("documents", event));
+      run.assertNoExit();
+    }
+  }
+
+  private HttpResponse<String> postDocuments(int recordCount) throws Exception {
+    String body =
+        IntStream.range(0, recordCount).mapToObj(id -> "{\"id\":" + id + "}\n").collect(joining());
+    return run.getCluster()
+        .send(
+            run.getCluster()
+                .createRequest(0, "/v1/tables/documents/events")
+                .header("Producer-Id", "test")
+                .header("Producer-Sequence", "0")
+                .POST(HttpRequest.BodyPublishers.ofString(body)));
+  }
+
+  private String createRandomText(int byteCount) {
+    byte[] bytes = new byte[byteCount];
+    random.nextBytes(bytes);
+    return Base64.getEncoder().encodeToString(bytes);
+  }
+
+  private static KafkaProducer<String, String> createProducer(String servers, int batchBytes) {
     return new KafkaProducer<>(
         Map.of(
-            "bootstrap.servers", servers, "compression.type", "zstd", "retry.backoff.max.ms", 100),
+            "bootstrap.servers",
+            servers,
+            "compression.type",
+            "zstd",
+            "retry.backoff.max.ms",
+            100,
+            "batch.size",
+            batchBytes),
         new StringSerializer(),
         new StringSerializer());
   }
 
-  private static void awaitRows(FaultRun run, String servers, int recordCount) {
-    try (KafkaConsumer<String, String> consumer =
+  private KafkaConsumer<String, String> createConsumer() {
+    var consumer =
         new KafkaConsumer<>(
-            Map.of(
+            Map.<String, Object>of(
                 "bootstrap.servers",
-                servers,
+                run.getCluster().getBootstrapServers(),
                 "auto.offset.reset",
                 "earliest",
                 "max.poll.records",
                 5000),
             new StringDeserializer(),
-            new StringDeserializer())) {
-      List<TopicPartition> partitions =
-          consumer.partitionsFor("by_content").stream()
-              .map(info -> new TopicPartition(info.topic(), info.partition()))
-              .toList();
-      consumer.assign(partitions);
+            new StringDeserializer());
+    consumer.assign(
+        consumer.partitionsFor(VIEW).stream()
+            .map(info -> new TopicPartition(info.topic(), info.partition()))
+            .toList());
+    return consumer;
+  }
+
+  private void awaitRows(int recordCount) {
+    try (KafkaConsumer<String, String> consumer = createConsumer()) {
       BitSet ids = new BitSet();
       run.awaitValue("a row for each key", () -> readRows(consumer, ids), n -> n == recordCount);
     }
@@ -100,14 +227,22 @@ class WindowMemoryIT {
   /** Returns the number of ids seen so far. */
   private static int readRows(KafkaConsumer<String, String> consumer, BitSet ids)
       throws IOException {
-    ObjectMapper mapper = new ObjectMapper();
-    for (var record : consumer.poll(Duration.ofMillis(100))) {
-      JsonNode row = mapper.readTree(record.value());
+    for (JsonNode row : pollRows(consumer)) {
       int id = row.path("id").asInt();
       assertThat(ids.get(id)).as("id %d has an earlier row", id).isFalse();
       assertThat(row.path("copy_count").asInt()).isOne();
       ids.set(id);
     }
     return ids.cardinality();
+  }
+
+  private static List<JsonNode> pollRows(KafkaConsumer<String, String> consumer)
+      throws IOException {
+    ObjectMapper mapper = new ObjectMapper();
+    List<JsonNode> rows = new ArrayList<>();
+    for (var record : consumer.poll(Duration.ofMillis(100))) {
+      rows.add(mapper.readTree(record.value()));
+    }
+    return rows;
   }
 }

@@ -142,6 +142,7 @@ public final class IngestApi {
                   .put("base_offset", result.baseOffset())
                   .put("duplicate", result.status() == AppendResult.Status.DUPLICATE));
       case REFUSED -> ApiException.forOverload(message).toResponse();
+      case TOO_LARGE -> ApiException.forOversizedRequest(message).toResponse();
       case UNAVAILABLE -> ApiException.forUnavailableNode(message).toResponse();
       case UNKNOWN_TABLE -> new ApiException(404, "unknown_table", message).toResponse();
       case CONFLICT -> new ApiException(409, "content_mismatch", message).toResponse();

@@ -105,6 +105,7 @@ final class ProduceOperation {
       case COMMITTED, DUPLICATE -> Errors.NONE;
       case OLD_DUPLICATE -> Errors.DUPLICATE_SEQUENCE_NUMBER;
       case REFUSED, SEQUENCE_GAP -> Errors.NOT_ENOUGH_REPLICAS;
+      case TOO_LARGE -> Errors.MESSAGE_TOO_LARGE;
       case OUT_OF_ORDER -> Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
       case STALE_EPOCH -> Errors.INVALID_PRODUCER_EPOCH;
       case UNKNOWN_PRODUCER -> Errors.UNKNOWN_PRODUCER_ID;

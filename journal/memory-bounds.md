@@ -1,0 +1,41 @@
+# No out-of-memory exit
+
+The first reservations ([merge.md](merge.md)) left three known ways to end a node: computed keys, one owner for the backlog of
+all nodes, and one very large batch. Reading every allocation between a batch and a subscriber found more. These are the cases of `WindowMemoryIT`, with a 384 MiB heap:
+
+| Case | Before | Cause |
+|---|---|---|
+| A UDF turns an integer into a key of 19 KB | Exit | The reservation assumed 64 bytes |
+| `LPAD` to 20,000 characters | **Exit at deployment, with no input** | The node's warm-up aggregates 4,000 synthetic records |
+| `RPAD` to a million characters in `HAVING` | The same | Vectors of 512 rows, whatever a row computes |
+| A restart within a 12 s window of 30 long keys | **Exit after the restart** | Each of 14 lanes holds every key, and all were retained until the commit |
+| One Kafka batch with 100 KB keys, stored three times | Passed | It now tests that the client splits a rejected batch |
+
+The warm-up was found by accident: it also failed the first version of the fix.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Spill sorted runs | It moves the problem to the disk, which needs the same bound. Not built |
+| Compute an oversized window in passes, by key range | Bounded memory, but quadratic time: 500 GB of padded keys would take 25,000 passes. A stall instead of an exit. Not built |
+| Aggregate before the acknowledgement, and measure | Exact, but no backlog could be accepted while workers start. Not built |
+| An exact bound for each function | Ten nested `REPLACE` calls that triple a character give 59,049 times the input, and a UDF has none |
+| **An exact bound where one exists, otherwise a checked limit that `LEFT` raises** | Kept. Nested calls share one limit |
+
+For the owner that receives everything, counting each batch once per node is sound but costly. By calculation, "top products per category" on 8 nodes would reserve
+3.7 KB per record, and refuse after 0.5 s of backlog at the peak. So a partitioned top-k became two-stage, which adds one exchange, and dead letters
+got one result group per ingesting node. The multiplier remains for few key groups and for a large k.
+
+The first version published each group of dead letters as an entry of its own. The simulator's `OrderedWindows` rejected that at once, because a window must be published once.
+
+## What it costs
+
+By calculation, a `fraud` record in a full batch reserves about 640 bytes instead of 220: a UDF's exception message, and a payload for each view that can reject it.
+A node with 16 GiB then accepts about 2.7 s of its peak as backlog instead of 8 s. The worst measured backlog, after all workers were killed, was 0.7 s.
+
+`StateLimitTest` expected long strings that no view stores to reserve under 100 bytes each. That was unsound: zstd finds repetitions across a whole batch, and dead
+letters are recompressed 128 KiB at a time. It now expects under 1,000 for strings of 5,000, which reserve 502.
+
+The size of compressed dead letters is still an estimate, not a bound. A true bound is the decompressed size for each view, which would
+make nodes decompress every small batch.
