@@ -27,6 +27,9 @@ For the owner that receives everything, counting each batch once per node is sou
 3.7 KB per record, and refuse after 0.5 s of backlog at the peak. So a partitioned top-k became two-stage, which adds one exchange, and dead letters
 got one result group per ingesting node. The multiplier remains for few key groups and for a large k.
 
+Reservations assume that the nodes stay. Three survivors of 32 would own ten times their share, and dividing the limit by that would waste nine tenths of it. So an owner
+above the limit discards its last tables and asks for their contributions again later. Half of the simulator's seeds now run with space for one or a few tables.
+
 The first version published each group of dead letters as an entry of its own. The simulator's `OrderedWindows` rejected that at once, because a window must be published once.
 
 ## What it costs

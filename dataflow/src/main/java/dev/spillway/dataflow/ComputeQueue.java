@@ -92,6 +92,10 @@ final class ComputeQueue {
           });
     }
 
+    void execute(Runnable work) {
+      runInOrder(0, work);
+    }
+
     private void runInOrder(long maxInlineBytes, Runnable task) {
       if (queuedCount.get() == 0 && tableSize.get().memoryBytes() < maxInlineBytes) {
         runUnlessClosed(task);

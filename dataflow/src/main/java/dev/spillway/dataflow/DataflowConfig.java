@@ -6,6 +6,8 @@ package dev.spillway.dataflow;
  * @param maxDelayMillis how long after its end a window may still be waiting for its result
  * @param maxMemoryBytes the memory of this node's aggregate tables and queued contributions
  * @param maxKeysPerWindow the keys that one table of this node may hold for an open window
+ * @param flowControlBytes the memory within which accepted input is computed, in several passes if
+ *     necessary. At least {@code maxMemoryBytes} outside tests
  * @param maxMessageBytes the size up to which contributions share an exchange message
  * @param resultChunkBytes the compressed size at which a chunk of a result ends
  * @param warmUpRoundCount synthetic windows to aggregate for each new table plan
@@ -14,12 +16,15 @@ public record DataflowConfig(
     long maxDelayMillis,
     long maxMemoryBytes,
     long maxKeysPerWindow,
+    long flowControlBytes,
     int maxMessageBytes,
     int resultChunkBytes,
     int warmUpRoundCount) {
+  private static final long DEFAULT_MEMORY_BYTES = Runtime.getRuntime().maxMemory() / 5;
+
   public static final DataflowConfig DEFAULT =
       new DataflowConfig(
-          30_000, Runtime.getRuntime().maxMemory() / 5, 5_000_000, 8 << 20, 2 << 20, 40);
+          30_000, DEFAULT_MEMORY_BYTES, 5_000_000, DEFAULT_MEMORY_BYTES, 8 << 20, 2 << 20, 40);
 
   public DataflowConfig {
     checkAtLeast("maxDelayMillis", maxDelayMillis, 1000);
@@ -35,6 +40,7 @@ public record DataflowConfig(
         value,
         maxMemoryBytes,
         maxKeysPerWindow,
+        flowControlBytes,
         maxMessageBytes,
         resultChunkBytes,
         warmUpRoundCount);
@@ -45,6 +51,7 @@ public record DataflowConfig(
         maxDelayMillis,
         value,
         maxKeysPerWindow,
+        Math.max(value, flowControlBytes),
         maxMessageBytes,
         resultChunkBytes,
         warmUpRoundCount);
@@ -52,22 +59,28 @@ public record DataflowConfig(
 
   public DataflowConfig withMaxKeysPerWindow(long value) {
     return new DataflowConfig(
-        maxDelayMillis, maxMemoryBytes, value, maxMessageBytes, resultChunkBytes, warmUpRoundCount);
+        maxDelayMillis,
+        maxMemoryBytes,
+        value,
+        flowControlBytes,
+        maxMessageBytes,
+        resultChunkBytes,
+        warmUpRoundCount);
   }
 
   /** A lower memory limit does not lower this, because a batch above it can never be sent. */
   long getMaxBatchStateBytes() {
-    return Math.max(maxMemoryBytes, DEFAULT.maxMemoryBytes) / 2;
+    return Math.max(maxMemoryBytes, DEFAULT_MEMORY_BYTES) / 2;
   }
 
   /** Returns the limit of the partials and contributions that wait for a compute thread. */
   long getMaxQueuedBytes() {
-    return maxMemoryBytes / 2;
+    return flowControlBytes / 2;
   }
 
   /** Returns the limit of the recomputed contributions that a node retains. */
   long getMaxLaneBytes() {
-    return maxMemoryBytes / 4;
+    return flowControlBytes / 4;
   }
 
   private static void checkAtLeast(String name, long value, long minimum) {

@@ -14,6 +14,7 @@ final class DataflowMetrics {
   final CounterDataPoint usedSpeculations;
   final Counter lateWindows;
   final Counter recomputedRecords;
+  final Counter suspendedMerges;
   final Gauge memoryBytes;
   final Gauge windowDelaySeconds;
   final Gauge refusing;
@@ -42,6 +43,11 @@ final class DataflowMetrics {
             "spillway_late_windows_total",
             "Windows whose result this node committed late, by their longest stage",
             "stage");
+    suspendedMerges =
+        createCounter(
+            registry,
+            "spillway_merge_suspensions_total",
+            "Tables that were discarded above the memory limit, to be merged again later");
     recomputedRecords =
         createCounter(
             registry,

@@ -37,12 +37,16 @@ final class GroupMerge {
   private final Output output;
   private final int keyGroupCount;
   private final ComputeQueue.Sequence tableWork;
-  private final CoverLedger ledger = new CoverLedger();
+  private CoverLedger ledger = new CoverLedger();
   private DelayTrace trace;
   private long closedAtMillis;
   private boolean isCovered;
-
   private boolean isClosed;
+  private boolean isSuspended;
+
+  /** The size of the largest table that was discarded. It counts until the merge is covered. */
+  private TableSize discardedSize = TableSize.EMPTY;
+
   private Backoff pullBackoff;
 
   /** Used by {@link #tableWork} only. It exists from the first contribution until the result. */
@@ -76,6 +80,9 @@ final class GroupMerge {
 
   /** Merges {@code contribution} unless it overlaps an earlier one. */
   void add(int senderId, Contribution contribution) {
+    if (isSuspended) {
+      return;
+    }
     if (isCovered || !ledger.accept(contribution.id().source())) {
       context.metrics().duplicateContributions.inc();
       return;
@@ -103,6 +110,28 @@ final class GroupMerge {
     }
   }
 
+  /** Discards the table, unless it is complete, and ignores contributions until {@link #resume}. */
+  void suspend() {
+    if (!isSuspended && !isCovered) {
+      isSuspended = true;
+      context.metrics().suspendedMerges.inc();
+      discardedSize = getTableSize();
+      ledger = new CoverLedger();
+      tableWork.execute(
+          () -> {
+            merger = null;
+            tableSize = TableSize.EMPTY;
+          });
+    }
+  }
+
+  void resume() {
+    if (isSuspended) {
+      isSuspended = false;
+      restartPullTimer();
+    }
+  }
+
   void restartPullTimer() {
     pullBackoff = new Backoff(context.getMonotonicMillis(), FIRST_PULL_MILLIS);
   }
@@ -112,7 +141,7 @@ final class GroupMerge {
    * only lanes, because some are not computed before an owner asks.
    */
   List<Source> pollOverdueSources() {
-    if (isCovered || !pullBackoff.tryRetry(context.getMonotonicMillis())) {
+    if (isCovered || isSuspended || !pullBackoff.tryRetry(context.getMonotonicMillis())) {
       return List.of();
     }
     List<Source> missing = listMissingSources();
@@ -136,6 +165,10 @@ final class GroupMerge {
     return target.endsInResult();
   }
 
+  MergeTarget getTarget() {
+    return target;
+  }
+
   Output getOutput() {
     return output;
   }
@@ -149,7 +182,11 @@ final class GroupMerge {
   }
 
   TableSize getTableSize() {
-    return isClosed ? tableSize.toClosed() : tableSize;
+    TableSize size = tableSize;
+    if (!isCovered && discardedSize.memoryBytes() > size.memoryBytes()) {
+      size = discardedSize;
+    }
+    return isClosed ? size.toClosed() : size;
   }
 
   private void merge(ByteBuffer rows) {

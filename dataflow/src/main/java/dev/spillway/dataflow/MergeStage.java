@@ -3,6 +3,7 @@ package dev.spillway.dataflow;
 import dev.spillway.engine.plan.Distribution;
 import dev.spillway.log.state.PendingWindow;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps one {@link GroupMerge} for each unfinished target that this node owns. */
 final class MergeStage {
+  /** The same on every node, with each merge after those it waits for, so the first always runs. */
+  private static final Comparator<GroupMerge> COMPLETION_ORDER =
+      Comparator.comparing((GroupMerge merge) -> !merge.isCovered())
+          .thenComparingLong(GroupMerge::getEndMillis)
+          .thenComparing(merge -> merge.getTarget().isRanking())
+          .thenComparingInt(merge -> merge.getTarget().outputId())
+          .thenComparingInt(merge -> merge.getTarget().group());
+
   private final NodeContext context;
   private final Outbox outbox;
   private final Exchange exchange;
@@ -90,6 +99,26 @@ final class MergeStage {
         });
     idsByNode.forEach(exchange::pull);
     return idsByNode.keySet();
+  }
+
+  /**
+   * Runs the first merges up to {@code maxBytes}, and suspends the others. After a failure, a node
+   * can own far more key groups than its input was admitted for.
+   */
+  void limitMemory(long maxBytes) {
+    if (getTableSize().memoryBytes() <= maxBytes) {
+      merges.values().forEach(GroupMerge::resume);
+      return;
+    }
+    long byteCount = 0;
+    for (GroupMerge merge : merges.values().stream().sorted(COMPLETION_ORDER).toList()) {
+      if (byteCount <= maxBytes) {
+        merge.resume();
+      } else {
+        merge.suspend();
+      }
+      byteCount += merge.getTableSize().memoryBytes();
+    }
   }
 
   TableSize getTableSize() {

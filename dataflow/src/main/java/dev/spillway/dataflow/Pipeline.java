@@ -15,6 +15,7 @@ final class Pipeline implements Exchange.Receiver {
   private static final long MAX_DEFERRED_BYTES = 64 << 20;
 
   private final NodeContext context;
+  private final long flowControlBytes;
   private final Relay relay;
   private final Exchange exchange;
   private final Outbox outbox;
@@ -36,6 +37,7 @@ final class Pipeline implements Exchange.Receiver {
 
   Pipeline(NodeContext context, DataflowConfig config) {
     this.context = context;
+    flowControlBytes = config.flowControlBytes();
     Dataflow.Environment environment = context.environment();
     relay = new Relay(environment.network(), environment.clock(), context::getLeaderId);
     exchange = new Exchange(relay::send, config.maxMessageBytes());
@@ -95,6 +97,7 @@ final class Pipeline implements Exchange.Receiver {
     combineStage.removeCommitted();
     outbox.removeCommitted();
     delivered.removeOlderThan(context.getState().getWindows().getSlices());
+    mergeStage.limitMemory(flowControlBytes);
     mergeStage.pullOverdueSources().forEach(relay::suspectLink);
     Membership membership = context.getState().getMembership();
     relay.sendProbes(nodeId -> membership.findByNodeId(nodeId).filter(Member::isLive).isPresent());
