@@ -3,6 +3,7 @@ package dev.spillway.codec;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -12,20 +13,33 @@ import java.util.function.Function;
  * declared length is checked against the input before anything is allocated for it.
  */
 public final class WireReader {
-  private final ByteBuffer buffer;
+  private final byte[] bytes;
+  private final int start;
+  private final int end;
+  private int position;
 
-  /** Reads the remaining bytes of {@code source}, whose position does not change. */
+  /**
+   * Reads the remaining bytes of {@code source}, whose position does not change. They are copied
+   * unless it has an accessible array.
+   */
   public WireReader(ByteBuffer source) {
-    buffer = source.slice();
+    ByteBuffer input =
+        source.hasArray()
+            ? source
+            : ByteBuffer.allocate(source.remaining()).put(source.duplicate()).flip();
+    bytes = input.array();
+    start = input.arrayOffset() + input.position();
+    end = start + input.remaining();
+    position = start;
   }
 
   public WireReader(byte[] source) {
-    buffer = ByteBuffer.wrap(source);
+    this(ByteBuffer.wrap(source));
   }
 
   /** Returns a value from 0 to 255. */
   public int readByte() {
-    return require(1).get() & 0xFF;
+    return bytes[consumeBytes(1)] & 0xFF;
   }
 
   public boolean readBoolean() {
@@ -58,11 +72,15 @@ public final class WireReader {
   }
 
   public int readInt() {
-    return require(Integer.BYTES).getInt();
+    int offset = consumeBytes(Integer.BYTES);
+    return bytes[offset] << 24
+        | (bytes[offset + 1] & 0xFF) << 16
+        | (bytes[offset + 2] & 0xFF) << 8
+        | (bytes[offset + 3] & 0xFF);
   }
 
   public long readLong() {
-    return require(Long.BYTES).getLong();
+    return (long) readInt() << Integer.SIZE | Integer.toUnsignedLong(readInt());
   }
 
   public double readDouble() {
@@ -93,9 +111,8 @@ public final class WireReader {
 
   /** Reads a length and returns a copy of that many bytes. */
   public byte[] readBytes() {
-    byte[] value = new byte[readCount()];
-    buffer.get(value);
-    return value;
+    int offset = consumeBytes(readVarInt());
+    return Arrays.copyOfRange(bytes, offset, position);
   }
 
   /** Reads a length and returns a view of that many bytes, without a copy. */
@@ -105,15 +122,13 @@ public final class WireReader {
 
   /** Returns a view of the next {@code length} bytes, without a copy. */
   public ByteBuffer readRaw(int length) {
-    ByteBuffer view = require(length).slice(buffer.position(), length);
-    buffer.position(buffer.position() + length);
-    return view;
+    return ByteBuffer.wrap(bytes, consumeBytes(length), length).slice();
   }
 
   /** Reads the count of a sequence whose elements take at least one byte each. */
   public int readCount() {
     int count = readVarInt();
-    require(count);
+    checkRemaining(count);
     return count;
   }
 
@@ -131,20 +146,25 @@ public final class WireReader {
   }
 
   public int remaining() {
-    return buffer.remaining();
+    return end - position;
   }
 
-  private ByteBuffer require(int byteCount) {
-    if (byteCount < 0 || byteCount > buffer.remaining()) {
-      throw new FormatException(
-          "expected "
-              + byteCount
-              + " bytes at position "
-              + buffer.position()
-              + ", but "
-              + buffer.remaining()
-              + " remain");
+  /** Advances by {@code byteCount} and returns the previous position. */
+  private int consumeBytes(int byteCount) {
+    checkRemaining(byteCount);
+    position += byteCount;
+    return position - byteCount;
+  }
+
+  private void checkRemaining(int byteCount) {
+    if (byteCount < 0 || byteCount > end - position) {
+      throw createTruncationException(byteCount);
     }
-    return buffer;
+  }
+
+  private FormatException createTruncationException(int byteCount) {
+    return new FormatException(
+        "expected %d bytes at position %d, but %d remain"
+            .formatted(byteCount, position - start, remaining()));
   }
 }

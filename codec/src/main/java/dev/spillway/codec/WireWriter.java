@@ -2,24 +2,26 @@ package dev.spillway.codec;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /** Appends values to a growing array. {@link WireReader} reads them back in the same order. */
 public final class WireWriter {
-  private ByteBuffer buffer;
+  private byte[] bytes;
+  private int size;
 
   public WireWriter() {
     this(128);
   }
 
   public WireWriter(int initialCapacity) {
-    buffer = ByteBuffer.allocate(initialCapacity);
+    bytes = new byte[initialCapacity];
   }
 
   public WireWriter writeByte(int value) {
-    reserve(1).put((byte) value);
+    reserve(1)[size++] = (byte) value;
     return this;
   }
 
@@ -34,13 +36,13 @@ public final class WireWriter {
 
   /** Writes 1 to 10 bytes. A negative {@code value} takes 10. */
   public WireWriter writeVarLong(long value) {
-    ByteBuffer target = reserve(10);
+    byte[] target = reserve(10);
     long rest = value;
     while ((rest & ~0x7FL) != 0) {
-      target.put((byte) (rest | 0x80));
+      target[size++] = (byte) (rest | 0x80);
       rest >>>= 7;
     }
-    target.put((byte) rest);
+    target[size++] = (byte) rest;
     return this;
   }
 
@@ -50,13 +52,11 @@ public final class WireWriter {
   }
 
   public WireWriter writeInt(int value) {
-    reserve(Integer.BYTES).putInt(value);
-    return this;
+    return writeByte(value >> 24).writeByte(value >> 16).writeByte(value >> 8).writeByte(value);
   }
 
   public WireWriter writeLong(long value) {
-    reserve(Long.BYTES).putLong(value);
-    return this;
+    return writeInt((int) (value >> Integer.SIZE)).writeInt((int) value);
   }
 
   public WireWriter writeDouble(double value) {
@@ -85,7 +85,9 @@ public final class WireWriter {
 
   /** Writes the remaining bytes of {@code value} with no length. Its position does not change. */
   public WireWriter writeRaw(ByteBuffer value) {
-    reserve(value.remaining()).put(value.duplicate());
+    int length = value.remaining();
+    value.get(value.position(), reserve(length), size, length);
+    size += length;
     return this;
   }
 
@@ -106,25 +108,26 @@ public final class WireWriter {
   }
 
   public int size() {
-    return buffer.position();
+    return size;
   }
 
   /** Returns the bytes written so far, without a copy. */
   public ByteBuffer toBuffer() {
-    return buffer.slice(0, buffer.position());
+    return ByteBuffer.wrap(bytes, 0, size).slice();
   }
 
   public byte[] toArray() {
-    byte[] copy = new byte[buffer.position()];
-    buffer.get(0, copy);
-    return copy;
+    return Arrays.copyOf(bytes, size);
   }
 
-  private ByteBuffer reserve(int byteCount) {
-    if (buffer.remaining() < byteCount) {
-      int required = Math.addExact(buffer.position(), byteCount);
-      buffer = ByteBuffer.allocate(Math.max(required, buffer.capacity() * 2)).put(buffer.flip());
+  private byte[] reserve(int byteCount) {
+    if (bytes.length - size < byteCount) {
+      growArray(byteCount);
     }
-    return buffer;
+    return bytes;
+  }
+
+  private void growArray(int byteCount) {
+    bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, byteCount), bytes.length * 2));
   }
 }
