@@ -5,8 +5,7 @@ import dev.spillway.transport.Scheduler;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -21,12 +20,14 @@ final class SendQueue {
   /** A message is accepted while fewer bytes than this are queued, so any legal size passes. */
   static final int MAX_QUEUED_BYTES = 64 << 20;
 
+  /** A buffer of this size is pooled, and is still in the CPU cache when the kernel copies it. */
   private static final int WRITE_BYTES = 256 << 10;
 
   /** The approximate heap cost of an entry, so that empty messages are bounded too. */
   private static final int ENTRY_OVERHEAD_BYTES = 128;
 
-  private record Message(List<ByteBuffer> parts, int length) {}
+  /** {@code parts} starts with the frame header. Writing advances their positions. */
+  private record Message(ArrayDeque<ByteBuffer> parts, int length) {}
 
   private final Queue<Message> messages = new ConcurrentLinkedQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
@@ -50,7 +51,8 @@ final class SendQueue {
     if (queuedBytes.get() >= MAX_QUEUED_BYTES) {
       return false;
     }
-    List<ByteBuffer> views = new ArrayList<>(parts.length);
+    ArrayDeque<ByteBuffer> views = new ArrayDeque<>(parts.length + 1);
+    views.add(ByteBuffer.allocate(Frames.HEADER_BYTES).putInt(0, length));
     for (ByteBuffer part : parts) {
       views.add(part.duplicate());
     }
@@ -66,22 +68,32 @@ final class SendQueue {
     return messages.isEmpty();
   }
 
-  /** Writes messages until the queue is empty or {@code channel} is not writable. */
+  /**
+   * Writes until the queue is empty or {@code channel} is not writable. A message may be left
+   * partly written, so {@link #clear} must precede the use of another channel.
+   */
   void writeTo(Channel channel) {
     while (channel.isWritable() && !messages.isEmpty()) {
-      List<Message> batch = new ArrayList<>();
-      int byteCount = 0;
-      while (byteCount < WRITE_BYTES && !messages.isEmpty()) {
-        Message message = removeMessage();
-        batch.add(message);
-        byteCount += Frames.HEADER_BYTES + message.length;
-      }
-      ByteBuf output = channel.alloc().ioBuffer(byteCount);
-      for (Message message : batch) {
-        output.writeInt(message.length);
-        message.parts.forEach(output::writeBytes);
+      int capacity = (int) Math.min(WRITE_BYTES, queuedBytes.get());
+      ByteBuf output = channel.alloc().ioBuffer(capacity, capacity);
+      while (output.isWritable() && !messages.isEmpty()) {
+        copyNextPart(output);
       }
       var _ = channel.writeAndFlush(output, channel.voidPromise());
+    }
+  }
+
+  private void copyNextPart(ByteBuf output) {
+    ArrayDeque<ByteBuffer> parts = messages.element().parts;
+    ByteBuffer part = parts.element();
+    int limit = part.limit();
+    output.writeBytes(
+        part.limit(part.position() + Math.min(part.remaining(), output.writableBytes())));
+    if (!part.limit(limit).hasRemaining()) {
+      parts.remove();
+      if (parts.isEmpty()) {
+        removeMessage();
+      }
     }
   }
 
@@ -91,9 +103,7 @@ final class SendQueue {
     }
   }
 
-  private Message removeMessage() {
-    Message message = messages.remove();
-    queuedBytes.addAndGet(-(message.length + ENTRY_OVERHEAD_BYTES));
-    return message;
+  private void removeMessage() {
+    queuedBytes.addAndGet(-(messages.remove().length + ENTRY_OVERHEAD_BYTES));
   }
 }
