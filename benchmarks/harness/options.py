@@ -26,6 +26,7 @@ def create_parser(description, default_workload):
     add("--nodes", type=int, default=8, metavar="N", help="default: %(default)s")
     add("--max-workers", metavar="N", help="0 turns reshaping off")
     add("--set", action="append", default=[], metavar="KEY=VALUE", help="a Spillway setting")
+    add("--sql", action="append", default=[], metavar="FILE", help="further views, for Spillway only")
     for role, count in (("node", 8), ("worker", 18), ("load", 6)):
         default = f"default: {count}/32 of the CPUs that this process may use"
         add(f"--{role}-cpus", type=parse_cpu_list, metavar="LIST", help=default)
@@ -55,6 +56,7 @@ def create_spillway(options, directory):
     if (directory / "data").exists():
         raise SystemExit(f"{directory / 'data'} exists; use an empty --output-directory")
     arguments = [argument for setting in options.set for argument in ("--set", setting)]
+    arguments += [argument for path in options.sql for argument in ("--sql", path)]
     if options.max_workers is not None:
         arguments += ["--max-workers", options.max_workers]
     return SpillwayCluster(
