@@ -19,7 +19,7 @@ The warm-up was found by accident: it also failed the first version of the fix.
 |---|---|
 | Spill sorted runs | It moves the problem to the disk, which needs the same bound. Not built |
 | Compute an oversized window in passes, by key range | Bounded memory, but quadratic time: 500 GB of padded keys would take 25,000 passes. A stall instead of an exit. Not built |
-| Aggregate before the acknowledgement, and measure | Exact, but no backlog could be accepted while workers start. Not built |
+| Aggregate before the acknowledgement, and measure | Exact, but no backlog could be accepted while workers start. Kept only for the batches below |
 | An exact bound for each function | Ten nested `REPLACE` calls that triple a character give 59,049 times the input, and a UDF has none |
 | **An exact bound where one exists, otherwise a checked limit that `LEFT` raises** | Kept. Nested calls share one limit |
 
@@ -31,6 +31,13 @@ Reservations assume that the nodes stay. Three survivors of 32 would own ten tim
 above the limit discards its last tables and asks for their contributions again later. Half of the simulator's seeds now run with space for one or a few tables.
 
 The first version published each group of dead letters as an entry of its own. The simulator's `OrderedWindows` rejected that at once, because a window must be published once.
+
+## Rejecting by the worst case was wrong
+
+The first version rejected a batch whose bound fitted no node. The independent check showed ordinary imports failing: with 20 views keyed by `REGEXP_REPLACE`,
+`spillway produce` stopped after 26,346 of 100,000 small events, at a 4 GiB heap. kcat got errors for 80,000 at 384 MiB, and the Java client 3.9 resent one batch without end.
+A bound that is far too high may delay a batch, but must not reject it. Such a batch is now aggregated once as a trial, before its admission.
+For that, an executor had to survive any task, so it declines one whose output is too large.
 
 ## What it costs
 

@@ -1,61 +1,134 @@
 package dev.spillway.dataflow;
 
+import dev.spillway.dataflow.routing.Job;
+import dev.spillway.dataflow.routing.JobListener;
+import dev.spillway.dataflow.routing.JobRunner;
 import dev.spillway.engine.StateBound;
+import dev.spillway.engine.StateBound.Size;
 import dev.spillway.engine.batch.DecompressedSize;
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.TableDefinition;
+import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.state.InputBatch;
+import dev.spillway.log.state.InputChunk;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Bounds the window state that a batch can add to one node. Main loop only. */
 final class BatchSizer {
   /** Top-k candidates up to this share of the memory limit need no reservation of their own. */
   private static final double MAX_CANDIDATE_SHARE = 0.125;
 
+  /** More than the log defers, so that a result is still here when its batch is offered again. */
+  private static final int MAX_TRIAL_COUNT = 1024;
+
+  private final DataflowConfig config;
+  private final JobRunner runner;
   private final DecompressedSize sizes = new DecompressedSize();
-  private final Map<Integer, StateBound> boundByTable = new HashMap<>();
-  private final double maxCandidateBytes;
+  private final Map<Integer, Table> tables = new HashMap<>();
+  private final LinkedHashMap<BatchId, CompletableFuture<Optional<Size>>> trials =
+      new LinkedHashMap<>();
   private Catalog catalog = Catalog.EMPTY;
 
-  BatchSizer(long maxMemoryBytes) {
-    maxCandidateBytes = MAX_CANDIDATE_SHARE * maxMemoryBytes;
+  /** What the size of a batch depends on, besides its content. */
+  record Cluster(Catalog catalog, int nodeCount, int keyGroupCount, long timeMillis) {}
+
+  private record Table(TablePlan plan, StateBound bound) {}
+
+  private record BatchId(int tableId, long digest) {}
+
+  BatchSizer(DataflowConfig config, JobRunner runner) {
+    this.config = config;
+    this.runner = runner;
+  }
+
+  /**
+   * Completes at once with the worst case, if that is admissible. It is usually far above the
+   * actual size, so any other batch is measured by a {@link TrialJob}.
+   */
+  CompletableFuture<Size> computeSize(ProducerBatch batch, Cluster cluster) {
+    includeCatalog(cluster.catalog);
+    Table table = tables.get(batch.tableId());
+    if (table == null) {
+      return CompletableFuture.completedFuture(Size.ZERO);
+    }
+    int recordCount =
+        InputBatch.getPlausibleRecordCount(batch.recordCount(), batch.batch().remaining());
+    Size worstCase =
+        includeOtherNodes(
+            table.bound.computeSize(batch.batch(), recordCount, sizes),
+            recordCount,
+            table,
+            cluster);
+    if (new AdmissionControl(config).findOversizeReason(worstCase).isEmpty()) {
+      return CompletableFuture.completedFuture(worstCase);
+    }
+    if (trials.size() > MAX_TRIAL_COUNT) {
+      trials.pollFirstEntry();
+    }
+    return trials
+        .computeIfAbsent(
+            new BatchId(batch.tableId(), batch.digest()),
+            _ -> startTrial(batch, table, cluster.timeMillis))
+        .thenApply(
+            measured ->
+                measured
+                    .map(size -> includeOtherNodes(size, recordCount, table, cluster))
+                    .orElse(worstCase));
+  }
+
+  private CompletableFuture<Optional<Size>> startTrial(
+      ProducerBatch batch, Table table, long timeMillis) {
+    var input =
+        new InputBatch(
+            0,
+            batch.batch().remaining(),
+            batch.partition(),
+            Speculator.UNKNOWN_OFFSET,
+            batch.recordCount());
+    Function<JobListener, Job> jobFactory =
+        listener -> {
+          Job job = runner.openJob(table.plan, timeMillis, listener);
+          job.addUnstoredChunk(InputChunk.create(0, timeMillis, List.of(input)), batch.batch());
+          job.close();
+          return job;
+        };
+    return new TrialJob(jobFactory, table.bound, config.getMaxBatchStateBytes()).getResult();
   }
 
   /**
    * Each node admits input by itself. If an owner can receive the state of several nodes, a batch
    * therefore counts that many times.
    */
-  StateBound.Size computeSize(
-      ProducerBatch batch, Catalog currentCatalog, int nodeCount, int keyGroupCount) {
-    includeCatalog(currentCatalog);
-    StateBound bound = boundByTable.get(batch.tableId());
-    if (bound == null) {
-      return new StateBound.Size(0, 0);
-    }
-    int recordCount =
-        InputBatch.getPlausibleRecordCount(batch.recordCount(), batch.batch().remaining());
-    StateBound.Size size = bound.computeSize(batch.batch(), recordCount, sizes);
+  private Size includeOtherNodes(Size size, int recordCount, Table table, Cluster cluster) {
     double groupBytes = (double) size.largestOutputBytes() / recordCount;
+    double candidateBytes = groupBytes * table.bound.getCandidateLimit() * cluster.keyGroupCount;
     double ownerShare =
-        groupBytes * bound.getCandidateLimit() * keyGroupCount > maxCandidateBytes
+        candidateBytes > MAX_CANDIDATE_SHARE * config.maxMemoryBytes()
             ? 1
-            : (double) Math.ceilDiv(keyGroupCount, nodeCount) / keyGroupCount;
+            : (double) Math.ceilDiv(cluster.keyGroupCount, cluster.nodeCount)
+                / cluster.keyGroupCount;
     // Outputs have different owners, so only the largest is concentrated on one.
-    long ownerBytes = (long) (size.largestOutputBytes() * ownerShare * nodeCount);
-    return new StateBound.Size(
-        size.totalBytes() - size.largestOutputBytes() + ownerBytes, ownerBytes);
+    long ownerBytes = (long) (size.largestOutputBytes() * ownerShare * cluster.nodeCount);
+    return new Size(size.totalBytes() - size.largestOutputBytes() + ownerBytes, ownerBytes);
   }
 
   @SuppressWarnings("ReferenceEquality") // A catalog is immutable and replaced on change.
   private void includeCatalog(Catalog currentCatalog) {
     if (catalog != currentCatalog) {
       catalog = currentCatalog;
-      boundByTable.clear();
-      catalog
-          .tables()
-          .forEach(
-              table -> boundByTable.put(table.id(), new StateBound(catalog.getTablePlan(table))));
+      tables.clear();
+      trials.clear();
+      for (TableDefinition table : catalog.tables()) {
+        TablePlan plan = catalog.getTablePlan(table);
+        tables.put(table.id(), new Table(plan, new StateBound(plan)));
+      }
     }
   }
 }

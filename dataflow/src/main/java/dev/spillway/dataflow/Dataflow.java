@@ -5,6 +5,7 @@ import dev.spillway.dataflow.routing.JobRunner;
 import dev.spillway.dataflow.routing.RouterStatus;
 import dev.spillway.engine.StateBound;
 import dev.spillway.log.Admission;
+import dev.spillway.log.Admission.Decision;
 import dev.spillway.log.LogListener;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.ReplicatedLog;
@@ -23,6 +24,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,7 +80,7 @@ public final class Dataflow {
     log = environment.log();
     metrics = new DataflowMetrics(registry);
     admission = new AdmissionControl(config);
-    sizer = new BatchSizer(config.maxMemoryBytes());
+    sizer = new BatchSizer(config, environment.jobRunner());
     resignation = new Resignation(log, environment.jobRunner(), environment.clock());
     warmUp = new WarmUp(environment.compute().merge().getFirst(), config.warmUpRoundCount());
   }
@@ -212,19 +214,30 @@ public final class Dataflow {
     }
 
     @Override
-    public Optional<String> admitBatch(long chunkId, ProducerBatch batch) {
+    public Decision admitBatch(long chunkId, ProducerBatch batch) {
       SequencerState state = log.getState();
       int nodeCount = Math.max(1, state.getMembership().getPermanentCount());
-      StateBound.Size size =
-          sizer.computeSize(
-              batch, state.getCatalog(), nodeCount, state.getSettings().keyGroupCount());
+      var cluster =
+          new BatchSizer.Cluster(
+              state.getCatalog(),
+              nodeCount,
+              state.getSettings().keyGroupCount(),
+              state.getTimeMillis());
+      CompletableFuture<StateBound.Size> measurement = sizer.computeSize(batch, cluster);
+      if (!measurement.isDone()) {
+        return new Decision.Deferred(measurement);
+      }
+      StateBound.Size size = measurement.resultNow();
       Optional<String> oversizeReason = admission.findOversizeReason(size);
+      if (oversizeReason.isPresent()) {
+        return new Decision.TooLarge(oversizeReason.get());
+      }
       Pipeline current = getOrCreatePipeline();
-      if (current != null && oversizeReason.isEmpty()) {
+      if (current != null) {
         current.reserve(chunkId, batch.tableId(), size.totalBytes());
         windowState = windowState.combine(TableSize.forBuffers(0, size.totalBytes()));
       }
-      return oversizeReason;
+      return Decision.ADMITTED;
     }
 
     @Override

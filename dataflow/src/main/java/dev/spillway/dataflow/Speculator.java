@@ -26,7 +26,7 @@ final class Speculator {
   private static final long LEAD_MILLIS = 70;
 
   /** No record has this offset, so no poison verdict applies to a speculative batch. */
-  private static final long UNKNOWN_OFFSET = 1L << 62;
+  static final long UNKNOWN_OFFSET = 1L << 62;
 
   private final JobRunner runner;
   private final DataflowMetrics metrics;

@@ -89,6 +89,11 @@ class SpeculativeJobTest implements JobRunner, Job {
   public void addChunk(InputChunk chunk) {}
 
   @Override
+  public void addUnstoredChunk(InputChunk chunk, ByteBuffer content) {
+    throw new AssertionError("a speculative chunk is in the log");
+  }
+
+  @Override
   public void flush() {}
 
   @Override

@@ -64,6 +64,10 @@ final class DeadLetterEncoder {
     writer.appendRecord(text);
   }
 
+  long getMemoryBytes() {
+    return blocks.getMemoryBytes();
+  }
+
   DeadLetterBlocks finish() {
     finishBlock();
     return blocks;

@@ -38,13 +38,19 @@ public final class StateBound {
   /** Far above any heap, and low enough that sums of bounds do not overflow. */
   private static final double MAX_BYTES = 1e15;
 
-  private final int viewCount;
+  private final List<ViewDefinition> views;
   private final Growth allViews;
   private Growth largestView = new Growth(0, 0);
   private int candidateLimit;
 
   /** The state of all outputs together, and of the largest one. */
-  public record Size(long totalBytes, long largestOutputBytes) {}
+  public record Size(long totalBytes, long largestOutputBytes) {
+    public static final Size ZERO = new Size(0, 0);
+
+    public Size plus(Size other) {
+      return new Size(totalBytes + other.totalBytes, largestOutputBytes + other.largestOutputBytes);
+    }
+  }
 
   /**
    * The state of some views.
@@ -77,7 +83,7 @@ public final class StateBound {
   }
 
   public StateBound(TablePlan plan) {
-    viewCount = plan.views().size();
+    views = plan.views();
     allViews = Growth.of(plan.views());
     for (ViewDefinition view : plan.views()) {
       largestView = largestView.max(Growth.of(List.of(view)));
@@ -92,6 +98,25 @@ public final class StateBound {
     return new Size(
         allViews.computeBytes(recordCount, decompressedBytes, payloadBytes),
         largestView.computeBytes(recordCount, decompressedBytes, payloadBytes));
+  }
+
+  /** Bounds the state of the records of a valid {@code partial}, by their actual groups. */
+  public Size measurePartial(ByteBuffer partial) {
+    List<Contribution> outputs = Partials.readContributions(partial);
+    long totalBytes = outputs.getLast().state().remaining();
+    long largestBytes = totalBytes;
+    for (int index = 0; index < views.size(); index++) {
+      ByteBuffer groups = outputs.get(index).state();
+      ResultBound result = ResultBound.of(views.get(index));
+      double groupBytes = GroupTable.getBytesPerGroup(views.get(index)) + result.bytesPerGroup();
+      long byteCount =
+          toByteCount(
+              (1 + result.tableFactor()) * groups.remaining()
+                  + groupBytes * GroupTable.readGroupCount(groups));
+      totalBytes += byteCount;
+      largestBytes = Math.max(largestBytes, byteCount);
+    }
+    return new Size(totalBytes, largestBytes);
   }
 
   /** Returns the highest {@link ResultBound#candidateLimit} of the views. */
@@ -116,7 +141,7 @@ public final class StateBound {
 
   /** Each view can reject a record. Its adjacent copies compress to one unless it is long. */
   private double countPayloadCopies(double recordBytes) {
-    return 1 + Math.max(0, viewCount - 1) * Math.min(1, recordBytes / RECOMPRESSION_BYTES);
+    return 1 + Math.max(0, views.size() - 1) * Math.min(1, recordBytes / RECOMPRESSION_BYTES);
   }
 
   private static LengthBound boundStoredStrings(ViewDefinition view) {

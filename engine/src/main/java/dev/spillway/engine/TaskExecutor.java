@@ -28,7 +28,12 @@ public final class TaskExecutor {
   private static final int VECTOR_CAPACITY = 512;
   private static final int MAX_PENDING_TEXT_BYTES = 256 << 10;
   private static final int MAX_IDLE_ARENA_BYTES = 4 << 20;
-  private static final int MAX_COMPUTED_BYTES = 32 << 20;
+  private static final int MAX_COMPUTED_BYTES = 8 << 20;
+  private static final int MAX_VECTOR_TEXT_BYTES = 1 << 20;
+
+  // The limits of tryExecute, for an executor's heap and for its node's.
+  private static final int MAX_TABLE_BYTES = 192 << 20;
+  private static final int MAX_PARTIAL_BYTES = 16 << 20;
 
   private final TablePlan plan;
   private final ByteArena arena = new ByteArena(64 << 10);
@@ -47,6 +52,7 @@ public final class TaskExecutor {
   private final int[] recordIndexByRow = new int[VECTOR_CAPACITY];
   private final long[] textByRow = new long[VECTOR_CAPACITY];
   private int rowCount;
+  private int vectorTextBytes;
 
   /** Throws {@link IllegalStateException} if {@code udfs} lacks a function that a view calls. */
   public TaskExecutor(TablePlan plan, ClassLoader udfs) {
@@ -65,11 +71,24 @@ public final class TaskExecutor {
 
   /** Returns the partial of {@code ranges}, for {@link Combiner#add}. */
   public ByteBuffer execute(List<BatchRange> ranges) {
-    TaskOutput output = new TaskOutput(plan);
+    return computePartial(ranges, Long.MAX_VALUE);
+  }
+
+  /** As {@link #execute}, but returns an empty buffer if the task should be split for its size. */
+  public ByteBuffer tryExecute(List<BatchRange> ranges) {
+    if (ranges.size() == 1 && ranges.getFirst().recordCount() == 1) {
+      return execute(ranges);
+    }
+    ByteBuffer partial = computePartial(ranges, MAX_TABLE_BYTES);
+    return partial.remaining() > MAX_PARTIAL_BYTES ? ByteBuffer.allocate(0) : partial;
+  }
+
+  private ByteBuffer computePartial(List<BatchRange> ranges, long maxTableBytes) {
+    TaskOutput output = new TaskOutput(plan, maxTableBytes);
     long recordCount = 0;
     rowCount = 0;
     arena.setSize(literalBytes);
-    for (int rangeIndex = 0; rangeIndex < ranges.size(); rangeIndex++) {
+    for (int rangeIndex = 0; rangeIndex < ranges.size() && !output.isOversized(); rangeIndex++) {
       decodeRange(ranges, rangeIndex, output);
       recordCount += ranges.get(rangeIndex).recordCount();
       if (arena.getSize() - literalBytes > MAX_PENDING_TEXT_BYTES) {
@@ -78,7 +97,7 @@ public final class TaskExecutor {
     }
     aggregateRows(ranges, output, literalBytes);
     arena.shrink(literalBytes + MAX_IDLE_ARENA_BYTES);
-    return output.encodePartial(recordCount);
+    return output.isOversized() ? ByteBuffer.allocate(0) : output.encodePartial(recordCount);
   }
 
   private void decodeRange(List<BatchRange> ranges, int rangeIndex, TaskOutput output) {
@@ -102,8 +121,13 @@ public final class TaskExecutor {
         recordIndexByRow[rowCount] = recordIndex;
         textByRow[rowCount++] = text;
       }
-      if (rowCount + output.getPendingDeadLetterCount() >= maxRowCount) {
+      vectorTextBytes += ByteArena.getLength(text);
+      if (rowCount + output.getPendingDeadLetterCount() >= maxRowCount
+          || vectorTextBytes > MAX_VECTOR_TEXT_BYTES) {
         aggregateRows(ranges, output, batchEnd);
+        if (output.isOversized()) {
+          return;
+        }
       }
     }
   }
@@ -136,7 +160,8 @@ public final class TaskExecutor {
         }
       }
     }
-    output.encodeDeadLetters();
+    output.finishVector();
+    vectorTextBytes = 0;
     rowCount = 0;
     arena.setSize(retainedBytes);
   }

@@ -18,9 +18,12 @@ final class TaskOutput {
   private final DeadLetterEncoder encoder;
   private final List<DeadLetter> pendingDeadLetters = new ArrayList<>();
   private final long[] viewDeadLetterCounts;
+  private final long maxBytes;
   private long tableDeadLetterCount;
+  private long memoryBytes;
 
-  TaskOutput(TablePlan plan) {
+  TaskOutput(TablePlan plan, long maxBytes) {
+    this.maxBytes = maxBytes;
     this.plan = plan;
     tables = new GroupTable[plan.views().size()];
     for (int index = 0; index < tables.length; index++) {
@@ -34,7 +37,7 @@ final class TaskOutput {
     return tables[viewIndex];
   }
 
-  /** The {@code payload} must stay unchanged until {@link #encodeDeadLetters}. */
+  /** The {@code payload} must stay unchanged until {@link #finishVector}. */
   void rejectRecord(
       BatchRange range,
       int recordIndex,
@@ -63,7 +66,7 @@ final class TaskOutput {
   }
 
   /** Call it only when every view has seen every record up to the last rejected one. */
-  void encodeDeadLetters() {
+  void finishVector() {
     Collections.sort(pendingDeadLetters);
     for (DeadLetter letter : pendingDeadLetters) {
       String viewName =
@@ -77,6 +80,14 @@ final class TaskOutput {
           letter.payload);
     }
     pendingDeadLetters.clear();
+    memoryBytes = encoder.getMemoryBytes();
+    for (GroupTable table : tables) {
+      memoryBytes += table.getMemoryBytes();
+    }
+  }
+
+  boolean isOversized() {
+    return memoryBytes > maxBytes;
   }
 
   ByteBuffer encodePartial(long recordCount) {

@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A view stores no string that is longer than what was reserved for it. */
@@ -100,6 +101,27 @@ class ComputedStringTest {
     List<String> rows = new Pipeline(createPlan(view), "{'id':3}", "{'id':5000}").getRows(1);
     assertThat(rows.getFirst()).isEqualTo("{'k0':3,'bar':'###'}");
     assertThat(rows.getLast()).contains("'bar':null", "5000 bytes", "LEFT(expression, length)");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, 1, false", "500000, 1, true", "1000000, 20, true"})
+  void anExecutorDeclinesATaskWithALargeOutputAndStaysUsable(
+      int length, int viewCount, boolean isDeclined) {
+    Expression key =
+        callString(
+            ScalarFunction.RPAD, NAME, createLiteral(length), createLiteral("x".repeat(1000)));
+    TablePlan plan =
+        createPlan(
+            Stream.generate(() -> new ViewBuilder(List.of(key)))
+                .limit(viewCount)
+                .toArray(ViewBuilder[]::new));
+    TaskExecutor executor = new TaskExecutor(plan, Pipeline.UDFS);
+
+    assertThat(executor.tryExecute(List.of(createBatch(""))).hasRemaining())
+        .isNotEqualTo(isDeclined);
+    List<BatchRange> oneRecord = List.of(Pipeline.createRange(0, 0, List.of("{'name':'a'}")));
+    assertThat(executor.tryExecute(oneRecord))
+        .isEqualTo(new TaskExecutor(plan, Pipeline.UDFS).execute(oneRecord));
   }
 
   private static BatchRange createBatch(String suffix) {

@@ -3,6 +3,7 @@ package dev.spillway.log;
 import dev.spillway.log.state.BatchDescriptor;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** Decides whether a node accepts new batches. Called on the main loop. */
 @FunctionalInterface
@@ -10,12 +11,22 @@ public interface Admission {
   /** Returns why the next batch should be refused. It is asked after each admitted batch. */
   Optional<String> findRefusalReason();
 
-  /**
-   * Accounts for {@code batch}, which then enters the chunk, or returns why it is too large ever to
-   * be admitted. The sequencer may still drop it as a duplicate.
-   */
-  default Optional<String> admitBatch(long chunkId, ProducerBatch batch) {
-    return Optional.empty();
+  /** What happens to a batch while there is no reason for a refusal. */
+  sealed interface Decision {
+    Decision ADMITTED = new Admitted();
+
+    /** It enters the chunk. The sequencer may still drop it as a duplicate. */
+    record Admitted() implements Decision {}
+
+    /** It can never be admitted. */
+    record TooLarge(String reason) implements Decision {}
+
+    /** Ask again once {@code measurement} has completed, on the main loop. */
+    record Deferred(CompletableFuture<?> measurement) implements Decision {}
+  }
+
+  default Decision admitBatch(long chunkId, ProducerBatch batch) {
+    return Decision.ADMITTED;
   }
 
   /**

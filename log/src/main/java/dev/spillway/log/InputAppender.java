@@ -1,5 +1,6 @@
 package dev.spillway.log;
 
+import dev.spillway.log.Admission.Decision;
 import dev.spillway.log.StageMetrics.Stage;
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
@@ -86,6 +87,7 @@ final class InputAppender {
   private final ChunkTimer timer;
   private final InputLatency latency;
   private final ReorderBuffer reorderBuffer;
+  private final DeferredArrivals deferred;
   private final Queue<Arrival> newArrivals = new ConcurrentLinkedQueue<>();
 
   /** The batches of the next chunks: those that the reorder buffer released, and then new ones. */
@@ -118,13 +120,13 @@ final class InputAppender {
     timer = new ChunkTimer(environment.clock(), config.timing().chunkIntervalMillis());
     nextSealNanos = environment.clock().getMonotonicNanos();
     latency = new InputLatency(nextSealNanos);
-    reorderBuffer =
-        new ReorderBuffer(
-            nextSealNanos,
-            arrival -> {
-              arrivals.add(arrival);
-              scheduleSeal(environment.clock().getMonotonicNanos());
-            });
+    reorderBuffer = new ReorderBuffer(nextSealNanos, this::requeueArrival);
+    deferred = new DeferredArrivals(this::requeueArrival);
+  }
+
+  private void requeueArrival(Arrival arrival) {
+    arrivals.add(arrival);
+    scheduleSeal(environment.clock().getMonotonicNanos());
   }
 
   void setAdmission(Admission admission) {
@@ -204,15 +206,23 @@ final class InputAppender {
     stages.record(Stage.CHUNK_LINGER, lastSealNanos - arrivals.element().nanos());
     List<ByteBuffer> parts = new ArrayList<>();
     while (!arrivals.isEmpty()
+        && (isRefused || !deferred.isFull())
         && chunk.byteCount < TARGET_CHUNK_BYTES
         && chunk.batches.size() < MAX_CHUNK_BATCHES) {
       Arrival arrival = arrivals.remove();
       ProducerBatch batch = arrival.batch();
-      Optional<String> oversizeReason =
-          isRefused ? Optional.empty() : admission.admitBatch(slot.id, batch);
-      oversizeReason.ifPresent(
-          reason -> chunk.oversizeReasonByIndex.put(chunk.batches.size(), reason));
-      int length = isRefused || oversizeReason.isPresent() ? 0 : batch.batch().remaining();
+      if (!isRefused && deferred.tryHoldSuccessor(arrival)) {
+        continue;
+      }
+      Decision decision = isRefused ? null : admission.admitBatch(slot.id, batch);
+      if (decision instanceof Decision.Deferred(var measurement)) {
+        deferred.hold(arrival, measurement);
+        continue;
+      }
+      if (decision instanceof Decision.TooLarge(String reason)) {
+        chunk.oversizeReasonByIndex.put(chunk.batches.size(), reason);
+      }
+      int length = decision instanceof Decision.Admitted ? batch.batch().remaining() : 0;
       chunk.arrivals.add(arrival);
       chunk.batches.add(
           new BatchDescriptor(
@@ -261,6 +271,9 @@ final class InputAppender {
   private Optional<String> findRefusalReason() {
     if (pendingBytes >= MAX_STORED_BYTES) {
       return Optional.of((MAX_STORED_BYTES >> 20) + " MiB of input are waiting for replication");
+    }
+    if (deferred.isFull()) {
+      return Optional.of("too many large batches are waiting to be measured");
     }
     return replicator.hasDiskSpace()
         ? admission.findRefusalReason()
@@ -332,6 +345,7 @@ final class InputAppender {
   /** Tells the waiting producers that the outcome is unknown. Their chunks may still commit. */
   void failPending(String cause) {
     AppendResult unknown = AppendResult.reject(Status.UNAVAILABLE, cause);
+    deferred.rejectAll(unknown);
     pendingChunks
         .values()
         .forEach(chunk -> chunk.arrivals.forEach(arrival -> arrival.result().complete(unknown)));

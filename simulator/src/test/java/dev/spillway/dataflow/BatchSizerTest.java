@@ -34,9 +34,18 @@ class BatchSizerTest {
             100,
             0,
             ByteBuffer.allocate(40_000));
-    BatchSizer sizer = new BatchSizer(1 << 30);
+    BatchSizer sizer = new BatchSizer(DataflowConfig.DEFAULT.withMaxMemoryBytes(1 << 30), null);
 
-    assertThat(sizer.computeSize(batch, catalog, nodeCount, keyGroupCount).totalBytes())
-        .isEqualTo(expectedFactor * sizer.computeSize(batch, catalog, 1, 1).totalBytes());
+    assertThat(
+            sizer
+                .computeSize(batch, new BatchSizer.Cluster(catalog, nodeCount, keyGroupCount, 0))
+                .resultNow()
+                .totalBytes())
+        .isEqualTo(
+            expectedFactor
+                * sizer
+                    .computeSize(batch, new BatchSizer.Cluster(catalog, 1, 1, 0))
+                    .resultNow()
+                    .totalBytes());
   }
 }

@@ -17,6 +17,7 @@ import dev.spillway.log.state.Slice;
 import dev.spillway.log.state.Slices;
 import dev.spillway.sql.SqlPlanner;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -139,6 +140,11 @@ class SpeculatorTest implements JobRunner, Job {
   @Override
   public void addChunk(InputChunk chunk) {
     startedChunks.add(chunk);
+  }
+
+  @Override
+  public void addUnstoredChunk(InputChunk chunk, ByteBuffer content) {
+    throw new AssertionError("a speculative chunk is in the log");
   }
 
   @Override

@@ -136,13 +136,13 @@ public final class WorkerSession implements ConnectionListener {
   private long warmUp(TaskExecutor executor, LoadPlan request) {
     List<BatchRange> input = SyntheticInput.generate(request.plan(), WARM_UP_RECORD_COUNT, 1);
     // The first run initializes classes, and its duration says nothing about the cost per record.
-    executor.execute(input);
+    executor.tryExecute(input);
     long nowNanos = cpuNanos.getAsLong();
     long deadlineNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(request.warmUpMillis());
     long lowestNanos = Long.MAX_VALUE;
     for (int count = 0; count < MAX_WARM_UP_ITERATION_COUNT && nowNanos < deadlineNanos; count++) {
       long startNanos = nowNanos;
-      executor.execute(input);
+      executor.tryExecute(input);
       nowNanos = cpuNanos.getAsLong();
       lowestNanos = Math.min(lowestNanos, nowNanos - startNanos);
     }
@@ -161,7 +161,7 @@ public final class WorkerSession implements ConnectionListener {
     runningMessage = task;
     ByteBuffer partial;
     try {
-      partial = executor.execute(task.ranges());
+      partial = executor.tryExecute(task.ranges());
     } catch (LinkageError e) {
       // A library is missing on this host, which is no evidence against the records.
       send(new PlanFailed(task.planId(), false, e.toString()));

@@ -8,11 +8,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The bytes of a chunk. They are read on first use, and live as long as a task refers to them. */
 final class ChunkContent {
-  private final InputChunk chunk;
+  final InputChunk chunk;
   private @Nullable CompletableFuture<ByteBuffer> bytes;
 
   ChunkContent(InputChunk chunk) {
     this.chunk = chunk;
+  }
+
+  ChunkContent(InputChunk chunk, ByteBuffer content) {
+    this(chunk);
+    bytes = CompletableFuture.completedFuture(content);
   }
 
   long getArrivalMillis() {

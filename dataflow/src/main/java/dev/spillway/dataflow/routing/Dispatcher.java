@@ -27,6 +27,7 @@ final class Dispatcher {
   private static final long READ_RESERVATION_NANOS = 10 * MILLISECOND;
 
   private static final long READ_RETRY_DELAY_NANOS = 500 * MILLISECOND;
+  private static final int OVERSIZED_PIECE_COUNT = 16;
   private static final long LATE_JOB_NANOS = 150 * MILLISECOND;
 
   final JobQueue jobs;
@@ -90,7 +91,14 @@ final class Dispatcher {
       throw new FormatException(
           "task " + task.id + " took " + result.cpuNanos() + " ns of CPU time");
     }
-    cluster.validatePartial(task.ledger.plan, result.partial(), task.recordCount);
+    if (!isSplitRequest(task, result)) {
+      cluster.validatePartial(task.ledger.plan, result.partial(), task.recordCount);
+    }
+  }
+
+  /** An executor sends no partial for a task whose output is too large. */
+  private static boolean isSplitRequest(Task task, TaskCompleted result) {
+    return !result.partial().hasRemaining() && task.recordCount > 1;
   }
 
   /** Accepts a validated result, unless its task is no longer open. */
@@ -106,6 +114,9 @@ final class Dispatcher {
     pool.recordAttempt(
         executor, executor.finishAttempt(result.cpuNanos(), nowNanos), result.cpuNanos());
     task.runningAttemptCount--;
+    if (isSplitRequest(task, result) && task.isOpen()) {
+      task.ledger.splitTask(task, OVERSIZED_PIECE_COUNT).forEach(piece -> enqueue(piece, false));
+    }
     boolean isAccepted = task.ledger.cover(task);
     metrics.recordAttempt(executor, attempt, isAccepted, result.cpuNanos(), busyNanos);
     scheduleDispatch();

@@ -2,6 +2,7 @@ package dev.spillway.dataflow.routing;
 
 import dev.spillway.log.state.InputChunk;
 import dev.spillway.transport.Clock;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -61,13 +62,23 @@ final class JobQueue {
 
     @Override
     public void addChunk(InputChunk chunk) {
+      addContent(new ChunkContent(chunk));
+    }
+
+    private void addContent(ChunkContent content) {
       if (ledger.isClosed()) {
-        throw new IllegalStateException("chunk " + chunk.chunkId() + " was added after close");
+        throw new IllegalStateException(
+            "chunk " + content.chunk.chunkId() + " was added after close");
       }
       if (!isCancelled) {
-        ledger.addChunk(chunk);
+        ledger.addChunk(content);
         changeListener.run();
       }
+    }
+
+    @Override
+    public void addUnstoredChunk(InputChunk chunk, ByteBuffer content) {
+      addContent(new ChunkContent(chunk, content));
     }
 
     @Override

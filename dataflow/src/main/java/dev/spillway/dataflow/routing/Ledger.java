@@ -33,7 +33,7 @@ final class Ledger {
   long lastLoadNanos;
 
   private final LongSupplier taskIds;
-  private final Deque<InputChunk> uncutChunks = new ArrayDeque<>();
+  private final Deque<ChunkContent> uncutChunks = new ArrayDeque<>();
 
   /** The rest of the chunk that is being cut. */
   private final Deque<RecordRange> uncutRanges = new ArrayDeque<>();
@@ -57,9 +57,10 @@ final class Ledger {
     plan.openJobCount++;
   }
 
-  void addChunk(InputChunk chunk) {
+  void addChunk(ChunkContent content) {
+    InputChunk chunk = content.chunk;
     if (chunk.recordCount() > 0) {
-      uncutChunks.add(chunk);
+      uncutChunks.add(content);
       uncutRecordCount += chunk.recordCount();
       long plausibleCount = 0;
       for (InputBatch batch : chunk.getBatches()) {
@@ -181,9 +182,8 @@ final class Ledger {
 
   private RecordRange takeRange() {
     if (uncutRanges.isEmpty()) {
-      InputChunk chunk = uncutChunks.removeFirst();
-      ChunkContent content = new ChunkContent(chunk);
-      for (InputBatch batch : chunk.getBatches()) {
+      ChunkContent content = uncutChunks.removeFirst();
+      for (InputBatch batch : content.chunk.getBatches()) {
         if (batch.recordCount() > 0) {
           uncutRanges.add(new RecordRange(content, batch, 0, batch.recordCount()));
         }

@@ -45,6 +45,10 @@ public final class GroupTable implements OutputState {
     return byteCount;
   }
 
+  public static int readGroupCount(ByteBuffer encoded) {
+    return new WireReader(encoded).readCount();
+  }
+
   public int getGroupCount() {
     return keys.getSize();
   }

@@ -65,7 +65,7 @@ class WindowMemoryIT {
   @CsvSource({"15000, 0, 7500", "40000, 10000, 0"})
   void longKeysAreRefusedInsteadOfExhaustingTheHeap(
       int recordCount, int repeatedLength, int randomLength) throws Exception {
-    startCluster(1, SCRIPT.formatted(2, "content", ""), BATCH_BYTES);
+    startCluster(SCRIPT.formatted(2, "content", ""), BATCH_BYTES);
     sendDocuments(recordCount, () -> "x".repeat(repeatedLength) + createRandomText(randomLength));
 
     awaitRows(recordCount);
@@ -81,7 +81,7 @@ class WindowMemoryIT {
   @ValueSource(
       strings = {"LPAD(content, 20000, 'padding-padding-')", "LEFT(create_key(id), 20000)"})
   void computedKeysAreReservedAtTheirDeclaredLength(String key) throws Exception {
-    startCluster(1, SCRIPT.formatted(1, key, ""), BATCH_BYTES);
+    startCluster(SCRIPT.formatted(1, key, ""), BATCH_BYTES);
     sendDocuments(8000, () -> "");
 
     awaitRows(8000);
@@ -90,7 +90,7 @@ class WindowMemoryIT {
   @Test
   void longIntermediateValuesAreComputedForFewGroupsAtOnce() throws Exception {
     String having = "HAVING STARTSWITH(RPAD(content, 1000000, content), content)";
-    startCluster(1, SCRIPT.formatted(2, "content", having), BATCH_BYTES);
+    startCluster(SCRIPT.formatted(2, "content", having), BATCH_BYTES);
     sendDocuments(1200, () -> "x".repeat(1000));
 
     awaitRows(1200);
@@ -98,7 +98,7 @@ class WindowMemoryIT {
 
   @Test
   void theClientSplitsABatchWhoseStateFitsNoNode() throws Exception {
-    startCluster(1, SCRIPT.formatted(1, "content", ", REVERSE(content), LOWER(content)"), 30 << 20);
+    startCluster(SCRIPT.formatted(1, "content", ", REVERSE(content), LOWER(content)"), 30 << 20);
     sendDocuments(600, () -> "x".repeat(100_000));
 
     awaitRows(600);
@@ -106,20 +106,30 @@ class WindowMemoryIT {
 
   @Test
   void anHttpRequestWhoseStateFitsNoNodeIsRejectedWhole() throws Exception {
-    startCluster(1, SCRIPT.formatted(1, "LEFT(create_key(id), 20000)", ""), BATCH_BYTES);
+    startCluster(SCRIPT.formatted(1, "LEFT(create_key(id), 20000)", ""), BATCH_BYTES);
 
     HttpResponse<String> response = postDocuments(20_000);
     assertThat(response.statusCode()).isEqualTo(413);
     assertThat(response.body()).contains("window state", "send smaller batches");
     assertThat(postDocuments(100).statusCode()).isEqualTo(200);
     awaitRows(100);
+    assertThat(run.getCluster().send(run.getCluster().createRequest(0, "/metrics")).body())
+        .contains("spillway_router_lost_executors_total 0");
+  }
+
+  @Test
+  void aBatchIsAdmittedIfOnlyItsWorstCaseIsTooLarge() throws Exception {
+    startCluster(SCRIPT.formatted(1, "LEFT(REPLACE(content, 'a', 'b'), 20000)", ""), BATCH_BYTES);
+
+    assertThat(postDocuments(100_000).statusCode()).isEqualTo(200);
+    awaitRows(100_000);
   }
 
   /** Every lane of the recomputation holds every key. */
   @Test
   void aRestartedNodeRecomputesALongWindow() throws Exception {
     int windowSeconds = 12;
-    startCluster(1, SCRIPT.formatted(windowSeconds, "content", ""), 2 << 20);
+    startCluster(SCRIPT.formatted(windowSeconds, "content", ""), 2 << 20);
     long windowEnd =
         windowSeconds
             + run.awaitValue(
@@ -149,8 +159,8 @@ class WindowMemoryIT {
     }
   }
 
-  private void startCluster(int nodeCount, String script, int batchBytes) throws IOException {
-    run = new FaultRun(directory, nodeCount);
+  private void startCluster(String script, int batchBytes) throws IOException {
+    run = new FaultRun(directory, 1);
     run.getCluster().setSetting("sql.udf-jars", UdfJar.write(directory, LongKeyFunction.class));
     run.addSql(script);
     run.startSeeds();

@@ -84,7 +84,10 @@ public sealed interface WorkerMessage {
     }
   }
 
-  /** Returns a task's partial aggregate, and with it one credit. */
+  /**
+   * Returns a task's partial aggregate, and with it one credit. An empty one asks for smaller
+   * tasks.
+   */
   record TaskCompleted(long taskId, long cpuNanos, ByteBuffer partial) implements WorkerMessage {
     private static final int TAG = 5;
 
