@@ -8,12 +8,14 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.spillway.systemtest.TestCluster;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URLConnection;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +28,7 @@ import java.util.concurrent.Future;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.utils.Utils;
@@ -34,6 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** One window's result is larger than the 384 MiB heap of a node. */
 class LargeResultIT {
+  private static final long HEAP_BYTES = 384 << 20;
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final String SCRIPT =
       """
@@ -79,17 +83,17 @@ class LargeResultIT {
     }
   }
 
-  /** The default compresses to 500 MB. With 24,000 rows the result exceeds a message's 1 GiB. */
   @Test
   void resultThatExceedsTheHeapIsReplicatedRepairedAndFetched() throws Exception {
-    int rowCount = Integer.getInteger("large-result.row-count", 11_000);
+    int rowCount = 11_000;
+    int columnCount = 128;
     try (FaultRun run = new FaultRun(directory, 3)) {
       run.getCluster().setSetting("cluster.key-groups", 1);
       // Each column replaces a third of the characters differently, so columns do not compress each
       // other.
       run.addSql(
           SCRIPT.formatted(
-              IntStream.range(0, 128)
+              IntStream.range(0, columnCount)
                   .mapToObj(index -> "REPLACE(content, ' ', '%02x') AS c%d".formatted(index, index))
                   .collect(joining(","))));
       run.start();
@@ -98,9 +102,13 @@ class LargeResultIT {
 
       int nodeId = run.getLeaderId();
       run.killNodes(List.of(nodeId));
-      DiskDamage.deleteFiles(run.getCluster().getNode(nodeId).getDirectory());
+      Path dataDirectory = run.getCluster().getDataDirectory(nodeId);
+      DiskDamage.deleteFiles(dataDirectory);
       run.startNodes(List.of(nodeId));
       run.awaitRecovery("the loss of a disk");
+      long repairedBytes = sumResultFileBytes(dataDirectory);
+      System.out.printf("repaired %d bytes of results%n", repairedBytes);
+      assertThat(repairedBytes).isGreaterThan(HEAP_BYTES);
 
       int readerCount = 200;
       runConcurrently(
@@ -114,6 +122,16 @@ class LargeResultIT {
                 return null;
               });
       run.assertExact();
+    }
+  }
+
+  private static long sumResultFileBytes(Path dataDirectory) throws IOException {
+    try (Stream<Path> paths = Files.list(dataDirectory.resolve("chunks"))) {
+      return paths
+          .map(Path::toFile)
+          .filter(file -> file.getName().startsWith("result-"))
+          .mapToLong(File::length)
+          .sum();
     }
   }
 
@@ -157,7 +175,10 @@ class LargeResultIT {
             .POST(HttpRequest.BodyPublishers.ofString(events));
     HttpResponse<String> acknowledgement =
         run.awaitValue(
-            "the acknowledgement", () -> cluster.send(request), reply -> reply.statusCode() == 200);
+            "the acknowledgement",
+            () -> cluster.send(request),
+            reply -> reply.statusCode() != 429 && reply.statusCode() != 503);
+    assertThat(acknowledgement.statusCode()).as(acknowledgement.body()).isEqualTo(200);
     run.awaitValue(
         "a receipt for " + rowCount + " rows",
         () -> cluster.getJson(0, "/v1/receipts?limit=1000").path("rows"),
