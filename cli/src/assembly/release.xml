@@ -11,7 +11,6 @@
       <includes>
         <include>spillway</include>
         <include>find-jdk.sh</include>
-        <include>engine-only-c2.json</include>
       </includes>
       <fileMode>0755</fileMode>
     </fileSet>

@@ -32,9 +32,6 @@ record ClusterLayout(
   private static final long MIN_HEAP_MEBIBYTES = 768;
   private static final long MAX_HEAP_MEBIBYTES = 4096;
 
-  /** With less, compiling starves the resident executor; see journal/node-jvm-options.md. */
-  private static final double MIN_CORES_FOR_FULL_C2 = 2;
-
   private static final List<Setting<?>> MANAGED_SETTINGS =
       List.of(
           Settings.CLUSTER_SEEDS,
@@ -102,10 +99,5 @@ record ClusterLayout(
         + heapMebibytes
         + "m -XX:ActiveProcessorCount="
         + Math.max(2, Math.round(getCoresPerNode()));
-  }
-
-  /** Returns the default of SPILLWAY_NODE_C2, which bin/spillway reads. */
-  String getNodeC2Scope() {
-    return getCoresPerNode() < MIN_CORES_FOR_FULL_C2 ? "engine" : "all";
   }
 }

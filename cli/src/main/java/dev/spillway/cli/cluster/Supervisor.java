@@ -129,7 +129,6 @@ final class Supervisor implements Provisioner, AutoCloseable {
     builder
         .environment()
         .merge(JAVA_OPTIONS_VARIABLE, layout.getNodeJavaOptions(), (user, own) -> own + " " + user);
-    builder.environment().putIfAbsent("SPILLWAY_NODE_C2", layout.getNodeC2Scope());
     return new ChildProcess(
         layout.root(), ClusterLayout.NODE_PREFIX + nodeId, layout.getCpus(nodeId).pin(builder));
   }

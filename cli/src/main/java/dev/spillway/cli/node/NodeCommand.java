@@ -97,6 +97,7 @@ public final class NodeCommand implements Callable<Integer> {
     }
     Thread.setDefaultUncaughtExceptionHandler((_, error) -> FatalErrors.halt(error));
     parentWatch.start();
+    CompilerPriority.lowerPriority();
     Node node = new Node(config);
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
     node.run();
