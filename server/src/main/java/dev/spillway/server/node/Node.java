@@ -108,6 +108,8 @@ public final class Node implements AutoCloseable {
             registry);
     // Whatever can fail comes before the log starts, so that a failed start fences no incarnation.
     startEndpoints(service);
+    // Promotes what the start-up has allocated, which a young collection would copy under load.
+    System.gc();
     CompletableFuture.runAsync(router::start, mainLoop)
         .thenRunAsync(dataflow::start, mainLoop)
         .join();
