@@ -9,10 +9,13 @@ import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
  */
 final class TaskSizing {
   private static final long FULL_TASK_NANOS = 40 * MILLISECOND;
-  private static final long SMALL_TASK_NANOS = 6 * MILLISECOND;
+  private static final long SMALL_TASK_NANOS = 10 * MILLISECOND;
 
-  /** A task may take this fraction of the time until its slice ends. */
-  private static final int REMAINING_TIME_DIVISOR = 3;
+  /**
+   * A task may take this fraction of the time until its window ends. The sequencer's time lags by a
+   * commit, and the task may wait for another one and run on a slow core.
+   */
+  private static final int REMAINING_TIME_DIVISOR = 8;
 
   private TaskSizing() {}
 
