@@ -22,10 +22,12 @@ final class RampPolicy {
   private static final long LOW_EVENT_RATE = 50_000;
 
   /** A slow node's input latency exceeds both this, and the median times the factor. */
-  private static final long SLOW_LATENCY_MILLIS = 90;
+  private static final long SLOW_LATENCY_MILLIS = 60;
 
   private static final int SLOW_LATENCY_FACTOR = 2;
-  private static final int SLOW_STEP_COUNT = 2;
+
+  /** The first two steps hold only the key groups and at most a quarter of the partitions. */
+  private static final int SLOW_STEP_COUNT = 4;
 
   private long second;
   private long eventCount;

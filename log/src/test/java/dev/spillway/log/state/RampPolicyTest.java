@@ -73,16 +73,16 @@ class RampPolicyTest {
 
   @Test
   void movesWorkAwayFromSlowNodeUntilItRecovers() {
-    reportLatency(INCARNATION, 300);
+    reportLatency(INCARNATION, 70);
     runSeconds(1, PEAK_EVENT_COUNT);
     assertThat(countOwned(getMembership()::getOwner)).isZero();
-    assertThat(countOwned(getMembership()::getPartitionLeader)).isEqualTo(3);
+    assertThat(countOwned(getMembership()::getPartitionLeader)).isEqualTo(1);
     runSeconds(1, PEAK_EVENT_COUNT);
     reportLatency(INCARNATION, 0);
     runSeconds(19, PEAK_EVENT_COUNT);
-    assertThat(countOwned(getMembership()::getPartitionLeader)).isEqualTo(1);
+    assertThat(countOwned(getMembership()::getPartitionLeader)).isZero();
 
-    runSeconds(14, PEAK_EVENT_COUNT);
+    runSeconds(18, PEAK_EVENT_COUNT);
     assertThat(countOwned(getMembership()::getOwner)).isEqualTo(4);
   }
 
