@@ -39,6 +39,8 @@ The first version rejected a batch whose bound fitted no node. The independent c
 A bound that is far too high may delay a batch, but must not reject it. Such a batch is now aggregated once as a trial, before its admission.
 For that, an executor had to survive any task, so it declines one whose output is too large.
 
+Output columns first counted as memory too, which rejected batches of wide views after results had become [chunks](result-chunks.md). They now reserve only disk space.
+
 ## What it costs
 
 By calculation, a `fraud` record in a full batch reserves about 640 bytes instead of 220: a UDF's exception message, and a payload for each view that can reject it.

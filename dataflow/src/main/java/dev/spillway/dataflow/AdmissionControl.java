@@ -1,6 +1,6 @@
 package dev.spillway.dataflow;
 
-import dev.spillway.engine.StateBound;
+import dev.spillway.engine.StateSize;
 import dev.spillway.log.state.NodeReport;
 import java.util.List;
 import java.util.Optional;
@@ -50,7 +50,7 @@ record AdmissionControl(DataflowConfig config) {
   }
 
   /** Returns why a batch that can add {@code size} fits no node, however idle. */
-  Optional<String> findOversizeReason(StateBound.Size size) {
+  Optional<String> findOversizeReason(StateSize size) {
     if (size.totalBytes() > config.getMaxBatchStateBytes()) {
       return Optional.of(
           "the batch could add %d bytes of window state, above the limit of %d; send smaller batches or give the nodes more memory"

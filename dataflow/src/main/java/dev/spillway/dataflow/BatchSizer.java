@@ -4,7 +4,7 @@ import dev.spillway.dataflow.routing.Job;
 import dev.spillway.dataflow.routing.JobListener;
 import dev.spillway.dataflow.routing.JobRunner;
 import dev.spillway.engine.StateBound;
-import dev.spillway.engine.StateBound.Size;
+import dev.spillway.engine.StateSize;
 import dev.spillway.engine.batch.DecompressedSize;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.TableDefinition;
@@ -32,7 +32,7 @@ final class BatchSizer {
   private final JobRunner runner;
   private final DecompressedSize sizes = new DecompressedSize();
   private final Map<Integer, Table> tables = new HashMap<>();
-  private final LinkedHashMap<BatchId, CompletableFuture<Optional<Size>>> trials =
+  private final LinkedHashMap<BatchId, CompletableFuture<Optional<StateSize>>> trials =
       new LinkedHashMap<>();
   private Catalog catalog = Catalog.EMPTY;
 
@@ -52,15 +52,15 @@ final class BatchSizer {
    * Completes at once with the worst case, if that is admissible. It is usually far above the
    * actual size, so any other batch is measured by a {@link TrialJob}.
    */
-  CompletableFuture<Size> computeSize(ProducerBatch batch, Cluster cluster) {
+  CompletableFuture<StateSize> computeSize(ProducerBatch batch, Cluster cluster) {
     includeCatalog(cluster.catalog);
     Table table = tables.get(batch.tableId());
     if (table == null) {
-      return CompletableFuture.completedFuture(Size.ZERO);
+      return CompletableFuture.completedFuture(StateSize.ZERO);
     }
     int recordCount =
         InputBatch.getPlausibleRecordCount(batch.recordCount(), batch.batch().remaining());
-    Size worstCase =
+    StateSize worstCase =
         includeOtherNodes(
             table.bound.computeSize(batch.batch(), recordCount, sizes),
             recordCount,
@@ -83,7 +83,7 @@ final class BatchSizer {
                     .orElse(worstCase));
   }
 
-  private CompletableFuture<Optional<Size>> startTrial(
+  private CompletableFuture<Optional<StateSize>> startTrial(
       ProducerBatch batch, Table table, long timeMillis) {
     var input =
         new InputBatch(
@@ -106,7 +106,8 @@ final class BatchSizer {
    * Each node admits input by itself. If an owner can receive the state of several nodes, a batch
    * therefore counts that many times.
    */
-  private Size includeOtherNodes(Size size, int recordCount, Table table, Cluster cluster) {
+  private StateSize includeOtherNodes(
+      StateSize size, int recordCount, Table table, Cluster cluster) {
     double groupBytes = (double) size.largestOutputBytes() / recordCount;
     double candidateBytes = groupBytes * table.bound.getCandidateLimit() * cluster.keyGroupCount;
     double ownerShare =
@@ -116,7 +117,7 @@ final class BatchSizer {
                 / cluster.keyGroupCount;
     // Outputs have different owners, so only the largest is concentrated on one.
     long ownerBytes = (long) (size.largestOutputBytes() * ownerShare * cluster.nodeCount);
-    return new Size(size.totalBytes() - size.largestOutputBytes() + ownerBytes, ownerBytes);
+    return new StateSize(size.totalBytes() - size.largestOutputBytes() + ownerBytes, ownerBytes);
   }
 
   @SuppressWarnings("ReferenceEquality") // A catalog is immutable and replaced on change.

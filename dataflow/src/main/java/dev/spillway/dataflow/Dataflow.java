@@ -3,7 +3,7 @@ package dev.spillway.dataflow;
 import dev.spillway.codec.FormatException;
 import dev.spillway.dataflow.routing.JobRunner;
 import dev.spillway.dataflow.routing.RouterStatus;
-import dev.spillway.engine.StateBound;
+import dev.spillway.engine.StateSize;
 import dev.spillway.log.Admission;
 import dev.spillway.log.Admission.Decision;
 import dev.spillway.log.LogListener;
@@ -164,7 +164,8 @@ public final class Dataflow {
     backlogSample = new BacklogSample(router, log.getSequencedRecordCount());
     windowState = tables;
     // A row is in memory at least twice: in its sender's outbox, and in its owner's table.
-    log.reserveResultBytes(tables.memoryBytes() / 2 + tables.reservedBytes());
+    log.reserveResultBytes(
+        tables.memoryBytes() / 2 + tables.reservedBytes() + tables.resultBytes());
     String overloadReason = admission.findOverloadReason(log.getNodeId(), tables);
     report =
         new NodeReport(
@@ -223,19 +224,19 @@ public final class Dataflow {
               nodeCount,
               state.getSettings().keyGroupCount(),
               state.getTimeMillis());
-      CompletableFuture<StateBound.Size> measurement = sizer.computeSize(batch, cluster);
+      CompletableFuture<StateSize> measurement = sizer.computeSize(batch, cluster);
       if (!measurement.isDone()) {
         return new Decision.Deferred(measurement);
       }
-      StateBound.Size size = measurement.resultNow();
+      StateSize size = measurement.resultNow();
       Optional<String> oversizeReason = admission.findOversizeReason(size);
       if (oversizeReason.isPresent()) {
         return new Decision.TooLarge(oversizeReason.get());
       }
       Pipeline current = getOrCreatePipeline();
       if (current != null) {
-        current.reserve(chunkId, batch.tableId(), size.totalBytes());
-        windowState = windowState.combine(TableSize.forBuffers(0, size.totalBytes()));
+        current.reserve(chunkId, batch.tableId(), size);
+        windowState = windowState.combine(TableSize.forReservation(size));
       }
       return Decision.ADMITTED;
     }

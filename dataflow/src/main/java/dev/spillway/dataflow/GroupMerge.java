@@ -3,6 +3,7 @@ package dev.spillway.dataflow;
 import dev.spillway.dataflow.DelayTrace.Step;
 import dev.spillway.engine.ResultChunk;
 import dev.spillway.engine.ResultEncoder;
+import dev.spillway.engine.StateSize;
 import dev.spillway.engine.WindowMerger;
 import dev.spillway.engine.plan.Distribution;
 import dev.spillway.engine.plan.Expression;
@@ -198,8 +199,8 @@ final class GroupMerge {
     } else {
       merger.add(rows);
     }
-    long resultBytes = merger.computeResultBytes(target.isRanking() ? 0 : keyGroupCount);
-    tableSize = TableSize.forTable(merger.getMemoryBytes() + resultBytes, merger.getKeyCount());
+    StateSize size = merger.computeSize(target.isRanking() ? 0 : keyGroupCount);
+    tableSize = TableSize.forTable(size, merger.getKeyCount());
   }
 
   private void finishIfCovered() {

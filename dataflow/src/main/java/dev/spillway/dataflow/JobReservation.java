@@ -1,5 +1,6 @@
 package dev.spillway.dataflow;
 
+import dev.spillway.engine.StateSize;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -13,25 +14,21 @@ final class JobReservation {
   /** The covered records that belong to the first of {@link #chunks}. */
   private long coveredCount;
 
-  private long byteCount;
+  private record Chunk(long recordCount, StateSize size) {}
 
-  private record Chunk(long recordCount, long byteCount) {}
-
-  void addChunk(long recordCount, long reservedBytes) {
-    chunks.add(new Chunk(recordCount, reservedBytes));
-    byteCount += reservedBytes;
+  void addChunk(long recordCount, StateSize size) {
+    chunks.add(new Chunk(recordCount, size));
   }
 
   void releaseRecords(long recordCount) {
     coveredCount += recordCount;
     while (!chunks.isEmpty() && chunks.getFirst().recordCount <= coveredCount) {
-      Chunk chunk = chunks.removeFirst();
-      coveredCount -= chunk.recordCount;
-      byteCount -= chunk.byteCount;
+      coveredCount -= chunks.removeFirst().recordCount;
     }
   }
 
-  long getBytes() {
-    return byteCount;
+  TableSize getSize() {
+    return TableSize.forReservation(
+        chunks.stream().map(Chunk::size).reduce(StateSize.ZERO, StateSize::addInput));
   }
 }

@@ -124,7 +124,7 @@ final class MergeStage {
   TableSize getTableSize() {
     return merges.values().stream()
         .map(GroupMerge::getTableSize)
-        .reduce(TableSize.forBuffers(resultSender.getPendingBytes(), 0), TableSize::combine);
+        .reduce(TableSize.forBuffers(resultSender.getPendingBytes()), TableSize::combine);
   }
 
   private void closeWindow(PendingWindow window) {

@@ -1,5 +1,6 @@
 package dev.spillway.dataflow;
 
+import dev.spillway.engine.StateSize;
 import dev.spillway.log.state.BatchDescriptor;
 import dev.spillway.log.state.CoverUnit;
 import dev.spillway.log.state.Member;
@@ -55,8 +56,8 @@ final class Pipeline implements Exchange.Receiver {
     return context.incarnation();
   }
 
-  void reserve(long chunkId, int tableId, long byteCount) {
-    context.reservations().reserve(chunkId, tableId, byteCount);
+  void reserve(long chunkId, int tableId, StateSize size) {
+    context.reservations().reserve(chunkId, tableId, size);
   }
 
   /** Offers a chunk that has not committed yet to the {@link Speculator}. */
@@ -128,7 +129,8 @@ final class Pipeline implements Exchange.Receiver {
   TableSize getTableSize() {
     long bufferBytes =
         outbox.getRetainedBytes() + deferredBytes + context.computeQueue().getQueuedBytes();
-    return TableSize.forBuffers(bufferBytes, context.reservations().getBytes())
+    return TableSize.forBuffers(bufferBytes)
+        .combine(context.reservations().getSize())
         .combine(combineStage.getTableSize())
         .combine(mergeStage.getTableSize());
   }

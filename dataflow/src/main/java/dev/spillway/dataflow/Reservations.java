@@ -1,7 +1,9 @@
 package dev.spillway.dataflow;
 
+import dev.spillway.engine.StateSize;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongPredicate;
 
 /**
@@ -9,24 +11,25 @@ import java.util.function.LongPredicate;
  * UnitJob} takes it over. Main loop only.
  */
 final class Reservations {
-  private final Map<TableChunkId, Long> bytesByChunk = new HashMap<>();
+  private final Map<TableChunkId, StateSize> sizeByChunk = new HashMap<>();
 
-  void reserve(long chunkId, int tableId, long byteCount) {
-    bytesByChunk.merge(new TableChunkId(tableId, chunkId), byteCount, Long::sum);
+  void reserve(long chunkId, int tableId, StateSize size) {
+    sizeByChunk.merge(new TableChunkId(tableId, chunkId), size, StateSize::addInput);
   }
 
   /** Removes and returns the reservation of a committed chunk; 0 for another node's chunk. */
-  long take(long chunkId, int tableId) {
-    Long byteCount = bytesByChunk.remove(new TableChunkId(tableId, chunkId));
-    return byteCount == null ? 0 : byteCount;
+  StateSize take(long chunkId, int tableId) {
+    return Objects.requireNonNullElse(
+        sizeByChunk.remove(new TableChunkId(tableId, chunkId)), StateSize.ZERO);
   }
 
   /** Frees what the sequencer has dropped, such as duplicates. No job takes those. */
   void removeDecided(LongPredicate isDecided) {
-    bytesByChunk.keySet().removeIf(key -> isDecided.test(key.chunkId()));
+    sizeByChunk.keySet().removeIf(key -> isDecided.test(key.chunkId()));
   }
 
-  long getBytes() {
-    return bytesByChunk.values().stream().mapToLong(Long::longValue).sum();
+  TableSize getSize() {
+    return TableSize.forReservation(
+        sizeByChunk.values().stream().reduce(StateSize.ZERO, StateSize::addInput));
   }
 }

@@ -1,5 +1,7 @@
 package dev.spillway.dataflow;
 
+import dev.spillway.engine.StateSize;
+
 /**
  * The size of window state, for admission control.
  *
@@ -7,16 +9,23 @@ package dev.spillway.dataflow;
  * @param reservedBytes the most that admitted input without a partial can add
  * @param keyCount of the open table with the most keys
  * @param largestTableBytes of the largest open table
+ * @param resultBytes the disk space by which the results of all of this can exceed its memory
  */
-record TableSize(long memoryBytes, long reservedBytes, long keyCount, long largestTableBytes) {
-  static final TableSize EMPTY = forBuffers(0, 0);
+record TableSize(
+    long memoryBytes, long reservedBytes, long keyCount, long largestTableBytes, long resultBytes) {
+  static final TableSize EMPTY = forBuffers(0);
 
-  static TableSize forTable(long memoryBytes, long keyCount) {
-    return new TableSize(memoryBytes, 0, keyCount, memoryBytes);
+  static TableSize forTable(StateSize size, long keyCount) {
+    return new TableSize(
+        size.totalBytes(), 0, keyCount, size.largestOutputBytes(), size.resultBytes());
   }
 
-  static TableSize forBuffers(long memoryBytes, long reservedBytes) {
-    return new TableSize(memoryBytes, reservedBytes, 0, 0);
+  static TableSize forReservation(StateSize size) {
+    return new TableSize(0, size.totalBytes(), 0, 0, size.resultBytes());
+  }
+
+  static TableSize forBuffers(long memoryBytes) {
+    return new TableSize(memoryBytes, 0, 0, 0, 0);
   }
 
   TableSize combine(TableSize other) {
@@ -24,11 +33,12 @@ record TableSize(long memoryBytes, long reservedBytes, long keyCount, long large
         memoryBytes + other.memoryBytes,
         reservedBytes + other.reservedBytes,
         Math.max(keyCount, other.keyCount),
-        Math.max(largestTableBytes, other.largestTableBytes));
+        Math.max(largestTableBytes, other.largestTableBytes),
+        resultBytes + other.resultBytes);
   }
 
   /** Drops the limits per table. Refusing input cannot stop a closed window from growing. */
   TableSize toClosed() {
-    return forBuffers(memoryBytes, reservedBytes);
+    return new TableSize(memoryBytes, reservedBytes, 0, 0, resultBytes);
   }
 }

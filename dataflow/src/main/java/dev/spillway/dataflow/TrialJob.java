@@ -3,6 +3,7 @@ package dev.spillway.dataflow;
 import dev.spillway.dataflow.routing.Job;
 import dev.spillway.dataflow.routing.JobListener;
 import dev.spillway.engine.StateBound;
+import dev.spillway.engine.StateSize;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -15,11 +16,11 @@ import java.util.function.Function;
 final class TrialJob implements JobListener {
   private static final int MAX_ATTEMPT_COUNT = 3;
 
-  private final CompletableFuture<Optional<StateBound.Size>> result = new CompletableFuture<>();
+  private final CompletableFuture<Optional<StateSize>> result = new CompletableFuture<>();
   private final Function<JobListener, Job> jobFactory;
   private final StateBound bound;
   private final long maxBytes;
-  private StateBound.Size size = StateBound.Size.ZERO;
+  private StateSize size = StateSize.ZERO;
   private int attemptCount;
   private Job job;
 
@@ -32,7 +33,7 @@ final class TrialJob implements JobListener {
   }
 
   /** The size is absent if the batch has repeatedly lost its executor. */
-  CompletableFuture<Optional<StateBound.Size>> getResult() {
+  CompletableFuture<Optional<StateSize>> getResult() {
     return result;
   }
 
@@ -53,7 +54,7 @@ final class TrialJob implements JobListener {
   @Override
   public void onExecutorLost() {
     job.cancel();
-    size = StateBound.Size.ZERO;
+    size = StateSize.ZERO;
     if (++attemptCount < MAX_ATTEMPT_COUNT) {
       job = jobFactory.apply(this);
     } else {

@@ -6,6 +6,7 @@ import dev.spillway.dataflow.routing.Job;
 import dev.spillway.dataflow.routing.JobListener;
 import dev.spillway.engine.Combiner;
 import dev.spillway.engine.Partials;
+import dev.spillway.engine.StateSize;
 import dev.spillway.log.state.CoverUnit;
 import dev.spillway.log.state.InputChunk;
 import dev.spillway.log.state.Slice;
@@ -100,10 +101,10 @@ final class UnitJob implements JobListener {
     while (nextChunkIndex < chunks.size()) {
       InputChunk chunk = chunks.get(nextChunkIndex++);
       if (part.isWhole() || chunk.getLane() == part.lane()) {
-        long reservedBytes = context.reservations().take(chunk.chunkId(), slice.tableId());
-        reservation.addChunk(chunk.recordCount(), reservedBytes);
+        StateSize reserved = context.reservations().take(chunk.chunkId(), slice.tableId());
+        reservation.addChunk(chunk.recordCount(), reserved);
         unflushedRecordCount += chunk.recordCount();
-        unflushedReservedBytes += reservedBytes;
+        unflushedReservedBytes += reserved.totalBytes();
         addChunk(chunk);
       }
     }
@@ -154,7 +155,7 @@ final class UnitJob implements JobListener {
   /** Counts the table twice, because the split encodes a copy of it. */
   TableSize getTableSize() {
     TableSize table = isClosed ? tableSize.toClosed() : tableSize;
-    return table.combine(TableSize.forBuffers(table.memoryBytes(), reservation.getBytes()));
+    return table.combine(TableSize.forBuffers(table.memoryBytes())).combine(reservation.getSize());
   }
 
   @Override
@@ -225,10 +226,7 @@ final class UnitJob implements JobListener {
       combiner = new Combiner(slice.plan());
     }
     combiner.add(partial);
-    tableSize =
-        TableSize.forTable(
-            combiner.getMemoryBytes() + combiner.computeResultBytes(keyGroupCount),
-            combiner.getKeyCount());
+    tableSize = TableSize.forTable(combiner.computeSize(keyGroupCount), combiner.getKeyCount());
   }
 
   /** Returns the rows of each key group of each output. */

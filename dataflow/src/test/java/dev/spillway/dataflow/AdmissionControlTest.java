@@ -2,6 +2,7 @@ package dev.spillway.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.engine.StateSize;
 import dev.spillway.log.state.NodeReport;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -13,15 +14,15 @@ class AdmissionControlTest {
 
   @Test
   void acceptsUpToEveryLimit() {
-    assertThat(admission.findOverloadReason(3, TableSize.forTable(1000, 50))).isEmpty();
+    assertThat(admission.findOverloadReason(3, createTable(1000, 50))).isEmpty();
     assertThat(admission.findRefusalReason(30_000, 22_500, List.of(NodeReport.IDLE))).isEmpty();
   }
 
   @Test
   void namesTheExceededLimitAndItsNode() {
-    assertThat(admission.findOverloadReason(3, TableSize.forTable(1001, 0)))
+    assertThat(admission.findOverloadReason(3, createTable(1001, 0)))
         .contains("memory limit of 1000 bytes", "node 3");
-    assertThat(admission.findOverloadReason(3, TableSize.forTable(0, 51)))
+    assertThat(admission.findOverloadReason(3, createTable(0, 51)))
         .contains("limit of 50 keys", "node 3");
   }
 
@@ -30,9 +31,8 @@ class AdmissionControlTest {
     AdmissionControl control =
         new AdmissionControl(DataflowConfig.DEFAULT.withMaxMemoryBytes(1_000_000));
 
-    assertThat(control.findReservationReason(3, TableSize.forBuffers(400_000, 300_000))).isEmpty();
-    assertThat(
-            control.findReservationReason(3, TableSize.forBuffers(400_000, 300_001)).orElseThrow())
+    assertThat(control.findReservationReason(3, createBuffers(400_000, 300_000))).isEmpty();
+    assertThat(control.findReservationReason(3, createBuffers(400_000, 300_001)).orElseThrow())
         .contains("not aggregated yet", "memory limit of 1000000 bytes", "node 3");
   }
 
@@ -40,14 +40,13 @@ class AdmissionControlTest {
   void limitsOneOpenTableWhateverTheMemoryLimit() {
     AdmissionControl large =
         new AdmissionControl(DataflowConfig.DEFAULT.withMaxMemoryBytes(1L << 40));
-    TableSize full = TableSize.forTable(AdmissionControl.MAX_TABLE_BYTES, 1);
-    TableSize oversized = TableSize.forTable(AdmissionControl.MAX_TABLE_BYTES + 1, 1);
+    TableSize full = createTable(AdmissionControl.MAX_TABLE_BYTES, 1);
+    TableSize oversized = createTable(AdmissionControl.MAX_TABLE_BYTES + 1, 1);
 
     assertThat(large.findOverloadReason(3, full.combine(full))).isEmpty();
     assertThat(large.findOverloadReason(3, oversized)).contains("bytes per table");
     assertThat(large.findOverloadReason(3, oversized.toClosed())).isEmpty();
-    assertThat(large.findReservationReason(3, full.combine(TableSize.forBuffers(0, 1 << 20))))
-        .isPresent();
+    assertThat(large.findReservationReason(3, full.combine(createBuffers(0, 1 << 20)))).isPresent();
   }
 
   @Test
@@ -63,5 +62,13 @@ class AdmissionControlTest {
         .contains("delayed by 30001 ms");
     assertThat(admission.findRefusalReason(0, 22_501, List.of()).orElseThrow())
         .contains("backlog of 22501 ms");
+  }
+
+  private static TableSize createTable(long byteCount, long keyCount) {
+    return TableSize.forTable(new StateSize(byteCount, byteCount, 0), keyCount);
+  }
+
+  private static TableSize createBuffers(long memoryBytes, long reservedBytes) {
+    return new TableSize(memoryBytes, reservedBytes, 0, 0, 0);
   }
 }

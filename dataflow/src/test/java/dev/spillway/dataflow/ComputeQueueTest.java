@@ -42,7 +42,7 @@ class ComputeQueueTest {
 
   @Test
   void workOnALargeTableStaysOffTheMainLoop() {
-    tableSize = TableSize.forTable(100, 1);
+    tableSize = TableSize.forBuffers(100);
     sequence.submit(100, () -> steps.add("finish"), _ -> steps.add("callback"));
     assertThat(steps).isEmpty();
 

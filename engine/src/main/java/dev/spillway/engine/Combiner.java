@@ -28,6 +28,7 @@ public final class Combiner {
     }
     outputIds.add(-plan.table().id());
     states.add(new DeadLetterBlocks());
+    resultBounds.add(ResultBound.NONE);
     deadLetterCounts = new long[states.size()];
   }
 
@@ -53,18 +54,13 @@ public final class Combiner {
     return recordCount;
   }
 
-  /** Returns an estimate of the retained heap. */
-  public long getMemoryBytes() {
-    return states.stream().mapToLong(OutputState::getMemoryBytes).sum();
-  }
-
-  /** Returns the {@link ResultBound} of the groups so far, over all views. */
-  public long computeResultBytes(int keyGroupCount) {
-    long byteCount = 0;
-    for (int index = 0; index < resultBounds.size(); index++) {
-      byteCount += resultBounds.get(index).computeBytes(states.get(index), keyGroupCount);
+  /** Returns the size of the state so far, with its {@link ResultBound}. */
+  public StateSize computeSize(int keyGroupCount) {
+    StateSize size = StateSize.ZERO;
+    for (int index = 0; index < states.size(); index++) {
+      size = size.addOutput(resultBounds.get(index).computeSize(states.get(index), keyGroupCount));
     }
-    return byteCount;
+    return size;
   }
 
   /** Returns the number of groups, over all views. */

@@ -1,5 +1,6 @@
 package dev.spillway.engine;
 
+import dev.spillway.engine.ResultBound.Cost;
 import dev.spillway.engine.aggregate.GroupTable;
 import dev.spillway.engine.batch.DecompressedSize;
 import dev.spillway.engine.plan.Aggregate;
@@ -11,6 +12,7 @@ import dev.spillway.engine.vector.KeyEncoding;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * Bounds the state that a batch can add to the outputs of a table, before it is aggregated: every
@@ -40,17 +42,9 @@ public final class StateBound {
 
   private final List<ViewDefinition> views;
   private final Growth allViews;
+  private final Growth results;
   private Growth largestView = new Growth(0, 0);
   private int candidateLimit;
-
-  /** The state of all outputs together, and of the largest one. */
-  public record Size(long totalBytes, long largestOutputBytes) {
-    public static final Size ZERO = new Size(0, 0);
-
-    public Size plus(Size other) {
-      return new Size(totalBytes + other.totalBytes, largestOutputBytes + other.largestOutputBytes);
-    }
-  }
 
   /**
    * The state of some views.
@@ -59,13 +53,25 @@ public final class StateBound {
    *     record's bytes
    */
   private record Growth(double bytesPerRecord, double stringFactor) {
-    static Growth of(List<ViewDefinition> views) {
+    static Growth forMemory(List<ViewDefinition> views) {
+      return sum(
+          views,
+          DEAD_LETTER_BYTES,
+          view -> {
+            Cost ranking = ResultBound.of(view).memory();
+            return new Cost(
+                computeFixedBytes(view) + ranking.bytesPerGroup(), 1 + ranking.tableFactor());
+          });
+    }
+
+    static Growth sum(
+        List<ViewDefinition> views, double baseBytes, Function<ViewDefinition, Cost> costs) {
       LengthBound strings = LengthBound.ZERO;
-      double fixedBytes = DEAD_LETTER_BYTES;
+      double fixedBytes = baseBytes;
       for (ViewDefinition view : views) {
-        ResultBound result = ResultBound.of(view);
-        strings = strings.plus(boundStoredStrings(view).times(1 + result.tableFactor()));
-        fixedBytes += computeFixedBytes(view) + result.bytesPerGroup();
+        Cost cost = costs.apply(view);
+        strings = strings.plus(boundStoredStrings(view).times(cost.tableFactor()));
+        fixedBytes += cost.bytesPerGroup();
       }
       return new Growth(fixedBytes + strings.constantBytes(), strings.getMaxFactor());
     }
@@ -84,39 +90,41 @@ public final class StateBound {
 
   public StateBound(TablePlan plan) {
     views = plan.views();
-    allViews = Growth.of(plan.views());
+    allViews = Growth.forMemory(views);
+    results = Growth.sum(views, 0, view -> ResultBound.of(view).disk());
     for (ViewDefinition view : plan.views()) {
-      largestView = largestView.max(Growth.of(List.of(view)));
+      largestView = largestView.max(Growth.forMemory(List.of(view)));
       candidateLimit = Math.max(candidateLimit, ResultBound.of(view).candidateLimit());
     }
   }
 
   /** {@code sizes} is used only if a view stores strings from the input. */
-  public Size computeSize(ByteBuffer batch, int recordCount, DecompressedSize sizes) {
+  public StateSize computeSize(ByteBuffer batch, int recordCount, DecompressedSize sizes) {
     long decompressedBytes = allViews.stringFactor == 0 ? 0 : sizes.computeUpperBound(batch);
     double payloadBytes = computePayloadBytes(batch, recordCount);
-    return new Size(
+    return new StateSize(
         allViews.computeBytes(recordCount, decompressedBytes, payloadBytes),
-        largestView.computeBytes(recordCount, decompressedBytes, payloadBytes));
+        largestView.computeBytes(recordCount, decompressedBytes, payloadBytes),
+        results.computeBytes(recordCount, decompressedBytes, 0));
   }
 
   /** Bounds the state of the records of a valid {@code partial}, by their actual groups. */
-  public Size measurePartial(ByteBuffer partial) {
+  public StateSize measurePartial(ByteBuffer partial) {
     List<Contribution> outputs = Partials.readContributions(partial);
-    long totalBytes = outputs.getLast().state().remaining();
-    long largestBytes = totalBytes;
+    StateSize size = ResultBound.NONE.computeSize(outputs.getLast().state().remaining(), 0, 0);
     for (int index = 0; index < views.size(); index++) {
+      ViewDefinition view = views.get(index);
       ByteBuffer groups = outputs.get(index).state();
-      ResultBound result = ResultBound.of(views.get(index));
-      double groupBytes = GroupTable.getBytesPerGroup(views.get(index)) + result.bytesPerGroup();
-      long byteCount =
-          toByteCount(
-              (1 + result.tableFactor()) * groups.remaining()
-                  + groupBytes * GroupTable.readGroupCount(groups));
-      totalBytes += byteCount;
-      largestBytes = Math.max(largestBytes, byteCount);
+      int groupCount = GroupTable.readGroupCount(groups);
+      size =
+          size.addOutput(
+              ResultBound.of(view)
+                  .computeSize(
+                      groups.remaining(),
+                      groupCount,
+                      groupCount * GroupTable.getBytesPerGroup(view)));
     }
-    return new Size(totalBytes, largestBytes);
+    return size;
   }
 
   /** Returns the highest {@link ResultBound#candidateLimit} of the views. */

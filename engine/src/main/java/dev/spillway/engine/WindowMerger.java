@@ -62,14 +62,9 @@ public final class WindowMerger {
     return state.getKeyCount();
   }
 
-  /** Returns an estimate of the retained heap. */
-  public long getMemoryBytes() {
-    return state.getMemoryBytes();
-  }
-
-  /** Returns the {@link ResultBound} of the groups so far. */
-  public long computeResultBytes(int keyGroupCount) {
-    return resultBound.computeBytes(state, keyGroupCount);
+  /** Returns the size of the state so far, with its {@link ResultBound}. */
+  public StateSize computeSize(int keyGroupCount) {
+    return resultBound.computeSize(state, keyGroupCount);
   }
 
   /** Returns this key group's best groups for each result group, with their complete aggregates. */

@@ -12,6 +12,7 @@ import static dev.spillway.engine.StateLimitTest.computeBound;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.engine.Plans.ViewBuilder;
+import dev.spillway.engine.batch.DecompressedSize;
 import dev.spillway.engine.plan.AggregateFunction;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
@@ -53,7 +54,7 @@ class ComputedStringTest {
   }
 
   @Test
-  void theReservationCoversOutputColumnsThatAreLargerThanTheirGroup() {
+  void outputColumnsReserveDiskSpaceAndNoMemory() {
     ViewBuilder view = new ViewBuilder(List.of(ID), COUNT_ALL);
     Expression digest = callString(ScalarFunction.CAST, view.getKey(0));
     for (int index = 0; index < 20; index++) {
@@ -66,8 +67,11 @@ class ComputedStringTest {
     combiner.add(new TaskExecutor(plan, Pipeline.UDFS).execute(List.of(batch)));
 
     long digestBytes = 20L * 64 * batch.recordCount();
-    assertThat(computeBound(plan, batch)).isGreaterThan(digestBytes);
-    assertThat(combiner.computeResultBytes(1)).isGreaterThan(digestBytes);
+    StateSize reserved =
+        new StateBound(plan)
+            .computeSize(batch.batch(), batch.recordCount(), new DecompressedSize());
+    assertThat(List.of(reserved, combiner.computeSize(1)))
+        .allMatch(size -> size.resultBytes() > digestBytes && size.totalBytes() < digestBytes / 10);
   }
 
   @Test

@@ -172,7 +172,7 @@ class DeadLetterTest {
 
     combiner.add(new TaskExecutor(COUNT_PLAN, Pipeline.UDFS).execute(ranges));
 
-    assertThat(combiner.getMemoryBytes()).isBetween(5000L, 200_000L);
+    assertThat(combiner.computeSize(1).totalBytes()).isBetween(5000L, 200_000L);
     List<String> rows = new Pipeline(COUNT_PLAN, ranges, 0).getRows(DEAD_LETTERS);
     assertThat(rows).hasSize(5001);
     assertThat(rows.getLast())
