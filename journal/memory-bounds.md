@@ -39,7 +39,7 @@ The first version rejected a batch whose bound fitted no node. The independent c
 A bound that is far too high may delay a batch, but must not reject it. Such a batch is now aggregated once as a trial, before its admission.
 For that, an executor had to survive any task, so it declines one whose output is too large.
 
-Output columns first counted as memory too, which rejected batches of wide views after results had become [chunks](result-chunks.md). They now reserve only disk space.
+Output columns first counted as memory too, which rejected batches of wide views after results had become chunks. They now reserve only disk space.
 
 ## What it costs
 

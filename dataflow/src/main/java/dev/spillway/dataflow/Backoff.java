@@ -4,12 +4,19 @@ package dev.spillway.dataflow;
 final class Backoff {
   private static final long MAX_INTERVAL_MILLIS = 1600;
 
+  private final long firstIntervalMillis;
   private long intervalMillis;
   private long deadlineMillis;
 
   Backoff(long nowMillis, long firstIntervalMillis) {
+    this.firstIntervalMillis = firstIntervalMillis;
     intervalMillis = firstIntervalMillis;
     deadlineMillis = nowMillis + firstIntervalMillis;
+  }
+
+  void recordProgress(long nowMillis) {
+    intervalMillis = firstIntervalMillis;
+    deadlineMillis = Math.min(deadlineMillis, nowMillis + 2 * firstIntervalMillis);
   }
 
   /** Returns whether a retry is due, and if so starts the next interval. */

@@ -117,7 +117,8 @@ final class BatchSizer {
                 / cluster.keyGroupCount;
     // Outputs have different owners, so only the largest is concentrated on one.
     long ownerBytes = (long) (size.largestOutputBytes() * ownerShare * cluster.nodeCount);
-    return new StateSize(size.totalBytes() - size.largestOutputBytes() + ownerBytes, ownerBytes);
+    return new StateSize(
+        size.totalBytes() - size.largestOutputBytes() + ownerBytes, ownerBytes, size.resultBytes());
   }
 
   @SuppressWarnings("ReferenceEquality") // A catalog is immutable and replaced on change.

@@ -5,9 +5,11 @@ import dev.spillway.log.state.CoverUnit;
 import dev.spillway.log.state.PendingWindow;
 import dev.spillway.log.state.Slice;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 
 /** Keeps one {@link UnitJob} for each cover unit and lane that is assigned to this node. */
 final class CombineStage {
@@ -36,11 +38,15 @@ final class CombineStage {
   }
 
   /**
-   * Opens a job for every part that this node should compute. A lane that has moved elsewhere keeps
-   * running here too: it is probably further along, and the owner takes the first copy. The lanes
-   * of a delivered unit are computed only on request.
+   * Opens a job for every part that this node should compute. A started lane that has moved
+   * elsewhere keeps running here too: it is probably further along, and the owner takes the first
+   * copy. The lanes of a delivered unit are computed only on request.
    */
   void openAssignedJobs(DeliveredUnits delivered) {
+    // The first node to return after a restart is assigned all lanes, until the others are back.
+    removeJobs(
+        (key, job) ->
+            !job.isWhole() && !job.hasPartials() && !isAssignedHere(job.getSlice(), key.part));
     Assignment assignment = context.getAssignment();
     for (Slice slice : context.getState().getWindows().getSlices()) {
       for (CoverUnit unit : slice.getUnits()) {
@@ -65,9 +71,10 @@ final class CombineStage {
         || outbox.contains(id)) {
       return;
     }
-    jobs.computeIfPresent(
-        new JobKey(window.getSlices().getFirst().tableId(), part),
-        (_, job) -> job.isFinished() ? null : job);
+    JobKey key = new JobKey(window.getSlices().getFirst().tableId(), part);
+    if (jobs.computeIfPresent(key, (_, job) -> job.isFinished() ? null : job) != null) {
+      return;
+    }
     for (Slice slice : window.getSlices()) {
       if (slice.startMillis() == part.sliceStartMillis()) {
         slice
@@ -99,11 +106,15 @@ final class CombineStage {
   }
 
   void removeCommitted() {
-    Assignment assignment = context.getAssignment();
-    for (var iterator = jobs.values().iterator(); iterator.hasNext(); ) {
-      UnitJob job = iterator.next();
-      if (job.isClosed() && assignment.listPendingOutputs(job.getSlice()).isEmpty()) {
-        job.cancel();
+    Collection<Slice> pendingSlices = context.getState().getWindows().getSlices();
+    removeJobs((_, job) -> !pendingSlices.contains(job.getSlice()));
+  }
+
+  private void removeJobs(BiPredicate<JobKey, UnitJob> isUnneeded) {
+    for (var iterator = jobs.entrySet().iterator(); iterator.hasNext(); ) {
+      Map.Entry<JobKey, UnitJob> entry = iterator.next();
+      if (entry.getValue().isClosed() && isUnneeded.test(entry.getKey(), entry.getValue())) {
+        entry.getValue().cancel();
         iterator.remove();
       }
     }

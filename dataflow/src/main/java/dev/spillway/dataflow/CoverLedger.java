@@ -23,16 +23,24 @@ final class CoverLedger {
 
   /** Returns whether {@code source} overlaps nothing accepted so far, and if so records it. */
   boolean accept(Source source) {
+    if (!isMissing(source)) {
+      return false;
+    }
+    if (source instanceof UnitPart part && !part.isWhole()) {
+      splitUnits.add(part.withLane(UnitPart.WHOLE));
+    }
+    return acceptedSources.add(source);
+  }
+
+  /** Returns whether nothing that overlaps {@code source} has been accepted. */
+  boolean isMissing(Source source) {
     if (source instanceof UnitPart part) {
       UnitPart whole = part.withLane(UnitPart.WHOLE);
       if (acceptedSources.contains(whole) || (part.isWhole() && splitUnits.contains(whole))) {
         return false;
       }
-      if (!part.isWhole()) {
-        splitUnits.add(whole);
-      }
     }
-    return acceptedSources.add(source);
+    return !acceptedSources.contains(source);
   }
 
   /** Returns the parts of the manifest of {@code group} that no accepted source covers. */

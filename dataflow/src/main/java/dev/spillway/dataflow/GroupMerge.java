@@ -26,6 +26,8 @@ final class GroupMerge {
   /** Longer than a healthy window needs, so that a pull is sent only after a loss or a stall. */
   private static final long FIRST_PULL_MILLIS = 100;
 
+  private static final int MAX_PULLED_SOURCES = 256;
+
   /** Encoding a row costs about ten times as much as ranking it. */
   private static final int MAX_INLINE_RESULT_BYTES = ComputeQueue.MAX_INLINE_TABLE_BYTES / 32;
 
@@ -39,6 +41,10 @@ final class GroupMerge {
   private final int keyGroupCount;
   private final ComputeQueue.Sequence tableWork;
   private CoverLedger ledger = new CoverLedger();
+
+  /** A long window has thousands of sources, so they are listed again only once these have come. */
+  private final List<Source> awaitedSources = new ArrayList<>();
+
   private DelayTrace trace;
   private long closedAtMillis;
   private boolean isCovered;
@@ -89,6 +95,7 @@ final class GroupMerge {
       return;
     }
     context.metrics().acceptedContributions.inc();
+    pullBackoff.recordProgress(context.getMonotonicMillis());
     tableWork.submitRows(
         contribution.rows(), isClosed && output.distribution() != Distribution.KEYED, this::merge);
     if (isClosed) {
@@ -129,7 +136,9 @@ final class GroupMerge {
   void resume() {
     if (isSuspended) {
       isSuspended = false;
-      restartPullTimer();
+      // No push is on its way, so the first pull is due at once.
+      pullBackoff =
+          new Backoff(context.getMonotonicMillis() - FIRST_PULL_MILLIS, FIRST_PULL_MILLIS);
     }
   }
 
@@ -148,7 +157,7 @@ final class GroupMerge {
     List<Source> missing = listMissingSources();
     missing.removeIf(
         source -> !isClosed && !(source instanceof Source.UnitPart part && !part.isWhole()));
-    return missing;
+    return missing.subList(0, Math.min(missing.size(), MAX_PULLED_SOURCES));
   }
 
   List<Source> listMissingSources() {
@@ -204,7 +213,10 @@ final class GroupMerge {
   }
 
   private void finishIfCovered() {
-    if (!listMissingSources().isEmpty()) {
+    while (!awaitedSources.isEmpty() && !ledger.isMissing(awaitedSources.getLast())) {
+      awaitedSources.removeLast();
+    }
+    if (!awaitedSources.isEmpty() || awaitedSources.addAll(listMissingSources())) {
       return;
     }
     isCovered = true;

@@ -25,9 +25,11 @@ final class Outbox {
   /** A pull that arrives sooner than this after a push has probably crossed it on the wire. */
   private static final long FIRST_RESEND_MILLIS = 50;
 
+  private static final long ENTRY_OVERHEAD_BYTES = 320;
+
   private final NodeContext context;
   private final Exchange exchange;
-  private final Map<ContributionId, Entry> entries = new LinkedHashMap<>();
+  private final Map<MergeTarget, Map<Source, Entry>> entries = new LinkedHashMap<>();
   private final SequencedSet<ContributionId> laneIds = new LinkedHashSet<>();
   private final long maxLaneBytes;
   private long laneBytes;
@@ -43,6 +45,10 @@ final class Outbox {
       this.owner = owner;
       this.resendBackoff = new Backoff(nowMillis, FIRST_RESEND_MILLIS);
     }
+
+    long getMemoryBytes() {
+      return ENTRY_OVERHEAD_BYTES + contribution.rows().remaining();
+    }
   }
 
   Outbox(NodeContext context, Exchange exchange, long maxLaneBytes) {
@@ -54,13 +60,18 @@ final class Outbox {
   /** Retains {@code contributions} and sends one message to each of their owners. */
   void add(List<Contribution> contributions) {
     while (laneBytes > maxLaneBytes) {
-      release(Objects.requireNonNull(entries.remove(laneIds.getFirst())).contribution);
+      ContributionId id = laneIds.getFirst();
+      release(Objects.requireNonNull(getEntries(id.target()).remove(id.source())));
     }
     push(retain(contributions));
   }
 
   boolean contains(ContributionId id) {
-    return entries.containsKey(id);
+    return getEntries(id.target()).containsKey(id.source());
+  }
+
+  private Map<Source, Entry> getEntries(MergeTarget target) {
+    return entries.getOrDefault(target, Map.of());
   }
 
   /** Copies those of {@code contributions} that this node owns itself to the next live node. */
@@ -93,14 +104,14 @@ final class Outbox {
     List<Entry> added = new ArrayList<>();
     for (Contribution contribution : contributions) {
       ContributionId id = contribution.id();
-      if (assignment.isPending(id.target()) && !entries.containsKey(id)) {
+      if (assignment.isPending(id.target()) && !contains(id)) {
         Member owner = assignment.getOwner(id.target());
         Entry entry = new Entry(contribution, owner, context.getMonotonicMillis());
-        entries.put(id, entry);
-        retainedBytes += contribution.rows().remaining();
+        entries.computeIfAbsent(id.target(), _ -> new LinkedHashMap<>()).put(id.source(), entry);
+        retainedBytes += entry.getMemoryBytes();
         if (id.source() instanceof Source.UnitPart part && !part.isWhole()) {
           laneIds.add(id);
-          laneBytes += contribution.rows().remaining();
+          laneBytes += entry.getMemoryBytes();
         }
         added.add(entry);
       }
@@ -113,7 +124,8 @@ final class Outbox {
     removeCommitted();
     Assignment assignment = context.getAssignment();
     List<Entry> moved = new ArrayList<>();
-    for (Entry entry : entries.values()) {
+    for (Entry entry :
+        entries.values().stream().flatMap(bySource -> bySource.values().stream()).toList()) {
       Member owner = assignment.getOwner(entry.contribution.id().target());
       if (owner.incarnation() != entry.owner.incarnation()) {
         DelayTrace trace = entry.contribution.trace();
@@ -131,7 +143,7 @@ final class Outbox {
   void resend(int requesterId, List<ContributionId> ids) {
     List<Entry> requested = new ArrayList<>();
     for (ContributionId id : ids) {
-      Entry entry = entries.get(id);
+      Entry entry = getEntries(id.target()).get(id.source());
       if (entry != null
           && entry.owner.nodeId() == requesterId
           && entry.resendBackoff.tryRetry(context.getMonotonicMillis())) {
@@ -144,19 +156,18 @@ final class Outbox {
 
   void removeCommitted() {
     Assignment assignment = context.getAssignment();
-    for (var iterator = entries.values().iterator(); iterator.hasNext(); ) {
-      Contribution contribution = iterator.next().contribution;
-      if (!assignment.isPending(contribution.id().target())) {
-        release(contribution);
+    for (var iterator = entries.entrySet().iterator(); iterator.hasNext(); ) {
+      var targetEntries = iterator.next();
+      if (!assignment.isPending(targetEntries.getKey())) {
+        targetEntries.getValue().values().forEach(this::release);
         iterator.remove();
       }
     }
   }
 
-  private void release(Contribution contribution) {
-    int byteCount = contribution.rows().remaining();
-    retainedBytes -= byteCount;
-    laneBytes -= laneIds.remove(contribution.id()) ? byteCount : 0;
+  private void release(Entry entry) {
+    retainedBytes -= entry.getMemoryBytes();
+    laneBytes -= laneIds.remove(entry.contribution.id()) ? entry.getMemoryBytes() : 0;
   }
 
   long getRetainedBytes() {

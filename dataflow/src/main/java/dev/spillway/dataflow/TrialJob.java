@@ -39,7 +39,7 @@ final class TrialJob implements JobListener {
 
   @Override
   public void onPartial(ByteBuffer partial) {
-    size = size.plus(bound.measurePartial(partial));
+    size = size.addInput(bound.measurePartial(partial));
     if (size.totalBytes() > maxBytes) {
       job.cancel();
       onCovered();

@@ -50,6 +50,7 @@ final class UnitJob implements JobListener {
   /** They compute chunks of this unit. {@link #job} stays open to take over if one fails. */
   private final List<SpeculativeJob> speculations = new ArrayList<>();
 
+  private boolean hasPartials;
   private boolean hasDeadLetters;
   private long unflushedRecordCount;
   private long unflushedReservedBytes;
@@ -144,6 +145,10 @@ final class UnitJob implements JobListener {
     return part.isWhole();
   }
 
+  boolean hasPartials() {
+    return hasPartials;
+  }
+
   boolean hasDeadLetters() {
     return hasDeadLetters;
   }
@@ -160,6 +165,7 @@ final class UnitJob implements JobListener {
 
   @Override
   public void onPartial(ByteBuffer partial) {
+    hasPartials = true;
     hasDeadLetters |= Partials.hasDeadLetters(partial);
     reservation.releaseRecords(Partials.readRecordCount(partial));
     tableWork.submitRows(partial, isClosed && endsWindow, this::combine);

@@ -37,6 +37,8 @@ class RegressionTest {
     "7089688, a voter with an old disk followed an outdated invitation and never resumed",
     "1076067, a chunk committed on the sync of a disk that had been rolled back",
     "1001115, the same with a later rollback",
+    "32000531, pulls backed off while their answers were arriving",
+    "32001228, each resumed merge waited before it pulled",
   })
   void seedPasses(long seed, String defect) {
     assertThatCode(() -> Simulation.runSeed(seed)).as(defect).doesNotThrowAnyException();

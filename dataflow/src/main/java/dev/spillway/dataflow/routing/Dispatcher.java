@@ -40,6 +40,7 @@ final class Dispatcher {
   private final PoisonIsolator poison;
   private final HedgePolicy hedges = new HedgePolicy();
   private boolean isDispatchScheduled;
+  private long lastLoggedEndMillis;
 
   Dispatcher(
       ClusterView cluster,
@@ -306,6 +307,10 @@ final class Dispatcher {
     Ledger ledger = task.ledger;
     if (ledger.isCovered() && nowNanos - ledger.getCloseNanos() > LATE_JOB_NANOS) {
       metrics.lateJobs.inc();
+      if (ledger.endMillis == lastLoggedEndMillis) {
+        return;
+      }
+      lastLoggedEndMillis = ledger.endMillis;
       LOG.info(
           "The slice of table {} that ends at {} was covered {} ms after its close. Last: task {}"
               + " with {} records and {} attempts, which ran {} ms (expected {}) on {}",
