@@ -39,7 +39,23 @@ The first version rejected a batch whose bound fitted no node. The independent c
 A bound that is far too high may delay a batch, but must not reject it. Such a batch is now aggregated once as a trial, before its admission.
 For that, an executor had to survive any task, so it declines one whose output is too large.
 
-Output columns first counted as memory too, which rejected batches of wide views after results had become chunks. They now reserve only disk space.
+Output columns first counted as memory too, which rejected batches of wide views after results had become [chunks](large-results.md). They now reserve only disk space.
+
+## Recomputing a long window
+
+The independent check restarted 3 nodes at the end of a 1-minute window with 21 views and 6 million events: 7,560 lanes. Every merge pulled every missing lane, and listed
+them all again for each contribution. That blocked the main loop until the node was fenced, which discarded its merges. One run each, on 6 cores shared with other work, so the times compare poorly:
+
+| | Published after the kill | Records recomputed, per node |
+|---|---|---|
+| Before | Not within 100 s | With a window of 30 s: 9.2 million in all, for 2.8 million events |
+| At most 256 sources per pull, and a cached list | 49 s, and 21 s | 3.7, 5.7 and 4.9 million; 3.3, 6.5 and 2.2 |
+| Moved lanes are dropped unless started | 37 s, on saturated cores | 2.2, 2.2 and 2.1 million |
+
+The last row probably also explains the uneven recomputation in [the promise check](promise-check.md): the first node to return was assigned every lane, and kept them.
+
+Two of 3,000 simulator seeds missed the progress deadline with a limit of 200 bytes, where each merge is a pass of its own. Pulls backed off although answers arrived, and a resumed
+merge waited 100 ms before its first. Both seeds pass now, but their later faults changed too; so do 250 further seeds with such limits and the longest load.
 
 ## What it costs
 

@@ -100,7 +100,7 @@ saw status 500. It now counts as the ordinary `unavailable`.
   instead, which run 6 confirmed.
 - After a restart of the whole cluster, the recomputation is uneven. In run 5 one node had 15.8 s of backlog, five had 2.5 to 8 s and one had
   none; in run 6 it was 0 to 12.8 s. Windows wait for the slowest node, and input is refused meanwhile, so producers
-  waited for another 5 to 8 s after the nodes were back. The cause was not analyzed.
+  waited for another 5 to 8 s after the nodes were back. [memory-bounds.md](memory-bounds.md#recomputing-a-long-window) has the probable cause and its fix.
 - Run 4 had two stalls of 19 to 20 s, and one client waited 28.8 s, close to the limit. One coincided with two
   killed nodes followed by a power loss of all, the other with a partition of two nodes during which two more
   were killed, and ended when the partition did. A restarted voter does not vote until it is admitted again, so

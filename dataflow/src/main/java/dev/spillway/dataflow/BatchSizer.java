@@ -1,7 +1,5 @@
 package dev.spillway.dataflow;
 
-import dev.spillway.dataflow.routing.Job;
-import dev.spillway.dataflow.routing.JobListener;
 import dev.spillway.dataflow.routing.JobRunner;
 import dev.spillway.engine.StateBound;
 import dev.spillway.engine.StateSize;
@@ -11,14 +9,10 @@ import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.state.InputBatch;
-import dev.spillway.log.state.InputChunk;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /** Bounds the window state that a batch can add to one node. Main loop only. */
 final class BatchSizer {
@@ -32,8 +26,7 @@ final class BatchSizer {
   private final JobRunner runner;
   private final DecompressedSize sizes = new DecompressedSize();
   private final Map<Integer, Table> tables = new HashMap<>();
-  private final LinkedHashMap<BatchId, CompletableFuture<Optional<StateSize>>> trials =
-      new LinkedHashMap<>();
+  private final LinkedHashMap<BatchId, CompletableFuture<StateSize>> trials = new LinkedHashMap<>();
   private Catalog catalog = Catalog.EMPTY;
 
   /** What the size of a batch depends on, besides its content. */
@@ -75,31 +68,15 @@ final class BatchSizer {
     return trials
         .computeIfAbsent(
             new BatchId(batch.tableId(), batch.digest()),
-            _ -> startTrial(batch, table, cluster.timeMillis))
-        .thenApply(
-            measured ->
-                measured
-                    .map(size -> includeOtherNodes(size, recordCount, table, cluster))
-                    .orElse(worstCase));
-  }
-
-  private CompletableFuture<Optional<StateSize>> startTrial(
-      ProducerBatch batch, Table table, long timeMillis) {
-    var input =
-        new InputBatch(
-            0,
-            batch.batch().remaining(),
-            batch.partition(),
-            Speculator.UNKNOWN_OFFSET,
-            batch.recordCount());
-    Function<JobListener, Job> jobFactory =
-        listener -> {
-          Job job = runner.openJob(table.plan, timeMillis, listener);
-          job.addUnstoredChunk(InputChunk.create(0, timeMillis, List.of(input)), batch.batch());
-          job.close();
-          return job;
-        };
-    return new TrialJob(jobFactory, table.bound, config.getMaxBatchStateBytes()).getResult();
+            _ ->
+                new TrialJob(
+                        runner,
+                        table.plan,
+                        batch,
+                        cluster.timeMillis,
+                        config.getMaxBatchStateBytes())
+                    .getResult())
+        .thenApply(size -> includeOtherNodes(size, recordCount, table, cluster));
   }
 
   /**

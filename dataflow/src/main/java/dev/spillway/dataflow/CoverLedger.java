@@ -23,7 +23,7 @@ final class CoverLedger {
 
   /** Returns whether {@code source} overlaps nothing accepted so far, and if so records it. */
   boolean accept(Source source) {
-    if (!isMissing(source)) {
+    if (overlapsOtherSource(source)) {
       return false;
     }
     if (source instanceof UnitPart part && !part.isWhole()) {
@@ -34,13 +34,14 @@ final class CoverLedger {
 
   /** Returns whether nothing that overlaps {@code source} has been accepted. */
   boolean isMissing(Source source) {
-    if (source instanceof UnitPart part) {
-      UnitPart whole = part.withLane(UnitPart.WHOLE);
-      if (acceptedSources.contains(whole) || (part.isWhole() && splitUnits.contains(whole))) {
-        return false;
-      }
-    }
-    return !acceptedSources.contains(source);
+    return !acceptedSources.contains(source) && !overlapsOtherSource(source);
+  }
+
+  private boolean overlapsOtherSource(Source source) {
+    return source instanceof UnitPart part
+        && (part.isWhole()
+            ? splitUnits.contains(part)
+            : acceptedSources.contains(part.withLane(UnitPart.WHOLE)));
   }
 
   /** Returns the parts of the manifest of {@code group} that no accepted source covers. */

@@ -2,38 +2,42 @@ package dev.spillway.dataflow;
 
 import dev.spillway.dataflow.routing.Job;
 import dev.spillway.dataflow.routing.JobListener;
+import dev.spillway.dataflow.routing.JobRunner;
 import dev.spillway.engine.StateBound;
 import dev.spillway.engine.StateSize;
+import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.log.ProducerBatch;
+import dev.spillway.log.state.InputBatch;
+import dev.spillway.log.state.InputChunk;
 import java.nio.ByteBuffer;
-import java.util.Optional;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
-/**
- * Aggregates a batch that is not admitted yet, only to learn the size of its state. It must not
- * cause a poison verdict, because the batch has no offset.
- */
+/** Aggregates a batch that is not admitted yet, only to learn the size of its state. */
 final class TrialJob implements JobListener {
-  private static final int MAX_ATTEMPT_COUNT = 3;
-
-  private final CompletableFuture<Optional<StateSize>> result = new CompletableFuture<>();
-  private final Function<JobListener, Job> jobFactory;
+  private final CompletableFuture<StateSize> result = new CompletableFuture<>();
   private final StateBound bound;
   private final long maxBytes;
+  private final Job job;
   private StateSize size = StateSize.ZERO;
-  private int attemptCount;
-  private Job job;
 
   /** Starts the job, which stops early once the size exceeds {@code maxBytes}. */
-  TrialJob(Function<JobListener, Job> jobFactory, StateBound bound, long maxBytes) {
-    this.jobFactory = jobFactory;
-    this.bound = bound;
+  TrialJob(JobRunner runner, TablePlan plan, ProducerBatch batch, long timeMillis, long maxBytes) {
     this.maxBytes = maxBytes;
-    job = jobFactory.apply(this);
+    bound = new StateBound(plan);
+    var input =
+        new InputBatch(
+            0,
+            batch.batch().remaining(),
+            batch.partition(),
+            Speculator.UNKNOWN_OFFSET,
+            batch.recordCount());
+    job = runner.openJob(plan, timeMillis, this);
+    job.addUnstoredChunk(InputChunk.create(0, timeMillis, List.of(input)), batch.batch());
+    job.close();
   }
 
-  /** The size is absent if the batch has repeatedly lost its executor. */
-  CompletableFuture<Optional<StateSize>> getResult() {
+  CompletableFuture<StateSize> getResult() {
     return result;
   }
 
@@ -47,18 +51,12 @@ final class TrialJob implements JobListener {
   }
 
   @Override
-  public void onCovered() {
-    result.complete(Optional.of(size));
+  public boolean isTrial() {
+    return true;
   }
 
   @Override
-  public void onExecutorLost() {
-    job.cancel();
-    size = StateSize.ZERO;
-    if (++attemptCount < MAX_ATTEMPT_COUNT) {
-      job = jobFactory.apply(this);
-    } else {
-      result.complete(Optional.empty());
-    }
+  public void onCovered() {
+    result.complete(size);
   }
 }

@@ -20,4 +20,12 @@ public interface JobListener {
    * are suspected. The listener may cancel the job.
    */
   default void onExecutorLost() {}
+
+  /**
+   * Returns whether the partials are only measured. A poison record is then left out, without a
+   * verdict.
+   */
+  default boolean isTrial() {
+    return false;
+  }
 }

@@ -108,6 +108,10 @@ final class PoisonIsolator {
       taskQueue.accept(task);
       return;
     }
+    if (task.ledger.listener.isTrial()) {
+      task.ledger.cover(task);
+      return;
+    }
     RecordRange record = task.ranges.getFirst();
     String cause = reason == null ? "the executor ended without a report" : reason;
     Command.Condemn verdict =

@@ -37,6 +37,17 @@ class PoisonTest {
   }
 
   @Test
+  void aTrialLeavesOutAPoisonRecordWithoutAVerdict() {
+    fixture.poisonByOffset.put(5L, FakeExecutor.Poison.EXIT);
+    fixture.isTrial = true;
+    fixture.submitJob(100);
+    fixture.time.runFor(20_000);
+
+    assertThat(fixture.delaysMillis).hasSize(1);
+    assertThat(fixture.cluster.proposedVerdicts).isEmpty();
+  }
+
+  @Test
   void appliesTheVerdictOfAnotherNodeWithoutAFailure() {
     fixture.poisonByOffset.put(5L, FakeExecutor.Poison.EXIT);
     fixture.cluster.poisonReasons.put(5L, "exit");

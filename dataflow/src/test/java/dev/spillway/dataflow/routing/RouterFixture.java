@@ -47,6 +47,7 @@ final class RouterFixture {
   double fixedPeerRate;
 
   boolean isWarmUpFatal;
+  boolean isTrial;
   long residentCpuNanos;
   int attemptCount;
   long longestTaskNanos;
@@ -115,6 +116,11 @@ final class RouterFixture {
           @Override
           public void onPartial(ByteBuffer partial) {
             recordCoverage(new WireReader(partial));
+          }
+
+          @Override
+          public boolean isTrial() {
+            return isTrial;
           }
 
           @Override
