@@ -41,6 +41,9 @@ For that, an executor had to survive any task, so it declines one whose output i
 
 Output columns first counted as memory too, which rejected batches of wide views after results had become [chunks](large-results.md). They now reserve only disk space.
 
+The test with 100 KB keys then ended a node once, on busy cores. A node at its limit could still admit a batch of half the limit, and splitting a table
+made up to four copies of its keys, three of them in doubled arrays. A large batch now waits until it fits, and keys are written straight into a buffer of their size.
+
 ## Recomputing a long window
 
 The independent check restarted 3 nodes at the end of a 1-minute window with 21 views and 6 million events: 7,560 lanes. Every merge pulled every missing lane, and listed

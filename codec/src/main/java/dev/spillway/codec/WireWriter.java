@@ -91,6 +91,13 @@ public final class WireWriter {
     return this;
   }
 
+  /** Writes a range of {@code source} with no length. */
+  public WireWriter writeRaw(byte[] source, int offset, int length) {
+    System.arraycopy(source, offset, reserve(length), size, length);
+    size += length;
+    return this;
+  }
+
   /** Writes a count and each element, as in {@code writeList(views, ViewDefinition::writeTo)}. */
   public <T> WireWriter writeList(Collection<T> elements, BiConsumer<T, WireWriter> encoder) {
     writeVarInt(elements.size());

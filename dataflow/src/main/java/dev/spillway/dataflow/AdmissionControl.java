@@ -23,6 +23,11 @@ record AdmissionControl(DataflowConfig config) {
   /** The last batch that is admitted passes {@link #MAX_TABLE_BYTES} by at most this much. */
   private static final long MAX_BATCH_OUTPUT_BYTES = 250 << 20;
 
+  /**
+   * The last admitted batch may pass the memory limit by this factor, or the largest would starve.
+   */
+  private static final double MAX_OVERSHOOT = 1.25;
+
   /** So much may always be reserved, or a low limit would admit one small batch per window. */
   private static final int MIN_RESERVED_BYTES = 64 << 10;
 
@@ -62,6 +67,17 @@ record AdmissionControl(DataflowConfig config) {
               .formatted(size.largestOutputBytes(), MAX_BATCH_OUTPUT_BYTES));
     }
     return Optional.empty();
+  }
+
+  /** Returns why a batch of {@code size} must wait, although a smaller one would be admitted. */
+  Optional<String> findLargeBatchReason(int nodeId, TableSize tables, StateSize size) {
+    long byteCount =
+        tables.memoryBytes() + TABLE_GROWTH_FACTOR * (tables.reservedBytes() + size.totalBytes());
+    return byteCount <= MAX_OVERSHOOT * TABLE_GROWTH_FACTOR * config.getMaxBatchStateBytes()
+        ? Optional.empty()
+        : Optional.of(
+            "a batch that could add %d bytes does not fit the memory limit of %d bytes on node %d now"
+                .formatted(size.totalBytes(), config.maxMemoryBytes(), nodeId));
   }
 
   /** Returns why this node should admit nothing more until its input is aggregated. */

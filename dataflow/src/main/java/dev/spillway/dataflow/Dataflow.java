@@ -9,6 +9,7 @@ import dev.spillway.log.Admission.Decision;
 import dev.spillway.log.LogListener;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.ReplicatedLog;
+import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.BatchDescriptor;
 import dev.spillway.log.state.CoverUnit;
 import dev.spillway.log.state.InputChunk;
@@ -231,7 +232,14 @@ public final class Dataflow {
       StateSize size = measurement.resultNow();
       Optional<String> oversizeReason = admission.findOversizeReason(size);
       if (oversizeReason.isPresent()) {
-        return new Decision.TooLarge(oversizeReason.get());
+        return new Decision.Rejected(
+            AppendResult.reject(AppendResult.Status.TOO_LARGE, oversizeReason.get()));
+      }
+      Optional<String> waitReason =
+          admission.findLargeBatchReason(log.getNodeId(), windowState, size);
+      if (waitReason.isPresent()) {
+        return new Decision.Rejected(
+            AppendResult.reject(AppendResult.Status.REFUSED, waitReason.get()));
       }
       Pipeline current = getOrCreatePipeline();
       if (current != null) {

@@ -37,6 +37,19 @@ class AdmissionControlTest {
   }
 
   @Test
+  void theLargestBatchWaitsUntilMostMemoryIsFree() {
+    long limit = 1L << 40;
+    AdmissionControl control =
+        new AdmissionControl(DataflowConfig.DEFAULT.withMaxMemoryBytes(limit));
+    StateSize largest = new StateSize(limit / 2, 1, 0);
+
+    assertThat(control.findOversizeReason(largest)).isEmpty();
+    assertThat(control.findOversizeReason(new StateSize(limit / 2 + 1, 1, 0))).isPresent();
+    assertThat(control.findLargeBatchReason(3, createBuffers(limit / 4, 0), largest)).isEmpty();
+    assertThat(control.findLargeBatchReason(3, createBuffers(limit / 4, 1), largest)).isPresent();
+  }
+
+  @Test
   void limitsOneOpenTableWhateverTheMemoryLimit() {
     AdmissionControl large =
         new AdmissionControl(DataflowConfig.DEFAULT.withMaxMemoryBytes(1L << 40));

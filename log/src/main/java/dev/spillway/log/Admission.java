@@ -1,5 +1,6 @@
 package dev.spillway.log;
 
+import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.BatchDescriptor;
 import java.util.List;
 import java.util.Optional;
@@ -18,8 +19,8 @@ public interface Admission {
     /** It enters the chunk. The sequencer may still drop it as a duplicate. */
     record Admitted() implements Decision {}
 
-    /** It can never be admitted. */
-    record TooLarge(String reason) implements Decision {}
+    /** It gets {@code verdict}, unless it is a retry of a committed batch. */
+    record Rejected(AppendResult verdict) implements Decision {}
 
     /** Ask again once {@code measurement} has completed, on the main loop. */
     record Deferred(CompletableFuture<?> measurement) implements Decision {}

@@ -56,7 +56,7 @@ final class InputAppender {
   private static final class PendingChunk {
     final List<Arrival> arrivals = new ArrayList<>();
     final List<BatchDescriptor> batches = new ArrayList<>();
-    final Map<Integer, String> oversizeReasonByIndex = new HashMap<>();
+    final Map<Integer, AppendResult> rejectionByIndex = new HashMap<>();
     final ProposalQueue.Slot slot;
     final long sealNanos;
     String refusalReason = STALE_REPLICA_REASON;
@@ -71,10 +71,8 @@ final class InputAppender {
     }
 
     AppendResult createRefusal(int batchIndex) {
-      String oversizeReason = oversizeReasonByIndex.get(batchIndex);
-      return oversizeReason == null
-          ? AppendResult.reject(Status.REFUSED, refusalReason)
-          : AppendResult.reject(Status.TOO_LARGE, oversizeReason);
+      return rejectionByIndex.getOrDefault(
+          batchIndex, AppendResult.reject(Status.REFUSED, refusalReason));
     }
   }
 
@@ -219,8 +217,8 @@ final class InputAppender {
         deferred.hold(arrival, measurement);
         continue;
       }
-      if (decision instanceof Decision.TooLarge(String reason)) {
-        chunk.oversizeReasonByIndex.put(chunk.batches.size(), reason);
+      if (decision instanceof Decision.Rejected(AppendResult verdict)) {
+        chunk.rejectionByIndex.put(chunk.batches.size(), verdict);
       }
       int length = decision instanceof Decision.Admitted ? batch.batch().remaining() : 0;
       chunk.arrivals.add(arrival);

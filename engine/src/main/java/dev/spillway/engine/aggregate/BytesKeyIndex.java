@@ -18,6 +18,7 @@ import java.util.List;
  */
 final class BytesKeyIndex implements KeyIndex {
   private static final int INITIAL_CAPACITY = 16;
+  private static final int MERGE_BLOCK_BYTES = 32 << 10;
 
   private final boolean[] isDistributionKey;
   private final ByteArena keyBytes = new ByteArena(256);
@@ -74,12 +75,22 @@ final class BytesKeyIndex implements KeyIndex {
   /** Writes all lengths, then all bytes. */
   @Override
   public void write(WireWriter writer, int[] groups) {
-    probeBytes.setSize(0);
     for (int group : groups) {
       writer.writeVarInt(getKeyLength(group));
-      probeBytes.append(keyBytes.getArray(), keyOffsets[group], getKeyLength(group));
     }
-    writer.writeBytes(probeBytes.toBuffer());
+    writer.writeVarInt(countKeyBytes(groups));
+    for (int group : groups) {
+      writer.writeRaw(keyBytes.getArray(), keyOffsets[group], getKeyLength(group));
+    }
+  }
+
+  @Override
+  public int countKeyBytes(int[] groups) {
+    int byteCount = 0;
+    for (int group : groups) {
+      byteCount += getKeyLength(group);
+    }
+    return byteCount;
   }
 
   @Override
@@ -89,11 +100,19 @@ final class BytesKeyIndex implements KeyIndex {
     }
     ByteBuffer encodedKeys = reader.readBuffer();
     probeBytes.setSize(0);
-    probeBytes.append(encodedKeys);
+    int position = encodedKeys.position();
     int offset = 0;
     for (int index = 0; index < groups.length; index++) {
       int length = groups[index];
+      if (offset + length > probeBytes.getSize()) {
+        int blockLength =
+            Math.min(Math.max(length, MERGE_BLOCK_BYTES), encodedKeys.limit() - position);
+        probeBytes.setSize(0);
+        probeBytes.append(encodedKeys.slice(position, blockLength));
+        offset = 0;
+      }
       groups[index] = findOrAdd(offset, length);
+      position += length;
       offset += length;
     }
   }

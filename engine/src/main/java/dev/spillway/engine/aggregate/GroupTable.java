@@ -18,6 +18,9 @@ import java.util.List;
  * it. Its encoding is columnar: the group count, all keys, then all states of each aggregate.
  */
 public final class GroupTable implements OutputState {
+  private static final int LONG_KEY_BYTES = 128;
+  private static final int MAX_NUMBER_STATE_BYTES = 20;
+
   private final List<DataType> keyTypes;
   private final List<Aggregate> aggregates;
   private final KeyIndex keys;
@@ -138,7 +141,11 @@ public final class GroupTable implements OutputState {
 
   /** Encodes {@code groups} for {@link #merge}. */
   public ByteBuffer encodeGroups(int[] groups) {
-    WireWriter writer = new WireWriter(32 + groups.length * (4 + 2 * accumulators.length));
+    int keyBytes = keys.countKeyBytes(groups);
+    // Long keys get space for the longest states, because growing would double their copy.
+    int stateBytes = keyBytes > LONG_KEY_BYTES * (long) groups.length ? MAX_NUMBER_STATE_BYTES : 2;
+    WireWriter writer =
+        new WireWriter(32 + keyBytes + groups.length * (4 + stateBytes * accumulators.length));
     writer.writeVarInt(groups.length);
     keys.write(writer, groups);
     for (Accumulator accumulator : accumulators) {

@@ -36,6 +36,11 @@ public interface KeyIndex {
   /** Sets {@code groupByRow} for each selected row, adding the keys that are new. */
   void addRows(ValueVector[] keys, Selection selection, int[] groupByRow);
 
+  /** Returns the total length of these keys, if they have no fixed width. */
+  default int countKeyBytes(int[] groups) {
+    return 0;
+  }
+
   void write(WireWriter writer, int[] groups);
 
   /** Reads {@code groups.length} keys, adds those that are new, and fills {@code groups}. */
