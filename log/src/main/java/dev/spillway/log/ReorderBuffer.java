@@ -17,8 +17,8 @@ import java.util.function.Consumer;
  * See journal/partition-moves.md.
  */
 final class ReorderBuffer {
-  /** A held batch delays its connection's later responses. Half the recommended request timeout. */
-  private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  /** Below the recommended request timeout, because a held batch delays later responses too. */
+  private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
 
   private static final long MAX_BYTES = 32 << 20;
 

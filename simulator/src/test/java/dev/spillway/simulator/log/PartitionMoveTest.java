@@ -44,7 +44,7 @@ class PartitionMoveTest {
   @Test
   void reportsTheGapIfThePredecessorNeverArrives() {
     var first = appendBatch(NEW_LEADER_ID, 1);
-    cluster.runForMillis(400);
+    cluster.runForMillis(800);
     var second = appendBatch(NEW_LEADER_ID, 2);
     assertThat(first).isNotDone();
 
@@ -52,7 +52,7 @@ class PartitionMoveTest {
 
     assertStatus(first, Status.SEQUENCE_GAP);
     assertThat(second).isNotDone();
-    cluster.runForMillis(400);
+    cluster.runForMillis(800);
     assertStatus(second, Status.SEQUENCE_GAP);
     cluster.append(3);
     cluster.assertNothingLost();
