@@ -59,3 +59,46 @@ The first runs of the first and third rows had a busy host. Node CPU was 90 to 1
 
 On separate machines, one run before and one after early slices and threads, with other changes between them: merge 10 and 4 ms, split 3 and 1, close to
 commit 119 and 98. A second run after them had 118. Uniform keys and 32 nodes were not measured again.
+
+## The slowest node's last tasks
+
+On separate machines the slowest node sent its part 46 ms after a window's end, and after 6 ms with idle workers.
+
+We ran the production router in virtual time, in a throwaway variant of `RouterFixture`: 250 producers that change node every 1,500 records,
+21 µs per record, round trips of 3 ms, 24 ms from seal to commit, speculation, and tasks that take 1.25 times their CPU time on workers and 1.5 times on resident executors.
+The figure is the time from the window's end until the slowest of eight routers is covered, as the mean of 100 windows. It cannot be below 14 ms,
+when the closing entry arrives. Each row has only the changes that it names.
+
+| Option | ms | Tasks/s | Worker-seconds per task CPU-second |
+|---|---|---|---|
+| Before: a task takes a third of the time left, and at least 6 ms | 46 | 275 | 1.72 |
+| An eighth | 37 | 324 | 1.72 |
+| **An eighth, and at least 10 ms** | 36 | 292 | 1.71 |
+| A twelfth | 34 | 372 | 1.72 |
+| A target utilization of 55% instead of 60% | 38 | 276 | 1.88 |
+| Speculation for 150 ms instead of 70 | 43 | 348 | 1.71 |
+| No hedging | 45 | 275 | 1.72 |
+| A second task goes to the worker that will finish first | 45 | 275 | 1.72 |
+| The chosen row, and idle resident executors take tasks in a window's last 300 ms | 26 | 292 | 1.76 |
+| The same, with resident executors that take 2.6 times their CPU time | 35 | 293 | 1.73 |
+
+We had blamed only queueing. A part was the tasks' size: the router's time lags by a commit, so a 40 ms task that was cut "120 ms" before
+the end and waited behind another was still running at the close. The lower utilization would put the measured cost of 1.81 at about 1.98, too near the limit of 2.
+
+The one-machine profile on a quiet 32-core machine, `benchmarks/run --warm-up 10 --lead 20 --hold 25 --tail 1`, four runs each in turn, all exact.
+"Before" is `710f4c5`. "After" also has the [shorter collection pauses](cold-nodes.md) and the new rule for [slow nodes](slow-nodes.md).
+
+| ms | Before | After |
+|---|---|---|
+| `slowest_node` | 23 / 21 / 28 / 21 | 11 / 14 / 14 / 10 |
+| Burst p50 | 93 / 89 / 94 / 98 | 74 / 81 / 76 / 79 |
+| Burst p99 | 185 / 141 / 182 / 136 | 164 / 151 / 134 / 138 |
+| First 10 s, p99 | 191 / 145 / 187 / 138 | 170 / 156 / 139 / 145 |
+| Normal load, p99 | 113 / 118 / 121 / 101 | 100 / 96 / 100 / 96 |
+| Nodes' CPU-seconds | 126 / 124 / 130 / 134 | 130 / 131 / 122 / 128 |
+| Worker-seconds per task CPU-second | 1.92 / 1.92 / 1.95 / 1.93 | 1.97 / 1.96 / 1.95 / 1.92 |
+
+The p99 of so short a burst is its worst window, and its change is within the noise.
+
+**The resident executors' help was built and removed.** In three runs each with `--lead 10 --hold 35`, `slowest_node` was 15 / 13 / 15 ms without it and 8 / 16 / 12 with it, and
+the burst p99 was 216 / 115 / 151 and 114 / 173 / 159. The model's gain needs free cores on the node, and it could not be measured on nodes that have them.

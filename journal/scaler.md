@@ -110,3 +110,7 @@ keep the rest of the path warm, so we added no warm-up. The time is in the injec
   are 70% busy, and only a quarter of the workers can be under replacement.
 - **Tasks of 20 ms.** On separate machines a packet costs the node about 100 µs. Tasks are now 40 ms
   and shrink later, which gives 198 tasks a second per router at peak.
+- **Other triggers, to shorten the onset.** In the model of [close-to-commit.md](close-to-commit.md#the-slowest-nodes-last-tasks), with workers that connect after 600 to 800 ms
+  and start at half speed, a router's worst window was 263 ms (median of 200 seeds). Taking its share of the cluster's rise from 30 s instead of 2 s gave 258,
+  following the rise at 40% of that share instead of 70% no more, and extrapolating for 4 s on top of both 242. The first launch stayed at 140 ms. The onset depends on the
+  workers' start: with warm speed, 300 ms more of it raised the worst window from 51 to 152 ms.

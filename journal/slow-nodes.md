@@ -34,3 +34,19 @@ up to 1.5 s, and one node gave work away four times in a run. A longer wait afte
 The run that collapsed showed two smaller faults. With four partitions per node, a failure gave four survivors 25% more load, and three none. With one
 partition per peer, each gets 14%. And producers were redirected only 2 s after a change of membership, a delay that each further step
 restarted. It is now 250 ms.
+
+## Whether shedding helps, and how fast
+
+One machine, with other work on its remaining cores: four nodes on four cores, 28 partitions, `fraud` from 11,000 to 165,000 events/s. For 8 s at the peak one follower is
+stopped for about 70 ms in every 85, with SIGSTOP. Three runs each, in turn, all exact.
+
+| Rule | Seconds from the fault on whose p99 exceeds 400 ms | Worst second's p99, ms |
+|---|---|---|
+| No shedding | 7 / 8 / 9 | 656 / 945 / 859 |
+| Two steps per second above 90 ms (before) | 6 / 4 / 4 | 867 / 643 / 545 |
+| Four steps above 90 ms | 4 / 4 / 6 | 1,012 / 956 / 672 |
+| **Four steps above 60 ms** | 0 / 3 / 2 | 385 / 695 / 794 |
+
+We suspected that shedding does more harm than good. It shortens the episode, although it does not lower its peak. It was too slow in two ways. The
+first two steps moved only one partition of seven. And the signal understates a stall, because a stopped node seals no chunks: one node stayed at step 3 for
+four seconds while it delayed every window. The factor of two over the median node is unchanged. The lower threshold has not run on separate machines, where the usual latency is 24 ms.

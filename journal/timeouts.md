@@ -22,6 +22,10 @@ The margin at 200 ms is thin on busy machines, and the rule about gaps is what w
 all voters for 105 ms and more. We did not try less than 200 ms. The [soak](../docs/performance.md#soak) had no false
 suspicion in 28 minutes. Three 300 s bursts on nodes with high steal time had one, which cost a window of 411 ms and caused no second one.
 
+**The false fence at start-up** hit node 0 in 10 of 21 local runs on a busy machine, just before the first event. Stack samples of its main loop showed the first fetch of
+`window_receipts`, which loaded Jackson's and Kafka's classes there for 218 and 234 ms. A node now encodes one receipt before it joins, and none of 30 runs had that fence. This does not explain
+the fence in the 300 s burst. A node that was stopped for nine tenths of the time was fenced in three of nine runs, so steal time alone can.
+
 ## Serial waits
 
 `FailoverTest`: five nodes, round trips of 2 to 10 ms, proposals every 10 ms, virtual time, in which an fsync takes none. The figure is

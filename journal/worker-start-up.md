@@ -60,6 +60,9 @@ Tried and not kept: transparent huge pages (10 to 30 ms sooner, but a page fault
 compaction), a 4 MB young generation, less C1 inlining, higher compile thresholds, no background
 compilation, and less profiling. None of the last five was clearly outside the noise.
 
+A later series on one core, two medians of five starts each, found no gain either. The worker asked for work after 242 / 258 ms; without uncommon traps after 260 / 259,
+without C1's profiling after 252 / 247, and without on-stack replacement after 361 / 371. Only four classes are still loaded from outside the cache.
+
 ## Wrong guesses
 
 - We expected class loading to dominate. After the cache, the JIT compiler does. With the cache alone
