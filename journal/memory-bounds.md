@@ -44,6 +44,17 @@ Output columns first counted as memory too, which rejected batches of wide views
 The test with 100 KB keys then ended a node once, on busy cores. A node at its limit could still admit a batch of half the limit, and splitting a table
 made up to four copies of its keys, three of them in doubled arrays. A large batch now waits until it fits, and keys are written straight into a buffer of their size.
 
+Five passes of that test proved little, so we flooded one node for 20 s with HTTP bodies of 1 to 12 MB of such keys, and lowered the heap under a fixed limit of 77 MiB. One run per entry:
+
+| | 384 MiB | 320 MiB | 288 MiB |
+|---|---|---|---|
+| Before, 6 producers | Exit | | Exit |
+| With both changes, 6 producers | Passed | | Exit |
+| 16 producers, with HTTP bodies limited by the heap | Exit | Exit; passed three times | |
+| Keys in pages of 256 KiB | Passed | Passed | Passed twice |
+
+After full collections about 120 MB were live, but the array of keys doubled to 77 MB and needed that contiguously.
+
 ## Recomputing a long window
 
 The independent check restarted 3 nodes at the end of a 1-minute window with 21 views and 6 million events: 7,560 lanes. Every merge pulled every missing lane, and listed

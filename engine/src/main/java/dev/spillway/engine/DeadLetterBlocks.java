@@ -56,7 +56,9 @@ final class DeadLetterBlocks implements OutputState {
     ByteBuffer[] encoded = new ByteBuffer[keyGroupCount];
     for (int keyGroup = 0; keyGroup < keyGroupCount; keyGroup++) {
       List<Block> members = keyGroup == 0 ? blocks : List.of();
-      WireWriter writer = new WireWriter().writeVarInt(members.size());
+      WireWriter writer =
+          new WireWriter(Integer.BYTES + (keyGroup == 0 ? Math.toIntExact(memoryBytes) : 0))
+              .writeVarInt(members.size());
       for (Block block : members) {
         writer
             .writeVarInt(block.partition)

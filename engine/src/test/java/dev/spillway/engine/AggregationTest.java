@@ -163,6 +163,20 @@ class AggregationTest {
   }
 
   @Test
+  void keysOfAnyLengthAreMergedAndSorted() {
+    List<String> names =
+        IntStream.range(0, 60).mapToObj(index -> "x".repeat(2 * index * index * index)).toList();
+    List<String> events =
+        Stream.concat(names.reversed().stream(), names.stream())
+            .map(name -> "{'name':'" + name + "'}")
+            .toList();
+    TablePlan plan = createPlan(new ViewBuilder(List.of(NAME), COUNT_ALL));
+
+    assertThat(new Pipeline(plan, List.of(createRange(0, 0, events)), 3).getRows(1))
+        .isEqualTo(names.stream().map(name -> "{'k0':'" + name + "','a0':2}").toList());
+  }
+
+  @Test
   void topKRanksCompleteTotalsAndBreaksTiesByKey() {
     List<String> events =
         new ArrayList<>(List.of("{'name':'b'}", "{'name':'b'}", "{'id':7,'name':'a'}"));

@@ -38,6 +38,11 @@ interface Accumulator {
   /** Adds the selected rows, none of which has failed. */
   void addRows(ValueVector input, Selection selection, int[] groupByRow);
 
+  /** Returns the total length of the values of {@code groups}, if they have no fixed width. */
+  default int countValueBytes(int[] groups) {
+    return 0;
+  }
+
   void write(WireWriter writer, int[] groups);
 
   /** Reads one state for each of {@code groups} and merges it into that group. */

@@ -50,6 +50,15 @@ final class BytesExtremeAccumulator implements Accumulator {
   }
 
   @Override
+  public int countValueBytes(int[] groups) {
+    int byteCount = 0;
+    for (int group : groups) {
+      byteCount += extremes[group].length;
+    }
+    return byteCount;
+  }
+
+  @Override
   public void write(WireWriter writer, int[] groups) {
     for (int group : groups) {
       writer.writeBytes(extremes[group]);

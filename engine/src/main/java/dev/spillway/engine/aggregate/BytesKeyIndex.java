@@ -21,7 +21,7 @@ final class BytesKeyIndex implements KeyIndex {
   private static final int MERGE_BLOCK_BYTES = 32 << 10;
 
   private final boolean[] isDistributionKey;
-  private final ByteArena keyBytes = new ByteArena(256);
+  private final KeyPages pages = new KeyPages();
 
   /** The keys being looked up. */
   private final ByteArena probeBytes = new ByteArena(256);
@@ -29,8 +29,7 @@ final class BytesKeyIndex implements KeyIndex {
   /** Linear probing, at most half full. A slot is a hash and a group plus 1, or 0 if free. */
   private long[] slots = new long[2 * INITIAL_CAPACITY];
 
-  /** A group's key ends where the next one starts. */
-  private int[] keyOffsets = new int[INITIAL_CAPACITY + 1];
+  private long[] addresses = new long[INITIAL_CAPACITY];
 
   private int size;
 
@@ -48,8 +47,8 @@ final class BytesKeyIndex implements KeyIndex {
 
   @Override
   public long getMemoryBytes() {
-    long byteCount = (long) keyBytes.getArray().length + probeBytes.getArray().length;
-    return byteCount + 8L * slots.length + 4L * keyOffsets.length;
+    long byteCount = pages.getMemoryBytes() + probeBytes.getArray().length;
+    return byteCount + 8L * slots.length + 8L * addresses.length;
   }
 
   @Override
@@ -80,7 +79,7 @@ final class BytesKeyIndex implements KeyIndex {
     }
     writer.writeVarInt(countKeyBytes(groups));
     for (int group : groups) {
-      writer.writeRaw(keyBytes.getArray(), keyOffsets[group], getKeyLength(group));
+      writer.writeRaw(getKeyPage(group), getKeyOffset(group), getKeyLength(group));
     }
   }
 
@@ -132,9 +131,9 @@ final class BytesKeyIndex implements KeyIndex {
 
   @Override
   public void load(int group, ValueVector[] keys, int row) {
-    int position = keyOffsets[group];
+    int position = getKeyOffset(group);
     for (ValueVector key : keys) {
-      position = KeyEncoding.decode(keyBytes.getArray(), position, key, row);
+      position = KeyEncoding.decode(getKeyPage(group), position, key, row);
     }
   }
 
@@ -149,9 +148,9 @@ final class BytesKeyIndex implements KeyIndex {
   }
 
   private long computeHash(int group, boolean includesAllKeys) {
-    byte[] bytes = keyBytes.getArray();
+    byte[] bytes = getKeyPage(group);
     long hash = 0;
-    int position = keyOffsets[group];
+    int position = getKeyOffset(group);
     for (boolean isHashed : isDistributionKey) {
       int end = KeyEncoding.skip(bytes, position);
       if (isHashed || includesAllKeys) {
@@ -164,14 +163,15 @@ final class BytesKeyIndex implements KeyIndex {
 
   @Override
   public int compareGroups(int left, int right) {
-    byte[] bytes = keyBytes.getArray();
+    int leftOffset = getKeyOffset(left);
+    int rightOffset = getKeyOffset(right);
     return Arrays.compareUnsigned(
-        bytes,
-        keyOffsets[left],
-        keyOffsets[left + 1],
-        bytes,
-        keyOffsets[right],
-        keyOffsets[right + 1]);
+        getKeyPage(left),
+        leftOffset,
+        leftOffset + getKeyLength(left),
+        getKeyPage(right),
+        rightOffset,
+        rightOffset + getKeyLength(right));
   }
 
   /**
@@ -205,12 +205,20 @@ final class BytesKeyIndex implements KeyIndex {
   }
 
   private long getSortWord(int group, int depth) {
-    long word = Bytes.getWord(keyBytes.getArray(), keyOffsets[group] + depth);
+    long word = Bytes.getWord(getKeyPage(group), getKeyOffset(group) + depth);
     return Long.reverseBytes(word & Bytes.getMask(getKeyLength(group) - depth));
   }
 
   private int getKeyLength(int group) {
-    return keyOffsets[group + 1] - keyOffsets[group];
+    return KeyPages.getLength(addresses[group]);
+  }
+
+  private int getKeyOffset(int group) {
+    return KeyPages.getOffset(addresses[group]);
+  }
+
+  private byte[] getKeyPage(int group) {
+    return pages.getPage(addresses[group]);
   }
 
   private int findOrAdd(int offset, int length) {
@@ -226,16 +234,15 @@ final class BytesKeyIndex implements KeyIndex {
       int group = (int) entry - 1;
       if ((int) (entry >>> 32) == hash
           && getKeyLength(group) == length
-          && Bytes.isEqual(keyBytes.getArray(), keyOffsets[group], probe, offset, length)) {
+          && Bytes.isEqual(getKeyPage(group), getKeyOffset(group), probe, offset, length)) {
         return group;
       }
     }
   }
 
   private int appendKey(int offset, int length) {
-    keyBytes.append(probeBytes.getArray(), offset, length);
-    keyOffsets[++size] = keyBytes.getSize();
-    if (size == keyOffsets.length - 1) {
+    addresses[size++] = pages.addKey(probeBytes.getArray(), offset, length);
+    if (size == addresses.length) {
       grow();
     }
     return size - 1;
@@ -244,7 +251,7 @@ final class BytesKeyIndex implements KeyIndex {
   private void grow() {
     long[] oldSlots = slots;
     slots = new long[Math.multiplyExact(4, size)];
-    keyOffsets = Arrays.copyOf(keyOffsets, 2 * size + 1);
+    addresses = Arrays.copyOf(addresses, 2 * size);
     int mask = slots.length - 1;
     for (long entry : oldSlots) {
       if (entry != 0) {

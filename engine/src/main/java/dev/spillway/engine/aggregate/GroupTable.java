@@ -18,7 +18,7 @@ import java.util.List;
  * it. Its encoding is columnar: the group count, all keys, then all states of each aggregate.
  */
 public final class GroupTable implements OutputState {
-  private static final int LONG_KEY_BYTES = 128;
+  private static final int LONG_STRING_BYTES = 128;
   private static final int MAX_NUMBER_STATE_BYTES = 20;
 
   private final List<DataType> keyTypes;
@@ -141,11 +141,15 @@ public final class GroupTable implements OutputState {
 
   /** Encodes {@code groups} for {@link #merge}. */
   public ByteBuffer encodeGroups(int[] groups) {
-    int keyBytes = keys.countKeyBytes(groups);
-    // Long keys get space for the longest states, because growing would double their copy.
-    int stateBytes = keyBytes > LONG_KEY_BYTES * (long) groups.length ? MAX_NUMBER_STATE_BYTES : 2;
+    int stringBytes = keys.countKeyBytes(groups);
+    for (Accumulator accumulator : accumulators) {
+      stringBytes += accumulator.countValueBytes(groups);
+    }
+    // Long strings get space for the longest states, because growing would double their copy.
+    int stateBytes =
+        stringBytes > LONG_STRING_BYTES * (long) groups.length ? MAX_NUMBER_STATE_BYTES : 2;
     WireWriter writer =
-        new WireWriter(32 + keyBytes + groups.length * (4 + stateBytes * accumulators.length));
+        new WireWriter(32 + stringBytes + groups.length * (4 + stateBytes * accumulators.length));
     writer.writeVarInt(groups.length);
     keys.write(writer, groups);
     for (Accumulator accumulator : accumulators) {

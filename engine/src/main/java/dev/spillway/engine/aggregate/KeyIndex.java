@@ -20,7 +20,7 @@ public interface KeyIndex {
   long SLOT_SEED = Bytes.mixBits(System.nanoTime());
 
   /** A key's share of a full index, without the bytes of its {@link KeyEncoding}. */
-  int MAX_BYTES_PER_KEY = 20;
+  int MAX_BYTES_PER_KEY = 24;
 
   /** {@code distributionKeys} are the indexes of the keys that select a group's result group. */
   static KeyIndex create(List<DataType> types, List<Integer> distributionKeys) {

@@ -25,6 +25,6 @@ public record HttpLimits(
       new HttpLimits(
           10_000,
           Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_STREAMED_RESPONSE,
-          128L << 20,
+          Math.clamp(Runtime.getRuntime().maxMemory() / 12, 32L << 20, 128L << 20),
           Duration.ofSeconds(60));
 }
