@@ -1,7 +1,7 @@
 # CPU per event of the whole system
 
 The goal was a third of Flink + Kafka on `counts` at 800,000 events/s, which is about 1.75 CPU-seconds per million events.
-**It was not reached**: three nodes cost 2.4 to 2.6 against 5.2 to 5.6
+**It was not reached**: three nodes cost 2.0 to 2.2 against 4.8 to 5.5
 ([the figures](../docs/performance-one-machine.md)).
 
 ## What the profile showed
@@ -73,3 +73,54 @@ acknowledgement of a chunk are needed. Idle timers are about 150 of the main loo
 | Read client sockets only just before a seal | 10%, but every Fetch would wait up to 10 ms |
 
 The wrong guess was that many wake-ups carry nothing. A third of Flink + Kafka at this rate needs half the rounds, and that is delay.
+
+## A third profile
+
+That last sentence was wrong too: half the rounds save only a tenth. With async-profiler at 800,000 events/s, the nodes' samples were 12% in `send`,
+10% in `epoll_wait`, 11% in writing and syncing, 4% in `recv`, 11% in the compilers and 11% in combining and merging. The rest is flat.
+The profiler itself added about a sixth to the event loops, and `perf` more.
+
+On a shared machine, equal runs differed by 20%. What worked was to give the two followers of one cluster different options or jars, and
+to read each thread's time from `schedstat`: equal followers differed by up to 5%. The node figures below come from one such run each, in ms per
+second. A follower with its executor takes about 590.
+
+| Change | Its own gain |
+|---|---|
+| [Early C2 with less inlining](node-jvm-options.md#early-c2-with-less-inlining) | Compilers at 95 to 115 s: 108 to 24, although the first node also led |
+| The same, in place of C2 for the engine only | Event loops: 423 to 300 |
+| `WireReader` and `WireWriter` on arrays | `MergeBenchmark`, ns per row: combine 48 to 38, split 25 to 20; in profiled code 289 to 195 and 125 to 75. Not visible in a cluster |
+| Large messages reach the socket in pieces of 256 KiB | Below the noise. Kept because it bounds direct memory |
+
+On a quiet machine, in turn, 15 s measured after 100 s. `174f8c3` also has other changes of the same day.
+
+| CPU-seconds per million | `506d1e4` | `174f8c3` |
+|---|---|---|
+| Three nodes | 2.36 / 2.07 / 2.12 | 2.18 / 1.99 / 2.04 |
+| Flink + Kafka at the same time | 5.80 / 4.69 / 4.63 | 5.52 / 4.80 / 5.12 |
+| Share | 41 / 44 / 46% | 39 / 41 / 40% |
+| Three nodes: p99, ms | 361 / 355 / 336 | 356 / 411 / 439 |
+| Eight nodes, both commits at the same time | 4.17 / 4.12 / 4.20 | 3.32 / 3.40 / 3.35 |
+| Eight nodes: p99, ms | 135 / 124 / 121 | 123 / 122 / 123 |
+
+Eight nodes cost 20% less. For three, the 4% between the medians is smaller than the old commit's range. All six runs beside Kafka had an
+acknowledgement p99 of 266 to 334 ms, which no run without Kafka had. We had blamed the loads' shared cores, but here each had ten. Kafka's
+writes to the same disk are the next suspect; that was not checked.
+
+| Built and not kept | Result |
+|---|---|
+| Chunk interval of 10, 15 and 20 ms, two whole runs each | 2.35 / 2.41, 2.23 / 2.38 and 2.14 / 2.10 CPU-seconds per million; acknowledgement p50 24 / 25, 28 / 30 and 30 / 30 ms |
+| The Kafka loop sleeps, and reads its sockets 1 ms before the seal | 215 wake-ups instead of 800, and about 14 less; 11 less if it stays awake until the seal. A Fetch would wait too |
+| Kafka connections on the main loop | 16 less. TLS handshakes and decompression for old clients would delay heartbeats |
+| `O_DIRECT` for input segments | 6 less. Recomputation after a failure would read from the disk instead of the page cache |
+| Periodic timers aligned with the seal | 70 fewer wake-ups, and 3 less, which is noise |
+| Reno instead of BBR on internal connections | No change in CPU time or replication latency |
+| Serial collector with a young generation of 24 MiB; compact object headers | No change on the event loops |
+| Huge pages, a small young generation or more inlining for executors | No change |
+| Hash probes in two passes, the first without branches | No change in a cluster; combining took 44 to 47 ns per row against 38 to 49 |
+| Debian's and conda-forge's libzstd | 243 and 270 ns per event against zstd-jni's 248 (medians of 41 rounds) |
+| Each node's event loops pinned to one core; `SCHED_BATCH` | 12% less on the loops, but they could not exceed that core; no change |
+
+Not built: a lazy third replica or Raft follower. A commit would wait for two particular disks instead of the faster two of three, and by the
+profile even no third copy at all saves only 6%. io_uring and an AOT cache for nodes were not tried.
+
+The goal needs another 17%. It would take the longer interval and most of the rows above that gain anything, and each of those costs delay or isolation.

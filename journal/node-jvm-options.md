@@ -54,3 +54,36 @@ Also tried, in single runs on a shared machine, with no clear gain: lower C2 thr
 A later comparison at a constant rate, with 25 windows per run, gave a p99 of 111 / 103 / 91 against the baseline's 83 / 90 / 97, and equal medians.
 So "noise" was too strong: a part of the difference is probably real. In runs with a burst, the normal phase also includes events whose window
 holds burst traffic, which gave a p99 of 149 ms where the phase's worst window was 73 ms.
+
+## Early C2 with less inlining
+
+C2 takes a method after 5,000 to 15,000 calls, so code that runs once per round was still being compiled after 100 s, at up to 580 ms per second
+over three nodes. Three nodes on six shared cores, `counts` at 800,000 events/s, with different options on each node of one cluster:
+
+| Options | Compiling until 115 s, CPU-seconds | Compiling then, ms per second | Main and Kafka loops, ms per second |
+|---|---|---|---|
+| Defaults, on the leader, which compiles about 3 s more | 21.5 | 108 | 287 |
+| All thresholds at a fifth, no uncommon traps, `InlineSmallCode=1000` | 21.0 | 35 | 278 |
+| **C2 after 600 calls, `InlineSmallCode=500`, `FreqInlineSize=100`** | 13.0 | 24 | 271 |
+| The same, in a second run | 13.3 | 25 | 238 |
+| The same for the engine only, in the second run | 4.8 | 11 | 329 |
+
+The wrong guess above was that C1 is enough for the event loops. Lower thresholds had failed earlier because they compile more; less inlining pays
+for that. All nodes now use the third row, and the engine-only mode is gone. `InlineSmallCode` became 750, at which splitting a table takes 18 ns per row,
+as with the defaults, instead of 25.
+
+The C2 threads also run at `nice` 6. On four one-core nodes under `fraud`, windows 11 to 20 took a mean of 95 / 132 / 109 ms with it and
+136 / 173 / 105 without, in three simultaneous pairs. The longest time to reach a safepoint rose from 19 to 29 ms. `nice` 14,
+`Tier4LoadFeedback=1`, `Tier3DelayOn=1` and earlier C1 showed no clear gain in two runs each.
+
+Eight nodes on eight cores of a quiet machine, `fraud`, 30 s at 40,000 events/s and then 15 s at 600,000/s, in turn:
+
+| ms | C2 for the engine (`7094e12`) | Early C2, with a limit of 500 |
+|---|---|---|
+| Burst p50 | 101 / 88 / 95 | 81 / 76 / 85 |
+| Burst p99 | 371 / 128 / 149 | 124 / 133 / 142 |
+| Third window after the start | 167 / 111 / 96 | 294 / 237 / 234 |
+| Eleventh window | 69 / 46 / 46 | 87 / 70 / 93 |
+| p99 outside the burst, from second 10 | 104 / 81 / 91 | 116 / 104 / 193 |
+
+**The cost is the first 15 s of load on one-core nodes**, which the last row includes. Nodes with two cores or more used full C2 before, and now compile less.
