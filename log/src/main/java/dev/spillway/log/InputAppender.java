@@ -11,6 +11,7 @@ import dev.spillway.log.state.BatchDescriptor;
 import dev.spillway.log.state.ChunkDescriptor;
 import dev.spillway.log.state.Command;
 import dev.spillway.log.state.InputBatch;
+import dev.spillway.log.state.Membership;
 import dev.spillway.log.state.ProposalKind;
 import dev.spillway.log.storage.ChunkStore;
 import dev.spillway.log.storage.DiskRecord;
@@ -317,7 +318,7 @@ final class InputAppender {
       AppendResult verdict = verdicts.get(index);
       Arrival arrival = chunk.arrivals.get(index);
       if (verdict.status() == Status.REFUSED || chunk.batches.get(index).isRefused()) {
-        reorderBuffer.recordRefusal(nowNanos);
+        reorderBuffer.suspendHolding(nowNanos);
       } else if (verdict.status() == Status.SEQUENCE_GAP
           && reorderBuffer.tryHold(arrival, nowNanos)) {
         continue;
@@ -336,8 +337,10 @@ final class InputAppender {
     }
   }
 
-  void releaseExpiredBatches() {
-    reorderBuffer.releaseExpired(environment.clock().getMonotonicNanos());
+  void releaseExpiredBatches(Membership membership) {
+    long nowNanos = environment.clock().getMonotonicNanos();
+    reorderBuffer.followMembership(membership, nowNanos);
+    reorderBuffer.releaseExpired(nowNanos);
   }
 
   /** Tells the waiting producers that the outcome is unknown. Their chunks may still commit. */

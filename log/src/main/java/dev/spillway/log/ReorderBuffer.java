@@ -1,6 +1,7 @@
 package dev.spillway.log;
 
 import dev.spillway.log.state.BatchDescriptor;
+import dev.spillway.log.state.Membership;
 import dev.spillway.log.state.ProducerKey;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -37,6 +38,7 @@ final class ReorderBuffer {
   /** Each list is non-empty and sorted by sequence. */
   private final Map<StreamId, List<Arrival>> arrivalsByStream = new LinkedHashMap<>();
 
+  private Membership membership = Membership.EMPTY;
   private long byteCount;
   private long resumeNanos;
 
@@ -104,8 +106,21 @@ final class ReorderBuffer {
     arrivalsByStream.values().removeIf(List::isEmpty);
   }
 
-  /** Stops holding for one timeout: a refusal leaves a gap that only the client can close. */
-  void recordRefusal(long nowNanos) {
+  /** Suspends holding if an incarnation has been fenced since the last call. */
+  void followMembership(Membership current, long nowNanos) {
+    if (current.getEpoch() != membership.getEpoch()
+        && membership.getLiveMembers().stream()
+            .anyMatch(member -> current.findByIncarnation(member.incarnation()).isEmpty())) {
+      suspendHolding(nowNanos);
+    }
+    membership = current;
+  }
+
+  /**
+   * Holds nothing for one timeout. A refusal or a fence leaves gaps that only the client can close,
+   * and it may not resend before the held batches are answered.
+   */
+  void suspendHolding(long nowNanos) {
     resumeNanos = nowNanos + TIMEOUT_NANOS;
   }
 

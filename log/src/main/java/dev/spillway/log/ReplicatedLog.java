@@ -304,7 +304,7 @@ public final class ReplicatedLog {
     link.tick();
     replicator.retryOverdue();
     appender.refuseUnstorableChunks();
-    appender.releaseExpiredBatches();
+    appender.releaseExpiredBatches(getState().getMembership());
     fetcher.retryOverdue();
     boolean isServing = isServing();
     if (wasServing && !isServing && getIncarnation() != 0) {

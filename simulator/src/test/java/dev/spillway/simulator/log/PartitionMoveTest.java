@@ -71,6 +71,18 @@ class PartitionMoveTest {
   }
 
   @Test
+  void reportsTheGapAtOnceWhenTheOldLeaderIsFenced() {
+    var result = appendBatch(NEW_LEADER_ID, 1);
+    cluster.runForMillis(100);
+    assertThat(result).isNotDone();
+
+    cluster.logs.get(OLD_LEADER_ID).resign("test", () -> true);
+    cluster.runForMillis(200);
+
+    assertStatus(result, Status.SEQUENCE_GAP);
+  }
+
+  @Test
   void answersAHeldBatchAfterItsNodeResigns() {
     var result = appendBatch(NEW_LEADER_ID, 1);
     cluster.runForMillis(100);
