@@ -1,5 +1,6 @@
 package dev.spillway.simulator;
 
+import dev.spillway.dataflow.DataflowConfig;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.state.ResultIndex;
 import dev.spillway.log.state.SequencerState;
@@ -19,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Simulation {
   private static final long PROGRESS_TIMEOUT_MILLIS = 40_000;
+  private static final long PASS_TIMEOUT_MILLIS = 10_000;
   private static final long POLL_MILLIS = 100;
 
   private final World world;
@@ -152,13 +155,44 @@ public final class Simulation {
     return Optional.empty();
   }
 
+  /**
+   * Returns whether nodes admit more than they can hold, which no real configuration allows. A
+   * backlog then takes one pass per merge, so the deadline moves with each result.
+   */
+  private boolean isMultiPass() {
+    DataflowConfig config = world.scenario().dataflow();
+    return config.flowControlBytes() < config.maxMemoryBytes();
+  }
+
+  private long countMissingResults() {
+    return cluster.listNodes().stream()
+        .flatMap(node -> node.getLog().getState().getWindows().getPendingWindows().stream())
+        .mapToLong(
+            window ->
+                IntStream.range(0, window.getResultGroupCount())
+                    .filter(group -> !window.hasResult(group))
+                    .count())
+        .sum();
+  }
+
   private void waitUntilResolved(Supplier<Optional<String>> findProblem) {
+    long deadlineMillis = PROGRESS_TIMEOUT_MILLIS;
+    long previousMissingCount = 0;
     for (long waitedMillis = 0; ; waitedMillis += POLL_MILLIS) {
       Optional<String> problem = findProblem.get();
       if (problem.isEmpty()) {
         return;
       }
-      if (waitedMillis >= PROGRESS_TIMEOUT_MILLIS) {
+      long missingCount = countMissingResults();
+      if (isMultiPass() && missingCount < previousMissingCount) {
+        deadlineMillis = Math.max(deadlineMillis, waitedMillis + PASS_TIMEOUT_MILLIS);
+      }
+      // Past the first deadline, results of later input must not extend it without end.
+      previousMissingCount =
+          waitedMillis < PROGRESS_TIMEOUT_MILLIS
+              ? missingCount
+              : Math.min(missingCount, previousMissingCount);
+      if (waitedMillis >= deadlineMillis) {
         throw new InvariantViolation(
             "Progress", "after %d ms without faults, %s", waitedMillis, problem.get());
       }
