@@ -21,10 +21,12 @@ reached 0.7 to 0.9 s, and workers started when the scaler's 4 s of doubled limit
 | The same, after that change | 3 of 3 | 345 / 274 / 318 |
 | C2 only for the engine | 0 of 3 | 127 / 125 / 164 |
 | **C2 at `nice` 6, earlier and with less inlining** ([node-jvm-options.md](node-jvm-options.md)) | 0 of 2 | 150 / 137 |
+| The same at `4e6e5df`, which also has smaller last tasks | 0 of 3 | 86 / 153 / 112 |
 
 The first row's run used 15% less node CPU per event than those of the second, probably because the machine was less busy.
 
-With four cores for three nodes, workers started even with both compilers at `nice` 10. A node that lacks the CPU still launches workers.
+With four cores for three nodes, workers started even with both compilers at `nice` 10. A node that lacks the CPU still launches workers. At `4e6e5df`, one of three
+runs with one core per node and keyed records had a worker 1.2 s after its first event.
 `SCHED_BATCH` for the resident executors of four nodes on three cores showed no clear gain: p99 427 / 340 ms against 443 / 534 at normal load, and 383 / 324 against 273 / 488 at a burst's onset.
 
 ## Collection pauses

@@ -24,12 +24,26 @@ Those marked * fenced the follower, so its partitions moved sooner.
 | Hold for 500 ms, one redirect | 90% | 5 / 42 / 0 | 30 / 24 / 24 | 4,465 / 10,368 / 3,887 |
 | The same, with [faster shedding](slow-nodes.md) | 90% | 152 / 0 / 0 | 12 / 24 / 24 | 19,511 / 1,823 / 1,807 |
 | **The same, held for 900 ms** | 90% | 0 / 1* / 0* | 24 / 24* / 36* | 3,625 / 11,408* / 4,878* |
+| The same | 85% | 368* / 0 / 0 | 37* / 24 / 24 | 20,751* / 842 / 1,391 |
 
 **Holding alone gains nothing.** Our explanation, from the client's retry rules: it resends a partition's redirected batches one at a time, and
 responses are in request order. So the answer that it needs before the next resend queues behind the held batch that waits for that resend.
 
 Refusals are not impossible. At 90% the slow node's acknowledgements take most of the 1 s request timeout, and the followers of the redirected batch pass it twice.
-The last row is weak evidence for 900 ms, as only one of its runs had no fence.
+The evidence for 900 ms is weak, as only one of its runs at 90% had no fence.
+
+## A fence during a move
+
+The 368 refusals were a defect of the hold. After a fence the client must resend all that was in flight, while held batches block its new connection. A node now
+holds nothing for 900 ms after a fence. To measure that, the follower was stopped for 500 ms, 350 ms after its first partitions moved:
+
+| Option | Refused batches | Events sent again | Acknowledgement p99, ms |
+|---|---|---|---|
+| Before any hold, and with slower shedding | 13 / 29 | 10,658 / 11,650 | 501 / 361 |
+| Holding through the fence | 293 | 14,791 | 948 |
+| **No holding after a fence** | 0 / 82 | 26,349 / 27,925 | 490 / 586 |
+
+This case is no better than before, and more events are sent again.
 
 ## Not built
 
