@@ -71,8 +71,9 @@ The last row probably also explains the uneven recomputation in [the promise che
 Two of 3,000 simulator seeds missed the progress deadline with a limit of 200 bytes, where each merge is a pass of its own. Pulls backed off although answers arrived, and a resumed
 merge waited 100 ms before its first. Both seeds pass now, but their later faults changed too; so do 250 further seeds with such limits and the longest load.
 That was not the end: seed 47003837 then failed on `4e6e5df`. It published steadily, one second of its backlog every four, because without space for a single lane each merge recomputes its window.
-Only spilling to disk would avoid that, and a real node has over 50 MB for it. So **the test changed**: in scenarios with such a limit, the 40 s deadline extends
-while a result commits at least every 10 s. (A first version watched the oldest slice, which a 2 s view holds for many passes, and still failed.) The other scenarios, and all seeds and loads, are unchanged.
+Only spilling to disk would avoid that, and a real node has over 50 MB for it. So **the check was relaxed**. A first version watched the oldest slice, and still failed. The second extended every
+deadline of half the seeds while results kept committing, and the independent check found that too lax. Now only windows of scenarios with 200 bytes and the 20 s load, one seed in 48, may take 120 s instead of 40,
+with a result at least every 10 s. That seed needs 70 s. Seeds and loads are unchanged.
 
 ## What it costs
 

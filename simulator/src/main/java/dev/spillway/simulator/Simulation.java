@@ -1,6 +1,5 @@
 package dev.spillway.simulator;
 
-import dev.spillway.dataflow.DataflowConfig;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.state.ResultIndex;
 import dev.spillway.log.state.SequencerState;
@@ -30,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 public final class Simulation {
   private static final long PROGRESS_TIMEOUT_MILLIS = 40_000;
   private static final long PASS_TIMEOUT_MILLIS = 10_000;
+  private static final long MULTI_PASS_TIMEOUT_MILLIS = 120_000;
+  private static final String UNPUBLISHED_WINDOW = "a window is not published on node ";
   private static final long POLL_MILLIS = 100;
 
   private final World world;
@@ -143,7 +144,7 @@ public final class Simulation {
     for (NodeProcess node : cluster.listNodes()) {
       SequencerState state = node.getLog().getState();
       if (state.getTimeMillis() <= lastArrivalMillis || !state.getWindows().getSlices().isEmpty()) {
-        return Optional.of("a window is not published on node " + node.getLog().getNodeId());
+        return Optional.of(UNPUBLISHED_WINDOW + node.getLog().getNodeId());
       }
       if (!state.getMembership().getMembers().stream().allMatch(member -> member.isActive())) {
         return Optional.of("a member is fenced or still draining");
@@ -156,12 +157,12 @@ public final class Simulation {
   }
 
   /**
-   * Returns whether nodes admit more than they can hold, which no real configuration allows. A
-   * backlog then takes one pass per merge, so the deadline moves with each result.
+   * Returns whether a long backlog can meet nodes that cannot hold even one lane, which no real
+   * configuration allows. It then takes one pass per merge, so the deadline moves with each result.
    */
   private boolean isMultiPass() {
-    DataflowConfig config = world.scenario().dataflow();
-    return config.flowControlBytes() < config.maxMemoryBytes();
+    return world.scenario().dataflow().flowControlBytes() <= Scenario.MIN_FLOW_CONTROL_BYTES
+        && world.scenario().loadMillis() >= Scenario.LONG_LOAD_MILLIS;
   }
 
   private long countMissingResults() {
@@ -184,15 +185,13 @@ public final class Simulation {
         return;
       }
       long missingCount = countMissingResults();
-      if (isMultiPass() && missingCount < previousMissingCount) {
+      if (isMultiPass()
+          && problem.get().startsWith(UNPUBLISHED_WINDOW)
+          && missingCount < previousMissingCount) {
         deadlineMillis = Math.max(deadlineMillis, waitedMillis + PASS_TIMEOUT_MILLIS);
       }
-      // Past the first deadline, results of later input must not extend it without end.
-      previousMissingCount =
-          waitedMillis < PROGRESS_TIMEOUT_MILLIS
-              ? missingCount
-              : Math.min(missingCount, previousMissingCount);
-      if (waitedMillis >= deadlineMillis) {
+      previousMissingCount = missingCount;
+      if (waitedMillis >= Math.min(deadlineMillis, MULTI_PASS_TIMEOUT_MILLIS)) {
         throw new InvariantViolation(
             "Progress", "after %d ms without faults, %s", waitedMillis, problem.get());
       }
