@@ -47,6 +47,7 @@ run 1). The counts omit what a replaced machine had injected before it was destr
 | 4 | `d6eb6a5` | 560 s | 149 | 5, two erasing one disk | 21.3 million | 20.0 s | Passed |
 | 5 | `151cab5` | 560 s | 151 | 4, two erasing one disk | 22.7 million | 13.3 s | 16 passed; **`RECOVERY` failed, by a deployment error** |
 | 6 | `b9bcf99` | 1,060 s | 205 | 7, one erasing one disk | 45.6 million | 13.7 s | Passed |
+| 7, [on one machine](#run-7-on-one-machine) | `7cb9543` | 720 s | 204 | None; 4 kills of all nodes | 18.3 million | 13.5 s | Passed |
 
 No run of the real product lost, repeated, reordered or changed anything.
 
@@ -68,6 +69,33 @@ What run 6 showed of the new mechanisms, from status samples about a second apar
 | Rolling SIGTERM of 6 nodes | 5.4 to 8.6 s per node |
 | Six clocks of eight set back by 2 minutes | Windows kept closing, and the cluster's time lost 6.7 s in 69 s |
 | A disk at 60 operations per second in a burst | Its node began to give work away within 3 s, had none after 9 s, and had all again 32 s after the fault ended |
+
+## Run 7 on one machine
+
+Separate machines were not available, so this run has no power loss, slow disk or wrong clock. The fault seed was 70108. Of 91 node faults, 41 were aimed at the leader.
+The rate and the worker limit were chosen before the run, to fit 18 cores. No limit of a check changed.
+
+| New since run 6 | How it met the faults |
+|---|---|
+| Results of several chunks, HTTP pages | A top-6,000 per partition with 768 incompressible bytes per row. 13 faults hit the usual owner of a large result, or all nodes, 50 to 450 ms after its window's end. Whether one fell between two chunks is not observable |
+| Two-stage top-k | That view, and a top-20 of ten partitions with 1 s windows |
+| Trials and rejection | A key that reserves 80 KB per record, in 1,070 batches of 2,000 events. Another 39 had 160 MB of real state, and got 413 |
+| Dead letters in several groups | The recorder's malformed events, sent to all nodes |
+| Reorder buffer | About 2,000 `NOT_LEADER_OR_FOLLOWER` answers. No metric counts held batches |
+| Suspended merges | **Not at all** |
+
+As a control, removing one acknowledgement from a history of the second table caused 15 more violations.
+
+Two further runs tried to suspend merges, with 384 MiB heaps that distinct keys of 1,000 bytes kept at the memory limit. Six kills of two nodes of five suspended none.
+Four kills of five nodes of eight suspended one. All 2,123,000 and 1,452,000 rows were exact. So that code rests mostly on the simulator.
+
+Two rehearsals of 70 and 75 s on `d2b6e4d`, with 8 nodes on 6 cores, **failed `RECOVERY`**: one client waited 39.9 and 32.9 s, and in the first a client of the second table waited 32.0 s.
+The other checks passed. A node took up to 20 s to start, the base rate of 300 events/s left an HTTP producer 24 s between requests,
+and trials of oversized batches held back windows (see below). Run 7 kept those batches.
+
+In place of a power loss, the changes to replication, storage and transport since `506d1e4` were read. The replicator, Raft and the order of write, sync and
+acknowledgement are unchanged. Each chunk of a result is proposed only when it is durable, and is checked for a stale replica. A write that a full queue drops is not confirmed.
+Held and measured batches go through replication like new ones. Nothing was found that weakens two synced copies before an acknowledgement.
 
 ## Found and fixed
 
@@ -108,4 +136,11 @@ saw status 500. It now counts as the ordinary `unavailable`.
 - After a restart of the whole cluster, the leader logs "no heartbeat for 23 ms" when it fences the old
   incarnations. The number is the silence of the node, not of the incarnation.
 - Once in run 4 and once in run 6, a Raft replica handled a vote request after its file had been closed, and logged a fatal
-  failure. It could not persist the term, so it did not vote, and the node became ready without a restart.
+  failure. It could not persist the term, so it did not vote, and the node became ready without a restart. In run 7 the same happened once with an append request.
+- **The trial of an oversized batch delays other tables (run 7).** It occupies the node's only resident executor: for 1.3 to 1.6 s on an idle cluster, where it delayed
+  another table's window by up to 990 ms. On saturated cores, an executor ended with code 137 during such a request and without an injected fault, six times in run 7 and four times in the rehearsals.
+  There windows waited 6 to 16 s, and all input was refused. A client that times out and retries repeats the trial on the next node.
+- One client waited 28.8 s in run 7, close to the limit again. Which one was not analyzed. The longest stalls of all clients each contain a restart of the whole cluster.
+- After such a restart, `/v1/status` showed up to 27 workers under `router.max-workers=16`, 14 of them on one node. The limit is divided among the live nodes, so that node had probably
+  launched them before the others returned.
+- One SIGTERM of 11 in run 7 logged a `RejectedExecutionException` from an HTTP response. No client saw status 500.
