@@ -19,7 +19,6 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,9 +27,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Simulation {
   private static final long PROGRESS_TIMEOUT_MILLIS = 40_000;
-  private static final long PASS_TIMEOUT_MILLIS = 10_000;
-  private static final long MULTI_PASS_TIMEOUT_MILLIS = 120_000;
-  private static final String UNPUBLISHED_WINDOW = "a window is not published on node ";
   private static final long POLL_MILLIS = 100;
 
   private final World world;
@@ -144,7 +140,7 @@ public final class Simulation {
     for (NodeProcess node : cluster.listNodes()) {
       SequencerState state = node.getLog().getState();
       if (state.getTimeMillis() <= lastArrivalMillis || !state.getWindows().getSlices().isEmpty()) {
-        return Optional.of(UNPUBLISHED_WINDOW + node.getLog().getNodeId());
+        return Optional.of("a window is not published on node " + node.getLog().getNodeId());
       }
       if (!state.getMembership().getMembers().stream().allMatch(member -> member.isActive())) {
         return Optional.of("a member is fenced or still draining");
@@ -156,42 +152,13 @@ public final class Simulation {
     return Optional.empty();
   }
 
-  /**
-   * Returns whether a long backlog can meet nodes that cannot hold even one lane, which no real
-   * configuration allows. It then takes one pass per merge, so the deadline moves with each result.
-   */
-  private boolean isMultiPass() {
-    return world.scenario().dataflow().flowControlBytes() <= Scenario.MIN_FLOW_CONTROL_BYTES
-        && world.scenario().loadMillis() >= Scenario.LONG_LOAD_MILLIS;
-  }
-
-  private long countMissingResults() {
-    return cluster.listNodes().stream()
-        .flatMap(node -> node.getLog().getState().getWindows().getPendingWindows().stream())
-        .mapToLong(
-            window ->
-                IntStream.range(0, window.getResultGroupCount())
-                    .filter(group -> !window.hasResult(group))
-                    .count())
-        .sum();
-  }
-
   private void waitUntilResolved(Supplier<Optional<String>> findProblem) {
-    long deadlineMillis = PROGRESS_TIMEOUT_MILLIS;
-    long previousMissingCount = 0;
     for (long waitedMillis = 0; ; waitedMillis += POLL_MILLIS) {
       Optional<String> problem = findProblem.get();
       if (problem.isEmpty()) {
         return;
       }
-      long missingCount = countMissingResults();
-      if (isMultiPass()
-          && problem.get().startsWith(UNPUBLISHED_WINDOW)
-          && missingCount < previousMissingCount) {
-        deadlineMillis = Math.max(deadlineMillis, waitedMillis + PASS_TIMEOUT_MILLIS);
-      }
-      previousMissingCount = missingCount;
-      if (waitedMillis >= Math.min(deadlineMillis, MULTI_PASS_TIMEOUT_MILLIS)) {
+      if (waitedMillis >= PROGRESS_TIMEOUT_MILLIS) {
         throw new InvariantViolation(
             "Progress", "after %d ms without faults, %s", waitedMillis, problem.get());
       }

@@ -33,9 +33,6 @@ public record Scenario(
     int faultIntervalMillis,
     int loadMillis,
     LogConfig.Timing timing) {
-  public static final long MIN_FLOW_CONTROL_BYTES = 200;
-  public static final int LONG_LOAD_MILLIS = 20_000;
-
   private static final long MILLISECOND = 1_000_000;
 
   /** A run is too short for the timeouts to recover from their backoff after the start. */
@@ -99,9 +96,7 @@ public record Scenario(
             pick(random, List.of(1000L, 30_000L)),
             1L << 30,
             pick(random, List.of(8L, 1_000_000L, 1_000_000L)),
-            pick(
-                new SplittableRandom(~seed).split(),
-                List.of(MIN_FLOW_CONTROL_BYTES, 4000L, 1L << 30, 1L << 30)),
+            pick(new SplittableRandom(~seed).split(), List.of(200L, 4000L, 1L << 30, 1L << 30)),
             pick(random, List.of(128, 1 << 20, 1 << 20)),
             // A separate generator, so that the regression seeds keep their other choices.
             pick(new SplittableRandom(~seed), List.of(1, 400, 2 << 20)),
@@ -111,7 +106,7 @@ public record Scenario(
             .withStalls(pick(random, List.of(0.0, 0.002)), 400 * MILLISECOND),
         faults,
         pick(random, List.of(150, 500, 1500)),
-        random.nextInt(12) == 0 ? LONG_LOAD_MILLIS : random.nextInt(2000, 6000),
+        random.nextInt(12) == 0 ? 20_000 : random.nextInt(2000, 6000),
         pick(random, List.of(LogConfig.Timing.DEFAULT, LogConfig.Timing.DEFAULT, SHORT_TIMEOUTS)));
   }
 
