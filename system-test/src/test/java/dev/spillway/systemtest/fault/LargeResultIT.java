@@ -85,7 +85,7 @@ class LargeResultIT {
 
   @Test
   void resultThatExceedsTheHeapIsReplicatedRepairedAndFetched() throws Exception {
-    int rowCount = 11_000;
+    int rowCount = 13_500;
     int columnCount = 128;
     try (FaultRun run = new FaultRun(directory, 3)) {
       run.getCluster().setSetting("cluster.key-groups", 1);
@@ -103,12 +103,13 @@ class LargeResultIT {
       int nodeId = run.getLeaderId();
       run.killNodes(List.of(nodeId));
       Path dataDirectory = run.getCluster().getDataDirectory(nodeId);
+      long lostBytes = sumResultFileBytes(dataDirectory);
       DiskDamage.deleteFiles(dataDirectory);
       run.startNodes(List.of(nodeId));
       run.awaitRecovery("the loss of a disk");
       long repairedBytes = sumResultFileBytes(dataDirectory);
-      System.out.printf("repaired %d bytes of results%n", repairedBytes);
-      assertThat(repairedBytes).isGreaterThan(HEAP_BYTES);
+      System.out.printf("repaired %d of %d bytes of results%n", repairedBytes, lostBytes);
+      assertThat(repairedBytes).isGreaterThan(HEAP_BYTES).isGreaterThan(lostBytes * 99 / 100);
 
       int readerCount = 200;
       runConcurrently(
