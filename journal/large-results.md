@@ -43,3 +43,8 @@ A result has one chunk in flight. Encoding and replication therefore do not over
 replica can be sent again without reordering.
 
 The simulator ends chunks at 1 byte, 400 bytes or 2 MiB, each in a third of its seeds. Seeds 31,000,000 to 31,002,999 passed on 7e3bddd.
+
+## Paging on idle cores
+
+The second case of [http.md](../docs/http.md#performance) on `506d1e4`, in turn with that table's runs, had these p50 / p99 in ms: top-k 41/90, 40/54, 44/60; one product 233/400, 198/267, 216/325;
+whole view 353/525, 321/386, 348/467. So **the median for one product is about 40 ms later** than before, and the other ranges overlap. The commits differ in more than paging.

@@ -71,11 +71,17 @@ The last row probably also explains the uneven recomputation in [the promise che
 Two of 3,000 simulator seeds missed the progress deadline with a limit of 200 bytes, where each merge is a pass of its own. Pulls backed off although answers arrived, and a resumed
 merge waited 100 ms before its first. Both seeds pass now, but their later faults changed too; so do 250 further seeds with such limits and the longest load.
 That was not the end: seed 47003837 then failed on `4e6e5df`. It published steadily, one second of its backlog every four, because without space for a single lane each merge recomputes its window.
-Only spilling to disk would avoid that, and a real node has over 50 MB for it. So **the check was relaxed**. A first version watched the oldest slice, and still failed. The second extended every
-deadline of half the seeds while results kept committing, and the independent check found that too lax. Now only windows of scenarios with 200 bytes and the 20 s load, one seed in 48, may take 120 s instead of 40,
-with a result at least every 10 s. That seed needs 70 s. Seeds and loads are unchanged.
+Only spilling to disk would avoid that, and a real node has over 50 MB for it. We then extended the deadline for such scenarios while results kept committing (`56ca96a`), under which that seed ends
+exact after 70 s. The independent check found that less strict, so it was reverted: **the defect is open**, and [simulator.md](../docs/simulator.md) has the count.
 
 ## What it costs
+
+These are the [wider queries](../docs/performance-one-machine.md#wider-queries) on `506d1e4`, in turn with that table's runs. None became more expensive,
+but the later commit also has new compiler options, so this does not isolate the cost of the bounds.
+
+| CPU-seconds per million events | None | Minute | Top-k | 20 views | Strings | Patterns |
+|---|---|---|---|---|---|---|
+| Lowest and highest of three | 7.28, 7.81 | 6.93, 7.38 | 7.59, 8.16 | 8.32, 9.14 | 9.08, 9.63 | 9.90, 10.15 |
 
 By calculation, a `fraud` record in a full batch reserves about 640 bytes instead of 220: a UDF's exception message, and a payload for each view that can reject it.
 A node with 16 GiB then accepts about 2.7 s of its peak as backlog instead of 8 s. The worst measured backlog, after all workers were killed, was 0.7 s.
