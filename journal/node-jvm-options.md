@@ -87,3 +87,9 @@ Eight nodes on eight cores of a quiet machine, `fraud`, 30 s at 40,000 events/s 
 | p99 outside the burst, from second 10 | 104 / 81 / 91 | 116 / 104 / 193 |
 
 **The cost is the first 15 s of load on one-core nodes**, which the last row includes. Nodes with two cores or more used full C2 before, and now compile less.
+
+## All changes together
+
+`506d1e4` ran in turn with the [one-machine profile](../docs/performance-one-machine.md#the-one-machine-profile). It had a burst p50 of 89 / 94 / 86 ms, a p99 of 177 / 236 / 183, and
+191 / 255 / 199 in the first 10 s. Outside the burst its p99 was 80 / 98 / 90. So the burst gained about 30 ms, and **normal load lost about 30 ms and its goal**.
+Early compilation is the probable cause, as in the table above; we did not isolate it again.
