@@ -23,6 +23,7 @@ final class BatchSizer {
   private static final int MAX_TRIAL_COUNT = 1024;
 
   private final DataflowConfig config;
+  private final AdmissionControl admission;
   private final JobRunner runner;
   private final DecompressedSize sizes = new DecompressedSize();
   private final Map<Integer, Table> tables = new HashMap<>();
@@ -39,6 +40,7 @@ final class BatchSizer {
   BatchSizer(DataflowConfig config, JobRunner runner) {
     this.config = config;
     this.runner = runner;
+    admission = new AdmissionControl(config);
   }
 
   /**
@@ -59,7 +61,7 @@ final class BatchSizer {
             recordCount,
             table,
             cluster);
-    if (new AdmissionControl(config).findOversizeReason(worstCase).isEmpty()) {
+    if (admission.findOversizeReason(worstCase).isEmpty()) {
       return CompletableFuture.completedFuture(worstCase);
     }
     if (trials.size() > MAX_TRIAL_COUNT) {
@@ -72,6 +74,7 @@ final class BatchSizer {
                 new TrialJob(
                         runner,
                         table.plan,
+                        table.bound,
                         batch,
                         cluster.timeMillis,
                         config.getMaxBatchStateBytes())

@@ -170,11 +170,6 @@ final class GroupMerge {
     return isCovered;
   }
 
-  /** Returns whether this merge ends in a result, and not in top-k candidates. */
-  boolean isFinalStage() {
-    return target.endsInResult();
-  }
-
   MergeTarget getTarget() {
     return target;
   }
@@ -224,7 +219,7 @@ final class GroupMerge {
         target.isRanking() ? Stage.CANDIDATES : Stage.EXCHANGE,
         context.getTimeMillis() - closedAtMillis);
     long expectedCount = window.getRecordCount(target.group());
-    if (isFinalStage()) {
+    if (target.endsInResult()) {
       resultSender.send(
           new ResultSender.Result(
               target,
@@ -280,7 +275,7 @@ final class GroupMerge {
     if (hasStringFunction) {
       return 0;
     }
-    return isFinalStage() ? MAX_INLINE_RESULT_BYTES : ComputeQueue.MAX_INLINE_TABLE_BYTES;
+    return target.endsInResult() ? MAX_INLINE_RESULT_BYTES : ComputeQueue.MAX_INLINE_TABLE_BYTES;
   }
 
   private static boolean isStringFunction(Expression expression) {

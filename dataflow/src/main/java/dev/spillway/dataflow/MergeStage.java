@@ -74,7 +74,7 @@ final class MergeStage {
       GroupMerge merge = entry.getValue();
       if (!assignment.isPending(entry.getKey())) {
         iterator.remove();
-        if (merge.isCovered() && merge.isFinalStage()) {
+        if (merge.isCovered() && merge.getTarget().endsInResult()) {
           lateWindows.recordCommit(merge);
         }
       }

@@ -22,9 +22,15 @@ final class TrialJob implements JobListener {
   private StateSize size = StateSize.ZERO;
 
   /** Starts the job, which stops early once the size exceeds {@code maxBytes}. */
-  TrialJob(JobRunner runner, TablePlan plan, ProducerBatch batch, long timeMillis, long maxBytes) {
+  TrialJob(
+      JobRunner runner,
+      TablePlan plan,
+      StateBound bound,
+      ProducerBatch batch,
+      long timeMillis,
+      long maxBytes) {
     this.maxBytes = maxBytes;
-    bound = new StateBound(plan);
+    this.bound = bound;
     var input =
         new InputBatch(
             0,

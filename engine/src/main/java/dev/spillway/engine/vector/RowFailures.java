@@ -33,11 +33,6 @@ public final class RowFailures {
     }
   }
 
-  public void setReason(int row, String reason) {
-    reasons[row] = reason;
-    isEmpty = false;
-  }
-
   public boolean isEmpty() {
     return isEmpty;
   }
