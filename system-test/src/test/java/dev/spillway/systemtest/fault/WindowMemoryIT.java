@@ -18,6 +18,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -45,6 +46,12 @@ class WindowMemoryIT {
       FROM TABLE(TUMBLE(TABLE documents, DESCRIPTOR(arrival), INTERVAL '%1$d' SECOND))
       GROUP BY window_start, window_end, id, %2$s %3$s;
       """;
+  private static final String MINUTE_VIEW =
+      """
+      CREATE VIEW by_minute AS SELECT window_start, id, content, COUNT(*) AS copy_count
+      FROM TABLE(TUMBLE(TABLE documents, DESCRIPTOR(arrival), INTERVAL '1' MINUTE))
+      GROUP BY window_start, window_end, id, content
+      """;
   private static final int BATCH_BYTES = 16 << 10;
 
   private final SplittableRandom random = new SplittableRandom(1);
@@ -65,16 +72,25 @@ class WindowMemoryIT {
   @CsvSource({"15000, 0, 7500", "40000, 10000, 0"})
   void longKeysAreRefusedInsteadOfExhaustingTheHeap(
       int recordCount, int repeatedLength, int randomLength) throws Exception {
-    startCluster(SCRIPT.formatted(2, "content", ""), BATCH_BYTES);
-    sendDocuments(recordCount, () -> "x".repeat(repeatedLength) + createRandomText(randomLength));
+    startCluster(SCRIPT.formatted(2, "content", "") + MINUTE_VIEW, BATCH_BYTES);
 
-    awaitRows(recordCount);
-    assertThat(producer.metrics())
-        .anySatisfy(
-            (name, metric) -> {
-              assertThat(name.name()).isEqualTo("record-retry-total");
-              assertThat((double) metric.metricValue()).isPositive();
-            });
+    // A slow machine may not fill a window of 2 s, so a longer one forces the first refusal.
+    AtomicInteger sentCount = new AtomicInteger(recordCount);
+    List<Future<?>> pendingSends = new ArrayList<>();
+    run.awaitValue(
+        "a refusal",
+        () -> {
+          pendingSends.removeIf(Future::isDone);
+          while (pendingSends.size() < 20) {
+            pendingSends.add(sendDocument(sentCount.getAndIncrement(), createRandomText(75_000)));
+          }
+          return run.getCluster().send(run.getCluster().createRequest(0, "/v1/status")).body();
+        },
+        status -> status.contains("exceed the memory limit") && getRetryCount() > 0);
+    run.getCluster().executeSql(0, "DROP VIEW by_minute");
+
+    sendDocuments(recordCount, () -> "x".repeat(repeatedLength) + createRandomText(randomLength));
+    awaitRows(sentCount.get());
   }
 
   @ParameterizedTest
@@ -169,10 +185,22 @@ class WindowMemoryIT {
 
   private void sendDocuments(int recordCount, Supplier<String> contents) {
     for (int id = 0; id < recordCount; id++) {
-      String event = "{\"id\":" + id + ",\"content\":\"" + contents.get() + "\"}";
-      var _ = producer.send(new ProducerRecord<>("documents", event));
+      var _ = sendDocument(id, contents.get());
       run.assertNoExit();
     }
+  }
+
+  private Future<?> sendDocument(int id, String content) {
+    String event = "{\"id\":" + id + ",\"content\":\"" + content + "\"}";
+    return producer.send(new ProducerRecord<>("documents", event));
+  }
+
+  private double getRetryCount() {
+    return producer.metrics().values().stream()
+        .filter(metric -> metric.metricName().name().equals("record-retry-total"))
+        .mapToDouble(metric -> (double) metric.metricValue())
+        .max()
+        .orElseThrow();
   }
 
   private HttpResponse<String> postDocuments(int recordCount) throws Exception {
@@ -235,8 +263,9 @@ class WindowMemoryIT {
   }
 
   /** Returns the number of ids seen so far. */
-  private static int readRows(KafkaConsumer<String, String> consumer, BitSet ids)
-      throws IOException {
+  private int readRows(KafkaConsumer<String, String> consumer, BitSet ids) throws Exception {
+    assertThat(run.getCluster().getJson(0, "/v1/dead-letters").findValuesAsText("reason"))
+        .isEmpty();
     for (JsonNode row : pollRows(consumer)) {
       int id = row.path("id").asInt();
       assertThat(ids.get(id)).as("id %d has an earlier row", id).isFalse();
