@@ -1,6 +1,7 @@
 package dev.spillway.systemtest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.spillway.testkit.LoadRun;
@@ -9,6 +10,7 @@ import dev.spillway.testkit.report.LoadReport;
 import dev.spillway.testkit.workload.LoadSpec;
 import dev.spillway.testkit.workload.RateProfile;
 import dev.spillway.testkit.workload.Workload;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -27,8 +29,13 @@ class ClusterLifecycleIT {
                 .start();
         LoadRun run = startLoad(cluster)) {
       cluster.executeSql(1, "DROP TABLE dropped");
-      run.sleepUntilSecond(3);
-      JsonNode window = cluster.getJson(0, "/v1/views/top_products/windows/latest");
+      JsonNode window =
+          await("a window with rows")
+              .atMost(LocalCluster.TIMEOUT)
+              .ignoreExceptionsInstanceOf(IOException.class)
+              .until(
+                  () -> cluster.getJson(0, "/v1/views/top_products/windows/latest"),
+                  latest -> !latest.path("rows").isEmpty());
       List<ProcessHandle> processes = cluster.getSupervisor().getHandle().descendants().toList();
 
       assertThat(cluster.stop()).isZero();
@@ -42,7 +49,7 @@ class ClusterLifecycleIT {
               + window.path("window_end").asText();
       assertThat(cluster.getJson(2, "/v1/views/top_products/windows" + range).path("windows"))
           .containsExactly(window);
-      assertThat(window.path("rows")).isNotEmpty();
+
       assertThat(cluster.getJson(0, "/v1/catalog").findValuesAsText("name"))
           .contains("events")
           .doesNotContain("dropped");

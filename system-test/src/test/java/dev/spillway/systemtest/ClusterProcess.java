@@ -5,9 +5,11 @@ import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -71,8 +73,28 @@ public final class ClusterProcess {
     CommandProcess.awaitExit(process);
   }
 
+  /** Returns once no thread is inside a system call, such as a write to a slow disk. */
   public void pause() throws IOException, InterruptedException {
-    sendSignal(getProcess(), "STOP");
+    ProcessHandle process = getProcess();
+    sendSignal(process, "STOP");
+    await("the stop of every thread of " + name)
+        .pollDelay(Duration.ZERO)
+        .pollInterval(Duration.ofMillis(10))
+        .atMost(LocalCluster.TIMEOUT)
+        .ignoreExceptionsInstanceOf(IOException.class)
+        .until(() -> areAllThreadsStopped(process));
+  }
+
+  private static boolean areAllThreadsStopped(ProcessHandle process) throws IOException {
+    try (DirectoryStream<Path> threads =
+        Files.newDirectoryStream(Path.of("/proc/" + process.pid() + "/task"))) {
+      for (Path thread : threads) {
+        if (!Files.readString(thread.resolve("status")).contains("State:\tT")) {
+          return false;
+        }
+      }
+      return true;
+    }
   }
 
   public void resume() throws IOException, InterruptedException {

@@ -4,6 +4,8 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.spillway.testkit.context.Target;
 import dev.spillway.transport.security.TlsSettings;
 import java.io.IOException;
@@ -117,6 +119,28 @@ public abstract class TestCluster implements AutoCloseable {
   public HttpResponse<String> send(HttpRequest.Builder request)
       throws IOException, InterruptedException {
     return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+  }
+
+  /** Repeats an idempotent request while its status is 429 or 503, as clients must. */
+  public HttpResponse<String> sendWithRetries(HttpRequest.Builder request) {
+    return await("a status other than 429 and 503")
+        .atMost(TIMEOUT)
+        .pollDelay(Duration.ZERO)
+        .until(
+            () -> send(request),
+            response -> response.statusCode() != 429 && response.statusCode() != 503);
+  }
+
+  /** Returns the last page of a view's windows, with the windows of all pages in it. */
+  public JsonNode getAllWindows(int nodeId, String view) throws IOException, InterruptedException {
+    String path = "/v1/views/" + view + "/windows";
+    JsonNode page = getJson(nodeId, path);
+    ArrayNode windows = page.withArrayProperty("windows");
+    while (!page.path("next_from").isNull()) {
+      page = getJson(nodeId, path + "?from=" + page.path("next_from").asText());
+      windows.addAll(page.withArrayProperty("windows"));
+    }
+    return ((ObjectNode) page).set("windows", windows);
   }
 
   /** Returns the body of a GET request, which must succeed. */

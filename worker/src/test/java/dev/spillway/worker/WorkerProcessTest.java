@@ -33,6 +33,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Real executor processes against a scripted router. */
 class WorkerProcessTest {
   static final TablePlan PLAN = compilePlan();
+  private static final int UNREACHABLE_TIMEOUT_MILLIS = 600_000;
 
   @TempDir private Path directory;
   private FakeNode node;
@@ -56,8 +57,8 @@ class WorkerProcessTest {
   @Test
   void answersTasksInOrderAndExitsWhenRetired() throws Exception {
     Peer worker = startReadyWorker();
-    sendTask(worker, 1, false, "a", "b", "c");
-    sendTask(worker, 2, true, "d");
+    sendTask(worker, 1, UNREACHABLE_TIMEOUT_MILLIS, false, "a", "b", "c");
+    sendTask(worker, 2, UNREACHABLE_TIMEOUT_MILLIS, true, "d");
     TaskCompleted first = (TaskCompleted) worker.receiveWorkerMessage();
     assertThat(first.taskId()).isOne();
     assertThat(Partials.readRecordCount(first.partial())).isEqualTo(3);
@@ -71,7 +72,7 @@ class WorkerProcessTest {
   @CsvSource({"spin, longer than 1000 ms", "block, longer than 1000 ms", "exit, System.exit"})
   void reportsUserCodeThatEndsIt(String action, String expectedReason) throws Exception {
     Peer worker = startReadyWorker();
-    sendTask(worker, 7, false, "a", action);
+    sendTask(worker, 7, 1_000, false, "a", action);
     TaskFailed failure = (TaskFailed) worker.receiveWorkerMessage();
     assertThat(failure.taskId()).isEqualTo(7);
     assertThat(failure.reason()).contains(expectedReason);
@@ -81,7 +82,7 @@ class WorkerProcessTest {
   @Test
   void doesNotBlameARecordForATerminationSignal() throws Exception {
     Peer worker = startReadyWorker();
-    sendTask(worker, 1, true, "block");
+    sendTask(worker, 1, UNREACHABLE_TIMEOUT_MILLIS, true, "block");
     worker.receiveWorkerMessage();
     process.destroy();
     assertThat(worker.awaitClose()).isEmpty();
@@ -90,7 +91,7 @@ class WorkerProcessTest {
   @Test
   void doesNotBlameARecordForAPause() throws Exception {
     Peer worker = startReadyWorker();
-    sendTask(worker, 1, true, "sleep");
+    sendTask(worker, 1, 1_000, true, "sleep");
     worker.receiveWorkerMessage();
     String pause =
         "sleep 0.3; kill -STOP %d; sleep 2; kill -CONT %d".formatted(process.pid(), process.pid());
@@ -158,7 +159,8 @@ class WorkerProcessTest {
     assertThat(process.waitFor(FakeNode.TIMEOUT_SECONDS, SECONDS)).isTrue();
   }
 
-  private static void sendTask(Peer worker, long taskId, boolean isIsolated, String... actions) {
+  private static void sendTask(
+      Peer worker, long taskId, int timeoutMillis, boolean isIsolated, String... actions) {
     RecordBatchWriter writer = new RecordBatchWriter(0);
     for (String action : actions) {
       ByteArena value = new ByteArena(64);
@@ -168,7 +170,7 @@ class WorkerProcessTest {
     BatchRange range =
         new BatchRange(writer.finish(), 0, 0, 0, actions.length, 0, actions.length, null);
     worker.connection.send(
-        new RouterMessage.RunTask(taskId, 1, 1_000, isIsolated, List.of(range)).encode());
+        new RouterMessage.RunTask(taskId, 1, timeoutMillis, isIsolated, List.of(range)).encode());
   }
 
   private static TablePlan compilePlan() {

@@ -42,13 +42,17 @@ class ConnectionTest {
 
   @BeforeEach
   void startNode() throws IOException {
+    startNode(Duration.ofMinutes(10));
+  }
+
+  private void startNode(Duration stallTimeout) throws IOException {
     var limits =
         new ConnectionLimits(
             MAX_CONNECTIONS,
             MAX_FRAME_BYTES,
             MAX_REQUEST_BYTES,
             1 << 20,
-            Duration.ofMillis(500),
+            stallTimeout,
             Duration.ofMinutes(1));
     cluster.startNode(0, FakeSecurity.OPEN, null, limits);
     cluster.sequencer =
@@ -109,8 +113,21 @@ class ConnectionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {-1, 0, MAX_FRAME_BYTES + 1, 100})
-  void closesOnAnInvalidLengthOrAFrameThatStaysIncomplete(int length) throws Exception {
+  @ValueSource(ints = {-1, 0, MAX_FRAME_BYTES + 1})
+  void closesOnAnInvalidLength(int length) throws Exception {
+    assertClosedAfterLength(length);
+  }
+
+  @Test
+  void closesOnAFrameThatStaysIncomplete() throws Exception {
+    client.close();
+    cluster.stopNode(0);
+    startNode(Duration.ofMillis(500));
+
+    assertClosedAfterLength(100);
+  }
+
+  private void assertClosedAfterLength(int length) throws IOException {
     client.sendBytes(ByteBuffer.allocate(4).putInt(length));
     assertThat(client.isClosedByServer()).isTrue();
   }

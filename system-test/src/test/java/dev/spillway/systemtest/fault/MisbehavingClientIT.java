@@ -73,7 +73,7 @@ class MisbehavingClientIT {
     JsonNode page =
         run.awaitValue(
             "the windows of junk_counts",
-            () -> run.getCluster().getJson(0, "/v1/views/junk_counts/windows"),
+            () -> run.getCluster().getAllWindows(0, "junk_counts"),
             current -> sumValues(current, "acknowledged_count") >= garbageCount + REQUEST_COUNT);
     assertThat(sumValues(page, "dead_letter_count")).isEqualTo(garbageCount);
     assertThat(sumValues(page, "id_count")).isEqualTo(REQUEST_COUNT);

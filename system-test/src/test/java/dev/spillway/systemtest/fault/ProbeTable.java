@@ -140,9 +140,9 @@ final class ProbeTable implements Closeable {
     JsonNode page =
         run.awaitValue(
             "the last window of probe_counts",
-            () -> cluster.getJson(0, "/v1/views/probe_counts/windows"),
+            () -> cluster.getAllWindows(0, "probe_counts"),
             current -> Instant.parse(current.path("published_to").asText()).isAfter(lastArrival));
-    assertThat(page.path("next_from").isNull()).as("all windows are on one page").isTrue();
+
     List<String> countedIds = page.findValuesAsText("id");
     Set<String> unexpectedIds = new HashSet<>(countedIds);
     assertThat(countedIds.size()).as("rows, one per id").isEqualTo(unexpectedIds.size());

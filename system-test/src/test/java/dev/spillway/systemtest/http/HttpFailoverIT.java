@@ -34,11 +34,7 @@ class HttpFailoverIT {
 
       String sameEvents = events.replace("\n", "\r\n\r\n");
       HttpResponse<String> response =
-          await()
-              .atMost(LocalCluster.TIMEOUT)
-              .until(
-                  () -> Orders.sendEvents(cluster, 1, sameEvents, "Idempotency-Key", "k"),
-                  retry -> retry.statusCode() != 503);
+          Orders.sendEvents(cluster, 1, sameEvents, "Idempotency-Key", "k");
       JsonNode second = Orders.JSON.readTree(response.body());
       assertThat(second.path("duplicate").asBoolean()).as(response.body()).isTrue();
       assertThat(second.path("arrival_time")).isEqualTo(first.path("arrival_time"));

@@ -53,8 +53,14 @@ class LiveDdlIT {
     Instant effectiveTime =
         Orders.getTime(
             cluster.executeSql(0, CREATE_VIEW.formatted(windowSeconds)), "effective_time");
-    long firstWholeSecond = Math.ceilDiv(effectiveTime.toEpochMilli(), 1000);
-    await().until(() -> Instant.now().getEpochSecond() > firstWholeSecond);
+    JsonNode reference =
+        await("a whole window with input")
+            .atMost(LocalCluster.TIMEOUT)
+            .until(
+                () -> Orders.awaitWindows(cluster, 2, "top_products").getLast(),
+                window ->
+                    !Orders.getTime(window, "window_start").isBefore(effectiveTime)
+                        && window.path("acknowledged_count").asLong() > 0);
 
     List<JsonNode> windows = Orders.awaitWindows(cluster, 1, "by_country");
     assertThat(Orders.getTime(windows.getFirst(), "window_start")).isEqualTo(effectiveTime);
@@ -65,15 +71,11 @@ class LiveDdlIT {
                 Collectors.groupingBy(
                     row -> Orders.getTime(row, "window_start").getEpochSecond(),
                     Collectors.summingLong(row -> row.path("event_count").asLong())));
-    JsonNode reference =
-        Orders.awaitWindows(cluster, 2, "top_products").stream()
-            .filter(
-                window ->
-                    Orders.getTime(window, "window_start").getEpochSecond() == firstWholeSecond)
-            .findFirst()
-            .orElseThrow();
+
     assertThat(countsBySecond)
-        .containsEntry(firstWholeSecond, reference.path("acknowledged_count").asLong());
+        .containsEntry(
+            Orders.getTime(reference, "window_start").getEpochSecond(),
+            reference.path("acknowledged_count").asLong());
 
     cluster.executeSql(2, "DROP VIEW by_country");
     assertThat(cluster.send(cluster.createRequest(2, "/v1/views/by_country/windows")).statusCode())
@@ -84,8 +86,10 @@ class LiveDdlIT {
    * A table that is created again shares neither rows nor idempotency keys with its predecessor.
    */
   private static void checkTableLifecycle(LocalCluster cluster) throws Exception {
-    Instant effectiveTime = Orders.getTime(cluster.executeSql(1, Orders.SQL), "effective_time");
-    await().until(() -> Instant.now().isAfter(effectiveTime.plusMillis(Orders.WINDOW_MILLIS)));
+    cluster.executeSql(1, Orders.SQL);
+    await("the first window of the new view on node 0")
+        .atMost(LocalCluster.TIMEOUT)
+        .until(() -> Orders.awaitWindows(cluster, 0, "totals"), windows -> !windows.isEmpty());
     assertThat(
             Orders.sendEvents(cluster, 0, Orders.formatEvent("a", 5), "Idempotency-Key", "k")
                 .body())

@@ -32,29 +32,30 @@ final class Orders {
   }
 
   static HttpResponse<String> sendEvents(
-      LocalCluster cluster, int nodeId, String events, String... headers)
-      throws IOException, InterruptedException {
-    return cluster.send(
-        cluster
-            .createRequest(nodeId, "/v1/tables/orders/events")
-            .headers(headers)
-            .POST(HttpRequest.BodyPublishers.ofString(events)));
+      LocalCluster cluster, int nodeId, String events, String... headers) {
+    return cluster.sendWithRetries(createRequest(cluster, nodeId, events, headers));
+  }
+
+  static HttpRequest.Builder createRequest(
+      LocalCluster cluster, int nodeId, String events, String... headers) {
+    return cluster
+        .createRequest(nodeId, "/v1/tables/orders/events")
+        .headers(headers)
+        .POST(HttpRequest.BodyPublishers.ofString(events));
   }
 
   /** Waits until every window that has begun is published, and returns all windows of a view. */
   static List<JsonNode> awaitWindows(LocalCluster cluster, int nodeId, String view) {
     Instant now = Instant.now();
-    String path = "/v1/views/" + view + "/windows";
+
     JsonNode page =
         await()
             .atMost(LocalCluster.TIMEOUT)
             .ignoreExceptionsInstanceOf(IOException.class)
             .until(
-                () -> cluster.getJson(nodeId, path),
+                () -> cluster.getAllWindows(nodeId, view),
                 json -> getTime(json, "published_to").isAfter(now));
-    if (!page.path("next_from").isNull()) {
-      throw new AssertionError("view " + view + " has more than one page of windows");
-    }
+
     return page.path("windows").valueStream().toList();
   }
 

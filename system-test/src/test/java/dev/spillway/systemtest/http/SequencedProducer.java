@@ -69,14 +69,15 @@ final class SequencedProducer {
       HttpResponse<String> response;
       try {
         response =
-            Orders.sendEvents(
-                cluster,
-                nodeId,
-                Orders.formatEvent(item, sequence + 1),
-                "Producer-Id",
-                item,
-                "Producer-Sequence",
-                Integer.toString(sequence));
+            cluster.send(
+                Orders.createRequest(
+                    cluster,
+                    nodeId,
+                    Orders.formatEvent(item, sequence + 1),
+                    "Producer-Id",
+                    item,
+                    "Producer-Sequence",
+                    Integer.toString(sequence)));
       } catch (IOException nodeIsDown) {
         continue;
       }

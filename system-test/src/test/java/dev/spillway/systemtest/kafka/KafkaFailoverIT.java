@@ -10,6 +10,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.spillway.systemtest.ClientProcess;
+import dev.spillway.systemtest.ClusterProcess;
 import dev.spillway.systemtest.LocalCluster;
 import dev.spillway.systemtest.kafka.FaultProxy.Attempt;
 import dev.spillway.systemtest.kafka.FaultProxy.Fault;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -79,19 +81,24 @@ class KafkaFailoverIT {
     var eventCount = new AtomicInteger();
     try (var proxy = new FaultProxy(cluster, _ -> Fault.NONE);
         var producer = EventTable.createProducer(proxy.getBootstrapServers(), Map.of())) {
-      for (boolean expectsHomeNode : List.of(true, false, true)) {
-        if (!expectsHomeNode) {
-          cluster.getNode(1).kill();
-        }
-        await()
-            .atMost(LocalCluster.TIMEOUT)
-            .until(
-                () -> {
-                  String event = EventTable.createEvent("return", eventCount.getAndIncrement());
-                  producer.send(new ProducerRecord<>(TABLE, 1, null, event)).get();
-                  return (proxy.acknowledgedAttempts.getLast().nodeId() == 1) == expectsHomeNode;
-                });
+      Callable<Integer> sendEvent =
+          () -> {
+            String event = EventTable.createEvent("return", eventCount.getAndIncrement());
+            producer.send(new ProducerRecord<>(TABLE, 1, null, event)).get();
+            return proxy.acknowledgedAttempts.getLast().nodeId();
+          };
+      await().atMost(LocalCluster.TIMEOUT).until(sendEvent, nodeId -> nodeId == 1);
+
+      // A paused supervisor cannot restart the node before the producer has moved.
+      ProcessHandle supervisor = cluster.getSupervisor().getHandle();
+      ClusterProcess.sendSignal(supervisor, "STOP");
+      try {
+        cluster.getNode(1).kill();
+        await().atMost(LocalCluster.TIMEOUT).until(sendEvent, nodeId -> nodeId != 1);
+      } finally {
+        ClusterProcess.sendSignal(supervisor, "CONT");
       }
+      await().atMost(LocalCluster.TIMEOUT).until(sendEvent, nodeId -> nodeId == 1);
     }
     assertCountedOnce(cluster, "return", eventCount.get());
   }

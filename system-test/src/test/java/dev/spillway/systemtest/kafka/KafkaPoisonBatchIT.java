@@ -4,6 +4,7 @@ import static dev.spillway.systemtest.kafka.EventTable.createEvent;
 import static dev.spillway.systemtest.kafka.EventTable.sumMember;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.github.luben.zstd.ZstdOutputStream;
@@ -16,11 +17,13 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.RequestHeader;
@@ -106,8 +109,20 @@ class KafkaPoisonBatchIT {
                 .setName(EventTable.TABLE)
                 .setPartitionData(List.of(partition)));
     var header = new RequestHeader(ApiKeys.PRODUCE, (short) 9, "test", 0);
-    var response = (ProduceResponseData) node.exchange(header, request);
-    var verdict = response.responses().iterator().next().partitionResponses().getFirst();
+    var verdict =
+        await("a verdict that is not retriable")
+            .atMost(LocalCluster.TIMEOUT)
+            .until(
+                () ->
+                    ((ProduceResponseData) node.exchange(header, request))
+                        .responses()
+                        .iterator()
+                        .next()
+                        .partitionResponses()
+                        .getFirst(),
+                response ->
+                    !(Errors.forCode(response.errorCode()).exception()
+                        instanceof RetriableException));
     assertThat(verdict.baseOffset()).as(verdict.toString()).isEqualTo(nextSequence);
     nextSequence += declaredCount;
   }
