@@ -76,3 +76,9 @@ With five classes at once under the same load, the 14 fault tests took 3.5 minut
 - Keys and memory are known only after aggregation, so one accepted window can exceed a heap.
 - A node that has heartbeats but no working executor holds its windows back until it is stopped.
 - The overload's accepted rate has not been measured with real processes on a CPU-bound workload.
+
+## Two nodes, one without executors
+
+A node gave up its incarnation only if the others were a majority, which one of two never is. In `ExecutorDefectTest`, a defect of 60 s
+delayed results by 61 to 66 s. The rule was too strict: a node without an incarnation still votes and stores chunks. Half of the nodes now suffice,
+and the delay is under 15 s, as with three nodes.

@@ -8,8 +8,9 @@ import dev.spillway.transport.Clock;
 
 /**
  * Gives up the incarnation of a node that cannot compute its input, so that other nodes recompute
- * it, and decides when the node registers again. A majority always stays: if no node can run a
- * plan, the cluster must still accept the statement that drops it.
+ * it, and decides when the node registers again. It still votes and stores chunks meanwhile. Half
+ * of the nodes always stay: if no node can run a plan, the cluster must still accept the statement
+ * that drops it.
  */
 final class Resignation {
   private static final long MIN_ABSENCE_MILLIS = 2_000;
@@ -34,7 +35,7 @@ final class Resignation {
   void resignIfStalled() {
     if (jobRunner.getStatus().executorHealth() != ExecutorHealth.STALLED
         || !log.isServing()
-        || !areOtherNodesAMajority()) {
+        || !areEnoughOtherNodesActive()) {
       return;
     }
     long nowMillis = clock.getMonotonicMillis();
@@ -46,17 +47,17 @@ final class Resignation {
   }
 
   private boolean shouldRegister() {
-    return !areOtherNodesAMajority()
+    return !areEnoughOtherNodesActive()
         || (clock.getMonotonicMillis() >= absenceEndMillis
             && jobRunner.getStatus().executorHealth() == ExecutorHealth.READY);
   }
 
-  private boolean areOtherNodesAMajority() {
+  private boolean areEnoughOtherNodesActive() {
     Membership membership = log.getState().getMembership();
     long otherCount =
         membership.getActiveMembers().stream()
             .filter(member -> member.nodeId() != log.getNodeId())
             .count();
-    return otherCount > membership.getPermanentCount() / 2;
+    return 2 * otherCount >= membership.getPermanentCount();
   }
 }

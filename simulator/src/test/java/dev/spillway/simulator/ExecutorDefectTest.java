@@ -31,7 +31,7 @@ class ExecutorDefectTest implements Checker {
   @ParameterizedTest
   @EnumSource(mode = EXCLUDE, names = "NONE")
   void nodeUsesWorkersAtLowLoad(ExecutorDefect defect) {
-    run(defect, 1, 3);
+    run(NODE_COUNT, defect, 1, 3);
 
     assertThat(maxDelayMillis).isLessThan(5_000);
     assertThat(liveCountDuringDefect).isEqualTo(NODE_COUNT);
@@ -40,25 +40,40 @@ class ExecutorDefectTest implements Checker {
   @ParameterizedTest
   @EnumSource(mode = EXCLUDE, names = "NONE")
   void nodeWithoutWorkersGivesUpItsIncarnation(ExecutorDefect defect) {
-    run(defect, 1, 0);
+    run(NODE_COUNT, defect, 1, 0);
 
     assertThat(maxDelayMillis).isLessThan(15_000);
   }
 
   @Test
   void majorityStaysIfNoNodeCanRunThePlan() {
-    run(ExecutorDefect.PLAN_FAILURE, NODE_COUNT, 0);
+    run(NODE_COUNT, ExecutorDefect.PLAN_FAILURE, NODE_COUNT, 0);
 
     assertThat(liveCountDuringDefect).isEqualTo(NODE_COUNT - 1);
   }
 
-  private void run(ExecutorDefect defect, int defectiveCount, int slotsPerNode) {
+  @ParameterizedTest
+  @EnumSource(mode = EXCLUDE, names = "NONE")
+  void oneOfTwoNodesGivesUpItsIncarnation(ExecutorDefect defect) {
+    run(2, defect, 1, 0);
+
+    assertThat(maxDelayMillis).isLessThan(15_000);
+  }
+
+  @Test
+  void oneOfTwoNodesStaysIfNeitherCanRunThePlan() {
+    run(2, ExecutorDefect.PLAN_FAILURE, 2, 0);
+
+    assertThat(liveCountDuringDefect).isOne();
+  }
+
+  private void run(int nodeCount, ExecutorDefect defect, int defectiveCount, int slotsPerNode) {
     Scenario.Workers workers =
         new Scenario.Workers(20_000, slotsPerNode, 0, DelayDistribution.NONE);
     Simulation simulation =
         new Simulation(
             Scenario.withoutFaults(
-                NODE_COUNT, 6, 200, workers, DataflowConfig.DEFAULT, DEFECT_END_SECOND * 1_000));
+                nodeCount, 6, 200, workers, DataflowConfig.DEFAULT, DEFECT_END_SECOND * 1_000));
     List<Machine> machines = simulation.getCluster().getMachines();
     List<Machine> defective = machines.subList(0, defectiveCount);
     schedule(
