@@ -76,3 +76,11 @@ acknowledged event lies in that window or an earlier one.
 
 The leader of a view's partition is not always the node that merged it, so a fetch can need one chunk
 read from a peer (stage `fetch` of `spillway_stage_seconds`). Aligning the two is unmeasured.
+
+## A batch that the client cannot split
+
+On `MESSAGE_TOO_LARGE`, the Java client 3.9.1 splits a batch to `batch.size` and counts no attempt (`RecordAccumulator.splitAndReenqueue`).
+A batch below that size returns unchanged: in `KafkaRefusalIT` the client had neither finished nor failed after 90 s.
+
+A final error at once would stop 4.4 from splitting, and a rule by client version would fail batches that 3.9 can split.
+So a connection counts the rejections of each batch. The third is final, not the second, because the first split of 4.4 also returns the same batch.

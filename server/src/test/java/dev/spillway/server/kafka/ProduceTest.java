@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.protocol.Errors;
@@ -137,6 +138,46 @@ class ProduceTest {
       long digest = getDigest(client, createBatch(0, 9, 1000, "a"));
       assertThat(getDigest(client, createBatch(0, 9, 2000, "a"))).isEqualTo(digest);
       assertThat(getDigest(client, createBatch(0, 9, 1000, "b"))).isNotEqualTo(digest);
+    }
+  }
+
+  @Test
+  void producerSplitsAnOversizedBatchAsFarAsNeeded() throws Exception {
+    cluster.sequencer =
+        batch ->
+            completedFuture(
+                batch.recordCount() > 1
+                    ? AppendResult.reject(Status.TOO_LARGE, "the cause")
+                    : FakeCluster.commitAt(batch.key().sequence()));
+    try (var producer = cluster.createProducer(Map.of("linger.ms", 60_000))) {
+      var acks =
+          IntStream.range(0, 16)
+              .mapToObj(_ -> producer.send(new ProducerRecord<>(TABLE, 0, null, "x".repeat(500))))
+              .toList();
+      producer.flush();
+      for (int index = 0; index < acks.size(); index++) {
+        assertThat(acks.get(index).get().offset()).isEqualTo(index);
+      }
+    }
+    assertThat(cluster.appends).map(append -> append.batch().recordCount()).startsWith(16, 16);
+  }
+
+  @Test
+  void thirdAttemptOfAnOversizedBatchGetsAFinalError() throws Exception {
+    cluster.sequencer = _ -> completedFuture(AppendResult.reject(Status.TOO_LARGE, "the cause"));
+    var request =
+        createProduce(
+            createBatch(0, 0, 1, "a"),
+            patchBatch(b -> b.putInt(BatchFormat.RECORD_COUNT, 1 << 30)));
+    try (var client = new RawClient(cluster.getPort(0)).negotiateVersions("apache-kafka-java")) {
+      for (Errors expected :
+          List.of(
+              Errors.MESSAGE_TOO_LARGE, Errors.MESSAGE_TOO_LARGE, Errors.RECORD_LIST_TOO_LARGE)) {
+        client.send(request, 9);
+        assertThat(client.receiveProduce())
+            .map(response -> Errors.forCode(response.errorCode()))
+            .containsExactly(expected, expected);
+      }
     }
   }
 

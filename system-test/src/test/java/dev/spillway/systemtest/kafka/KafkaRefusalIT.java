@@ -1,8 +1,12 @@
 package dev.spillway.systemtest.kafka;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.spillway.systemtest.ClientProcess;
 import dev.spillway.systemtest.LocalCluster;
+import dev.spillway.systemtest.ManualCluster;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -17,6 +21,32 @@ class KafkaRefusalIT {
       "spillway_kafka_produced_batches_total{error=\"NOT_ENOUGH_REPLICAS\"}";
 
   @TempDir private Path directory;
+
+  /** This client splits a batch only to {@code batch.size}, and so would resend it without end. */
+  @Test
+  void javaClient3FailsABatchThatItCannotSplit() throws Exception {
+    String script =
+        """
+        CREATE TABLE events (run STRING, id INT, arrival AS PROCTIME());
+        CREATE VIEW padded_runs AS SELECT window_start, id, COUNT(*) AS event_count
+        FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival), INTERVAL '1' SECOND))
+        GROUP BY window_start, window_end, id, LPAD(run, 200000, '-');
+        """;
+    try (var cluster = new ManualCluster(directory, 1)) {
+      cluster.setSetting("sql.files", Files.writeString(directory.resolve("script.sql"), script));
+      cluster.startNode(0);
+      cluster.awaitReady();
+      var command = StockClient.JAVA_3.createProduceCommand(cluster.getBootstrapServers());
+      try (var producer =
+          ClientProcess.start(directory, command, EventTable.createEvents("large", 3_000))) {
+        ClientProcess.Result result = producer.awaitResult();
+
+        assertThat(result.exitCode()).isOne();
+        assertThat(result.errors().lines())
+            .anyMatch(line -> line.matches("the batch could add .* lower batch.size"));
+      }
+    }
+  }
 
   @Test
   void producerRetriesRefusedBatchesUntilTheyAreCounted() throws Exception {

@@ -6,6 +6,7 @@ import dev.spillway.server.api.NodeService;
 import dev.spillway.server.kafka.metadata.ClusterMetadata;
 import dev.spillway.server.kafka.metadata.MetadataCache;
 import dev.spillway.server.kafka.metadata.Topic;
+import dev.spillway.server.kafka.produce.ProduceOperation.Entry;
 import dev.spillway.server.kafka.wire.ClientSession;
 import dev.spillway.server.kafka.wire.Request;
 import io.netty.util.AttributeKey;
@@ -35,7 +36,7 @@ public final class ProduceHandler {
   private static final AttributeKey<Boolean> REJECTION_LOGGED =
       AttributeKey.valueOf(ProduceHandler.class, "rejectionLogged");
 
-  private record ValidBatch(ProducerBatch batch, PartitionProduceResponse response) {}
+  private record ValidBatch(ProducerBatch batch, Entry entry) {}
 
   private final NodeService node;
   private final MetadataCache cache;
@@ -78,12 +79,14 @@ public final class ProduceHandler {
       for (PartitionProduceData partition : topic.partitionData()) {
         var response = new PartitionProduceResponse().setIndex(partition.index()).setBaseOffset(-1);
         partitionResponses.add(response);
+        MemoryRecords records =
+            partition.records() instanceof MemoryRecords present ? present : MemoryRecords.EMPTY;
+        var entry = new Entry(topic.name(), records.buffer(), response);
         try {
-          batches.add(
-              new ValidBatch(createBatch(metadata, session, topic.name(), partition), response));
+          batches.add(new ValidBatch(createBatch(metadata, session, entry), entry));
         } catch (ApiException e) {
           rejection = e;
-          operation.setOutcome(response, Errors.forException(e), String.valueOf(e.getMessage()));
+          operation.setVerdict(entry, Errors.forException(e), String.valueOf(e.getMessage()));
           logRejection(request, e);
         }
       }
@@ -92,7 +95,7 @@ public final class ProduceHandler {
     if (rejection != null && !session.isModernClient()) {
       for (ValidBatch batch : batches) {
         operation.setOutcome(
-            batch.response(), Errors.forException(rejection), "another batch was rejected");
+            batch.entry().response(), Errors.forException(rejection), "another batch was rejected");
       }
     } else {
       submitBatches(operation, batches, metadata, session, body.acks() != 0);
@@ -106,24 +109,28 @@ public final class ProduceHandler {
       ClusterMetadata metadata,
       ClientSession session,
       boolean isResponseExpected) {
-    for (ValidBatch entry : batches) {
-      int partition = entry.batch().partition();
+    for (ValidBatch valid : batches) {
+      int partition = valid.batch().partition();
       if (isResponseExpected && RedirectPolicy.tryRedirect(session, metadata, partition)) {
         operation.redirectPartition(
-            entry.response(), metadata.getTableLeader(partition), metadata.getLeaderEpoch());
+            valid.entry().response(),
+            metadata.getTableLeader(partition),
+            metadata.getLeaderEpoch());
       } else {
-        operation.awaitVerdict(entry.response(), node.append(entry.batch()));
+        operation.awaitVerdict(valid.entry(), node.append(valid.batch()));
       }
     }
   }
 
   private static ProducerBatch createBatch(
-      ClusterMetadata metadata, ClientSession session, String name, PartitionProduceData data) {
+      ClusterMetadata metadata, ClientSession session, Entry entry) {
+    String name = entry.topic();
+    int partition = entry.response().index();
     if (!session.hasRight(Right.PRODUCE)) {
       throw Errors.TOPIC_AUTHORIZATION_FAILED.exception("the user lacks the produce right");
     }
     Topic topic = metadata.findTopic(name);
-    if (topic == null || !topic.hasPartition(data.index())) {
+    if (topic == null || !topic.hasPartition(partition)) {
       // A node that has not caught up cannot know that the topic is missing.
       throw metadata.isServing()
           ? Errors.UNKNOWN_TOPIC_OR_PARTITION.exception("the table or partition does not exist")
@@ -133,9 +140,7 @@ public final class ProduceHandler {
       throw Errors.INVALID_TOPIC_EXCEPTION.exception(
           "'" + name + "' is a read-only result stream; produce to a table");
     }
-    MemoryRecords records =
-        data.records() instanceof MemoryRecords present ? present : MemoryRecords.EMPTY;
-    var batch = new ProducedBatch(records.buffer());
+    var batch = new ProducedBatch(entry.batch());
     if (!batch.isIdempotent() && topic.kind() != Topic.Kind.AT_LEAST_ONCE_TABLE) {
       throw Errors.POLICY_VIOLATION.exception(
           "table '"
@@ -146,11 +151,11 @@ public final class ProduceHandler {
     }
     return new ProducerBatch(
         topic.id(),
-        data.index(),
+        partition,
         batch.getProducerKey(),
         batch.getRecordCount(),
         batch.computeDigest(session.isModernClient()),
-        records.buffer());
+        entry.batch());
   }
 
   /** Responses before Produce 8 carry no message, so the log has it, once per connection. */

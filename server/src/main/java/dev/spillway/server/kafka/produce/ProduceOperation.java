@@ -4,6 +4,7 @@ import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.Member;
 import dev.spillway.server.kafka.wire.Request;
 import dev.spillway.transport.Address;
+import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.message.ProduceResponseData;
@@ -16,6 +17,9 @@ import org.apache.kafka.common.protocol.Errors;
 final class ProduceOperation {
   private static final int FIRST_VERSION_WITH_LEADER_HINTS = 10;
 
+  /** One batch of the request, and its part of the response. */
+  record Entry(String topic, ByteBuffer batch, PartitionProduceResponse response) {}
+
   private final ProduceResponseData response = new ProduceResponseData();
   private final CompletableFuture<ProduceResponseData> future = new CompletableFuture<>();
 
@@ -25,11 +29,13 @@ final class ProduceOperation {
   private final Request request;
   private final boolean responseExpected;
   private final ProduceMetrics metrics;
+  private final OversizedBatches oversizedBatches;
 
   ProduceOperation(Request request, boolean responseExpected, ProduceMetrics metrics) {
     this.request = request;
     this.responseExpected = responseExpected;
     this.metrics = metrics;
+    oversizedBatches = OversizedBatches.getOrCreate(request.getSession());
     if (!responseExpected) {
       request.suppressResponse();
     }
@@ -41,16 +47,29 @@ final class ProduceOperation {
     return topic;
   }
 
-  void awaitVerdict(PartitionProduceResponse partition, CompletableFuture<AppendResult> verdict) {
+  void awaitVerdict(Entry entry, CompletableFuture<AppendResult> verdict) {
     pendingCount.incrementAndGet();
     var _ =
         verdict.thenAccept(
             result -> {
-              partition.setBaseOffset(result.baseOffset());
-              partition.setLogAppendTimeMs(result.arrivalMillis());
-              setOutcome(partition, toError(result.status()), result.message());
+              entry.response.setBaseOffset(result.baseOffset());
+              entry.response.setLogAppendTimeMs(result.arrivalMillis());
+              setVerdict(entry, toError(result.status()), result.message());
               completeOne();
             });
+  }
+
+  /** Sets an outcome that the entry's own batch has caused. */
+  void setVerdict(Entry entry, Errors error, String message) {
+    if (error == Errors.MESSAGE_TOO_LARGE
+        && !oversizedBatches.tryRequestSplit(entry.topic, entry.response.index(), entry.batch)) {
+      setOutcome(
+          entry.response,
+          Errors.RECORD_LIST_TOO_LARGE,
+          message + "; the client does not split the batch, so lower batch.size");
+    } else {
+      setOutcome(entry.response, error, message);
+    }
   }
 
   void setOutcome(PartitionProduceResponse partition, Errors error, String message) {
