@@ -137,6 +137,7 @@ saw status 500. It now counts as the ordinary `unavailable`.
   incarnations. The number is the silence of the node, not of the incarnation.
 - Once in run 4 and once in run 6, a Raft replica handled a vote request after its file had been closed, and logged a fatal
   failure. It could not persist the term, so it did not vote, and the node became ready without a restart. In run 7 the same happened once with an append request.
+  MicroRaft's termination is a queued task. Since fixed: stopping a replica cancels the tasks ahead of it.
 - **The trial of an oversized batch delays other tables (run 7).** It occupies the node's only resident executor: for 1.3 to 1.6 s on an idle cluster, where it delayed
   another table's window by up to 990 ms. On saturated cores, an executor ended with code 137 during such a request and without an injected fault, six times in run 7 and four times in the rehearsals.
   There windows waited 6 to 16 s, and all input was refused. A client that times out and retries repeats the trial on the next node.
@@ -144,3 +145,4 @@ saw status 500. It now counts as the ordinary `unavailable`.
 - After such a restart, `/v1/status` showed up to 27 workers under `router.max-workers=16`, 14 of them on one node. The limit is divided among the live nodes, so that node had probably
   launched them before the others returned.
 - One SIGTERM of 11 in run 7 logged a `RejectedExecutionException` from an HTTP response. No client saw status 500.
+  A streamed response that completed after the event loops had stopped reproduced such a line, and has since been fixed.

@@ -236,6 +236,8 @@ final class RaftReplica {
   }
 
   void stop() throws IOException {
+    // Termination is a task too, and those ahead of it would write to the closed store.
+    time.cancelTasks();
     var _ = node.terminate();
     store.close();
   }

@@ -33,6 +33,7 @@ final class ScaledTime implements RaftNodeExecutor {
   private long clockMillis = TIMEOUT_MILLIS;
 
   private long lastLeaderNanos;
+  private int generation;
 
   ScaledTime(Clock clock, Scheduler scheduler, long heartbeatPeriodMillis) {
     this.clock = clock;
@@ -83,7 +84,7 @@ final class ScaledTime implements RaftNodeExecutor {
 
   @Override
   public void execute(Runnable task) {
-    scheduler.execute(() -> run(task));
+    scheduler.execute(wrapTask(task));
   }
 
   @Override
@@ -93,7 +94,21 @@ final class ScaledTime implements RaftNodeExecutor {
 
   @Override
   public void schedule(Runnable task, long delay, TimeUnit unit) {
-    scheduler.schedule(unit.toMillis(delay) * realNanosPerMilli, () -> run(task));
+    scheduler.schedule(unit.toMillis(delay) * realNanosPerMilli, wrapTask(task));
+  }
+
+  /** Cancels the tasks and timers submitted so far. Later ones run. */
+  void cancelTasks() {
+    generation++;
+  }
+
+  private Runnable wrapTask(Runnable task) {
+    int taskGeneration = generation;
+    return () -> {
+      if (taskGeneration == generation) {
+        run(task);
+      }
+    };
   }
 
   private static void run(Runnable task) {

@@ -101,6 +101,21 @@ class RaftReplicaTest {
   }
 
   @Test
+  void stoppedReplicaHandlesNoQueuedMessage() throws IOException {
+    RaftImage image = createImage(BEHIND, 1);
+    RaftReplica replica = startReplica(image);
+    time.runFor(TimeUnit.MILLISECONDS.toNanos(10));
+
+    replica.receive(
+        RaftMessageCodec.createVoteRequest(AHEAD, TERM + 1, image.getLastPosition(), false));
+    replica.stop();
+    time.runFor(TimeUnit.SECONDS.toNanos(1));
+
+    assertThat(image.toRestoredState().getTermPersistentState().getTerm()).isEqualTo(TERM);
+    assertThat(replica.isTerminated()).isTrue();
+  }
+
+  @Test
   void voterThatIsDismissedDuringTheComparisonDoesNotResume() throws IOException {
     LogEnvironment environment = createEnvironment(BEHIND.nodeId());
     new RaftFileStore(

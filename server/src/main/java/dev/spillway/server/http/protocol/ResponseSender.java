@@ -15,6 +15,8 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** Writes responses to a channel. Each future completes when the whole response is written. */
 final class ResponseSender {
@@ -52,26 +54,33 @@ final class ResponseSender {
             new DefaultHttpResponse(HttpVersion.HTTP_1_1, status, response.headers));
     Response.BodyWriter writer = Objects.requireNonNull(response.bodyWriter);
     ChannelPromise sent = channel.newPromise();
-    server.virtualThreads.execute(() -> runWriter(channel, server, writer, sent));
+    // A stopped event loop drops this stage, whereas the promise would log the rejection.
+    var _ =
+        CompletableFuture.supplyAsync(
+                () -> runWriter(channel, server, writer), server.virtualThreads)
+            .thenAcceptAsync(
+                failure -> failure.ifPresentOrElse(sent::tryFailure, sent::trySuccess),
+                channel.eventLoop());
     return sent;
   }
 
-  private static void runWriter(
-      Channel channel, ServerContext server, Response.BodyWriter writer, ChannelPromise sent) {
+  /** Returns the failure, if any. */
+  private static Optional<Exception> runWriter(
+      Channel channel, ServerContext server, Response.BodyWriter writer) {
     BodyOutput output = new BodyOutput(channel, server.limits.idleTimeout());
     try {
       writer.writeBody(output);
       output.flush();
       output.send(LastHttpContent.EMPTY_LAST_CONTENT);
       output.flush();
-      sent.trySuccess();
+      return Optional.empty();
     } catch (BodyOutput.StalledClientException e) {
       server.stalledClients.inc();
-      sent.tryFailure(e);
+      return Optional.of(e);
     } catch (IOException | InterruptedException e) {
-      sent.tryFailure(e);
+      return Optional.of(e);
     } catch (RuntimeException | Error e) {
-      sent.tryFailure(ApiException.from(e));
+      return Optional.of(ApiException.from(e));
     } finally {
       output.releaseBuffer();
     }
