@@ -27,6 +27,10 @@
         <include>docs/**</include>
         <include>journal/**</include>
         <include>examples/**</include>
+        <!-- The docs link to these. -->
+        <include>benchmarks/**</include>
+        <include>promise-check/schema.sql</include>
+        <include>server/src/main/resources/openapi.yaml</include>
       </includes>
       <excludes>
         <exclude>**/target/**</exclude>
