@@ -9,7 +9,7 @@ import dev.spillway.log.state.Membership;
 import dev.spillway.log.state.ProposalId;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.storage.ChunkStore;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,11 +28,11 @@ public final class ChunkRepair {
   private static final long REPLACEMENT_TIMEOUT_MILLIS = 10_000;
 
   private static final long SCAN_INTERVAL_MILLIS = 1_000;
-  private static final int MAX_ACTIVE_COPIES = 16;
-  private static final long MAX_ACTIVE_BYTES = 8 << 20;
+  private static final int MAX_ACTIVE_BYTES = 8 << 20;
   private static final long COPY_TIMEOUT_MILLIS = 5_000;
 
-  private record Copy(int length, long deadlineMillis) {}
+  /** A shorter chunk counts with this length, which limits the active copies to 16. */
+  private static final int MIN_COPY_BYTES = MAX_ACTIVE_BYTES / 16;
 
   private final int localId;
   private final LogEnvironment environment;
@@ -40,8 +40,8 @@ public final class ChunkRepair {
   private final ChunkFetcher fetcher;
   private final Supplier<SequencerState> state;
   private final Consumer<Command> submitter;
-  private final ArrayDeque<Long> queue = new ArrayDeque<>();
-  private final Map<Long, Copy> copies = new HashMap<>();
+  private final TransferQueue copies = new TransferQueue(MAX_ACTIVE_BYTES, this::startCopy);
+  private final Map<Long, Long> deadlineMillisByChunk = new HashMap<>();
 
   /** The chunks that the previous scan missed. One seen for the first time may be on its way. */
   private Set<Long> missing = Set.of();
@@ -75,13 +75,16 @@ public final class ChunkRepair {
     SequencerState current = state.get();
     store.removeInputIf(current::isGarbage);
     long nowMillis = environment.clock().getMonotonicMillis();
-    copies.values().removeIf(copy -> copy.deadlineMillis() <= nowMillis);
+    deadlineMillisByChunk.entrySet().stream()
+        .filter(entry -> entry.getValue() <= nowMillis)
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(this::removeCopy);
     if (nowMillis >= nextScanMillis) {
       nextScanMillis = nowMillis + SCAN_INTERVAL_MILLIS;
       store.removeResultsIf(current::isGarbage);
       scan(current);
     }
-    startCopies();
   }
 
   private void scan(SequencerState current) {
@@ -96,7 +99,7 @@ public final class ChunkRepair {
       }
     }
     Set<Long> nowMissing = new HashSet<>();
-    queue.clear();
+    List<ChunkDescriptor> requiredChunks = new ArrayList<>();
     current.getChunks().stream()
         .forEach(
             chunk -> {
@@ -104,15 +107,18 @@ public final class ChunkRepair {
               if (isListed && !store.contains(chunk.chunkId())) {
                 nowMissing.add(chunk.chunkId());
                 if (!hasScanned || missing.contains(chunk.chunkId())) {
-                  queue.add(chunk.chunkId());
+                  requiredChunks.add(chunk);
                 }
               } else if (isReplacement(chunk, membership, keptNodeIds)) {
-                queue.add(chunk.chunkId());
+                requiredChunks.add(chunk);
               }
             });
     isRestored |= nowMissing.isEmpty() || (hasScanned && Collections.disjoint(nowMissing, missing));
     missing = nowMissing;
     hasScanned = true;
+    copies.clearWaiting();
+    requiredChunks.forEach(
+        chunk -> copies.add(chunk.chunkId(), Math.max(MIN_COPY_BYTES, chunk.length())));
   }
 
   /**
@@ -140,34 +146,24 @@ public final class ChunkRepair {
             == localId;
   }
 
-  private void startCopies() {
-    while (!queue.isEmpty()
-        && copies.size() < MAX_ACTIVE_COPIES
-        && copies.values().stream().mapToLong(Copy::length).sum() < MAX_ACTIVE_BYTES) {
-      long chunkId = queue.removeFirst();
-      Copy copy =
-          new Copy(
-              state.get().getChunks().getLength(chunkId),
-              environment.clock().getMonotonicMillis() + COPY_TIMEOUT_MILLIS);
-      if (copies.putIfAbsent(chunkId, copy) == null) {
-        var _ =
-            fetcher
-                .fetch(chunkId)
-                .whenCompleteAsync(
-                    (chunk, failure) -> {
-                      if (failure == null) {
-                        store.write(chunk, () -> finishCopy(chunkId));
-                      } else {
-                        finishCopy(chunkId);
-                      }
-                    },
-                    environment.mainLoop());
-      }
-    }
+  private void startCopy(long chunkId) {
+    deadlineMillisByChunk.put(
+        chunkId, environment.clock().getMonotonicMillis() + COPY_TIMEOUT_MILLIS);
+    var _ =
+        fetcher
+            .fetch(chunkId)
+            .whenCompleteAsync(
+                (chunk, failure) -> {
+                  if (failure == null) {
+                    store.write(chunk, () -> finishCopy(chunkId));
+                  } else {
+                    finishCopy(chunkId);
+                  }
+                },
+                environment.mainLoop());
   }
 
   private void finishCopy(long chunkId) {
-    copies.remove(chunkId);
     SequencerState current = state.get();
     boolean isListOutdated =
         current
@@ -178,6 +174,11 @@ public final class ChunkRepair {
     if (isListOutdated) {
       submitter.accept(new Command.AddReplica(chunkId, localId));
     }
-    startCopies();
+    removeCopy(chunkId);
+  }
+
+  private void removeCopy(long chunkId) {
+    deadlineMillisByChunk.remove(chunkId);
+    copies.finish(chunkId);
   }
 }

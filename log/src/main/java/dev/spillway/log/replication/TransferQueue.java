@@ -28,6 +28,10 @@ final class TransferQueue {
     }
   }
 
+  void clearWaiting() {
+    waitingLengths.clear();
+  }
+
   /** Removes a waiting or active chunk. */
   void finish(long chunkId) {
     waitingLengths.remove(chunkId);
