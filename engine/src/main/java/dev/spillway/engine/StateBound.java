@@ -100,8 +100,10 @@ public final class StateBound {
 
   /** {@code sizes} is used only if a view stores strings from the input. */
   public StateSize computeSize(ByteBuffer batch, int recordCount, DecompressedSize sizes) {
-    long decompressedBytes = allViews.stringFactor == 0 ? 0 : sizes.computeUpperBound(batch);
-    double payloadBytes = computePayloadBytes(batch, recordCount);
+    long formatBound = DecompressedSize.readFormatBound(batch);
+    long decompressedBytes =
+        allViews.stringFactor == 0 ? 0 : sizes.computeUpperBound(batch, formatBound);
+    double payloadBytes = computePayloadBytes(batch, recordCount, formatBound);
     return new StateSize(
         allViews.computeBytes(recordCount, decompressedBytes, payloadBytes),
         largestView.computeBytes(recordCount, decompressedBytes, payloadBytes),
@@ -137,8 +139,9 @@ public final class StateBound {
   }
 
   /** Bounds the payloads of dead letters. Only zstd finds repetitions that their batches miss. */
-  private double computePayloadBytes(ByteBuffer batch, int recordCount) {
-    double repeatedBytes = Math.max(0, DecompressedSize.readZstdBound(batch) - RECOMPRESSION_BYTES);
+  private double computePayloadBytes(ByteBuffer batch, int recordCount, long formatBound) {
+    double repeatedBytes =
+        DecompressedSize.isZstd(batch) ? Math.max(0, formatBound - RECOMPRESSION_BYTES) : 0;
     double recordBytes = repeatedBytes / recordCount;
     double storedShare = Math.clamp(recordBytes / LONG_RECORD_BYTES, SHORT_RECORD_SHARE, 1);
     // No batch of dead letters holds more information than the whole input batch.

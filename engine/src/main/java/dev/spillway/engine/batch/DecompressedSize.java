@@ -33,38 +33,42 @@ public final class DecompressedSize {
 
   private final ByteArena scratch = new ByteArena(0);
 
-  /** Returns at least the bytes that {@link RecordBatchReader} would read from {@code batch}. */
-  public long computeUpperBound(ByteBuffer batch) {
+  /**
+   * Returns at least the bytes that {@link RecordBatchReader} would read from {@code batch}.
+   *
+   * @param formatBound the result of {@link #readFormatBound}
+   */
+  public long computeUpperBound(ByteBuffer batch, long formatBound) {
     int length = batch.remaining() - BatchFormat.HEADER_BYTES;
-    if (length <= 0) {
-      return 0;
+    if (length <= 0 || formatBound <= (long) ACCEPTED_RATIO * length) {
+      return formatBound;
     }
-    int codec = readCodec(batch);
     ByteBuffer payload = slicePayload(batch);
-    long bound = Math.min(Decompressor.MAX_BYTES, computeFormatBound(codec, payload));
-    if (bound <= (long) ACCEPTED_RATIO * length) {
-      return bound;
-    }
-    int maxBytes = (int) Math.min(bound, ZSTD_MAX_BLOCK_BYTES + (long) MAX_MEASURED_RATIO * length);
+    int maxBytes =
+        (int) Math.min(formatBound, ZSTD_MAX_BLOCK_BYTES + (long) MAX_MEASURED_RATIO * length);
     try {
       ByteBuffer input = payload.hasArray() ? payload : ByteBuffer.allocate(length).put(payload);
-      Decompressor.decompress(codec, input.rewind(), scratch, maxBytes);
+      Decompressor.decompress(readCodec(batch), input.rewind(), scratch, maxBytes);
       return scratch.getSize();
     } catch (DataException e) {
-      return bound;
+      return formatBound;
     } finally {
       scratch.setSize(0);
       scratch.shrink(MAX_IDLE_ARENA_BYTES);
     }
   }
 
-  /** As {@link #computeUpperBound} for a zstd batch, but never decompresses. 0 for other codecs. */
-  public static long readZstdBound(ByteBuffer batch) {
+  /** As {@link #computeUpperBound}, but never decompresses. */
+  public static long readFormatBound(ByteBuffer batch) {
     return batch.remaining() > BatchFormat.HEADER_BYTES
-            && readCodec(batch) == BatchFormat.CODEC_ZSTD
         ? Math.min(
-            Decompressor.MAX_BYTES, computeFormatBound(BatchFormat.CODEC_ZSTD, slicePayload(batch)))
+            Decompressor.MAX_BYTES, computeFormatBound(readCodec(batch), slicePayload(batch)))
         : 0;
+  }
+
+  public static boolean isZstd(ByteBuffer batch) {
+    return batch.remaining() > BatchFormat.HEADER_BYTES
+        && readCodec(batch) == BatchFormat.CODEC_ZSTD;
   }
 
   private static int readCodec(ByteBuffer batch) {

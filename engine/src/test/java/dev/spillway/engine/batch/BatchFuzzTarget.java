@@ -44,7 +44,7 @@ public final class BatchFuzzTarget {
   }
 
   private static String readVerdict(ByteBuffer batch, int declaredCount, int firstRecord) {
-    long maxBytes = SIZES.computeUpperBound(batch);
+    long maxBytes = SIZES.computeUpperBound(batch, DecompressedSize.readFormatBound(batch));
     int start = firstRecord % 7;
     ARENA.reserve(start);
     ARENA.setSize(start);

@@ -51,12 +51,15 @@ class RecordBatchTest {
       ByteBuffer batch = encodeBatch(codec, recordCount);
       long expectedBytes = getPayload(encodeBatch("none", recordCount)).length;
 
-      assertThat(sizes.computeUpperBound(batch.asReadOnlyBuffer()))
+      assertThat(
+              sizes.computeUpperBound(
+                  batch.asReadOnlyBuffer(), DecompressedSize.readFormatBound(batch)))
           .isBetween(expectedBytes, Math.max(expectedBytes, 16L * batch.remaining()));
     }
     SimpleRecord zeros = new SimpleRecord(new byte[20 << 20]);
     ByteBuffer bomb = MemoryRecords.withRecords(Compression.of(codec).build(), zeros).buffer();
-    assertThat(sizes.computeUpperBound(bomb)).isBetween(20L << 20, 64L << 20);
+    assertThat(sizes.computeUpperBound(bomb, DecompressedSize.readFormatBound(bomb)))
+        .isBetween(20L << 20, 64L << 20);
   }
 
   @Test
