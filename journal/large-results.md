@@ -44,6 +44,20 @@ replica can be sent again without reordering.
 
 The simulator ends chunks at 1 byte, 400 bytes or 2 MiB, each in a third of its seeds. Seeds 31,000,000 to 31,002,999 passed on 7e3bddd.
 
+## A result that fits no disk
+
+Disk space was reserved only after a batch's admission. So 8,000 rows of the 128 columns above, about 250 MB of results, were acknowledged
+although two of three disks had 128 MiB (`FullDiskIT`). Such a result cannot commit.
+
+| Option | Verdict |
+|---|---|
+| Compare with the node's own disk | It misses that case, and would stop a node with a full disk from ingesting. Not built |
+| Reject the batch permanently | Free space changes, and librdkafka would drop records that fit a minute later. Not built |
+| **Nodes report their free space, and the batch is refused above a quota** | Kept. Reports are rounded down to eight steps per doubling, so they rarely add a log entry |
+
+The quota compares a bound before compression, and assumes that two other nodes admit as much at the same moment. So it refuses results that would have fitted.
+Another program can still take the space after the admission.
+
 ## Paging on idle cores
 
 The second case of [http.md](../docs/http.md#performance) on `506d1e4`, in turn with that table's runs, had these p50 / p99 in ms: top-k 41/90, 40/54, 44/60; one product 233/400, 198/267, 216/325;

@@ -80,6 +80,15 @@ record AdmissionControl(DataflowConfig config) {
                 .formatted(size.totalBytes(), config.maxMemoryBytes(), nodeId));
   }
 
+  /** Returns why the results of {@code tables} might not fit the disks, and so never commit. */
+  static Optional<String> findDiskReason(TableSize tables, long diskQuotaBytes) {
+    return tables.getDiskBytes() <= diskQuotaBytes
+        ? Optional.empty()
+        : Optional.of(
+            "results could need %d bytes, above a node's disk quota of %d; send smaller batches or add disk space"
+                .formatted(tables.getDiskBytes(), diskQuotaBytes));
+  }
+
   /** Returns why this node should admit nothing more until its input is aggregated. */
   Optional<String> findReservationReason(int nodeId, TableSize tables) {
     long reservedBytes = tables.reservedBytes();

@@ -31,7 +31,8 @@ final class BatchSizer {
   private Catalog catalog = Catalog.EMPTY;
 
   /** What the size of a batch depends on, besides its content. */
-  record Cluster(Catalog catalog, int nodeCount, int keyGroupCount, long timeMillis) {}
+  record Cluster(
+      Catalog catalog, int nodeCount, int keyGroupCount, long timeMillis, long diskQuotaBytes) {}
 
   private record Table(TablePlan plan, StateBound bound) {}
 
@@ -61,7 +62,8 @@ final class BatchSizer {
             recordCount,
             table,
             cluster);
-    if (admission.findOversizeReason(worstCase).isEmpty()) {
+    if (admission.findOversizeReason(worstCase).isEmpty()
+        && TableSize.forReservation(worstCase).getDiskBytes() <= cluster.diskQuotaBytes) {
       return CompletableFuture.completedFuture(worstCase);
     }
     if (trials.size() > MAX_TRIAL_COUNT) {

@@ -55,6 +55,7 @@ public final class Dataflow {
   /** The latest sample, with the reservations of the batches admitted since. */
   private TableSize windowState = TableSize.EMPTY;
 
+  private long diskQuotaBytes;
   private long startDeadlineMillis = Long.MAX_VALUE;
   private volatile Optional<String> refusalReason = Optional.empty();
   private volatile NodeReport report = NodeReport.IDLE;
@@ -164,10 +165,11 @@ public final class Dataflow {
     RouterStatus router = environment.jobRunner().getStatus();
     backlogSample = new BacklogSample(router, log.getSequencedRecordCount());
     windowState = tables;
-    // A row is in memory at least twice: in its sender's outbox, and in its owner's table.
-    log.reserveResultBytes(
-        tables.memoryBytes() / 2 + tables.reservedBytes() + tables.resultBytes());
-    String overloadReason = admission.findOverloadReason(log.getNodeId(), tables);
+    log.reserveResultBytes(tables.getDiskBytes());
+    diskQuotaBytes = log.computeDiskQuotaBytes();
+    String overloadReason =
+        AdmissionControl.findDiskReason(tables, diskQuotaBytes)
+            .orElseGet(() -> admission.findOverloadReason(log.getNodeId(), tables));
     report =
         new NodeReport(
             router.workerCount(), router.isReshaped(), router.backlogMillis(), overloadReason);
@@ -224,7 +226,8 @@ public final class Dataflow {
               state.getCatalog(),
               nodeCount,
               state.getSettings().keyGroupCount(),
-              state.getTimeMillis());
+              state.getTimeMillis(),
+              diskQuotaBytes);
       CompletableFuture<StateSize> measurement = sizer.computeSize(batch, cluster);
       if (!measurement.isDone()) {
         return new Decision.Deferred(measurement);
@@ -235,8 +238,11 @@ public final class Dataflow {
         return new Decision.Rejected(
             AppendResult.reject(AppendResult.Status.TOO_LARGE, oversizeReason.get()));
       }
+      TableSize stateWithBatch = windowState.combine(TableSize.forReservation(size));
       Optional<String> waitReason =
-          admission.findLargeBatchReason(log.getNodeId(), windowState, size);
+          admission
+              .findLargeBatchReason(log.getNodeId(), windowState, size)
+              .or(() -> AdmissionControl.findDiskReason(stateWithBatch, diskQuotaBytes));
       if (waitReason.isPresent()) {
         return new Decision.Rejected(
             AppendResult.reject(AppendResult.Status.REFUSED, waitReason.get()));
@@ -244,7 +250,7 @@ public final class Dataflow {
       Pipeline current = getOrCreatePipeline();
       if (current != null) {
         current.reserve(chunkId, batch.tableId(), size);
-        windowState = windowState.combine(TableSize.forReservation(size));
+        windowState = stateWithBatch;
       }
       return Decision.ADMITTED;
     }

@@ -37,6 +37,12 @@ record TableSize(
         resultBytes + other.resultBytes);
   }
 
+  /** Returns the disk space of one copy of the results. */
+  long getDiskBytes() {
+    // A row is in memory at least twice: in its sender's outbox, and in its owner's table.
+    return memoryBytes / 2 + reservedBytes + resultBytes;
+  }
+
   /** Drops the limits per table. Refusing input cannot stop a closed window from growing. */
   TableSize toClosed() {
     return new TableSize(memoryBytes, reservedBytes, 0, 0, resultBytes);

@@ -198,6 +198,21 @@ public final class ReplicatedLog {
     store.reserveResultBytes(ChunkTable.REPLICA_COUNT * byteCount);
   }
 
+  /**
+   * Returns the disk space that the results of this node's unfinished windows may need. They may
+   * take half of the reserved space, which two nodes have whenever input is accepted.
+   */
+  public long computeDiskQuotaBytes() {
+    long halfReserveBytes = config.reservedDiskBytes() / 2;
+    long usableBytes =
+        Math.max(
+            halfReserveBytes,
+            getState().getNodes().computeMajorityFreeDiskBytes() - halfReserveBytes);
+    // A disk also holds replicas of other nodes' results.
+    return usableBytes
+        / Math.clamp(getState().getMembership().getPermanentCount(), 1, ChunkTable.REPLICA_COUNT);
+  }
+
   /** Delays the node's first incarnation, and so its first work, until {@code isReady} holds. */
   public void setStartCondition(BooleanSupplier isReady) {
     link.setStartCondition(isReady);
@@ -238,7 +253,12 @@ public final class ReplicatedLog {
   }
 
   public void setReport(Supplier<NodeReport> report) {
-    link.setReport(() -> report.get().withInputLatency(appender.getLatencyMillis()));
+    link.setReport(
+        () ->
+            report
+                .get()
+                .withInputLatency(appender.getLatencyMillis())
+                .withFreeDiskBytes(store.getFreeBytes()));
   }
 
   /** Appends in call order. The future never fails. May be called from any thread. */

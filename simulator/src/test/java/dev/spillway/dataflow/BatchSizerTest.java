@@ -38,13 +38,15 @@ class BatchSizerTest {
 
     assertThat(
             sizer
-                .computeSize(batch, new BatchSizer.Cluster(catalog, nodeCount, keyGroupCount, 0))
+                .computeSize(
+                    batch,
+                    new BatchSizer.Cluster(catalog, nodeCount, keyGroupCount, 0, Long.MAX_VALUE))
                 .resultNow()
                 .totalBytes())
         .isEqualTo(
             expectedFactor
                 * sizer
-                    .computeSize(batch, new BatchSizer.Cluster(catalog, 1, 1, 0))
+                    .computeSize(batch, new BatchSizer.Cluster(catalog, 1, 1, 0, Long.MAX_VALUE))
                     .resultNow()
                     .totalBytes());
   }

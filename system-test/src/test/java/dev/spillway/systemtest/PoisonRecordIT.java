@@ -74,16 +74,12 @@ class PoisonRecordIT {
   /** Returns the arrival time, once a node accepts the request. */
   private static long sendEvents(String idempotencyKey, String body) throws IOException {
     HttpResponse<String> response =
-        await("an acknowledgement")
-            .atMost(LocalCluster.TIMEOUT)
-            .until(
-                () ->
-                    cluster.send(
-                        cluster
-                            .createRequest(1, "/v1/tables/events/events")
-                            .header("Idempotency-Key", idempotencyKey)
-                            .POST(BodyPublishers.ofString(body))),
-                attempt -> attempt.statusCode() == 200);
+        cluster.sendWithRetries(
+            cluster
+                .createRequest(1, "/v1/tables/events/events")
+                .header("Idempotency-Key", idempotencyKey)
+                .POST(BodyPublishers.ofString(body)));
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
     return getArrivalMillis(new ObjectMapper().readTree(response.body()));
   }
 

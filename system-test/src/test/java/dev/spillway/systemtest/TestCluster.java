@@ -13,6 +13,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -121,11 +122,12 @@ public abstract class TestCluster implements AutoCloseable {
     return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
   }
 
-  /** Repeats an idempotent request while its status is 429 or 503, as clients must. */
+  /** Repeats an idempotent request after a timeout or status 429 or 503, as clients must. */
   public HttpResponse<String> sendWithRetries(HttpRequest.Builder request) {
     return await("a status other than 429 and 503")
         .atMost(TIMEOUT)
         .pollDelay(Duration.ZERO)
+        .ignoreExceptionsInstanceOf(HttpTimeoutException.class)
         .until(
             () -> send(request),
             response -> response.statusCode() != 429 && response.statusCode() != 503);

@@ -15,7 +15,7 @@ import java.util.Optional;
 
 /** A message on {@link PeerChannel#CONSENSUS}. */
 public sealed interface ConsensusMessage {
-  int FORMAT_VERSION = 2;
+  int FORMAT_VERSION = 3;
 
   void writeTo(WireWriter writer);
 

@@ -9,23 +9,39 @@ import dev.spillway.codec.WireWriter;
  * @param isReshaped whether the node's router runs the burst plan
  * @param overloadReason why the whole cluster should refuse input, or an empty string
  * @param inputLatencyMillis how long the node's chunks take to commit, or 0 if that is short
+ * @param freeDiskBytes rounded down, so that it rarely changes the report
  */
 public record NodeReport(
     int workerCount,
     boolean isReshaped,
     long backlogMillis,
     String overloadReason,
-    long inputLatencyMillis) {
+    long inputLatencyMillis,
+    long freeDiskBytes) {
   public static final NodeReport IDLE = new NodeReport(0, false, 0, "");
 
-  /** The dataflow's part, to which the log adds its latency. */
+  private static final int DISK_STEPS_PER_DOUBLING = 8;
+
+  /** The dataflow's part, to which the log adds its measurements. */
   public NodeReport(
       int workerCount, boolean isReshaped, long backlogMillis, String overloadReason) {
-    this(workerCount, isReshaped, backlogMillis, overloadReason, 0);
+    this(workerCount, isReshaped, backlogMillis, overloadReason, 0, 0);
   }
 
   public NodeReport withInputLatency(long millis) {
-    return new NodeReport(workerCount, isReshaped, backlogMillis, overloadReason, millis);
+    return new NodeReport(
+        workerCount, isReshaped, backlogMillis, overloadReason, millis, freeDiskBytes);
+  }
+
+  public NodeReport withFreeDiskBytes(long byteCount) {
+    long stepBytes = Math.max(1, Long.highestOneBit(byteCount) / DISK_STEPS_PER_DOUBLING);
+    return new NodeReport(
+        workerCount,
+        isReshaped,
+        backlogMillis,
+        overloadReason,
+        inputLatencyMillis,
+        byteCount - byteCount % stepBytes);
   }
 
   public static NodeReport readFrom(WireReader reader) {
@@ -34,11 +50,12 @@ public record NodeReport(
         reader.readBoolean(),
         reader.readVarLong(),
         reader.readString(),
+        reader.readVarLong(),
         reader.readVarLong());
   }
 
   public void writeTo(WireWriter writer) {
     writer.writeVarInt(workerCount).writeBoolean(isReshaped).writeVarLong(backlogMillis);
-    writer.writeString(overloadReason).writeVarLong(inputLatencyMillis);
+    writer.writeString(overloadReason).writeVarLong(inputLatencyMillis).writeVarLong(freeDiskBytes);
   }
 }

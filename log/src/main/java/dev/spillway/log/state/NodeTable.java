@@ -35,6 +35,13 @@ public final class NodeTable {
     return liveIncarnations.values().stream().map(Incarnation::getReport).toList();
   }
 
+  /** Returns the free space that a majority of the live nodes have at least. */
+  public long computeMajorityFreeDiskBytes() {
+    long[] byteCounts =
+        getReports().stream().mapToLong(NodeReport::freeDiskBytes).sorted().toArray();
+    return byteCounts.length == 0 ? 0 : byteCounts[(byteCounts.length - 1) / 2];
+  }
+
   /** Returns how often the plan has been reshaped or collapsed. */
   public long getPlanEpoch() {
     return planEpoch;

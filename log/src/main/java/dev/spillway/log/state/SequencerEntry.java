@@ -7,7 +7,7 @@ import java.util.List;
 
 /** One Raft log entry: the leader's time and the proposals that arrived since its last entry. */
 public record SequencerEntry(long timeMillis, List<Proposal> proposals) {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   public static SequencerEntry decode(ByteBuffer bytes) {
     WireReader reader = new WireReader(bytes);

@@ -18,7 +18,7 @@ import java.util.TreeMap;
  * thread-safe.
  */
 public final class SequencerState {
-  private static final int SNAPSHOT_VERSION = 3;
+  private static final int SNAPSHOT_VERSION = 4;
 
   /** A longer gap between entries is an outage, or a step of the clocks. */
   private static final long OUTAGE_MILLIS = 10_000;
@@ -131,6 +131,7 @@ public final class SequencerState {
     advanceTime(entry.timeMillis());
     windows.closeSlices(timeMillis);
     nodes.advanceRamps(timeMillis, eventCount);
+    int membershipEpoch = getMembership().getEpoch();
     for (Proposal proposal : entry.proposals()) {
       long id = proposal.id();
       if (id == ProposalId.LEADER) {
@@ -142,7 +143,9 @@ public final class SequencerState {
         listener.onProposalApplied(id, apply(proposal, listener));
       }
     }
-    windows.releaseAbandonedChunks(nodes);
+    if (getMembership().getEpoch() != membershipEpoch) {
+      windows.releaseAbandonedChunks(nodes);
+    }
     windows.publishWindows(timeMillis, listener);
     results.expire(settings, expiryMillis, timeMillis);
     deduplication.expire(expiryMillis);
@@ -164,7 +167,7 @@ public final class SequencerState {
       case Command.CommitInput command -> commitInput(command, listener);
       case Command.CommitResult command ->
           command.chunk().filter(chunk -> chunk.hasStaleReplica(getMembership())).isEmpty()
-              && windows.addResultChunk(command, timeMillis);
+              && windows.addResultChunk(command, nodes, timeMillis);
       case Command.AddReplica(long chunkId, int nodeId) ->
           chunks.addReplica(chunkId, nodeId, getMembership());
       case Command.UpdateCatalog command -> updateCatalog(command);

@@ -138,7 +138,7 @@ public final class WindowTable {
         command -> command.chunk().ifPresent(chunk -> chunks.release(chunk.chunkId())));
   }
 
-  /** Frees the staged chunks of results that can no longer commit. */
+  /** Frees the staged chunks of incarnations that are no longer live. */
   void releaseAbandonedChunks(NodeTable nodes) {
     getPendingWindows().forEach(window -> releaseChunks(window.removeAbandonedChunks(nodes)));
   }
@@ -205,7 +205,7 @@ public final class WindowTable {
    * Accepts chunks of results that cover a closed window exactly, until their group has a complete
    * one.
    */
-  boolean addResultChunk(Command.CommitResult result, long nowMillis) {
+  boolean addResultChunk(Command.CommitResult result, NodeTable nodes, long nowMillis) {
     ResultHeader header = result.header();
     PendingWindow window =
         findPendingWindow(header.outputId(), header.windowStartMillis()).orElse(null);
@@ -218,6 +218,9 @@ public final class WindowTable {
       return false;
     }
     result.chunk().ifPresent(chunk -> chunks.add(chunk, 1));
+    if (window.hasResult(header.group())) {
+      releaseChunks(window.removeAbandonedChunks(nodes));
+    }
     return true;
   }
 

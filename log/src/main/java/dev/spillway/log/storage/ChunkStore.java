@@ -32,6 +32,7 @@ public final class ChunkStore {
   private final ChunkCache inputCache = new ChunkCache(64 << 20);
   private final ChunkCache resultCache = new ChunkCache(8 << 20);
   private long expectedResultBytes;
+  private long freeBytes;
   private boolean isFull;
   private boolean isMeasuring;
 
@@ -66,6 +67,11 @@ public final class ChunkStore {
   /** Returns whether only the reserved space is left, or a write has just failed. */
   public boolean isFull() {
     return isFull;
+  }
+
+  /** Returns the latest measurement. */
+  public long getFreeBytes() {
+    return freeBytes;
   }
 
   /** Keeps {@code byteCount} free for results, in addition to the configured reserve. */
@@ -142,6 +148,7 @@ public final class ChunkStore {
 
   private void updateFullness(long freeBytes) {
     isMeasuring = false;
+    this.freeBytes = freeBytes;
     long sinceMillis = environment.clock().getMonotonicMillis() - FAILURE_MEMORY_MILLIS;
     boolean wasFull = isFull;
     long reservedBytes = config.reservedDiskBytes() + expectedResultBytes;

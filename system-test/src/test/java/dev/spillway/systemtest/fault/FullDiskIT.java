@@ -1,9 +1,11 @@
 package dev.spillway.systemtest.fault;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.spillway.systemtest.ManualCluster;
 import java.io.IOException;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -98,6 +100,33 @@ class FullDiskIT {
 
       probes.assertOnlyAcknowledgedAreCounted();
       history.assertSameOnEveryNode();
+      run.assertExact();
+    }
+  }
+
+  /** The ingesting node has space for the result, but a commit needs two copies. */
+  @Test
+  void aBatchWhoseResultFitsOnlyOneDiskIsRefused() throws Exception {
+    try (FaultRun run = new FaultRun(directory, 3)) {
+      ManualCluster cluster = run.getCluster();
+      cluster.setSetting("log.reserved-disk-bytes", RESERVED_BYTES);
+      for (int nodeId : List.of(1, 2)) {
+        disks.add(SmallDisk.mount(cluster.getDataDirectory(nodeId), DISK_BYTES));
+      }
+      WideView.addWithIncompressibleColumns(run);
+      run.start();
+
+      run.awaitValue(
+          "a refusal that names the disk space",
+          () -> {
+            HttpResponse<String> response =
+                cluster.send(WideView.createRequest(cluster, 8_000, WideView::createRandomContent));
+            assertThat(response.statusCode()).as(response.body()).isIn(429, 503);
+            return response.body();
+          },
+          body -> body.contains("send smaller batches or add disk space"));
+
+      WideView.publishWindow(run, 20, WideView::createRandomContent);
       run.assertExact();
     }
   }

@@ -1,7 +1,6 @@
 package dev.spillway.systemtest.fault;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.core.JsonParser;
@@ -13,20 +12,16 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URLConnection;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
@@ -39,13 +34,6 @@ import org.junit.jupiter.api.io.TempDir;
 class LargeResultIT {
   private static final long HEAP_BYTES = 384 << 20;
   private static final ObjectMapper JSON = new ObjectMapper();
-  private static final String SCRIPT =
-      """
-      CREATE TABLE documents (id INT, content STRING, arrival AS PROCTIME());
-      CREATE VIEW wide AS SELECT window_start, id, %s
-      FROM TABLE(TUMBLE(TABLE documents, DESCRIPTOR(arrival), INTERVAL '1' SECOND))
-      GROUP BY window_start, window_end, id, content;
-      """;
 
   @TempDir Path directory;
 
@@ -56,9 +44,9 @@ class LargeResultIT {
     try (FaultRun run = new FaultRun(directory, 1)) {
       TestCluster cluster = run.getCluster();
       run.getCluster().setSetting("cluster.key-groups", 3);
-      run.addSql(SCRIPT.formatted("LPAD(content, 10000, '-') AS padded"));
+      WideView.addWithColumns(run, "LPAD(content, 10000, '-') AS padded");
       run.startSeeds();
-      String path = publishWindow(run, rowCount, () -> "x");
+      String path = WideView.publishWindow(run, rowCount, _ -> "x");
       for (int index = 0; index < 200; index++) {
         Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.getHttpPort(0));
         stalledReaders.add(socket);
@@ -86,19 +74,11 @@ class LargeResultIT {
   @Test
   void resultThatExceedsTheHeapIsReplicatedRepairedAndFetched() throws Exception {
     int rowCount = 13_500;
-    int columnCount = 128;
     try (FaultRun run = new FaultRun(directory, 3)) {
       run.getCluster().setSetting("cluster.key-groups", 1);
-      // Each column replaces a third of the characters differently, so columns do not compress each
-      // other.
-      run.addSql(
-          SCRIPT.formatted(
-              IntStream.range(0, columnCount)
-                  .mapToObj(index -> "REPLACE(content, ' ', '%02x') AS c%d".formatted(index, index))
-                  .collect(joining(","))));
+      WideView.addWithIncompressibleColumns(run);
       run.start();
-      SplittableRandom random = new SplittableRandom(1);
-      publishWindow(run, rowCount, () -> createContent(random));
+      WideView.publishWindow(run, rowCount, WideView::createRandomContent);
 
       int nodeId = run.getLeaderId();
       run.killNodes(List.of(nodeId));
@@ -136,14 +116,6 @@ class LargeResultIT {
     }
   }
 
-  private static String createContent(SplittableRandom random) {
-    return random
-        .ints(400, 0, 78)
-        .mapToObj(
-            value -> value >= 52 ? " " : Character.toString((value < 26 ? 'a' : 'A') + value % 26))
-        .collect(joining());
-  }
-
   /** Rows are in key order, so each one's id is its offset. */
   private static void assertFetchedIds(int port, long startOffset, long endOffset)
       throws IOException {
@@ -159,33 +131,6 @@ class LargeResultIT {
         }
       }
     }
-  }
-
-  /** Sends one batch, waits for the receipt of its window, and returns the window's path. */
-  private static String publishWindow(FaultRun run, int rowCount, Supplier<String> content)
-      throws Exception {
-    TestCluster cluster = run.getCluster();
-    String events =
-        IntStream.range(0, rowCount)
-            .mapToObj(id -> "{\"id\":" + id + ",\"content\":\"" + content.get() + "\"}\n")
-            .collect(joining());
-    HttpRequest.Builder request =
-        cluster
-            .createRequest(0, "/v1/tables/documents/events")
-            .header("Idempotency-Key", UUID.randomUUID().toString())
-            .POST(HttpRequest.BodyPublishers.ofString(events));
-    HttpResponse<String> acknowledgement =
-        run.awaitValue(
-            "the acknowledgement",
-            () -> cluster.send(request),
-            reply -> reply.statusCode() != 429 && reply.statusCode() != 503);
-    assertThat(acknowledgement.statusCode()).as(acknowledgement.body()).isEqualTo(200);
-    run.awaitValue(
-        "a receipt for " + rowCount + " rows",
-        () -> cluster.getJson(0, "/v1/receipts?limit=1000").path("rows"),
-        receipts -> receipts.findValuesAsText("row_count").contains(String.valueOf(rowCount)));
-    return "/v1/views/wide/windows?max_windows=1&from="
-        + JSON.readTree(acknowledgement.body()).path("arrival_time").asText();
   }
 
   private static List<Integer> readSortedIds(TestCluster cluster, String path) throws IOException {
