@@ -72,7 +72,28 @@ Two of 3,000 simulator seeds missed the progress deadline with a limit of 200 by
 merge waited 100 ms before its first. Both seeds pass now, but their later faults changed too; so do 250 further seeds with such limits and the longest load.
 That was not the end: seed 47003837 then failed on `4e6e5df`. It published steadily, one second of its backlog every four, because without space for a single lane each merge recomputes its window.
 Only spilling to disk would avoid that, and a real node has over 50 MB for it. We then extended the deadline for such scenarios while results kept committing (`56ca96a`), under which that seed ends
-exact after 70 s. The independent check found that less strict, so it was reverted: **the defect is open**, and [simulator.md](../docs/simulator.md) has the count.
+exact after 70 s. The independent check found that less strict, so it was reverted. Four of 100,000 seeds then failed.
+
+## Spilling lanes
+
+Any change gives a seed other faults, so four passing seeds would prove nothing. We took the first 600 seeds from 80,000,000 that resemble them:
+200 bytes, 20 s of load, 15 ms per record, a delay limit of 30 s, and at least three producers with at most 100 ms between batches. Times are the simulated seconds beyond the load's 20:
+
+| | Seeds past the deadline | p50 | p90 | p99 | Worst |
+|---|---|---|---|---|---|
+| Evict and recompute | 17 | 8.0 | 26.3 | Over 40 | Over 40 |
+| Spill to disk | 2 | 4.6 | 10.9 | 19.1 | Over 40 |
+| **And pull again when the queue has drained** | 0 | 4.5 | 9.6 | 16.6 | 24.6 |
+| For comparison, 600 such seeds with 1 GiB | 0 | 2.8 | 6.4 | 14.1 | 20.3 |
+
+We had guessed that the 50 ms between checks for suspended merges mattered too. It did not need changing. The two remaining seeds had messages of 128 bytes,
+so the owner dropped most of each answer, and waited 200 ms before it asked again.
+
+An index in memory would have kept the problem: 7,560 lanes of 21 views and 8 key groups are 1.3 million contributions. Each lane's index is therefore on disk too.
+There is one file per slice and not per lane, because creating a file syncs its directory.
+
+Spilling gains nothing unless a merge is suspended, and we could measure no cost. One node with a 768 MiB heap on 6 cores was killed at the end of a 12 s window with 1.7 million events
+and 3,000 groups of 1 KB. It spilled 425 MB, and published 7.0, 7.5 and 7.6 s after the kill. With eviction, in alternate runs, it took 7.1, 7.6 and 6.5 s.
 
 ## What it costs
 

@@ -46,6 +46,10 @@ final class ComputeQueue {
     return queuedBytes.get() <= maxQueuedBytes;
   }
 
+  boolean isClosed() {
+    return isClosed;
+  }
+
   /** Skips all remaining work and callbacks. */
   void close() {
     isClosed = true;
@@ -69,13 +73,15 @@ final class ComputeQueue {
     /** Passes {@code rows} to {@code consumer}. */
     void submitRows(ByteBuffer rows, boolean isUrgent, Consumer<ByteBuffer> consumer) {
       int byteCount = rows.remaining();
-      queuedBytes.addAndGet(byteCount);
-      runInOrder(
+      runHolding(
+          byteCount,
           isUrgent && byteCount <= MAX_INLINE_ROW_BYTES ? MAX_INLINE_TABLE_BYTES : 0,
-          () -> {
-            consumer.accept(rows);
-            queuedBytes.addAndGet(-byteCount);
-          });
+          () -> consumer.accept(rows));
+    }
+
+    /** Counts {@code byteCount} as queued until {@code work} has run. */
+    void executeHolding(long byteCount, Runnable work) {
+      runHolding(byteCount, 0, work);
     }
 
     /**
@@ -94,6 +100,16 @@ final class ComputeQueue {
 
     void execute(Runnable work) {
       runInOrder(0, work);
+    }
+
+    private void runHolding(long byteCount, long maxInlineBytes, Runnable task) {
+      queuedBytes.addAndGet(byteCount);
+      runInOrder(
+          maxInlineBytes,
+          () -> {
+            task.run();
+            queuedBytes.addAndGet(-byteCount);
+          });
     }
 
     private void runInOrder(long maxInlineBytes, Runnable task) {

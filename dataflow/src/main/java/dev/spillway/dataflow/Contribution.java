@@ -3,6 +3,7 @@ package dev.spillway.dataflow;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /**
  * The rows that one source adds to one merge.
@@ -17,6 +18,10 @@ record Contribution(ContributionId id, long sliceEndMillis, DelayTrace trace, By
         reader.readVarLong(),
         DelayTrace.readFrom(reader),
         reader.readBuffer());
+  }
+
+  static long sumRowBytes(List<Contribution> contributions) {
+    return contributions.stream().mapToLong(entry -> entry.rows.remaining()).sum();
   }
 
   /** Returns the bytes that precede {@code rows} on the wire, so that the rows need no copy. */

@@ -18,6 +18,7 @@ import dev.spillway.log.state.PendingWindow;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.Slice;
 import dev.spillway.transport.Clock;
+import dev.spillway.transport.Disk;
 import dev.spillway.transport.PeerChannel;
 import dev.spillway.transport.PeerNetwork;
 import dev.spillway.transport.Scheduler;
@@ -71,7 +72,9 @@ public final class Dataflow {
       PeerNetwork network,
       Clock clock,
       Scheduler mainLoop,
-      ComputeThreads compute) {}
+      ComputeThreads compute,
+      Scheduler spillThread,
+      Disk spillDisk) {}
 
   /** The router's status when this node's first {@code recordCount} records had reached it. */
   private record BacklogSample(RouterStatus router, long recordCount) {}

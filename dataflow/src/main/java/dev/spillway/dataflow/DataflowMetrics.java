@@ -15,6 +15,7 @@ final class DataflowMetrics {
   final Counter lateWindows;
   final Counter recomputedRecords;
   final Counter suspendedMerges;
+  final Counter spilledBytes;
   final Gauge memoryBytes;
   final Gauge windowDelaySeconds;
   final Gauge refusing;
@@ -53,6 +54,11 @@ final class DataflowMetrics {
             registry,
             "spillway_merge_recomputed_records_total",
             "Records of fenced nodes that this node aggregated from replicas");
+    spilledBytes =
+        createCounter(
+            registry,
+            "spillway_merge_spilled_bytes_total",
+            "Recomputed contributions that were written to disk above the memory limit");
     memoryBytes =
         createGauge(
             registry, "spillway_merge_memory_bytes", "Aggregate tables and queued contributions");

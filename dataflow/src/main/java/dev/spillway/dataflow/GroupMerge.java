@@ -136,10 +136,13 @@ final class GroupMerge {
   void resume() {
     if (isSuspended) {
       isSuspended = false;
-      // No push is on its way, so the first pull is due at once.
-      pullBackoff =
-          new Backoff(context.getMonotonicMillis() - FIRST_PULL_MILLIS, FIRST_PULL_MILLIS);
+      expirePullTimer();
     }
+  }
+
+  /** Makes a pull due at once, because no push is on its way. */
+  void expirePullTimer() {
+    pullBackoff = new Backoff(context.getMonotonicMillis() - FIRST_PULL_MILLIS, FIRST_PULL_MILLIS);
   }
 
   void restartPullTimer() {
@@ -155,8 +158,7 @@ final class GroupMerge {
       return List.of();
     }
     List<Source> missing = listMissingSources();
-    missing.removeIf(
-        source -> !isClosed && !(source instanceof Source.UnitPart part && !part.isWhole()));
+    missing.removeIf(source -> !isClosed && !source.isLane());
     return missing.subList(0, Math.min(missing.size(), MAX_PULLED_SOURCES));
   }
 

@@ -47,6 +47,13 @@ final class MergeStage {
     }
   }
 
+  void expirePullTimer(MergeTarget target) {
+    GroupMerge merge = openMerge(target);
+    if (merge != null) {
+      merge.expirePullTimer();
+    }
+  }
+
   /** Closes the merges of the windows that have ended since the last call. */
   void closeEndedWindows() {
     long timeMillis = context.getState().getTimeMillis();

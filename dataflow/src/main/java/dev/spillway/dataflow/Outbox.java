@@ -2,13 +2,11 @@ package dev.spillway.dataflow;
 
 import dev.spillway.dataflow.DelayTrace.Step;
 import dev.spillway.log.state.Member;
+import dev.spillway.log.state.Slice;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.SequencedSet;
 import java.util.TreeMap;
 
 /**
@@ -19,7 +17,7 @@ import java.util.TreeMap;
  * their new owners get these backups, and its delivered slices need no recomputation.
  *
  * <p>Each lane of a unit can hold all of the unit's keys, so lanes can take many times the memory
- * that was admitted. The oldest are evicted, and computed again if an owner asks for them.
+ * that was admitted. Those past a limit go to the {@link LaneSpill}.
  */
 final class Outbox {
   /** A pull that arrives sooner than this after a push has probably crossed it on the wire. */
@@ -30,7 +28,7 @@ final class Outbox {
   private final NodeContext context;
   private final Exchange exchange;
   private final Map<MergeTarget, Map<Source, Entry>> entries = new LinkedHashMap<>();
-  private final SequencedSet<ContributionId> laneIds = new LinkedHashSet<>();
+  private final LaneSpill spill;
   private final long maxLaneBytes;
   private long laneBytes;
   private long retainedBytes;
@@ -49,24 +47,39 @@ final class Outbox {
     long getMemoryBytes() {
       return ENTRY_OVERHEAD_BYTES + contribution.rows().remaining();
     }
+
+    long getLaneBytes() {
+      return contribution.id().source().isLane() ? getMemoryBytes() : 0;
+    }
   }
 
   Outbox(NodeContext context, Exchange exchange, long maxLaneBytes) {
     this.maxLaneBytes = maxLaneBytes;
     this.context = context;
     this.exchange = exchange;
+    spill = new LaneSpill(context);
   }
 
   /** Retains {@code contributions} and sends one message to each of their owners. */
   void add(List<Contribution> contributions) {
-    while (laneBytes > maxLaneBytes) {
-      ContributionId id = laneIds.getFirst();
-      release(Objects.requireNonNull(getEntries(id.target()).remove(id.source())));
-    }
     push(retain(contributions));
   }
 
+  /** Like {@link #add}, but a spilled lane is sent again only on request. */
+  void addLane(Slice slice, Source lane, List<Contribution> contributions) {
+    if (laneBytes <= maxLaneBytes) {
+      add(contributions);
+    } else {
+      pushToOwners(contributions);
+      spill.write(slice, lane, contributions);
+    }
+  }
+
   boolean contains(ContributionId id) {
+    return isInMemory(id) || spill.contains(id);
+  }
+
+  private boolean isInMemory(ContributionId id) {
     return getEntries(id.target()).containsKey(id.source());
   }
 
@@ -104,15 +117,12 @@ final class Outbox {
     List<Entry> added = new ArrayList<>();
     for (Contribution contribution : contributions) {
       ContributionId id = contribution.id();
-      if (assignment.isPending(id.target()) && !contains(id)) {
+      if (assignment.isPending(id.target()) && !isInMemory(id)) {
         Member owner = assignment.getOwner(id.target());
         Entry entry = new Entry(contribution, owner, context.getMonotonicMillis());
         entries.computeIfAbsent(id.target(), _ -> new LinkedHashMap<>()).put(id.source(), entry);
         retainedBytes += entry.getMemoryBytes();
-        if (id.source() instanceof Source.UnitPart part && !part.isWhole()) {
-          laneIds.add(id);
-          laneBytes += entry.getMemoryBytes();
-        }
+        laneBytes += entry.getLaneBytes();
         added.add(entry);
       }
     }
@@ -152,9 +162,11 @@ final class Outbox {
     }
     context.metrics().resentContributions.inc(requested.size());
     push(requested);
+    spill.read(requesterId, ids, this::pushToOwners);
   }
 
   void removeCommitted() {
+    spill.removeUnneededFiles();
     Assignment assignment = context.getAssignment();
     for (var iterator = entries.entrySet().iterator(); iterator.hasNext(); ) {
       var targetEntries = iterator.next();
@@ -167,7 +179,7 @@ final class Outbox {
 
   private void release(Entry entry) {
     retainedBytes -= entry.getMemoryBytes();
-    laneBytes -= laneIds.remove(entry.contribution.id()) ? entry.getMemoryBytes() : 0;
+    laneBytes -= entry.getLaneBytes();
   }
 
   long getRetainedBytes() {
@@ -175,9 +187,15 @@ final class Outbox {
   }
 
   private void push(List<Entry> batch) {
+    pushToOwners(batch.stream().map(entry -> entry.contribution).toList());
+  }
+
+  private void pushToOwners(List<Contribution> batch) {
+    Assignment assignment = context.getAssignment();
     Map<Integer, List<Contribution>> byOwner = new TreeMap<>();
-    for (Entry entry : batch) {
-      byOwner.computeIfAbsent(entry.owner.nodeId(), _ -> new ArrayList<>()).add(entry.contribution);
+    for (Contribution contribution : batch) {
+      int nodeId = assignment.getOwner(contribution.id().target()).nodeId();
+      byOwner.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(contribution);
     }
     int epoch = context.getState().getMembership().getEpoch();
     byOwner.forEach((nodeId, contributions) -> exchange.push(nodeId, epoch, contributions));

@@ -15,6 +15,8 @@ final class Pipeline implements Exchange.Receiver {
   /** Past this, early pushes are dropped, and pulled once this node has caught up. */
   private static final long MAX_DEFERRED_BYTES = 64 << 20;
 
+  private static final long QUEUE_POLL_NANOS = 5_000_000;
+
   private final NodeContext context;
   private final long flowControlBytes;
   private final Relay relay;
@@ -29,12 +31,10 @@ final class Pipeline implements Exchange.Receiver {
 
   private long deferredBytes;
   private int appliedEpoch = -1;
+  private boolean isPullScheduled;
 
-  private record Push(int senderId, int epoch, List<Contribution> contributions, boolean isBackup) {
-    long getByteCount() {
-      return contributions.stream().mapToLong(entry -> entry.rows().remaining()).sum();
-    }
-  }
+  private record Push(
+      int senderId, int epoch, List<Contribution> contributions, boolean isBackup) {}
 
   Pipeline(NodeContext context, DataflowConfig config) {
     this.context = context;
@@ -99,7 +99,7 @@ final class Pipeline implements Exchange.Receiver {
     outbox.removeCommitted();
     delivered.removeOlderThan(context.getState().getWindows().getSlices());
     mergeStage.limitMemory(flowControlBytes);
-    mergeStage.pullOverdueSources().forEach(relay::suspectLink);
+    pullOverdueSources();
     Membership membership = context.getState().getMembership();
     relay.sendProbes(nodeId -> membership.findByNodeId(nodeId).filter(Member::isLive).isPresent());
   }
@@ -145,7 +145,7 @@ final class Pipeline implements Exchange.Receiver {
     if (isAhead(push)) {
       if (deferredBytes < MAX_DEFERRED_BYTES) {
         deferredPushes.add(push);
-        deferredBytes += push.getByteCount();
+        deferredBytes += Contribution.sumRowBytes(push.contributions);
       }
     } else if (push.isBackup) {
       outbox.addBackups(push.contributions);
@@ -154,7 +154,34 @@ final class Pipeline implements Exchange.Receiver {
         delivered.add(contribution);
         mergeStage.add(push.senderId, contribution);
       }
+    } else {
+      push.contributions.forEach(entry -> mergeStage.expirePullTimer(entry.id().target()));
+      scheduleRepeatedPull();
     }
+  }
+
+  private void scheduleRepeatedPull() {
+    if (!isPullScheduled) {
+      isPullScheduled = true;
+      context.environment().mainLoop().schedule(QUEUE_POLL_NANOS, this::repeatPull);
+    }
+  }
+
+  /** Requests the dropped contributions again, as soon as the compute queue has space. */
+  private void repeatPull() {
+    isPullScheduled = false;
+    if (context.computeQueue().isClosed()) {
+      return;
+    }
+    if (context.computeQueue().canStartTasks()) {
+      pullOverdueSources();
+    } else {
+      scheduleRepeatedPull();
+    }
+  }
+
+  private void pullOverdueSources() {
+    mergeStage.pullOverdueSources().forEach(relay::suspectLink);
   }
 
   /** Returns whether the sender has seen a membership or a slice that this node has not. */

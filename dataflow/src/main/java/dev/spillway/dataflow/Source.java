@@ -31,6 +31,10 @@ sealed interface Source {
   /** The complete totals of one key group, cut to its top-k candidates. */
   record Candidates(int keyGroup) implements Source {}
 
+  default boolean isLane() {
+    return this instanceof UnitPart part && !part.isWhole();
+  }
+
   static Source readFrom(WireReader reader) {
     return reader.readBoolean()
         ? new UnitPart(reader.readVarLong(), reader.readVarInt(), (int) reader.readSignedVarLong())

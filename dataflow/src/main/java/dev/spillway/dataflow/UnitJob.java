@@ -264,9 +264,11 @@ final class UnitJob implements JobListener {
       }
     }
     isFinished = true;
-    outbox.add(contributions);
     if (part.isWhole()) {
+      outbox.add(contributions);
       outbox.sendBackups(contributions);
+    } else {
+      outbox.addLane(slice, part, contributions);
     }
   }
 

@@ -213,6 +213,11 @@ public final class ReplicatedLog {
         / Math.clamp(getState().getMembership().getPermanentCount(), 1, ChunkTable.REPLICA_COUNT);
   }
 
+  /** Returns whether the free disk space is below what is reserved. */
+  public boolean isDiskFull() {
+    return store.isFull();
+  }
+
   /** Delays the node's first incarnation, and so its first work, until {@code isReady} holds. */
   public void setStartCondition(BooleanSupplier isReady) {
     link.setStartCondition(isReady);

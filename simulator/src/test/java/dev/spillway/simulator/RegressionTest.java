@@ -39,6 +39,11 @@ class RegressionTest {
     "1001115, the same with a later rollback",
     "32000531, pulls backed off while their answers were arriving",
     "32001228, each resumed merge waited before it pulled",
+    "70027710, each suspended merge recomputed its window",
+    "70061268, the same on five nodes",
+    "70099334, the same with a key limit",
+    "70099472, the same with three key groups on one node",
+    "80326196, a dropped contribution was requested again only after a timeout",
   })
   void seedPasses(long seed, String defect) {
     assertThatCode(() -> Simulation.runSeed(seed)).as(defect).doesNotThrowAnyException();

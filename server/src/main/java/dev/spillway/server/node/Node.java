@@ -103,8 +103,9 @@ public final class Node implements AutoCloseable {
                 transport.getPeerNetwork(),
                 Clock.SYSTEM,
                 mainLoop,
-                ComputeThreads.start(
-                    Runtime.getRuntime().availableProcessors(), Node::startThread)),
+                ComputeThreads.start(Runtime.getRuntime().availableProcessors(), Node::startThread),
+                startThread("spill"),
+                new FileDisk(directory.resolve("spill"))),
             registry);
     // Whatever can fail comes before the log starts, so that a failed start fences no incarnation.
     startEndpoints(service);

@@ -45,7 +45,7 @@ public final class Machine {
     return clock;
   }
 
-  SimulatedDisk getDisk() {
+  public SimulatedDisk getDisk() {
     return disk;
   }
 

@@ -73,7 +73,9 @@ public final class NodeProcess {
             network,
             machine.getClock(),
             mainLoop,
-            ComputeThreads.start(1, _ -> process.createScheduler(COMPUTE_DELAY)));
+            ComputeThreads.start(1, _ -> process.createScheduler(COMPUTE_DELAY)),
+            process.createScheduler(world.scenario().diskDelay()),
+            machine.getDisk().mount(process, "spill"));
     dataflow = new Dataflow(world.scenario().dataflow(), environment, registry);
   }
 
