@@ -1,7 +1,7 @@
 package dev.spillway.engine;
 
 import dev.spillway.codec.FormatException;
-import dev.spillway.engine.aggregate.GroupTable;
+import dev.spillway.engine.aggregate.GroupTables;
 import dev.spillway.engine.aggregate.OutputState;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
@@ -17,13 +17,15 @@ public final class Combiner {
   private final List<Integer> outputIds = new ArrayList<>();
   private final List<OutputState> states = new ArrayList<>();
   private final List<ResultBound> resultBounds = new ArrayList<>();
+  private final GroupTables tables;
   private final long[] deadLetterCounts;
   private long recordCount;
 
   public Combiner(TablePlan plan) {
+    tables = new GroupTables(plan.views());
     for (ViewDefinition view : plan.views()) {
       outputIds.add(view.id());
-      states.add(new GroupTable(view));
+      states.add(tables.getTable(states.size()));
       resultBounds.add(ResultBound.of(view));
     }
     outputIds.add(-plan.table().id());
@@ -43,8 +45,9 @@ public final class Combiner {
     if (!actualIds.equals(outputIds)) {
       throw new FormatException("partial has outputs " + actualIds + ", expected " + outputIds);
     }
+    tables.mergeSections(contributions.stream().map(Contribution::state).toList());
+    states.getLast().merge(contributions.getLast().state());
     for (int index = 0; index < states.size(); index++) {
-      states.get(index).merge(contributions.get(index).state());
       deadLetterCounts[index] += contributions.get(index).deadLetterCount();
     }
     recordCount += Partials.readRecordCount(partial);

@@ -1,7 +1,7 @@
 package dev.spillway.engine;
 
 import dev.spillway.codec.FormatException;
-import dev.spillway.engine.aggregate.GroupTable;
+import dev.spillway.engine.aggregate.GroupTables;
 import dev.spillway.engine.plan.TablePlan;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -12,11 +12,11 @@ import java.util.List;
  */
 public final class PartialValidator {
   private final TablePlan plan;
-  private final List<GroupTable> emptyTables;
+  private final GroupTables emptyTables;
 
   public PartialValidator(TablePlan plan) {
     this.plan = plan;
-    emptyTables = plan.views().stream().map(GroupTable::new).toList();
+    emptyTables = new GroupTables(plan.views());
   }
 
   /** Throws {@link FormatException} unless it is well-formed and covers {@code recordCount}. */
@@ -26,15 +26,15 @@ public final class PartialValidator {
       throw new FormatException("partial has " + actualCount + " records, expected " + recordCount);
     }
     List<Contribution> contributions = Partials.readContributions(partial);
-    int viewCount = emptyTables.size();
+    int viewCount = plan.views().size();
     if (contributions.size() != viewCount + 1) {
       throw new FormatException(
           "partial has " + contributions.size() + " outputs, expected " + (viewCount + 1));
     }
     for (int index = 0; index < viewCount; index++) {
       validateHeader(contributions.get(index), plan.views().get(index).id(), recordCount);
-      emptyTables.get(index).validate(contributions.get(index).state());
     }
+    emptyTables.validateSections(contributions.stream().map(Contribution::state).toList());
     Contribution deadLetters = contributions.getLast();
     validateHeader(deadLetters, -plan.table().id(), recordCount * Math.max(1, viewCount));
     long rowCount = DeadLetterBlocks.validate(deadLetters.state());

@@ -150,7 +150,7 @@ public final class TaskExecutor {
     rows.selectAll(rowCount);
     compiler.startBatch();
     for (int viewIndex = 0; viewIndex < views.length; viewIndex++) {
-      RowFailures failures = views[viewIndex].aggregate(rows, output.getTable(viewIndex));
+      RowFailures failures = views[viewIndex].aggregate(rows, output.getTables(), viewIndex);
       for (int row = 0; row < rowCount && !failures.isEmpty(); row++) {
         String reason = failures.getReason(row);
         if (reason != null) {

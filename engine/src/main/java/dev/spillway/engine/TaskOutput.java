@@ -1,6 +1,6 @@
 package dev.spillway.engine;
 
-import dev.spillway.engine.aggregate.GroupTable;
+import dev.spillway.engine.aggregate.GroupTables;
 import dev.spillway.engine.plan.TablePlan;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -14,7 +14,7 @@ final class TaskOutput {
   static final int ALL_VIEWS = -1;
 
   private final TablePlan plan;
-  private final GroupTable[] tables;
+  private final GroupTables tables;
   private final DeadLetterEncoder encoder;
   private final List<DeadLetter> pendingDeadLetters = new ArrayList<>();
   private final long[] viewDeadLetterCounts;
@@ -25,16 +25,13 @@ final class TaskOutput {
   TaskOutput(TablePlan plan, long maxBytes) {
     this.maxBytes = maxBytes;
     this.plan = plan;
-    tables = new GroupTable[plan.views().size()];
-    for (int index = 0; index < tables.length; index++) {
-      tables[index] = new GroupTable(plan.views().get(index));
-    }
+    tables = new GroupTables(plan.views());
     encoder = new DeadLetterEncoder(plan.table().name());
-    viewDeadLetterCounts = new long[tables.length];
+    viewDeadLetterCounts = new long[plan.views().size()];
   }
 
-  GroupTable getTable(int viewIndex) {
-    return tables[viewIndex];
+  GroupTables getTables() {
+    return tables;
   }
 
   /** The {@code payload} must stay unchanged until {@link #finishVector}. */
@@ -81,8 +78,8 @@ final class TaskOutput {
     }
     pendingDeadLetters.clear();
     memoryBytes = encoder.getMemoryBytes();
-    for (GroupTable table : tables) {
-      memoryBytes += table.getMemoryBytes();
+    for (int index = 0; index < plan.views().size(); index++) {
+      memoryBytes += tables.getTable(index).getMemoryBytes();
     }
   }
 
@@ -93,12 +90,12 @@ final class TaskOutput {
   ByteBuffer encodePartial(long recordCount) {
     List<Contribution> contributions = new ArrayList<>();
     long totalDeadLetterCount = tableDeadLetterCount;
-    for (int index = 0; index < tables.length; index++) {
+    for (int index = 0; index < plan.views().size(); index++) {
       long deadLetterCount = tableDeadLetterCount + viewDeadLetterCounts[index];
       totalDeadLetterCount += viewDeadLetterCounts[index];
       int viewId = plan.views().get(index).id();
       contributions.add(
-          new Contribution(viewId, recordCount, deadLetterCount, 0, tables[index].split(1)[0]));
+          new Contribution(viewId, recordCount, deadLetterCount, 0, tables.encodeSection(index)));
     }
     ByteBuffer blocks = encoder.finish().split(1)[0];
     contributions.add(

@@ -28,7 +28,8 @@ class PartialValidatorTest {
           new ViewBuilder(List.of(), ALL_AGGREGATES),
           new ViewBuilder(List.of(SCORE), ALL_AGGREGATES),
           new ViewBuilder(List.of(NAME, AMOUNT, SCORE), Plans.COUNT_ALL),
-          new ViewBuilder(List.of(ID, NAME), ALL_AGGREGATES).setTopK(2, 1));
+          new ViewBuilder(List.of(ID, NAME), ALL_AGGREGATES).setTopK(2, 1),
+          new ViewBuilder(List.of(SCORE), Plans.COUNT_ALL));
 
   private final PartialValidator validator = new PartialValidator(PLAN);
   private final ByteBuffer partial =
@@ -75,7 +76,7 @@ class PartialValidatorTest {
     Combiner combiner = new Combiner(PLAN);
     combiner.add(partial);
     combiner.add(mutated);
-    for (int outputId : List.of(1, 2, 3, 4, Plans.DEAD_LETTERS)) {
+    for (int outputId : List.of(1, 2, 3, 4, 5, Plans.DEAD_LETTERS)) {
       WindowMerger merger = new WindowMerger(PLAN, outputId);
       for (ByteBuffer contribution : combiner.split(outputId, 2)) {
         merger.add(contribution);

@@ -28,13 +28,26 @@ public final class GroupTable implements OutputState {
   private int capacity;
 
   public GroupTable(ViewDefinition view) {
-    keyTypes = view.groupKeys().stream().map(Expression::type).toList();
+    this(view, KeyIndex.create(listKeyTypes(view), view.getDistributionKeys()));
+  }
+
+  private GroupTable(ViewDefinition view, KeyIndex keys) {
+    this.keys = keys;
+    keyTypes = listKeyTypes(view);
     aggregates = view.aggregates();
-    keys = KeyIndex.create(keyTypes, view.getDistributionKeys());
     accumulators = new Accumulator[view.aggregates().size()];
     for (int index = 0; index < accumulators.length; index++) {
       accumulators[index] = Accumulator.create(view.aggregates().get(index));
     }
+  }
+
+  private static List<DataType> listKeyTypes(ViewDefinition view) {
+    return view.groupKeys().stream().map(Expression::type).toList();
+  }
+
+  /** Returns a table for {@code view} on this table's key index, whose memory counts for both. */
+  GroupTable shareKeys(ViewDefinition view) {
+    return new GroupTable(view, keys);
   }
 
   /** Returns the memory of one group of {@code view}, without the content of encoded values. */
@@ -73,29 +86,41 @@ public final class GroupTable implements OutputState {
   /** Sets {@code groupByRow} for each selected row, creating the groups that are new. */
   void addKeys(ValueVector[] keyVectors, Selection selection, int[] groupByRow) {
     keys.addRows(keyVectors, selection, groupByRow);
-    growAccumulators();
   }
 
   void addValues(int aggregateIndex, ValueVector input, Selection selection, int[] groupByRow) {
+    growAccumulators();
     accumulators[aggregateIndex].addRows(input, selection, groupByRow);
   }
 
   @Override
   public void merge(ByteBuffer encoded) {
     WireReader reader = new WireReader(encoded);
+    mergeValues(reader, mergeKeys(reader));
+  }
+
+  /** Returns the group of each key that it reads. */
+  int[] mergeKeys(WireReader reader) {
     int[] groups = new int[reader.readCount()];
     keys.merge(reader, groups);
+    return groups;
+  }
+
+  void mergeValues(WireReader reader, int[] groups) {
     growAccumulators();
     for (Accumulator accumulator : accumulators) {
       accumulator.merge(reader, groups);
     }
   }
 
-  /** Throws {@link FormatException} unless {@code encoded} can be merged and finalized. */
-  public void validate(ByteBuffer encoded) {
-    WireReader reader = new WireReader(encoded);
+  /** Returns the group count. */
+  int validateKeys(WireReader reader) {
     int groupCount = reader.readCount();
     keys.validate(reader, groupCount, keyTypes);
+    return groupCount;
+  }
+
+  void validateValues(WireReader reader, int groupCount) {
     for (int index = 0; index < accumulators.length; index++) {
       accumulators[index].validate(reader, groupCount, aggregates.get(index).type());
     }
@@ -141,7 +166,11 @@ public final class GroupTable implements OutputState {
 
   /** Encodes {@code groups} for {@link #merge}. */
   public ByteBuffer encodeGroups(int[] groups) {
-    int stringBytes = keys.countKeyBytes(groups);
+    return encodeGroups(groups, true);
+  }
+
+  ByteBuffer encodeGroups(int[] groups, boolean includesKeys) {
+    int stringBytes = includesKeys ? keys.countKeyBytes(groups) : 0;
     for (Accumulator accumulator : accumulators) {
       stringBytes += accumulator.countValueBytes(groups);
     }
@@ -150,8 +179,9 @@ public final class GroupTable implements OutputState {
         stringBytes > LONG_STRING_BYTES * (long) groups.length ? MAX_NUMBER_STATE_BYTES : 2;
     WireWriter writer =
         new WireWriter(32 + stringBytes + groups.length * (4 + stateBytes * accumulators.length));
-    writer.writeVarInt(groups.length);
-    keys.write(writer, groups);
+    if (includesKeys) {
+      keys.write(writer.writeVarInt(groups.length), groups);
+    }
     for (Accumulator accumulator : accumulators) {
       accumulator.write(writer, groups);
     }

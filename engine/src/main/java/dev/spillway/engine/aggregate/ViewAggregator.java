@@ -52,11 +52,11 @@ public final class ViewAggregator {
   }
 
   /**
-   * Adds {@code rows} to {@code table}. A row for which any expression fails changes no group.
+   * Adds {@code rows} to this view's table. A row for which any expression fails changes no group.
    *
    * @return those rows, valid until the next call
    */
-  public RowFailures aggregate(Selection rows, GroupTable table) {
+  public RowFailures aggregate(Selection rows, GroupTables tables, int viewIndex) {
     failures.clear();
     if (filter == null) {
       passingRows.copyFrom(rows);
@@ -74,11 +74,11 @@ public final class ViewAggregator {
       evaluate(aggregateArguments[index], aggregateRows[index], "aggregate argument");
     }
     failures.removeFailedRows(passingRows);
-    table.addKeys(keyVectors, passingRows, groupByRow);
+    int[] groups = tables.addKeys(viewIndex, keyVectors, passingRows, groupByRow);
+    GroupTable table = tables.getTable(viewIndex);
     for (int index = 0; index < aggregateRows.length; index++) {
       failures.removeFailedRows(aggregateRows[index]);
-      table.addValues(
-          index, aggregateArguments[index].getResult(), aggregateRows[index], groupByRow);
+      table.addValues(index, aggregateArguments[index].getResult(), aggregateRows[index], groups);
     }
     return failures;
   }
