@@ -79,12 +79,15 @@ record ClusterLayout(
 
   /** Unpinned nodes leave half of the machine to workers and clients. */
   double getCoresPerNode() {
-    return Math.max(0.01, nodeCpus.count() / (nodeCpus.text() == null ? 2.0 : 1.0) / nodeCount);
+    return Math.max(0.01, nodeCpus.getCount() / (nodeCpus.isPinned() ? 1.0 : 2.0) / nodeCount);
   }
 
-  /** An added node stands for a rented machine, so it may use the workers' CPUs. */
+  /**
+   * A node on CPUs of its own keeps their caches; see journal/cpu-per-event.md. An added node
+   * stands for a rented machine, so it may use the workers' CPUs.
+   */
   CpuList getCpus(int nodeId) {
-    return nodeId < nodeCount ? nodeCpus : workerCpus;
+    return nodeId < nodeCount ? nodeCpus.getShare(nodeId, nodeCount) : workerCpus;
   }
 
   /** Gives the nodes 40% of the memory, and thread pools that match their share of the cores. */

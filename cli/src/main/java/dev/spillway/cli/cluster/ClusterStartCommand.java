@@ -80,7 +80,9 @@ public final class ClusterStartCommand implements Callable<Integer> {
   @Option(
       names = "--node-cpus",
       paramLabel = "LIST",
-      description = "Pins nodes to CPUs, such as 0-7.")
+      description =
+          "Pins nodes to CPUs, such as 0-7. If the list divides into two or more CPUs per node,"
+              + " each node gets its own.")
   private @Nullable String nodeCpus;
 
   @Option(

@@ -4,18 +4,19 @@ import dev.spillway.server.config.Configuration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The CPUs on which a process may run.
  *
- * @param text the list in the syntax of taskset, or null for every CPU
+ * @param cpus ascending CPU numbers; empty for every CPU
  */
-record CpuList(@Nullable String text, int count) {
+record CpuList(List<Integer> cpus) {
   /** Reports an invalid {@code text} to {@code configuration}. */
   static CpuList parseOption(Configuration configuration, String option, @Nullable String text) {
     if (text == null) {
-      return new CpuList(null, Runtime.getRuntime().availableProcessors());
+      return new CpuList(List.of());
     }
     BitSet cpus = new BitSet();
     for (String range : text.split(",", -1)) {
@@ -30,14 +31,34 @@ record CpuList(@Nullable String text, int count) {
         cpus.set(first, last + 1);
       }
     }
-    return new CpuList(text.replace(" ", ""), cpus.cardinality());
+    return new CpuList(cpus.stream().boxed().toList());
+  }
+
+  boolean isPinned() {
+    return !cpus.isEmpty();
+  }
+
+  int getCount() {
+    return isPinned() ? cpus.size() : Runtime.getRuntime().availableProcessors();
+  }
+
+  /**
+   * Returns one of {@code shareCount} equal, disjoint shares, or the whole list if it has no such
+   * shares of at least two CPUs.
+   */
+  CpuList getShare(int index, int shareCount) {
+    int size = cpus.size() / shareCount;
+    return size < 2 || cpus.size() % shareCount != 0
+        ? this
+        : new CpuList(cpus.subList(index * size, (index + 1) * size));
   }
 
   /** Makes {@code builder} start its process on these CPUs. */
   ProcessBuilder pin(ProcessBuilder builder) {
-    if (text == null) {
+    if (!isPinned()) {
       return builder;
     }
+    String text = cpus.stream().map(String::valueOf).collect(Collectors.joining(","));
     List<String> command = new ArrayList<>(List.of("taskset", "-c", text));
     command.addAll(builder.command());
     return builder.command(command);
