@@ -31,6 +31,11 @@ class Trial:
     def is_exact(self):
         return self.report["check"]["exact"]
 
+    def divide_cpu_cost(self, table_count):
+        """The report counts the events of one table only."""
+        self.cpu_cost = {role: cost / table_count for role, cost in self.cpu_cost.items()}
+        self.load_cpu_cost /= table_count
+
     def format_summary(self):
         summary = self.text.splitlines()[-1]
         if not self.cpu_cost:

@@ -187,6 +187,7 @@ class SecurityIT {
             "sasl.jaas.config",
             "org.apache.kafka.common.security.scram.ScramLoginModule required username=\"%s\" password=\"%s\";"
                 .formatted(user, password));
-    return new Target(cluster.getBootstrapServers(), List.of(), properties, null, 10_000, false);
+    return new Target(
+        cluster.getBootstrapServers(), List.of(), properties, null, 10_000, false, "");
   }
 }

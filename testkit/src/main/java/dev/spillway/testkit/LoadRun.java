@@ -70,26 +70,46 @@ public final class LoadRun implements Closeable {
   private @Nullable TrailerProducer trailer;
   private @Nullable RunClock clock;
 
-  private LoadRun(LoadSpec spec, Target target, RunOptions options) {
+  private LoadRun(LoadSpec spec, Target target, RunOptions options, ClusterMonitor monitor) {
     this.spec = spec;
     this.target = target;
     this.options = options;
-    checker =
-        new ResultChecker(spec.workload(), target.isPeer(), options.stallTimeout(), violations);
-    monitor = new ClusterMonitor(target);
+    checker = new ResultChecker(spec.workload(), target, options.stallTimeout(), violations);
+    this.monitor = monitor;
   }
 
   /** Connects the subscribers and producers, and returns when the first event is due. */
   public static LoadRun start(LoadSpec spec, Target target, RunOptions options)
       throws IOException, InterruptedException {
-    LoadRun run = new LoadRun(spec, target, options);
+    return startAll(spec, List.of(target), options).getFirst();
+  }
+
+  /** Starts the same load on several tables of one system, with a common second 0. */
+  public static List<LoadRun> startAll(LoadSpec spec, List<Target> tables, RunOptions options)
+      throws IOException, InterruptedException {
+    ClusterMonitor monitor = new ClusterMonitor(tables.getFirst());
+    List<LoadRun> runs =
+        tables.stream().map(table -> new LoadRun(spec, table, options, monitor)).toList();
     try {
-      run.connect();
-      run.startSending();
-      return run;
+      for (LoadRun run : runs) {
+        run.connect();
+      }
+      RunClock clock = createClock(spec.seed());
+      monitor.start(clock, spec.rates());
+      for (LoadRun run : runs) {
+        run.startSending(clock);
+      }
+      clock.sleepUntil(0);
+      return runs;
     } catch (IOException | InterruptedException | RuntimeException e) {
-      run.close();
+      closeAll(runs);
       throw e;
+    }
+  }
+
+  public static void closeAll(List<LoadRun> runs) throws IOException {
+    for (LoadRun run : runs) {
+      run.close();
     }
   }
 
@@ -132,20 +152,21 @@ public final class LoadRun implements Closeable {
   }
 
   /** The seed places the start, and so the burst, at a random position within a window. */
-  private void startSending() throws IOException, InterruptedException {
+  private static RunClock createClock(long seed) {
     long nowNanos = System.nanoTime();
     long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
-    long phaseMicros = new SplittableRandom(spec.seed()).nextLong(1_000_000);
+    long phaseMicros = new SplittableRandom(seed).nextLong(1_000_000);
     long delayMicros =
         START_DELAY_MICROS + Math.floorMod(phaseMicros - nowMicros - START_DELAY_MICROS, 1_000_000);
-    RunClock runClock = new RunClock(nowNanos + delayMicros * 1000, nowMicros + delayMicros);
+    return new RunClock(nowNanos + delayMicros * 1000, nowMicros + delayMicros);
+  }
+
+  private void startSending(RunClock runClock) throws IOException {
     clock = runClock;
     subscribers.forEach(subscriber -> subscriber.start(runClock));
-    monitor.start(runClock, spec.rates());
     for (Shard shard : shards) {
       shard.start(runClock);
     }
-    runClock.sleepUntil(0);
   }
 
   public RunClock getClock() {

@@ -10,6 +10,7 @@ import dev.spillway.testkit.workload.RateProfile;
 import dev.spillway.testkit.workload.Workload;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
@@ -69,7 +70,7 @@ public final class DemoCommand implements Callable<Integer> {
       FraudScorer scorer = FraudScorer.load(installation.getExampleUdfJar());
       RunOptions options =
           new RunOptions(scorer, RunOptions.DEFAULT.stallTimeout(), null, 1, "spillway demo");
-      LoadReport report = LoadConsole.runLoad(spec, cluster.getTarget(), options, output);
+      LoadReport report = LoadConsole.runLoad(spec, List.of(cluster.getTarget()), options, output);
       output.printf("%n%s%n", report);
       output.flush();
       return report.check().exact() ? 0 : 1;

@@ -57,6 +57,14 @@ public final class LoadCommand implements Callable<Integer> {
       description = "Consumers that share the partitions of a view (default: ${DEFAULT-VALUE}).")
   private int consumersPerView = 1;
 
+  @Option(
+      names = "--tables",
+      paramLabel = "N",
+      description =
+          "Plays the whole load on each of the tables events, events_1 and so on, whose views have"
+              + " the same suffix, and reports the worst (default: ${DEFAULT-VALUE}).")
+  private int tableCount = 1;
+
   @Option(names = "--report", paramLabel = "FILE", description = "Also writes the report as JSON.")
   private @Nullable Path reportFile;
 
@@ -89,6 +97,9 @@ public final class LoadCommand implements Callable<Integer> {
   }
 
   private int runLoad() throws IOException, InterruptedException {
+    if (tableCount > 1 && (generatorCount > 0 || coordinatorAddress != null)) {
+      throw new IllegalArgumentException("--tables cannot be used with --generators or --join");
+    }
     Duration stallTimeout = Duration.ofSeconds(stallTimeoutSeconds);
     FraudScorer scorer = udfJar == null ? null : FraudScorer.load(udfJar);
     if (coordinatorAddress != null) {
@@ -108,7 +119,10 @@ public final class LoadCommand implements Callable<Integer> {
       }
       LoadReport report =
           LoadConsole.runLoad(
-              specOptions.toSpec(), targetOptions.toTarget(), options, commandLine.getErr());
+              specOptions.toSpec(),
+              targetOptions.toTarget().listTables(tableCount),
+              options,
+              commandLine.getErr());
       commandLine.getOut().println(report);
       commandLine.getOut().flush();
       if (reportFile != null) {

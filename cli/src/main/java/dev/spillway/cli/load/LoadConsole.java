@@ -10,6 +10,10 @@ import dev.spillway.testkit.workload.Schedule;
 import dev.spillway.testkit.workload.View;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
@@ -21,10 +25,16 @@ final class LoadConsole {
 
   private LoadConsole() {}
 
-  /** Scripts rely on the first line, which starts with {@code started} and marks second 0. */
-  static LoadReport runLoad(LoadSpec spec, Target target, RunOptions options, PrintWriter progress)
+  /**
+   * Scripts rely on the first line, which starts with {@code started} and marks second 0. Returns
+   * the report of a table that failed, or else of the one with the highest p99 delay.
+   */
+  static LoadReport runLoad(
+      LoadSpec spec, List<Target> tables, RunOptions options, PrintWriter progress)
       throws IOException, InterruptedException {
-    try (LoadRun run = LoadRun.start(spec, target, options)) {
+    List<LoadRun> runs = LoadRun.startAll(spec, tables, options);
+    try {
+      LoadRun run = runs.getFirst();
       progress.printf(
           Locale.ROOT,
           "started: %s for %.0f s, seed %d%n%6s %11s %-30s %7s %17s%n",
@@ -45,8 +55,22 @@ final class LoadConsole {
       }
       progress.println("checking every row against the acknowledgements");
       progress.flush();
-      return run.awaitReport();
+      List<LoadReport> reports = new ArrayList<>();
+      for (LoadRun tableRun : runs) {
+        reports.add(tableRun.awaitReport());
+      }
+      return Collections.max(
+          reports,
+          Comparator.comparing((LoadReport report) -> !report.check().exact())
+              .thenComparingDouble(LoadConsole::getP99Millis));
+    } finally {
+      LoadRun.closeAll(runs);
     }
+  }
+
+  private static double getP99Millis(LoadReport report) {
+    LoadReport.PhaseFigures figures = report.phases().get(LoadReport.Phase.ALL);
+    return figures == null ? 0 : figures.delay().p99();
   }
 
   private static String formatSecond(LoadRun run, LoadSpec spec, Schedule schedule, long second) {

@@ -61,7 +61,8 @@ final class TargetOptions {
         readClientProperties(),
         System.getenv("SPILLWAY_TOKEN"),
         requestTimeoutMillis,
-        isPeer);
+        isPeer,
+        "");
   }
 
   private Map<String, String> readClientProperties() throws IOException {

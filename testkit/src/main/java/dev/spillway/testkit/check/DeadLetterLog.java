@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.spillway.testkit.check.Violations.Kind;
 import dev.spillway.testkit.workload.EventEncoder;
 import dev.spillway.testkit.workload.View;
-import dev.spillway.testkit.workload.Workload;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -21,9 +20,11 @@ final class DeadLetterLog extends TopicLog {
   private static final ObjectMapper JSON = new ObjectMapper();
 
   private final NavigableMap<Long, List<Long>> indexesByWindow = new TreeMap<>();
+  private final String tableName;
 
-  DeadLetterLog(Violations violations) {
+  DeadLetterLog(String tableName, Violations violations) {
     super("dead_letters", false, violations);
+    this.tableName = tableName;
   }
 
   /** Tables advance independently, so only the input table's dead letters have an order. */
@@ -36,7 +37,7 @@ final class DeadLetterLog extends TopicLog {
   private long storeRow(JsonNode row) {
     long windowStart =
         View.getWindowStart(Instant.parse(row.required("arrival_time").asText()).toEpochMilli());
-    if (!row.required("table").asText().equals(Workload.TABLE)) {
+    if (!row.required("table").asText().equals(tableName)) {
       return UNORDERED;
     }
     Matcher id = EventEncoder.BAD_RECORD_ID.matcher(row.required("payload").asText());

@@ -20,10 +20,12 @@ final class ReceiptLog extends TopicLog {
       long acknowledgedCount, long processedCount, long deadLetterCount, long rowCount) {}
 
   private final Map<String, NavigableMap<Long, Receipt>> receiptsByView = new HashMap<>();
+  private final String nameSuffix;
 
-  ReceiptLog(Iterable<View> views, Violations violations) {
+  ReceiptLog(Iterable<View> views, String nameSuffix, Violations violations) {
     super("window_receipts", false, violations);
-    views.forEach(view -> receiptsByView.put(view.getTopic(), new TreeMap<>()));
+    this.nameSuffix = nameSuffix;
+    views.forEach(view -> receiptsByView.put(view.getTopic() + nameSuffix, new TreeMap<>()));
   }
 
   /** Views advance independently, so order is checked per view and not per partition. */
@@ -59,7 +61,7 @@ final class ReceiptLog extends TopicLog {
   }
 
   synchronized @Nullable Receipt findReceipt(View view, long windowStart) {
-    NavigableMap<Long, Receipt> receipts = receiptsByView.get(view.getTopic());
+    NavigableMap<Long, Receipt> receipts = receiptsByView.get(view.getTopic() + nameSuffix);
     return receipts == null ? null : receipts.get(windowStart);
   }
 

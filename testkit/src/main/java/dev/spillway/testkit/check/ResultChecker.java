@@ -1,6 +1,7 @@
 package dev.spillway.testkit.check;
 
 import dev.spillway.testkit.check.ReceiptLog.Receipt;
+import dev.spillway.testkit.context.Target;
 import dev.spillway.testkit.oracle.Row;
 import dev.spillway.testkit.oracle.WindowTotals;
 import dev.spillway.testkit.workload.View;
@@ -41,13 +42,13 @@ public final class ResultChecker {
    * @param stallTimeout how long to wait for the next row of an incomplete window
    */
   public ResultChecker(
-      Workload workload, boolean isPeer, Duration stallTimeout, Violations violations) {
-    this.isPeer = isPeer;
+      Workload workload, Target target, Duration stallTimeout, Violations violations) {
+    isPeer = target.isPeer();
     stallTimeoutNanos = stallTimeout.toNanos();
     views =
-        workload.getViews().stream().map(view -> new ViewLog(view, isPeer, violations)).toList();
-    receipts = new ReceiptLog(workload.getViews(), violations);
-    deadLetters = new DeadLetterLog(violations);
+        workload.getViews().stream().map(view -> new ViewLog(view, target, violations)).toList();
+    receipts = new ReceiptLog(workload.getViews(), target.nameSuffix(), violations);
+    deadLetters = new DeadLetterLog(target.getTableName(), violations);
   }
 
   /** Returns one log per topic that must be read. */

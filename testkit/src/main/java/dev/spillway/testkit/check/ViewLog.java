@@ -2,6 +2,7 @@ package dev.spillway.testkit.check;
 
 import dev.spillway.testkit.check.RowParser.WindowedRow;
 import dev.spillway.testkit.check.Violations.Kind;
+import dev.spillway.testkit.context.Target;
 import dev.spillway.testkit.oracle.KeyIndex;
 import dev.spillway.testkit.oracle.Row;
 import dev.spillway.testkit.workload.View;
@@ -24,10 +25,10 @@ final class ViewLog extends TopicLog {
   /** The partition of each key plus 1, or 0 for a key that has had no row. */
   private int[] partitionsByKey = new int[0];
 
-  ViewLog(View view, boolean isPeer, Violations violations) {
-    super(view.getTopic(), isPeer, violations);
+  ViewLog(View view, Target target, Violations violations) {
+    super(view.getTopic() + target.nameSuffix(), target.isPeer(), violations);
     this.view = view;
-    parsers = ThreadLocal.withInitial(() -> new RowParser(view, !isPeer));
+    parsers = ThreadLocal.withInitial(() -> new RowParser(view, !target.isPeer()));
   }
 
   View getView() {

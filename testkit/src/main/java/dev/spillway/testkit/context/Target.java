@@ -1,11 +1,13 @@
 package dev.spillway.testkit.context;
 
+import dev.spillway.testkit.workload.Workload;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param requestTimeoutMillis how long a silent node can hold a producer; a consumer gets 40% of it
  * @param isPeer whether the system is a stream processor behind Apache Kafka: it has no receipts or
  *     dead letters, its offsets have gaps, and only later events close a window
+ * @param nameSuffix follows the name of the table and of each view, to select a copy of them
  */
 public record Target(
     String bootstrapServers,
@@ -24,7 +27,8 @@ public record Target(
     Map<String, String> clientProperties,
     @Nullable String bearerToken,
     int requestTimeoutMillis,
-    boolean isPeer) {
+    boolean isPeer,
+    String nameSuffix) {
 
   public static final int DEFAULT_REQUEST_TIMEOUT_MILLIS = 1000;
 
@@ -38,7 +42,30 @@ public record Target(
   /** Returns a Spillway cluster that needs no credentials. */
   public static Target of(String bootstrapServers, List<URI> httpAddresses) {
     return new Target(
-        bootstrapServers, httpAddresses, Map.of(), null, DEFAULT_REQUEST_TIMEOUT_MILLIS, false);
+        bootstrapServers, httpAddresses, Map.of(), null, DEFAULT_REQUEST_TIMEOUT_MILLIS, false, "");
+  }
+
+  /** Returns the target of the tables {@code events}, {@code events_1} and so on. */
+  public List<Target> listTables(int tableCount) {
+    if (tableCount < 1) {
+      throw new IllegalArgumentException("tableCount must be positive, got " + tableCount);
+    }
+    return IntStream.range(0, tableCount)
+        .mapToObj(
+            index ->
+                new Target(
+                    bootstrapServers,
+                    httpAddresses,
+                    clientProperties,
+                    bearerToken,
+                    requestTimeoutMillis,
+                    isPeer,
+                    index == 0 ? "" : "_" + index))
+        .toList();
+  }
+
+  public String getTableName() {
+    return Workload.TABLE + nameSuffix;
   }
 
   /**

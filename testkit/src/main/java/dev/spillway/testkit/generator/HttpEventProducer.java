@@ -8,7 +8,6 @@ import dev.spillway.testkit.workload.EventEncoder;
 import dev.spillway.testkit.workload.EventGenerator;
 import dev.spillway.testkit.workload.ProducerSettings;
 import dev.spillway.testkit.workload.ProducerSettings.Compression;
-import dev.spillway.testkit.workload.Workload;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  * request at a time. A failed attempt is repeated on the next node.
  */
 final class HttpEventProducer implements EventProducer {
-  private static final String PATH = "/v1/tables/" + Workload.TABLE + "/events";
   private static final int MAX_BODY_BYTES = 2 << 20;
   private static final int EVENT_BYTES = 450;
   private static final long RETRY_BACKOFF_MILLIS = 20;
@@ -137,7 +135,7 @@ final class HttpEventProducer implements EventProducer {
     while (true) {
       HttpRequest.Builder request =
           target
-              .createHttpRequest(nodeIndex, PATH)
+              .createHttpRequest(nodeIndex, "/v1/tables/" + target.getTableName() + "/events")
               .header("Content-Type", "application/x-ndjson")
               .header("Producer-Id", producerId)
               .header("Producer-Sequence", Long.toString(sequence))

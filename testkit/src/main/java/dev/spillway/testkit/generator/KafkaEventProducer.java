@@ -10,7 +10,6 @@ import dev.spillway.testkit.workload.EventEncoder;
 import dev.spillway.testkit.workload.EventGenerator;
 import dev.spillway.testkit.workload.ProducerSettings;
 import dev.spillway.testkit.workload.ProducerSettings.Partitioning;
-import dev.spillway.testkit.workload.Workload;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Locale;
@@ -31,6 +30,7 @@ final class KafkaEventProducer implements EventProducer {
   private final KafkaProducer<byte[], byte[]> producer;
   private final EventGenerator generator;
   private final AckLog acks;
+  private final String tableName;
   private final boolean isKeyed;
   private final @Nullable Integer partition;
   private @Nullable RunClock clock;
@@ -42,7 +42,8 @@ final class KafkaEventProducer implements EventProducer {
     this.acks = acks;
     producer = createProducer(target, settings);
     isKeyed = settings.partitioning() == Partitioning.KEYED;
-    int partitionCount = producer.partitionsFor(Workload.TABLE).size();
+    tableName = target.getTableName();
+    int partitionCount = producer.partitionsFor(tableName).size();
     partition =
         settings.partitioning() == Partitioning.FIXED ? producerIndex % partitionCount : null;
   }
@@ -79,7 +80,7 @@ final class KafkaEventProducer implements EventProducer {
     byte[] key = isKeyed ? Long.toString(event.viewerId()).getBytes(US_ASCII) : null;
     byte[] value = requireNonNull(encoder).encodeEvent(event);
     producer.send(
-        new ProducerRecord<>(Workload.TABLE, partition, CREATE_TIME, key, value),
+        new ProducerRecord<>(tableName, partition, CREATE_TIME, key, value),
         (metadata, failure) -> {
           if (failure != null) {
             acks.recordFailure(1, failure.toString());

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.testkit.check.Violations.Kind;
+import dev.spillway.testkit.context.Target;
 import dev.spillway.testkit.oracle.WindowTotals;
 import dev.spillway.testkit.workload.Event;
 import dev.spillway.testkit.workload.Workload;
@@ -26,7 +27,8 @@ class ResultCheckerTest {
 
   private final Violations violations = new Violations();
   private final ResultChecker checker =
-      new ResultChecker(Workload.FRAUD, false, Duration.ofMillis(20), violations);
+      new ResultChecker(
+          Workload.FRAUD, Target.of("", List.of()), Duration.ofMillis(20), violations);
   private final Map<String, List<String>> rowsByTopic = new HashMap<>();
   private final List<WindowTotals> windows = List.of(new WindowTotals(), new WindowTotals());
 
