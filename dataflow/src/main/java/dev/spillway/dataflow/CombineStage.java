@@ -94,10 +94,13 @@ final class CombineStage {
 
   /** Returns the open slices in which this node has input, and so far only valid input. */
   List<Slice> listSlicesWithoutDeadLetters() {
-    return openJobs.stream()
-        .filter(job -> job.isWhole() && !job.hasDeadLetters())
-        .map(UnitJob::getSlice)
-        .toList();
+    List<Slice> slices = new ArrayList<>();
+    for (UnitJob job : openJobs) {
+      if (job.isWhole() && !job.hasDeadLetters()) {
+        slices.add(job.getSlice());
+      }
+    }
+    return slices;
   }
 
   void closeCompleteJobs() {

@@ -19,12 +19,14 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
@@ -203,6 +205,7 @@ final class InputAppender {
     refusalReason.ifPresent(reason -> chunk.refusalReason = reason);
     boolean isRefused = refusalReason.isPresent();
     stages.record(Stage.CHUNK_LINGER, lastSealNanos - arrivals.element().nanos());
+    Set<Integer> tableIds = new HashSet<>();
     List<ByteBuffer> parts = new ArrayList<>();
     while (!arrivals.isEmpty()
         && (isRefused || !deferred.isFull())
@@ -234,6 +237,7 @@ final class InputAppender {
       chunk.byteCount += length;
       if (length > 0) {
         parts.add(batch.batch());
+        tableIds.add(batch.tableId());
         int recordCount = InputBatch.getPlausibleRecordCount(batch.recordCount(), length);
         chunk.admittedRecordCount += recordCount;
         queuedRecordCount.addAndGet(recordCount);
@@ -251,7 +255,7 @@ final class InputAppender {
       return;
     }
     DiskRecord record = DiskRecord.create(slot.id, parts);
-    store.cache(record);
+    store.cacheInput(record, tableIds.size());
     replicator.replicate(
         record,
         descriptor -> {

@@ -121,15 +121,17 @@ final class LeaderLink {
     slot.proposal = Proposal.create(slot.id, command);
     if (!isFlushScheduled) {
       isFlushScheduled = true;
-      environment
-          .mainLoop()
-          .execute(
-              () -> {
-                isFlushScheduled = false;
-                if (queues.stream().anyMatch(ProposalQueue::hasSendable)) {
-                  send();
-                }
-              });
+      environment.mainLoop().execute(this::flushProposals);
+    }
+  }
+
+  private void flushProposals() {
+    isFlushScheduled = false;
+    for (ProposalQueue queue : queues) {
+      if (queue.hasSendable()) {
+        send();
+        return;
+      }
     }
   }
 

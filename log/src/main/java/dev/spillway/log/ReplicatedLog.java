@@ -312,7 +312,7 @@ public final class ReplicatedLog {
         .thenApply(
             chunk -> {
               if (ProposalId.getKind(chunkId) == ProposalKind.RESULT) {
-                store.cache(chunk);
+                store.cacheResult(chunk);
               }
               return chunk.getContent();
             });

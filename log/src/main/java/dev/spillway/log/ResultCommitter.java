@@ -49,7 +49,7 @@ final class ResultCommitter {
     }
     ProposalQueue.Slot slot = link.getQueue(ProposalKind.RESULT).reserve();
     DiskRecord chunk = DiskRecord.create(slot.id, List.of(batches));
-    store.cache(chunk);
+    store.cacheResult(chunk);
     long startNanos = clock.getMonotonicNanos();
     CompletableFuture<ChunkDescriptor> durable = new CompletableFuture<>();
     replicator.replicate(

@@ -1,5 +1,7 @@
 package dev.spillway.transport;
 
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
@@ -52,6 +54,17 @@ public final class ExecutorScheduler implements Scheduler {
     } catch (RejectedExecutionException e) {
       return () -> {};
     }
+  }
+
+  /**
+   * Ticks at multiples of the interval on the wall clock. Nodes seal their chunks at those times,
+   * so all periodic tasks share that wake-up.
+   */
+  @Override
+  public void scheduleTick(long intervalMillis, Runnable task) {
+    long intervalNanos = TimeUnit.MILLISECONDS.toNanos(intervalMillis);
+    long wallNanos = ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now());
+    schedule(intervalNanos - Math.floorMod(wallNanos, intervalNanos), task);
   }
 
   /** Runs {@code task} at once. The caller must be on this scheduler's thread. */

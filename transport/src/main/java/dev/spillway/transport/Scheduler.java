@@ -10,10 +10,15 @@ import java.util.concurrent.TimeUnit;
 public interface Scheduler extends Executor {
   Cancellable schedule(long delayNanos, Runnable task);
 
-  /** Runs {@code task} for the life of the scheduler, with {@code intervalMillis} between runs. */
+  /** Runs {@code task} once, after at most {@code intervalMillis}, which must be positive. */
+  default void scheduleTick(long intervalMillis, Runnable task) {
+    schedule(TimeUnit.MILLISECONDS.toNanos(intervalMillis), task);
+  }
+
+  /** Runs {@code task} once per {@code intervalMillis}, for the life of the scheduler. */
   default void repeat(long intervalMillis, Runnable task) {
-    schedule(
-        TimeUnit.MILLISECONDS.toNanos(intervalMillis),
+    scheduleTick(
+        intervalMillis,
         () -> {
           task.run();
           repeat(intervalMillis, task);

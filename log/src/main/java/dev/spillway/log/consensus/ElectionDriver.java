@@ -5,7 +5,6 @@ import dev.spillway.log.config.LogEnvironment;
 import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.VoteResponse;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -111,7 +110,7 @@ final class ElectionDriver {
     } else if (!hasHeardQuorumWithin(timeoutMillis * 3 / 2)) {
       stepDown(term);
     }
-    environment.consensusLoop().schedule(TimeUnit.MILLISECONDS.toNanos(delayMillis), this::tick);
+    environment.consensusLoop().scheduleTick(delayMillis, this::tick);
   }
 
   /**

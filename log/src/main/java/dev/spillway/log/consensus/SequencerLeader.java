@@ -18,7 +18,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -188,7 +187,7 @@ final class SequencerLeader {
   }
 
   private void scheduleTick() {
-    environment.consensusLoop().schedule(TimeUnit.MILLISECONDS.toNanos(tickMillis), this::tick);
+    environment.consensusLoop().scheduleTick(tickMillis, this::tick);
   }
 
   private void tick() {

@@ -24,7 +24,7 @@ public record VoterId(int nodeId, long generation) implements RaftEndpoint {
   }
 
   static List<VoterId> castAll(Collection<RaftEndpoint> endpoints) {
-    return endpoints.stream().map(VoterId.class::cast).toList();
+    return List.of(endpoints.toArray(new VoterId[0]));
   }
 
   int getTerm() {

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * Makes this node's chunks durable: sends each to three nodes and waits for two syncs. A chunk that
@@ -119,17 +118,17 @@ public final class ChunkReplicator {
           SAMPLE_WEIGHT
               * (Math.min(MAX_RETRY_MILLIS, clock.getMonotonicMillis() - transfer.startMillis)
                   - typicalMillis);
-      List<Integer> replicas =
-          Stream.concat(transfer.stored.stream(), transfer.waiting.reversed().stream())
-              .limit(ChunkTable.REPLICA_COUNT)
-              .toList();
+      List<Integer> replicas = new ArrayList<>(transfer.stored);
+      while (replicas.size() < ChunkTable.REPLICA_COUNT && !transfer.waiting.isEmpty()) {
+        replicas.add(transfer.waiting.removeLast());
+      }
       DiskRecord chunk = transfer.chunk;
       transfer.onDurable.accept(
           new ChunkDescriptor(
               chunkId,
               chunk.getContent().remaining(),
               chunk.getChecksum(),
-              replicas,
+              List.copyOf(replicas),
               transfer.lastIncarnation));
     }
   }

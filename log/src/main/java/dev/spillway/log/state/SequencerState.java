@@ -7,6 +7,7 @@ import dev.spillway.log.state.AppendResult.Status;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -149,11 +150,9 @@ public final class SequencerState {
     windows.publishWindows(timeMillis, listener);
     results.expire(settings, expiryMillis, timeMillis);
     deduplication.expire(expiryMillis);
+    Iterator<Slice> slices = windows.getSlices().iterator();
     poisonedRecords.removeBefore(
-        windows.getSlices().stream()
-            .findFirst()
-            .map(slice -> slice.startMillis() - 1_000)
-            .orElse(Long.MAX_VALUE));
+        slices.hasNext() ? slices.next().startMillis() - 1_000 : Long.MAX_VALUE);
   }
 
   private boolean apply(Proposal proposal, StateListener listener) {

@@ -4,9 +4,11 @@ import java.util.LinkedHashMap;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** The newest chunks, up to a total size. */
+/** The newest chunks, up to a total size. A chunk leaves with its last expected read. */
 final class ChunkCache {
-  private final LinkedHashMap<Long, DiskRecord> chunks = new LinkedHashMap<>();
+  private record Entry(DiskRecord chunk, int remainingReadCount) {}
+
+  private final LinkedHashMap<Long, Entry> chunks = new LinkedHashMap<>();
   private final long capacityBytes;
   private long byteCount;
 
@@ -14,8 +16,8 @@ final class ChunkCache {
     this.capacityBytes = capacityBytes;
   }
 
-  void put(DiskRecord chunk) {
-    if (chunks.putIfAbsent(chunk.getKey(), chunk) == null) {
+  void put(DiskRecord chunk, int readCount) {
+    if (chunks.putIfAbsent(chunk.getKey(), new Entry(chunk, readCount)) == null) {
       byteCount += chunk.getSize();
     }
     while (byteCount > capacityBytes && chunks.size() > 1) {
@@ -23,16 +25,24 @@ final class ChunkCache {
     }
   }
 
-  @Nullable DiskRecord get(long chunkId) {
-    return chunks.get(chunkId);
+  @Nullable DiskRecord read(long chunkId) {
+    Entry entry = chunks.get(chunkId);
+    if (entry == null) {
+      return null;
+    }
+    if (entry.remainingReadCount > 1) {
+      chunks.put(chunkId, new Entry(entry.chunk, entry.remainingReadCount - 1));
+    } else {
+      remove(chunkId);
+    }
+    return entry.chunk;
   }
 
-  @Nullable DiskRecord remove(long chunkId) {
-    DiskRecord removed = chunks.remove(chunkId);
+  private void remove(long chunkId) {
+    Entry removed = chunks.remove(chunkId);
     if (removed != null) {
-      byteCount -= removed.getSize();
+      byteCount -= removed.chunk.getSize();
     }
-    return removed;
   }
 
   void removeIf(LongPredicate condition) {

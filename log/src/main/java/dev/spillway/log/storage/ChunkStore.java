@@ -45,7 +45,7 @@ public final class ChunkStore {
             environment.inputWriter(),
             "input-",
             config.segmentBytes(),
-            INPUT_LINGER_NANOS,
+            new SegmentLog.Linger(config.seeds().size(), INPUT_LINGER_NANOS),
             MAX_QUEUED_INPUT_BYTES);
     results =
         new SegmentLog(
@@ -53,7 +53,7 @@ public final class ChunkStore {
             environment.resultWriter(),
             "result-",
             config.segmentBytes(),
-            0,
+            new SegmentLog.Linger(Integer.MAX_VALUE, 0),
             MAX_QUEUED_RESULT_BYTES);
   }
 
@@ -89,18 +89,22 @@ public final class ChunkStore {
     getLog(chunk.getKey()).write(chunk, onDurable);
   }
 
-  public void cache(DiskRecord chunk) {
-    (isInput(chunk.getKey()) ? inputCache : resultCache).put(chunk);
+  /** The router reads an input chunk once for each table that has batches in it. */
+  public void cacheInput(DiskRecord chunk, int tableCount) {
+    inputCache.put(chunk, tableCount);
+  }
+
+  public void cacheResult(DiskRecord chunk) {
+    resultCache.put(chunk, Integer.MAX_VALUE);
   }
 
   public Optional<DiskRecord> findCachedResult(long chunkId) {
-    return Optional.ofNullable(resultCache.get(chunkId));
+    return Optional.ofNullable(resultCache.read(chunkId));
   }
 
   /** Gives {@code callback} the chunk, or nothing if this node has no intact copy. */
   public void read(long chunkId, int checksum, Consumer<Optional<DiskRecord>> callback) {
-    // Input is read once, by the router. A result is read by each subscriber.
-    DiskRecord cached = isInput(chunkId) ? inputCache.remove(chunkId) : resultCache.get(chunkId);
+    DiskRecord cached = (isInput(chunkId) ? inputCache : resultCache).read(chunkId);
     if (cached != null) {
       callback.accept(Optional.of(cached));
     } else {

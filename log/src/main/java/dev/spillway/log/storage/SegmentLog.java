@@ -2,6 +2,7 @@ package dev.spillway.log.storage;
 
 import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.state.ProposalId;
+import dev.spillway.transport.Cancellable;
 import dev.spillway.transport.DiskFile;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -31,6 +32,11 @@ final class SegmentLog {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentLog.class);
   private static final int MAX_SPARE_SEGMENTS = 24;
 
+  /**
+   * An idle log waits for {@code chunkCount} chunks before it writes, but at most {@code nanos}.
+   */
+  record Linger(int chunkCount, long nanos) {}
+
   private record Location(Segment segment, long position, int size) {}
 
   private record Write(DiskRecord record, List<Runnable> onDurable) {}
@@ -39,7 +45,7 @@ final class SegmentLog {
   private final Executor writer;
   private final String prefix;
   private final int segmentBytes;
-  private final long lingerNanos;
+  private final Linger linger;
   private final long maxQueuedBytes;
   private final Map<Long, Location> index = new LinkedHashMap<>();
   private final Map<Long, Write> writes = new LinkedHashMap<>();
@@ -48,21 +54,21 @@ final class SegmentLog {
   private long nextSegmentNumber;
   private long queuedBytes;
   private boolean isWriting;
+  private @Nullable Cancellable lingerTimer;
   private OptionalLong lastFailureMillis = OptionalLong.empty();
 
-  /** An idle log waits {@code lingerNanos} for more chunks before it writes. */
   SegmentLog(
       LogEnvironment environment,
       Executor writer,
       String prefix,
       int segmentBytes,
-      long lingerNanos,
+      Linger linger,
       long maxQueuedBytes) {
     this.environment = environment;
     this.writer = writer;
     this.prefix = prefix;
     this.segmentBytes = segmentBytes;
-    this.lingerNanos = lingerNanos;
+    this.linger = linger;
     this.maxQueuedBytes = maxQueuedBytes;
   }
 
@@ -120,12 +126,16 @@ final class SegmentLog {
       queuedBytes += record.getSize();
       if (!isWriting) {
         isWriting = true;
-        environment.mainLoop().schedule(lingerNanos, this::startWriting);
+        lingerTimer = environment.mainLoop().schedule(linger.nanos(), this::startWriting);
+      } else if (lingerTimer != null && writes.size() >= linger.chunkCount()) {
+        lingerTimer.cancel();
+        startWriting();
       }
     }
   }
 
   private void startWriting() {
+    lingerTimer = null;
     isWriting = !writes.isEmpty();
     if (!isWriting) {
       return;

@@ -18,12 +18,12 @@ import dev.spillway.server.kafka.wire.ConnectionInitializer;
 import dev.spillway.server.kafka.wire.ConnectionLimits;
 import dev.spillway.transport.Address;
 import dev.spillway.transport.netty.EventLoops;
+import dev.spillway.transport.netty.ReadBufferAllocator;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.handler.ssl.SslContext;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -73,7 +73,7 @@ public final class KafkaServer implements AutoCloseable {
             // With a heap of 512 MiB, the default allocator does not pool the read buffers.
             .childOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
             .childOption(
-                ChannelOption.RECVBUF_ALLOCATOR, new FixedRecvByteBufAllocator(READ_BUFFER_BYTES))
+                ChannelOption.RECVBUF_ALLOCATOR, new ReadBufferAllocator(READ_BUFFER_BYTES, 1))
             .childHandler(connections);
     listener = EventLoops.bind(bootstrap, address);
   }

@@ -1,6 +1,5 @@
 package dev.spillway.transport.netty;
 
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelOption;
@@ -11,6 +10,8 @@ import io.netty.channel.epoll.EpollSocketChannelConfig;
 final class SocketOptions {
   private static final int MAX_READ_BYTES = 256 << 10;
   private static final int MAX_READS_PER_TURN = 4;
+  private static final ReadBufferAllocator READ_BUFFERS =
+      new ReadBufferAllocator(MAX_READ_BYTES, MAX_READS_PER_TURN);
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(256 << 10, 512 << 10);
   private static final int KEEPALIVE_IDLE_SECONDS = 5;
@@ -29,9 +30,7 @@ final class SocketOptions {
     config.setOption(ChannelOption.TCP_NODELAY, true);
     config.setOption(ChannelOption.SO_KEEPALIVE, true);
     config.setWriteBufferWaterMark(WATER_MARK);
-    config.setRecvByteBufAllocator(
-        new AdaptiveRecvByteBufAllocator(16 << 10, 64 << 10, MAX_READ_BYTES)
-            .maxMessagesPerRead(MAX_READS_PER_TURN));
+    config.setRecvByteBufAllocator(READ_BUFFERS);
     if (config instanceof EpollSocketChannelConfig epoll) {
       epoll
           .setTcpKeepIdle(KEEPALIVE_IDLE_SECONDS)
