@@ -42,9 +42,15 @@ final class RoutedPlan {
 
   boolean isStalled;
 
-  private double cpuNanos = INITIAL_NANOS_PER_RECORD;
-  private double recordCount = 1;
-  private boolean isCostMeasured;
+  /**
+   * The CPU time that the warm-up's cost counts as. Tasks replace it with their own time, so a
+   * small, cold first task changes the estimate little, while costly input corrects it at once.
+   */
+  private double warmUpWeightNanos = COST_MEMORY_NANOS;
+
+  private double warmUpNanosPerRecord = INITIAL_NANOS_PER_RECORD;
+  private double cpuNanos;
+  private double recordCount;
   private int warmUpFailureCount;
 
   RoutedPlan(int id, TablePlan plan) {
@@ -54,7 +60,8 @@ final class RoutedPlan {
   }
 
   double getNanosPerRecord() {
-    return cpuNanos / recordCount;
+    return (cpuNanos + warmUpWeightNanos)
+        / (recordCount + warmUpWeightNanos / warmUpNanosPerRecord);
   }
 
   long estimateNanos(long records) {
@@ -69,7 +76,6 @@ final class RoutedPlan {
     if (taskCpuNanos <= 0) {
       return;
     }
-    isCostMeasured = true;
     double records =
         Math.min(
             (double) taskRecordCount,
@@ -78,14 +84,15 @@ final class RoutedPlan {
     double decay = 1 - weight * taskCpuNanos / COST_MEMORY_NANOS;
     cpuNanos = cpuNanos * decay + weight * taskCpuNanos;
     recordCount = recordCount * decay + weight * records;
+    warmUpWeightNanos = Math.max(0, warmUpWeightNanos - taskCpuNanos);
   }
 
   /** Uses the cost on synthetic input until a real task has been measured. */
   void recordWarmUp(long nanosPerRecord) {
     if (nanosPerRecord > 0) {
       warmUpFailureCount = 0;
-      if (!isCostMeasured) {
-        cpuNanos = (double) nanosPerRecord;
+      if (recordCount == 0) {
+        warmUpNanosPerRecord = (double) nanosPerRecord;
       }
     }
   }
