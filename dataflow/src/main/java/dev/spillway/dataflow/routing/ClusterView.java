@@ -22,6 +22,9 @@ interface ClusterView {
   /** Returns the mean number of workers of the nodes that have all their work. */
   int getTypicalWorkerCount();
 
+  /** Returns the sum of the worker counts that the other live nodes last reported. */
+  int getPeerWorkerCount();
+
   /** Returns the cumulative count of records that have arrived here, committed or not. */
   long getQueuedRecordCount();
 

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 
 /** The launchers, and the workers that they have been asked for and that have not connected. */
 final class Launches {
@@ -23,7 +24,7 @@ final class Launches {
 
   private final RouterMetrics metrics;
   private final List<Source> sources = new ArrayList<>();
-  private final Map<Long, Launch> launchesByWorkerId = new LinkedHashMap<>();
+  private final SequencedMap<Long, Launch> launchesByWorkerId = new LinkedHashMap<>();
   private int lastWorkerNumber;
 
   private static final class Source {
@@ -112,9 +113,12 @@ final class Launches {
     }
   }
 
-  void cancelAll() {
-    launchesByWorkerId.forEach((workerId, launch) -> launch.source().launcher.killWorker(workerId));
-    launchesByWorkerId.clear();
+  /** Cancels the oldest pending launches, until at most {@code keptCount} remain. */
+  void cancelLaunches(int keptCount) {
+    while (launchesByWorkerId.size() > keptCount) {
+      Map.Entry<Long, Launch> oldest = launchesByWorkerId.pollFirstEntry();
+      oldest.getValue().source().launcher.killWorker(oldest.getKey());
+    }
   }
 
   /** Asks every launcher, because a worker taken over from another node has no known origin. */

@@ -3,10 +3,13 @@ package dev.spillway.dataflow.routing;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.state.Command;
+import dev.spillway.log.state.Member;
 import dev.spillway.log.state.Membership;
 import java.nio.ByteBuffer;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The production {@link ClusterView}. */
 record LogClusterView(ReplicatedLog log) implements ClusterView {
@@ -32,12 +35,21 @@ record LogClusterView(ReplicatedLog log) implements ClusterView {
 
   @Override
   public int getTypicalWorkerCount() {
-    return (int)
-        getMembership().getWarmMembers().stream()
-            .flatMap(member -> log.getState().getNodes().findLive(member.incarnation()).stream())
-            .mapToInt(incarnation -> incarnation.getReport().workerCount())
-            .average()
-            .orElse(0);
+    return (int) getWorkerCounts(getMembership().getWarmMembers().stream()).average().orElse(0);
+  }
+
+  @Override
+  public int getPeerWorkerCount() {
+    Stream<Member> peers =
+        getMembership().getLiveMembers().stream()
+            .filter(member -> member.incarnation() != getIncarnation());
+    return getWorkerCounts(peers).sum();
+  }
+
+  private IntStream getWorkerCounts(Stream<Member> members) {
+    return members
+        .flatMap(member -> log.getState().getNodes().findLive(member.incarnation()).stream())
+        .mapToInt(incarnation -> incarnation.getReport().workerCount());
   }
 
   @Override

@@ -97,17 +97,21 @@ final class WorkerFleet {
     // are replaced.
     int stalledCount = pool.getWorkerCount() - workers.size();
     int unreplacedCount = Math.max(0, stalledCount - 1 - target / 4);
+    // When nodes return, the others exceed their smaller shares until their workers have retired.
+    int launchLimit = Math.min(limit, config.maxWorkers() - cluster.getPeerWorkerCount());
     int launchCount =
         Math.min(
             missingCount - unreplacedCount,
-            limit - pool.getWorkerCount() - launches.getPendingCount());
+            launchLimit - pool.getWorkerCount() - launches.getPendingCount());
     if (launchCount > 0) {
       launches.launchWorkers(launchCount, cluster.getIncarnation(), nowNanos);
       // A replacement is kept for the hold time, even if the stalled worker comes back.
       hold.recordTarget(pool.getWorkerCount() + launches.getTimelyCount(nowNanos), nowNanos);
     }
     isExhausted = pool.getWorkerCount() + launches.getTimelyCount(nowNanos) < scalerTarget;
-    retireWorkers(workers, Math.min(limit, hold.getHeldCount()), nowNanos);
+    int keptCount = Math.min(limit, hold.getHeldCount());
+    launches.cancelLaunches(keptCount == 0 ? 0 : Math.max(0, limit - pool.getWorkerCount()));
+    retireWorkers(workers, keptCount, nowNanos);
   }
 
   /** A node that returns during a burst gets its input in steps, and needs workers before each. */
@@ -119,9 +123,6 @@ final class WorkerFleet {
   }
 
   private void retireWorkers(List<RemoteExecutor> workers, int keptCount, long nowNanos) {
-    if (keptCount == 0) {
-      launches.cancelAll();
-    }
     workers.sort(
         Comparator.comparing((RemoteExecutor worker) -> !worker.isWarm())
             .thenComparingDouble(RemoteExecutor::getSlowdown));

@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 /** The log as the first of eight nodes sees it, with one table of one partition. */
 final class FakeCluster implements ClusterView {
   int typicalWorkerCount;
+  int peerWorkerCount;
 
   private static final byte[] CHUNK = new byte[RouterFixture.MAX_BATCH_BYTES];
 
@@ -45,32 +46,39 @@ final class FakeCluster implements ClusterView {
 
   private final FakeTime time;
   private final Catalog catalog = new Catalog(2, List.of(PLAN.table()), List.of(), List.of());
-  private Membership membership = createMembership(Member.WARM_STEP);
+  private Membership membership = createMembership(Member.WARM_STEP, NODE_COUNT);
 
   FakeCluster(FakeTime time) {
     this.time = time;
   }
 
   void setRampStep(int rampStep) {
-    membership = createMembership(rampStep);
+    membership = createMembership(rampStep, NODE_COUNT);
   }
 
-  private static Membership createMembership(int ownRampStep) {
+  void setLiveNodeCount(int liveCount) {
+    membership = createMembership(Member.WARM_STEP, liveCount);
+  }
+
+  private static Membership createMembership(int ownRampStep, int liveCount) {
     return new Membership(
         1,
         IntStream.range(0, NODE_COUNT)
-            .mapToObj(nodeId -> createMember(nodeId, nodeId == 0 ? ownRampStep : Member.WARM_STEP))
+            .mapToObj(
+                nodeId ->
+                    createMember(
+                        nodeId, nodeId == 0 ? ownRampStep : Member.WARM_STEP, nodeId < liveCount))
             .toList());
   }
 
-  private static Member createMember(int nodeId, int rampStep) {
+  private static Member createMember(int nodeId, int rampStep, boolean isLive) {
     Address address = new Address("node" + nodeId, 1);
     return new Member(
         nodeId,
         nodeId + 1,
         0,
         new NodeAddresses(address, address, address),
-        true,
+        isLive,
         false,
         0,
         rampStep);
@@ -99,6 +107,11 @@ final class FakeCluster implements ClusterView {
   @Override
   public int getTypicalWorkerCount() {
     return typicalWorkerCount;
+  }
+
+  @Override
+  public int getPeerWorkerCount() {
+    return peerWorkerCount;
   }
 
   @Override

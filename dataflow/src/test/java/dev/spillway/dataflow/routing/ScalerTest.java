@@ -33,6 +33,15 @@ class ScalerTest {
     assertThat(node.launcher.launchMillis).isEmpty();
   }
 
+  @Test
+  void launchesWhenRealInputCostsFarMoreThanTheWarmUp() {
+    fixture.nanosPerRecord *= 50;
+    fixture.runLoad(PEAK_RATE / 50.0, 3_000);
+    assertThat(fixture.router.getStatus().demandCores()).isGreaterThan(4);
+    assertThat(launchMillis).hasSizeGreaterThan(4);
+    fixture.assertExactCoverage();
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5})
   void absorbsARampAndCollapsesAtBoundedCost(long seed) {
@@ -169,6 +178,32 @@ class ScalerTest {
     assertThat(node.peakWorkerCount).isEqualTo(maxWorkers / FakeCluster.NODE_COUNT);
     assertThat(node.router.getStatus().backlogMillis()).isGreaterThan(1_000);
     node.assertExactCoverage();
+  }
+
+  @Test
+  void launchesItsShareOnlyAfterOtherNodesHaveReleasedTheirExcess() {
+    RouterFixture node = new RouterFixture(CONFIG.withMaxWorkers(16), 1);
+    node.cluster.peerWorkerCount = 16;
+    node.runLoad(PEAK_RATE, 2_000);
+    assertThat(node.peakWorkerCount).isZero();
+    node.cluster.peerWorkerCount = 15;
+    node.runLoad(PEAK_RATE, 1_000);
+    assertThat(node.peakWorkerCount).isEqualTo(1);
+    node.cluster.peerWorkerCount = 2;
+    node.runLoad(PEAK_RATE, 1_000);
+    assertThat(node.peakWorkerCount).isEqualTo(2);
+  }
+
+  @Test
+  void cancelsLaunchesBeyondItsShareWhenOtherNodesReturn() {
+    RouterFixture node = new RouterFixture(CONFIG.withMaxWorkers(16), 1);
+    node.cluster.setLiveNodeCount(1);
+    node.launcher.extraDelayMillis = 5_000;
+    node.runLoad(PEAK_RATE, 1_000);
+    assertThat(node.launcher.getWorkerCount()).isGreaterThan(2);
+    node.cluster.setLiveNodeCount(FakeCluster.NODE_COUNT);
+    node.runLoad(PEAK_RATE, 40);
+    assertThat(node.launcher.getWorkerCount()).isEqualTo(2);
   }
 
   @Test
