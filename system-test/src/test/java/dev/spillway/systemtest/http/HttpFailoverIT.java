@@ -33,8 +33,15 @@ class HttpFailoverIT {
       cluster.getNode(0).kill();
 
       String sameEvents = events.replace("\n", "\r\n\r\n");
+      // The retry of a stored batch must not get status 429.
       HttpResponse<String> response =
-          Orders.sendEvents(cluster, 1, sameEvents, "Idempotency-Key", "k");
+          await()
+              .atMost(LocalCluster.TIMEOUT)
+              .until(
+                  () ->
+                      cluster.send(
+                          Orders.createRequest(cluster, 1, sameEvents, "Idempotency-Key", "k")),
+                  retry -> retry.statusCode() != 503);
       JsonNode second = Orders.JSON.readTree(response.body());
       assertThat(second.path("duplicate").asBoolean()).as(response.body()).isTrue();
       assertThat(second.path("arrival_time")).isEqualTo(first.path("arrival_time"));

@@ -53,14 +53,19 @@ class LiveDdlIT {
     Instant effectiveTime =
         Orders.getTime(
             cluster.executeSql(0, CREATE_VIEW.formatted(windowSeconds)), "effective_time");
-    JsonNode reference =
+    List<JsonNode> references =
         await("a whole window with input")
             .atMost(LocalCluster.TIMEOUT)
             .until(
-                () -> Orders.awaitWindows(cluster, 2, "top_products").getLast(),
-                window ->
-                    !Orders.getTime(window, "window_start").isBefore(effectiveTime)
-                        && window.path("acknowledged_count").asLong() > 0);
+                () ->
+                    Orders.awaitWindows(cluster, 2, "top_products").stream()
+                        .filter(
+                            window ->
+                                !Orders.getTime(window, "window_start").isBefore(effectiveTime))
+                        .toList(),
+                all ->
+                    all.stream()
+                        .anyMatch(window -> window.path("acknowledged_count").asLong() > 0));
 
     List<JsonNode> windows = Orders.awaitWindows(cluster, 1, "by_country");
     assertThat(Orders.getTime(windows.getFirst(), "window_start")).isEqualTo(effectiveTime);
@@ -72,10 +77,11 @@ class LiveDdlIT {
                     row -> Orders.getTime(row, "window_start").getEpochSecond(),
                     Collectors.summingLong(row -> row.path("event_count").asLong())));
 
-    assertThat(countsBySecond)
-        .containsEntry(
-            Orders.getTime(reference, "window_start").getEpochSecond(),
-            reference.path("acknowledged_count").asLong());
+    for (JsonNode reference : references) {
+      long second = Orders.getTime(reference, "window_start").getEpochSecond();
+      assertThat(countsBySecond.getOrDefault(second, 0L))
+          .isEqualTo(reference.path("acknowledged_count").asLong());
+    }
 
     cluster.executeSql(2, "DROP VIEW by_country");
     assertThat(cluster.send(cluster.createRequest(2, "/v1/views/by_country/windows")).statusCode())
@@ -86,14 +92,14 @@ class LiveDdlIT {
    * A table that is created again shares neither rows nor idempotency keys with its predecessor.
    */
   private static void checkTableLifecycle(LocalCluster cluster) throws Exception {
-    cluster.executeSql(1, Orders.SQL);
+    Instant effectiveTime = Orders.getTime(cluster.executeSql(1, Orders.SQL), "effective_time");
     await("the first window of the new view on node 0")
         .atMost(LocalCluster.TIMEOUT)
         .until(() -> Orders.awaitWindows(cluster, 0, "totals"), windows -> !windows.isEmpty());
-    assertThat(
-            Orders.sendEvents(cluster, 0, Orders.formatEvent("a", 5), "Idempotency-Key", "k")
-                .body())
-        .contains("\"duplicate\":false");
+    String acknowledgement =
+        Orders.sendEvents(cluster, 0, Orders.formatEvent("a", 5), "Idempotency-Key", "k").body();
+    assertThat(Orders.getTime(Orders.JSON.readTree(acknowledgement), "arrival_time"))
+        .isAfter(effectiveTime);
     assertThat(Orders.awaitTotals(cluster, 2)).isEqualTo(Map.of("a", 5L));
 
     cluster.executeSql(0, "DROP VIEW totals; DROP TABLE orders");
