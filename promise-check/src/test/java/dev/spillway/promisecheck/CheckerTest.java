@@ -83,6 +83,10 @@ class CheckerTest {
             append(createAcknowledgement(0, START + 101))),
         new Defect(
             Promise.STABLE_ACKNOWLEDGEMENT,
+            "a retry is refused",
+            append(new Entry.Failure(0, true, "429", START))),
+        new Defect(
+            Promise.STABLE_ACKNOWLEDGEMENT,
             "offsets overlap",
             append(new Entry.Acknowledgement(3, 0, 60, 0, 119, START + 1700, START))),
         new Defect(

@@ -70,6 +70,7 @@ final class SampleHistory {
             new Entry.Request(0, "http", START),
             new Entry.Failure(0, true, "429", START),
             createAcknowledgement(0, ARRIVALS.get(0L)),
+            new Entry.Failure(0, true, "429 of a concurrent attempt", START),
             new Entry.Request(1, "kafka", START),
             createAcknowledgement(1, ARRIVALS.get(1L)),
             new Entry.Request(2, "http", START),

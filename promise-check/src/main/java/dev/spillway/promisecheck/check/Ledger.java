@@ -4,6 +4,7 @@ import dev.spillway.promisecheck.history.Entry;
 import dev.spillway.promisecheck.history.Workload;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,13 +46,14 @@ final class Ledger {
   }
 
   final Map<Long, RequestState> requests = new LinkedHashMap<>();
+  private final Map<String, Entry.Request> latestRequestByProducer = new HashMap<>();
   private final Report report;
 
   Ledger(History history, Report report) {
     this.report = report;
     for (Entry entry : history.entries) {
       switch (entry) {
-        case Entry.Request request -> requests.put(request.requestId(), new RequestState(request));
+        case Entry.Request request -> addRequest(request);
         case Entry.Acknowledgement acknowledgement -> addAcknowledgement(acknowledgement);
         case Entry.Failure failure -> addFailure(failure);
         case Entry.Abandonment abandonment ->
@@ -60,6 +62,11 @@ final class Ledger {
       }
     }
     checkOffsets();
+  }
+
+  private void addRequest(Entry.Request request) {
+    requests.put(request.requestId(), new RequestState(request));
+    latestRequestByProducer.put(request.producer(), request);
   }
 
   private void addAcknowledgement(Entry.Acknowledgement next) {
@@ -80,6 +87,12 @@ final class Ledger {
 
   private void addFailure(Entry.Failure failure) {
     RequestState state = getRequest(failure.requestId());
+    // Until its producer begins another request, an attempt may be concurrent with the commit.
+    if (failure.refusal()
+        && state.isAcknowledged()
+        && !state.request.equals(latestRequestByProducer.get(state.request.producer()))) {
+      report.addViolation(Promise.STABLE_ACKNOWLEDGEMENT, failure + " refuses a stored request");
+    }
     state.hasRefusal |= failure.refusal();
     state.hasUnknownOutcome |= !failure.refusal();
     report.addCount(

@@ -15,12 +15,16 @@ public record Workload(long seed) {
   private static final int BAD_EVENT_INTERVAL = 250;
 
   /**
-   * Only every fourth run of this many requests has bad events, because a dead letter turns off the
-   * speculative aggregation of its slice.
+   * Most bad events are in every fourth run of this many requests, because a dead letter turns off
+   * the speculative aggregation of its slice.
    */
   private static final int REQUESTS_PER_RUN = 2000;
 
   private static final int BAD_RUN_INTERVAL = 4;
+
+  /** The most requests between two bad events. A long gap would look like a stalled reader. */
+  private static final int MAX_BAD_REQUEST_INTERVAL = 200;
+
   private static final int SCORES_PER_EVENT = 8;
   private static final String USER_AGENT = "Mozilla/5.0";
   private static final int[] RISK_BY_VIEWER =
@@ -63,8 +67,9 @@ public record Workload(long seed) {
         (int) (rank * rank * rank * PRODUCT_COUNT),
         random.nextInt(100_000),
         random.nextInt(VIEWER_COUNT),
-        requestId / REQUESTS_PER_RUN % BAD_RUN_INTERVAL == 0
-            && random.nextInt(BAD_EVENT_INTERVAL) == 0);
+        (index == 0 && requestId % MAX_BAD_REQUEST_INTERVAL == MAX_BAD_REQUEST_INTERVAL - 1)
+            || (requestId / REQUESTS_PER_RUN % BAD_RUN_INTERVAL == 0
+                && random.nextInt(BAD_EVENT_INTERVAL) == 0));
   }
 
   private static String formatIp(int viewerId) {
