@@ -56,6 +56,10 @@ class SpillwayCluster:
     _executor_seconds: dict = field(default_factory=dict)
 
     def __enter__(self):
+        # A cluster keeps the internal ports of its configuration file, and otherwise picks any.
+        (self.directory / "data").mkdir()
+        seeds = ",".join(self._list_addresses(self.port_base + 200))
+        (self.directory / "data/cluster.properties").write_text(f"cluster.seeds={seeds}\n")
         command = [SPILLWAY, "cluster", "start", "--nodes", self.node_count]
         command += ["--data-dir", self.directory / "data", "--udf-jar", UDF_JAR]
         command += ["--kafka-port", self.port_base, "--http-port", self.port_base + 100]
