@@ -1,7 +1,7 @@
 # CPU per event of the whole system
 
 The goal was a third of Flink + Kafka on `counts` at 800,000 events/s, which is about 1.75 CPU-seconds per million events.
-**It was not reached**: three nodes cost 2.0 to 2.2 against 4.8 to 5.5
+**It was not reached**: three nodes cost 1.9 to 2.0 against 4.9 to 5.9
 ([the figures](../docs/performance-one-machine.md)).
 
 ## What the profile showed
@@ -123,4 +123,49 @@ writes to the same disk are the next suspect; that was not checked.
 Not built: a lazy third replica or Raft follower. A commit would wait for two particular disks instead of the faster two of three, and by the
 profile even no third copy at all saves only 6%. io_uring and an AOT cache for nodes were not tried.
 
-The goal needs another 17%. It would take the longer interval and most of the rows above that gain anything, and each of those costs delay or isolation.
+## A fourth profile
+
+The four threads of a round (main, Kafka, consensus, input writer) took 790 ms per second over three nodes at 200,000 events/s, and 840 at 800,000.
+Their code runs cold. Applying an entry took about 70 µs on the main or consensus loop, and 17 µs on the snapshot thread, which applies 32 at once.
+A stream that runs once per round took 15 µs. Executors took 490 to 710 ms per second for the same work, depending on the machine's other load.
+
+Gains are in ms per second over three nodes, which take about 1,600 with their executors. "Switched" means that one running cluster alternated
+between the variants every 2 to 3 s, at 600,000 events/s on a shared machine. With five samples each, differences below 15 are noise.
+
+| Kept | Its own gain |
+|---|---|
+| `cluster start` gives each node its own two of the six cores | 73 and 96 (switched; 14 and 25 samples each). The median window was 85 against 82 ms, and 95 against 95 |
+| Views with the same groups share a key index | Combining: 42 to 32. None that we could measure in the executors |
+| The input sync starts once every node's chunk is queued | About 20 on the main loop (switched) |
+| Periodic timers tick on the seal's clock | About 10 (switched), which is noise |
+| The last two, one read buffer per event loop, and loops for five streams | 43 of 787, and 80 fewer wake-ups of each main loop (two clusters at once on the same cores, 200,000 events/s, one run). The profile gave the buffers 17 and the streams 19 |
+
+| Built and not kept | Result |
+|---|---|
+| One write call for all chunks of a sync | 351 against 489 µs in a script, and no gain in a cluster (switched) |
+| `O_DIRECT` with one write call | About 17 (switched). Recomputation would read from the disk |
+| The Kafka loop sleeps until an acknowledgement or the seal | About 22 (switched). A Fetch would wait |
+| The four threads of a round on one core | Another 13 to 118 (switched, three samples). Raft would wait behind the main loop's merges |
+| Hash probes in three passes, two of them without branches | Combining: 31 to 33 |
+
+| Not built | Estimate, and why not |
+|---|---|
+| Hold the slower Raft follower's response for 30 ms, so that it gets entries in batches | 30. A commit would wait for one particular follower until a timeout |
+| Followers apply entries in batches | 14. Their failure timeout reads the state |
+| Proposals leave from the main loop | 9. Heartbeats would no longer show that the consensus loop runs |
+| io_uring | Entering the kernel is below 1% of the samples. The wake-ups, TCP and ext4 work would remain |
+
+Both commits at the same time on a quiet machine, on six cores each, which they swapped for the second run. 800,000 events/s, 15 s measured after 40 s:
+
+| | `f27dd84` | `1590ab1` |
+|---|---|---|
+| Nodes, CPU-seconds per million | 1.52 / 1.52 / 1.44 | 1.42 / 1.43 / 1.39 |
+| Executors | 0.74 / 0.73 / 0.71 | 0.69 / 0.78 / 0.75 |
+| Total | 2.27 / 2.25 / 2.15 | 2.12 / 2.22 / 2.14 |
+| Delay p50, and p99, ms | 98 / 94 / 86, and 124 / 117 / 116 | 98 / 94 / 95, and 132 / 116 / 122 |
+| Acknowledgement p99, ms | 38 / 38 / 38 | 38 / 38 / 37 |
+
+The nodes cost 6% less, and the ranges of the total overlap. The wrong guess was that the single gains would add up to a tenth of the total.
+After 100 s and beside Flink + Kafka, the share was 34 / 38 / 38%; the 34% is Flink's worst run. The late acknowledgements beside Kafka did not recur.
+
+The goal needs another 13%. It would take the longer interval and most of the rows above that gain anything, and each of those costs delay or isolation.
