@@ -90,9 +90,10 @@ We had guessed that the 50 ms between checks for suspended merges mattered too. 
 so the owner dropped most of each answer, and waited 200 ms before it asked again.
 
 An index in memory would have kept the problem: 7,560 lanes of 21 views and 8 key groups are 1.3 million contributions. Each lane's index is therefore on disk too.
-There is one file per slice and not per lane, because creating a file syncs its directory.
+There is one file per slice and not per lane, because creating a file syncs its directory. At first, tasks waited for the writes. The independent review saw that a hung disk
+would then stop a node's new windows too, so a lane is now dropped while 16 MiB wait.
 
-Spilling gains nothing unless a merge is suspended, and we could measure no cost. One node with a 768 MiB heap on 6 cores was killed at the end of a 12 s window with 1.7 million events
+Spilling gains nothing unless a merge is suspended, and we could measure no cost, even while tasks waited for it. One node with a 768 MiB heap on 6 cores was killed at the end of a 12 s window with 1.7 million events
 and 3,000 groups of 1 KB. It spilled 425 MB, and published 7.0, 7.5 and 7.6 s after the kill. With eviction, in alternate runs, it took 7.1, 7.6 and 6.5 s.
 
 ## What it costs

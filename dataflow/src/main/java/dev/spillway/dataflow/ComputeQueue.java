@@ -73,15 +73,13 @@ final class ComputeQueue {
     /** Passes {@code rows} to {@code consumer}. */
     void submitRows(ByteBuffer rows, boolean isUrgent, Consumer<ByteBuffer> consumer) {
       int byteCount = rows.remaining();
-      runHolding(
-          byteCount,
+      queuedBytes.addAndGet(byteCount);
+      runInOrder(
           isUrgent && byteCount <= MAX_INLINE_ROW_BYTES ? MAX_INLINE_TABLE_BYTES : 0,
-          () -> consumer.accept(rows));
-    }
-
-    /** Counts {@code byteCount} as queued until {@code work} has run. */
-    void executeHolding(long byteCount, Runnable work) {
-      runHolding(byteCount, 0, work);
+          () -> {
+            consumer.accept(rows);
+            queuedBytes.addAndGet(-byteCount);
+          });
     }
 
     /**
@@ -100,16 +98,6 @@ final class ComputeQueue {
 
     void execute(Runnable work) {
       runInOrder(0, work);
-    }
-
-    private void runHolding(long byteCount, long maxInlineBytes, Runnable task) {
-      queuedBytes.addAndGet(byteCount);
-      runInOrder(
-          maxInlineBytes,
-          () -> {
-            task.run();
-            queuedBytes.addAndGet(-byteCount);
-          });
     }
 
     private void runInOrder(long maxInlineBytes, Runnable task) {

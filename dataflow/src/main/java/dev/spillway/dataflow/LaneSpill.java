@@ -33,6 +33,9 @@ final class LaneSpill {
   /** The answer to one pull ends with the contribution that reaches this size. */
   private static final int MAX_ANSWER_BYTES = 4 << 20;
 
+  /** Past this, lanes are not stored, so that a slow disk delays no task. */
+  private static final int MAX_UNWRITTEN_BYTES = 16 << 20;
+
   private final NodeContext context;
   private final ScratchFiles scratchFiles;
   private final ComputeQueue.Sequence diskWork;
@@ -42,6 +45,7 @@ final class LaneSpill {
   private final Set<Integer> requesterIds = new HashSet<>();
 
   private long createdFileCount;
+  private long unwrittenBytes;
 
   private record SliceId(int tableId, long startMillis) {
     SliceId(Slice slice) {
@@ -93,7 +97,7 @@ final class LaneSpill {
 
   /** Stores the contributions of one lane to all pending targets. */
   void write(Slice slice, Source lane, List<Contribution> contributions) {
-    if (context.environment().log().isDiskFull()) {
+    if (unwrittenBytes > MAX_UNWRITTEN_BYTES || context.environment().log().isDiskFull()) {
       return;
     }
     SliceFile file =
@@ -103,7 +107,18 @@ final class LaneSpill {
     file.lanes.add(lane);
     long byteCount = Contribution.sumRowBytes(contributions);
     context.metrics().spilledBytes.inc(byteCount);
-    diskWork.executeHolding(byteCount, () -> writeLane(file, lane, contributions));
+    unwrittenBytes += byteCount;
+    diskWork.submit(
+        /* maxInlineBytes= */ 0,
+        () -> {
+          writeLane(file, lane, contributions);
+          return byteCount;
+        },
+        writtenBytes -> unwrittenBytes -= writtenBytes);
+  }
+
+  long getUnwrittenBytes() {
+    return unwrittenBytes;
   }
 
   boolean contains(ContributionId id) {

@@ -183,7 +183,7 @@ final class Outbox {
   }
 
   long getRetainedBytes() {
-    return retainedBytes;
+    return retainedBytes + spill.getUnwrittenBytes();
   }
 
   private void push(List<Entry> batch) {

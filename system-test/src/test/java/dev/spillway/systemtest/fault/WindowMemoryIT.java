@@ -73,6 +73,7 @@ class WindowMemoryIT {
   void longKeysAreRefusedInsteadOfExhaustingTheHeap(
       int recordCount, int repeatedLength, int randomLength) throws Exception {
     startCluster(SCRIPT.formatted(2, "content", "") + MINUTE_VIEW, BATCH_BYTES);
+    Supplier<String> contents = () -> "x".repeat(repeatedLength) + createRandomText(randomLength);
 
     // A slow machine may not fill a window of 2 s, so a longer one forces the first refusal.
     AtomicInteger sentCount = new AtomicInteger(recordCount);
@@ -81,15 +82,15 @@ class WindowMemoryIT {
         "a refusal",
         () -> {
           pendingSends.removeIf(Future::isDone);
-          while (pendingSends.size() < 20) {
-            pendingSends.add(sendDocument(sentCount.getAndIncrement(), createRandomText(75_000)));
+          while (pendingSends.size() < 200) {
+            pendingSends.add(sendDocument(sentCount.getAndIncrement(), contents.get()));
           }
           return run.getCluster().send(run.getCluster().createRequest(0, "/v1/status")).body();
         },
         status -> status.contains("exceed the memory limit") && getRetryCount() > 0);
     run.getCluster().executeSql(0, "DROP VIEW by_minute");
 
-    sendDocuments(recordCount, () -> "x".repeat(repeatedLength) + createRandomText(randomLength));
+    sendDocuments(recordCount, contents);
     awaitRows(sentCount.get());
   }
 
@@ -207,7 +208,7 @@ class WindowMemoryIT {
     String body =
         IntStream.range(0, recordCount).mapToObj(id -> "{\"id\":" + id + "}\n").collect(joining());
     return run.getCluster()
-        .send(
+        .sendWithRetries(
             run.getCluster()
                 .createRequest(0, "/v1/tables/documents/events")
                 .header("Producer-Id", "test")
