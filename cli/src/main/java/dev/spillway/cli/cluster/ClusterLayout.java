@@ -32,6 +32,17 @@ record ClusterLayout(
   private static final long MIN_HEAP_MEBIBYTES = 768;
   private static final long MAX_HEAP_MEBIBYTES = 4096;
 
+  /**
+   * For nodes with less than two cores, whose event loops wait while C2 runs. Less inlining halves
+   * its work, and low thresholds without queue feedback put most of it in the first 9 s of load.
+   * Merging takes about 30% longer. See journal/node-jvm-options.md.
+   */
+  private static final String SMALL_NODE_COMPILER_OPTIONS =
+      " -XX:MaxInlineLevel=4 -XX:InlineSmallCode=400 -XX:FreqInlineSize=50"
+          + " -XX:Tier3InvocationThreshold=100 -XX:Tier4InvocationThreshold=500"
+          + " -XX:Tier3InvokeNotifyFreqLog=7"
+          + " -XX:Tier3DelayOn=1000 -XX:Tier3LoadFeedback=1000 -XX:Tier4LoadFeedback=1000";
+
   private static final List<Setting<?>> MANAGED_SETTINGS =
       List.of(
           Settings.CLUSTER_SEEDS,
@@ -90,7 +101,7 @@ record ClusterLayout(
     return nodeId < nodeCount ? nodeCpus.getShare(nodeId, nodeCount) : workerCpus;
   }
 
-  /** Gives the nodes 40% of the memory, and thread pools that match their share of the cores. */
+  /** Gives the nodes 40% of the memory, and options that match their share of the cores. */
   String getNodeJavaOptions() {
     long totalMebibytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
@@ -101,6 +112,7 @@ record ClusterLayout(
         + "m -Xmx"
         + heapMebibytes
         + "m -XX:ActiveProcessorCount="
-        + Math.max(2, Math.round(getCoresPerNode()));
+        + Math.max(2, Math.round(getCoresPerNode()))
+        + (getCoresPerNode() < 2 ? SMALL_NODE_COMPILER_OPTIONS : "");
   }
 }
