@@ -26,8 +26,8 @@ reached 0.7 to 0.9 s, and workers started when the scaler's 4 s of doubled limit
 The first row's run used 15% less node CPU per event than those of the second, probably because the machine was less busy.
 
 With four cores for three nodes, workers started even with both compilers at `nice` 10. A node that lacks the CPU still launches workers. At `4e6e5df`, one of three
-runs with one core per node and keyed records had a worker 1.2 s after its first event. That is an open defect: the cost estimate was 386 µs per record instead of 21,
-probably from a small, cold first task, against which `RoutedPlan` weighs the warm-up as one record.
+runs with one core per node and keyed records had a worker 1.2 s after its first event. The cost estimate was 386 µs per record instead of 21,
+probably from a small, cold first task, against which `RoutedPlan` weighed the warm-up as one record. [scaler.md](scaler.md#the-first-cost-estimate) has the fix.
 `SCHED_BATCH` for the resident executors of four nodes on three cores showed no clear gain: p99 427 / 340 ms against 443 / 534 at normal load, and 383 / 324 against 273 / 488 at a burst's onset.
 
 ## Collection pauses

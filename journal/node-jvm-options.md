@@ -92,4 +92,55 @@ Eight nodes on eight cores of a quiet machine, `fraud`, 30 s at 40,000 events/s 
 
 `506d1e4` ran in turn with the [one-machine profile](../docs/performance-one-machine.md#the-one-machine-profile). It had a burst p50 of 89 / 94 / 86 ms, a p99 of 177 / 236 / 183, and
 191 / 255 / 199 in the first 10 s. Outside the burst its p99 was 80 / 98 / 90. So the burst gained about 30 ms, and **normal load lost about 30 ms and its goal**.
-Early compilation is the probable cause, as in the table above; we did not isolate it again.
+We blamed the early compilation; the next section corrects that.
+
+## Nodes with less than two cores
+
+**Method.** `benchmarks/run --bursts 0 --warm-up 10 --lead 20`, with eight nodes on eight cores and the load on four. Other work used the remaining cores and the
+disk (load average 16 to 85), so delays only compare options. Each thread's run and wait time came from `/proc/PID/task/*/schedstat`. Every run was exact.
+
+**Cause.** From second 9 to 18 of the load, C2 still took about a quarter of each node's core. The main loop then waited for a core for 110 to 320 ms per second, against
+64 to 82 with C1 alone. A window passes through many such wake-ups. A node had one young collection in the timed 20 s, of 14 ms.
+
+| Option | C2's CPU-seconds per node in 30 s | p99, ms |
+|---|---|---|
+| Before | 6.2 / 6.1 / 5.8 / 5.5 | 146 / 189 / 200 / 116 |
+| C2's default thresholds | 4.2 | 153 |
+| C1 alone | 0 | 81 |
+| C2 at `nice` 19 | 5.8 | 178 |
+| A scheduler slice of 100 ms for C2; also 20 ms for C1 and the executor | 5.5; 5.8 | 113; 144 |
+| C2 under `SCHED_IDLE` | 5.0 in the first | 90 / 89 |
+| Less inlining: `MaxInlineLevel=4`, `InlineSmallCode=400`, `FreqInlineSize=50` | 4.1 | 142 |
+| ... and fewer loop optimizations | 4.0 | 106 |
+| ... and also no uncommon traps and less C1 inlining; or default thresholds; or no queue feedback | 4.3; 2.7; 3.7 | 119; 114; 110 |
+| Earlier: `Tier3InvocationThreshold=100`, `Tier4InvocationThreshold=500`, `Tier3InvokeNotifyFreqLog=7`, and 1000 for `Tier3DelayOn`, `Tier3LoadFeedback` and `Tier4LoadFeedback` | 6.9 | 127 |
+| Earlier, with only `MaxInlineLevel=4` | 6.6 | 260 |
+| Earlier, with the two size limits, and forced inlining of the engine's tables | 6.6 | 392 |
+| **Earlier, with less inlining** | 4.3, of which 3.0 in the first 9 s | 101 |
+| ... and fewer loop optimizations | 4.5 in the first | 87 / 105 |
+
+Three further runs each, in turn, gave 180 / 240 / 219 ms before and 113 / 171 / 137 with the chosen row.
+
+- **Wrong guess: that C2 began too early.** It ended too late. Profiled code checks its call counter only every 1,024 calls, so the threshold of 600 acted as 1,024: ten seconds
+  for code that runs once per round. A long queue raised it further.
+- **`SCHED_IDLE` is unsafe.** With a busy loop on each core, reaching a safepoint took up to 1,088 ms instead of 39, and the p99 was 1,891 ms instead of 498.
+- C1 alone had lost in the burst, above. An AOT cache for nodes remains untried.
+
+**The price.** In two simultaneous pairs of `counts` with uniform keys, the merge threads took about 30% more CPU time, the event loops the same, and the median delay was
+220 / 198 ms instead of 158 / 176. `MergeBenchmark` attributes the slower table code to the two size limits. C2 also uses 4.6 instead of 2.2 CPU-seconds before the load begins. So only
+nodes with less than two cores get the options, and only from `cluster start`, which knows each node's share of the cores.
+
+Three such nodes also gained when a burst began 5 s after their first event: its p99 was 246 / 211 / 210 ms instead of 399 / 197 / 284. With three nodes on two cores, normal load
+had 150 / 155 ms instead of 234 / 252, and the burst 170 / 153 instead of 151 / 170.
+
+The whole profile, `benchmarks/run --tail 12`, in turn on a machine that ran nothing else. The second column also has the [CPU changes](cpu-per-event.md) of the commits between.
+
+| | `f27dd84` | `21376aa`, without `d9698fa` |
+|---|---|---|
+| Seconds that the virtual CPUs waited for the host | 987 / 93 / 4 | 6 / 27 / 4 |
+| p99 outside the burst, ms | 12,689 / 106 / 115 | 83 / 88 / 78 |
+| Burst p99, ms | 26,001 / 294 / 154 | 142 / 136 / 174 |
+| p99 of the first 10 s, ms | 21,807 / 320 / 149 | 152 / 146 / 166 |
+| Nodes' CPU-seconds per million events | 7.86 / 6.57 / 5.65 | 5.25 / 5.26 / 5.03 |
+
+The host starved the first run of `f27dd84`, which refused input and stayed exact, and disturbed the second. Only the third is a fair comparison.

@@ -77,6 +77,27 @@ launches are not gone: another run launched 7.5 s after its first event, while t
 A demand that varied around the local capacity still counted as repeated bursts, and two of three real
 nodes collapsed after 9 s. The demand must now fall to 40% of the previous burst in between.
 
+## The first cost estimate
+
+A one-core node launched two workers 0.7 s into normal load, with an estimate of 150 µs per record instead of 21; [another](cold-nodes.md) had 386 µs.
+The warm-up's cost counted as one record, so the first task alone set the estimate. We did not log that task, and assume that it ran cold code.
+
+| Option | Verdict |
+|---|---|
+| Count the warm-up as 100 ms of ordinary samples | Not built. A sample weighs at most 40 ms, so input that costs 100 times the synthetic one would get about 25 oversized tasks |
+| **Count it as 300 ms, less the whole CPU time of each task so far** | A first task of 400 records at 386 µs, or 1,000 at 150 µs, leaves the estimate below 42 µs. One task of 300 ms removes the warm-up's weight |
+
+The launch was too rare to compare real runs, so `RoutedPlanTest` is the evidence.
+
+## The limit after a restart
+
+The [promise check](promise-check.md) saw 27 workers under a limit of 16, and 14 on one node. A node that is briefly alone has the whole limit as its share.
+When the others returned, it kept its pending launches, and they launched their shares before its workers had retired. `ScalerTest` reproduces both.
+A router now cancels launches beyond its share, and subtracts the other nodes' reported workers from the limit. The restart was not repeated with real nodes.
+
+Dividing the limit among all members, live or not, would need no reports, but would leave a dead node's share unused when it is needed most.
+Workers that move from a lost node can still exceed the limit until their new router retires them.
+
 ## Timeline of a step
 
 Three real nodes with one core each and four worker cores, on a machine with a load average of 25.
