@@ -169,3 +169,21 @@ The nodes cost 6% less, and the ranges of the total overlap. The wrong guess was
 After 100 s and beside Flink + Kafka, the share was 34 / 38 / 38%; the 34% is Flink's worst run. The late acknowledgements beside Kafka did not recur.
 
 The goal needs another 13%. It would take the longer interval and most of the rows above that gain anything, and each of those costs delay or isolation.
+
+## Several tables
+
+The first run with 16 tables showed disk reads without any fault. The input cache dropped a chunk at its first read, but the router reads a chunk once
+for each table in it. At 384,000 events/s the reader threads took 45 and 47 ms per second in two runs. The cache now counts the reads, and those threads are idle.
+The rest of the profile is flat.
+
+All series ran on a busy machine, with four cores for the load. Only the second is [published](../docs/performance-one-machine.md#several-tables).
+
+| Total load | p99 with 1 table, ms | With 4 | With 16 | Flaw |
+|---|---|---|---|---|
+| 384,000/s, 48 producers | 91 / 113 / 124 | 141 / 120 | 232 / 214; before the fix 274 / 228 | The load used 3.8 cores, so we stopped the series |
+| 192,000/s, 48 producers | 89 / 89 / 87 | 90 / 98 / 182 | 218 / 198 / 180 | The load used 3.4 cores |
+| 128,000/s, 16 producers | 64 / 73 / 74 | 77 / 97 / 100 | 102 / 115 / 123 | With 16 tables all input reached one node, because each table's only producer used partition 0 |
+
+The high p99 comes from single windows that arrive about 100 ms after their publication. We suspected a missed wake-up of a Fetch, which waits 100 ms. But at
+96,000 events/s a wait of 330 ms gave a p99 of 91 ms, against 83 (one run each). In two of the four 16-table runs of the first series, the scaler started one or two
+workers that it did not need, during the warm-up. That was not examined.
