@@ -86,6 +86,8 @@ Any change gives a seed other faults, so four passing seeds would prove nothing.
 | **And pull again when the queue has drained** | 0 | 4.5 | 9.6 | 16.6 | 24.6 |
 | For comparison, 600 such seeds with 1 GiB | 0 | 2.8 | 6.4 | 14.1 | 20.3 |
 
+The final code also passed 2,000 new seeds of this kind, the worst in 28.3 s, and 1,000 with 4,000 bytes, the worst in 16.7 s.
+
 We had guessed that the 50 ms between checks for suspended merges mattered too. It did not need changing. The two remaining seeds had messages of 128 bytes,
 so the owner dropped most of each answer, and waited 200 ms before it asked again.
 
