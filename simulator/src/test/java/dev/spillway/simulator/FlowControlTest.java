@@ -13,17 +13,20 @@ import org.junit.jupiter.api.Test;
 
 /** Two of five nodes fail while a node may hold only one table and one lane. */
 class FlowControlTest implements Checker {
-  private final Simulation simulation =
-      new Simulation(
-          Scenario.withoutFaults(
-              5,
-              10,
-              35,
-              new Scenario.Workers(20_000, 0, 0, DelayDistribution.NONE),
-              new DataflowConfig(
-                  30_000, 1 << 30, 1_000_000, /* flowControlBytes= */ 1, 1 << 20, 1 << 20, 0),
-              6000));
+  private final Simulation simulation = new Simulation(createScenario(5));
   private List<NodeProcess> nodes = List.of();
+
+  /** Each node has memory for one table and one lane. */
+  static Scenario createScenario(int nodeCount) {
+    return Scenario.withoutFaults(
+        nodeCount,
+        10,
+        35,
+        new Scenario.Workers(20_000, 0, 0, DelayDistribution.NONE),
+        new DataflowConfig(
+            30_000, 1 << 30, 1_000_000, /* flowControlBytes= */ 1, 1 << 20, 1 << 20, 0),
+        6000);
+  }
 
   @Test
   void windowsAreMergedOneAfterAnotherAndStayExact() {

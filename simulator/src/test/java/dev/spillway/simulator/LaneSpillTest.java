@@ -2,15 +2,12 @@ package dev.spillway.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.spillway.dataflow.DataflowConfig;
 import dev.spillway.log.state.CoverUnit;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.Slice;
 import dev.spillway.simulator.checker.Checker;
 import dev.spillway.simulator.cluster.Machine;
-import dev.spillway.simulator.cluster.Scenario;
 import dev.spillway.simulator.cluster.World;
-import dev.spillway.simulator.environment.DelayDistribution;
 import dev.spillway.simulator.environment.SimulatedDisk;
 import dev.spillway.simulator.environment.SimulatedProcess;
 import dev.spillway.transport.Disk;
@@ -25,16 +22,7 @@ import org.junit.jupiter.api.Test;
 
 /** The only node restarts late in a window of 2 s, with memory for one table and one lane. */
 class LaneSpillTest implements Checker {
-  private final Simulation simulation =
-      new Simulation(
-          Scenario.withoutFaults(
-              1,
-              10,
-              35,
-              new Scenario.Workers(20_000, 0, 0, DelayDistribution.NONE),
-              new DataflowConfig(
-                  30_000, 1 << 30, 1_000_000, /* flowControlBytes= */ 1, 1 << 20, 1 << 20, 0),
-              6000));
+  private final Simulation simulation = new Simulation(FlowControlTest.createScenario(1));
   private final World world = simulation.getWorld();
   private final Machine machine = simulation.getCluster().getMachines().getFirst();
   private boolean isRestartScheduled;
