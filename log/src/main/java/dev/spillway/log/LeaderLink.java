@@ -178,7 +178,8 @@ final class LeaderLink {
 
   /** Sends a heartbeat now. */
   void send() {
-    lastSendMillis = environment.clock().getMonotonicMillis();
+    long sendGapMillis = environment.clock().getMonotonicMillis() - lastSendMillis;
+    lastSendMillis += sendGapMillis;
     boolean hasLeader = hasLeader();
     long feedAgeMillis = hasLeader ? lastSendMillis - lastFeedMillis : 0;
     List<Proposal> proposals = new ArrayList<>();
@@ -189,6 +190,7 @@ final class LeaderLink {
         new Heartbeat(
                 token,
                 environment.clock().getWallMillis(),
+                sendGapMillis,
                 hasLeader,
                 feedAgeMillis,
                 state.get().getEntryCount(),

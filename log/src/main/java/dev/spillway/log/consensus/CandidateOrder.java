@@ -28,7 +28,7 @@ final class CandidateOrder {
   private final Map<Integer, Arrival> arrivals = new TreeMap<>();
   private final Map<Integer, VoteResponse> voteResponses = new TreeMap<>();
   private long campaignEndMillis = Long.MIN_VALUE;
-  private long voteEndMillis = Long.MIN_VALUE;
+  private long abstentionEndMillis = Long.MIN_VALUE;
 
   CandidateOrder(Clock clock, long yieldMillis) {
     this.clock = clock;
@@ -46,7 +46,12 @@ final class CandidateOrder {
 
   /** Notes that this voter has voted for another, which needs time to announce its leadership. */
   void recordVote() {
-    voteEndMillis = clock.getMonotonicMillis() + yieldMillis;
+    abstain(yieldMillis);
+  }
+
+  /** Makes this voter yield to any candidate for the next {@code millis}. */
+  void abstain(long millis) {
+    abstentionEndMillis = Math.max(abstentionEndMillis, clock.getMonotonicMillis() + millis);
   }
 
   /**
@@ -72,7 +77,7 @@ final class CandidateOrder {
   boolean isYielding(int ownNodeId, LogPosition ownPosition) {
     long nowMillis = clock.getMonotonicMillis();
     Candidate own = new Candidate(ownNodeId, ownPosition);
-    return nowMillis < voteEndMillis
+    return nowMillis < abstentionEndMillis
         || (nowMillis < campaignEndMillis
             && listRequests().stream()
                 .map(request -> new Candidate(getSenderId(request), LogPosition.of(request)))

@@ -131,9 +131,9 @@ public final class Consensus implements PeerListener {
           run(new RaftImage(id), LogPosition.EMPTY);
         }
       }
-      case StepDown(int term) -> {
-        if (replica != null && replica.getTerm() == term) {
-          replica.getElections().suspect(senderId, 0, "hears too few voters");
+      case StepDown stepDown -> {
+        if (replica != null && replica.getTerm() == stepDown.term()) {
+          replica.getElections().onStepDown(senderId, stepDown);
         }
       }
       case Dismissal(VoterId id) -> dismiss(id);

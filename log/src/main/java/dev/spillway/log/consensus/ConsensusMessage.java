@@ -3,6 +3,7 @@ package dev.spillway.log.consensus;
 import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.state.NodeAddresses;
 import dev.spillway.log.state.NodeReport;
 import dev.spillway.log.state.Proposal;
@@ -15,7 +16,7 @@ import java.util.Optional;
 
 /** A message on {@link PeerChannel#CONSENSUS}. */
 public sealed interface ConsensusMessage {
-  int FORMAT_VERSION = 3;
+  int FORMAT_VERSION = 4;
 
   void writeTo(WireWriter writer);
 
@@ -41,7 +42,7 @@ public sealed interface ConsensusMessage {
               reader.readVarInt(),
               Address.readFrom(reader));
       case 6 -> LogReply.readFrom(reader);
-      case 7 -> new StepDown(reader.readVarInt());
+      case 7 -> new StepDown(reader.readVarInt(), reader.readBoolean());
       default -> throw new FormatException("unknown consensus message " + tag);
     };
   }
@@ -59,6 +60,7 @@ public sealed interface ConsensusMessage {
    * From every node to the leader, with the node's new proposals.
    *
    * @param token identifies the node's current or requested incarnation
+   * @param sendGapMillis the time since the node's previous heartbeat
    * @param hasLeader whether the node is receiving the feed
    * @param feedAgeMillis the time since the last message of the feed, or 0 without a leader
    * @param entryCount the number of entries that the node has applied
@@ -68,6 +70,7 @@ public sealed interface ConsensusMessage {
   record Heartbeat(
       long token,
       long wallMillis,
+      long sendGapMillis,
       boolean hasLeader,
       long feedAgeMillis,
       long entryCount,
@@ -79,10 +82,16 @@ public sealed interface ConsensusMessage {
       List<Proposal> proposals)
       implements ConsensusMessage {
 
+    /** Returns by how much the feed is overdue at the sender. */
+    long getFeedDelayMillis(LogConfig.Timing timing) {
+      return Math.max(0, feedAgeMillis - timing.getIdleMillis() - timing.getTickMillis());
+    }
+
     private static Heartbeat readFrom(WireReader reader) {
       return new Heartbeat(
           reader.readLong(),
           reader.readSignedVarLong(),
+          reader.readVarLong(),
           reader.readBoolean(),
           reader.readVarLong(),
           reader.readVarLong(),
@@ -96,7 +105,8 @@ public sealed interface ConsensusMessage {
 
     @Override
     public void writeTo(WireWriter writer) {
-      writer.writeByte(2).writeLong(token).writeSignedVarLong(wallMillis).writeBoolean(hasLeader);
+      writer.writeByte(2).writeLong(token).writeSignedVarLong(wallMillis);
+      writer.writeVarLong(sendGapMillis).writeBoolean(hasLeader);
       voter.writeTo(
           writer.writeVarLong(feedAgeMillis).writeVarLong(entryCount).writeBoolean(needsResend));
       report.writeTo(writer);
@@ -121,11 +131,18 @@ public sealed interface ConsensusMessage {
     }
   }
 
-  /** From the leader of {@code term}, which no longer hears a quorum, to the other voters. */
-  record StepDown(int term) implements ConsensusMessage {
+  /**
+   * From the leader of {@code term} to the other voters, when it no longer hears a quorum or its
+   * links are lossy.
+   */
+  record StepDown(int term, boolean hasUnstableLinks) implements ConsensusMessage {
+    String describeCause() {
+      return hasUnstableLinks ? "has unstable links" : "hears too few voters";
+    }
+
     @Override
     public void writeTo(WireWriter writer) {
-      writer.writeByte(7).writeVarInt(term);
+      writer.writeByte(7).writeVarInt(term).writeBoolean(hasUnstableLinks);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.spillway.log.consensus;
 
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
+import dev.spillway.log.consensus.ConsensusMessage.StepDown;
 import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.VoteResponse;
@@ -43,7 +44,7 @@ final class ElectionDriver {
    */
   boolean hasHeardQuorumWithin(long millis) {
     long answeringCount = 1 + detector.countResponders(replica.listVoters(), millis);
-    return answeringCount >= replica.getNode().getEffectiveMembers().getMajorityQuorumSize();
+    return answeringCount >= getQuorumSize();
   }
 
   /**
@@ -55,6 +56,26 @@ final class ElectionDriver {
       detector.limitLeaderGrace(graceMillis);
       replaceLeader(evidence);
     }
+  }
+
+  void onStepDown(int leaderId, StepDown stepDown) {
+    if (stepDown.hasUnstableLinks()) {
+      detector.recordUnstableLeader(leaderId);
+      // Requests that the leader had queued follow this message, and would end the election.
+      replica.raiseTerm(stepDown.term() + 1);
+    }
+    suspect(leaderId, 0, stepDown.describeCause());
+  }
+
+  /** Has a leader with unstable links step down, unless the others cannot commit without it. */
+  boolean tryHandOver() {
+    if (detector.countResponders(replica.listVoters(), detector.getMaxTimeoutMillis())
+        < getQuorumSize()) {
+      return false;
+    }
+    candidates.abstain(detector.getMaxTimeoutMillis());
+    stepDown(new StepDown(replica.getTerm(), true));
+    return true;
   }
 
   void recordPreVoteRequest(PreVoteRequest request) {
@@ -108,19 +129,26 @@ final class ElectionDriver {
         replaceLeader("has been silent for " + detector.getLeaderSilenceMillis() + " ms");
       }
     } else if (!hasHeardQuorumWithin(timeoutMillis * 3 / 2)) {
-      stepDown(term);
+      stepDown(new StepDown(term, false));
     }
     environment.consensusLoop().scheduleTick(delayMillis, this::tick);
+  }
+
+  private int getQuorumSize() {
+    return replica.getNode().getEffectiveMembers().getMajorityQuorumSize();
   }
 
   /**
    * A leader that cannot commit would keep restarted voters from resuming indefinitely, and one
    * that can still send would keep the others from electing a successor.
    */
-  private void stepDown(int term) {
-    LOGGER.warn("giving up the leadership of term {}: too few voters answer", term);
-    replica.raiseTerm(term + 1);
-    replica.sendToOtherVoters(new ConsensusMessage.StepDown(term));
+  private void stepDown(StepDown stepDown) {
+    LOGGER.warn(
+        "giving up the leadership of term {}: this node {}",
+        stepDown.term(),
+        stepDown.describeCause());
+    replica.raiseTerm(stepDown.term() + 1);
+    replica.sendToOtherVoters(stepDown);
   }
 
   private void replaceLeader(String evidence) {

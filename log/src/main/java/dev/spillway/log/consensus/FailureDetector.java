@@ -35,6 +35,8 @@ final class FailureDetector {
 
   private long leaderNodeGraceMillis = Long.MAX_VALUE;
 
+  private boolean isLeaderUnstable;
+
   FailureDetector(Clock clock, LogConfig.Timing timing) {
     this.clock = clock;
     timeout = new FailureTimeout(clock, timing.electionTimeoutMillis());
@@ -54,6 +56,7 @@ final class FailureDetector {
   void recordAppend(int senderId, int term) {
     if (term != leaderTerm) {
       recordElection(term);
+      isLeaderUnstable = false;
     } else if (timeout.recordGap(getLeaderSilenceMillis())) {
       LOGGER.info("the leader, node {}, was silent for {} ms", senderId, getLeaderSilenceMillis());
     }
@@ -102,6 +105,15 @@ final class FailureDetector {
     leaderNodeGraceMillis = Math.min(leaderNodeGraceMillis, millis);
   }
 
+  /** Notes that {@code nodeId} has stepped down because of its links. */
+  void recordUnstableLeader(int nodeId) {
+    isLeaderUnstable = isLastLeader(nodeId);
+  }
+
+  long getMaxTimeoutMillis() {
+    return timeout.getMaxMillis();
+  }
+
   /** Gives up the leader until its next request. Returns false if that had been done already. */
   boolean distrustLeader() {
     boolean wasTrusted = isLeaderTrusted;
@@ -122,11 +134,14 @@ final class FailureDetector {
   }
 
   /** Hands what is known about the last leader's node to its successor's sessions, once. */
-  void transferSuspicion(NodeSessions sessions) {
+  void transferSuspicion(NodeSessions sessions, UnstableLinkPolicy links) {
     if (leaderId >= 0) {
       NodeSession session = sessions.get(leaderId);
       session.inheritSilence(getRunningMillis() - lastLeaderNodeMillis);
       session.limitGrace(leaderNodeGraceMillis);
+      if (isLeaderUnstable) {
+        links.inheritInstability(leaderId);
+      }
       leaderId = -1;
     }
   }

@@ -13,6 +13,7 @@ final class NodeSession {
   private static final int CLOCK_SAMPLE_COUNT = 8;
 
   private final int nodeId;
+  private final LinkMonitor link;
   private final long[] clockOffsets = new long[CLOCK_SAMPLE_COUNT];
   private final long[] queuedIds = new long[ProposalKind.COUNT];
   private @Nullable Heartbeat heartbeat;
@@ -32,13 +33,18 @@ final class NodeSession {
 
   private boolean isSilenceInherited;
 
-  NodeSession(int nodeId) {
+  NodeSession(int nodeId, LinkMonitor link) {
     this.nodeId = nodeId;
+    this.link = link;
     Arrays.fill(clockOffsets, Long.MIN_VALUE);
   }
 
   int getNodeId() {
     return nodeId;
+  }
+
+  LinkMonitor getLink() {
+    return link;
   }
 
   /** Returns the latest heartbeat, if it is at most {@code maxAgeMillis} old. */
@@ -67,6 +73,7 @@ final class NodeSession {
 
   void record(Heartbeat received, long monotonicMillis) {
     heartbeat = received;
+    link.record(received);
     silenceMillis = 0;
     clockOffsets[nextSample] = received.wallMillis() - monotonicMillis;
     nextSample = (nextSample + 1) % CLOCK_SAMPLE_COUNT;
@@ -90,6 +97,7 @@ final class NodeSession {
   }
 
   void addSilence(long millis) {
+
     silenceMillis += millis;
     incarnationSilenceMillis += millis;
     if (graceMillis != Long.MAX_VALUE) {

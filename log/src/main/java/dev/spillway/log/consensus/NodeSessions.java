@@ -1,5 +1,7 @@
 package dev.spillway.log.consensus;
 
+import dev.spillway.log.config.LogConfig;
+import dev.spillway.transport.Clock;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Map;
@@ -13,8 +15,17 @@ final class NodeSessions {
 
   private final Map<Integer, NodeSession> sessions = new TreeMap<>();
 
+  private final Clock clock;
+  private final LogConfig.Timing timing;
+
+  NodeSessions(Clock clock, LogConfig.Timing timing) {
+    this.clock = clock;
+    this.timing = timing;
+  }
+
   NodeSession get(int nodeId) {
-    return sessions.computeIfAbsent(nodeId, NodeSession::new);
+    return sessions.computeIfAbsent(
+        nodeId, _ -> new NodeSession(nodeId, new LinkMonitor(clock, timing)));
   }
 
   Collection<NodeSession> getAll() {

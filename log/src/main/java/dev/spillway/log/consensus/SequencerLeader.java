@@ -39,7 +39,8 @@ final class SequencerLeader {
   private final RaftReplica replica;
   private final int term;
   private final long tickMillis;
-  private final NodeSessions sessions = new NodeSessions();
+  private final NodeSessions sessions;
+  private final UnstableLinkPolicy unstableLinks;
   private final VoterManager voters;
   private final EntryAppender appender;
   private final EntryFeed feed;
@@ -63,6 +64,8 @@ final class SequencerLeader {
     term = replica.getTerm();
     tickMillis = config.timing().getTickMillis();
     timeout = new FailureTimeout(environment.clock(), config.timing().nodeTimeoutMillis());
+    sessions = new NodeSessions(environment.clock(), config.timing());
+    unstableLinks = new UnstableLinkPolicy(config.nodeId(), sessions);
     voters = new VoterManager(config, environment, replica, sessions);
     appender = new EntryAppender(config, environment, replica, sessions);
     feed = new EntryFeed(config, environment, replica, sessions, voters);
@@ -72,7 +75,7 @@ final class SequencerLeader {
     LOGGER.info("node {} leads the sequencer in term {}", config.nodeId(), term);
     replica.getStateMachine().setOnApplied(this::onApplied);
     learnAddresses();
-    replica.getElections().getDetector().transferSuspicion(sessions);
+    replica.getElections().getDetector().transferSuspicion(sessions, unstableLinks);
     replica
         .getState()
         .getMembership()
@@ -92,7 +95,7 @@ final class SequencerLeader {
     session.record(heartbeat, environment.clock().getMonotonicMillis());
     if (heartbeat.needsResend() || !heartbeat.hasLeader()) {
       feed.catchUp(nodeId, heartbeat.entryCount());
-    } else if (getFeedDelayMillis(heartbeat) > 0) {
+    } else if (heartbeat.getFeedDelayMillis(config.timing()) > 0) {
       // The node's relay may have failed.
       feed.announce(Set.of(nodeId));
     }
@@ -137,15 +140,12 @@ final class SequencerLeader {
     }
   }
 
-  /** Returns by how much the feed is overdue at the sender of {@code heartbeat}. */
-  private long getFeedDelayMillis(Heartbeat heartbeat) {
-    return Math.max(0, heartbeat.feedAgeMillis() - config.timing().getIdleMillis() - tickMillis);
-  }
-
   /** A request that predates the last change of membership could bring back a removed node. */
   private void register(NodeSession session, Heartbeat heartbeat, Registration request) {
     int nodeId = session.getNodeId();
-    if (request.isReady() && heartbeat.entryCount() >= epochEntryCount) {
+    if (request.isReady()
+        && heartbeat.entryCount() >= epochEntryCount
+        && !unstableLinks.shouldExclude(nodeId, replica.getState().getMembership())) {
       session.confirmIncarnation(0);
       issue(
           "register " + nodeId,
@@ -156,7 +156,7 @@ final class SequencerLeader {
 
   private void accept(NodeSession session, Heartbeat heartbeat, Incarnation incarnation) {
     if (heartbeat.hasLeader()) {
-      long gapMillis = session.confirmIncarnation(getFeedDelayMillis(heartbeat));
+      long gapMillis = session.confirmIncarnation(heartbeat.getFeedDelayMillis(config.timing()));
       if (timeout.recordGap(gapMillis)) {
         LOGGER.info("node {} was silent for {} ms", session.getNodeId(), gapMillis);
       }
@@ -202,6 +202,10 @@ final class SequencerLeader {
     if (replica.getState().getClusterId() == 0 && voters.isComplete()) {
       initialize();
     }
+    if (unstableLinks.shouldStepDown(replica.getState().getMembership())
+        && replica.getElections().tryHandOver()) {
+      return;
+    }
     superviseMembers();
     feed.sendStatusIfIdle(config.timing().getIdleMillis());
     appender.appendIfDue();
@@ -220,7 +224,11 @@ final class SequencerLeader {
 
   private void superviseMembers() {
     long timeoutMillis = timeout.getMillis(replica.getState(), 0);
-    for (Member member : replica.getState().getMembership().getMembers()) {
+    Membership membership = replica.getState().getMembership();
+    for (Member member : membership.getMembers()) {
+      if (member.isLive() && unstableLinks.shouldExclude(member.nodeId(), membership)) {
+        fence(member, "its link to the leader stalls repeatedly");
+      }
       supervise(member, timeoutMillis);
     }
   }

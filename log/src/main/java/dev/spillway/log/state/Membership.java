@@ -56,6 +56,11 @@ public final class Membership {
     return permanentMembers.size();
   }
 
+  /** Returns whether {@code nodeCount} nodes are enough to take the work of all: two thirds. */
+  public boolean canCarryLoad(long nodeCount) {
+    return 3 * nodeCount >= 2L * getPermanentCount();
+  }
+
   public Optional<Member> findByNodeId(int nodeId) {
     for (Member member : members) {
       if (member.nodeId() == nodeId) {

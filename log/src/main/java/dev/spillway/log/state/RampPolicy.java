@@ -77,7 +77,7 @@ final class RampPolicy {
 
   /** Returns whether the load is high, and {@code warmCount} nodes are able to carry it. */
   private boolean canMoveWork(int warmCount, Membership membership, List<NodeReport> reports) {
-    return 3 * warmCount >= 2 * membership.getPermanentCount()
+    return membership.canCarryLoad(warmCount)
         && reports.stream().allMatch(report -> report.overloadReason().isEmpty())
         && (reports.stream().anyMatch(NodeReport::isReshaped)
             || eventRate > LOW_EVENT_RATE * warmCount);

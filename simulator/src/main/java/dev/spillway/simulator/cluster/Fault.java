@@ -11,6 +11,8 @@ public enum Fault {
   ISOLATE_NODE,
   /** Blocks random directed links. */
   PARTITION,
+  /** One node's links lose 5 to 40% of their packets, which stalls them repeatedly. */
+  LOSE_PACKETS,
   /** Reports a closed connection from a node that is alive. */
   FALSE_DISCONNECT,
   /** Steps one node's wall clock by up to an hour. */

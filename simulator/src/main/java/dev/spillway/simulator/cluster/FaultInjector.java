@@ -100,6 +100,7 @@ public final class FaultInjector {
       case PAUSE_NODE -> applyToProcess(machine, this::pause);
       case ISOLATE_NODE -> isolate(machine, random.nextInt(1, 4));
       case PARTITION -> partition();
+      case LOSE_PACKETS -> losePackets(machine.getNodeId());
       case FALSE_DISCONNECT -> world.network().sendDisconnectHint(pickNodeId(), pickNodeId());
       case STEP_CLOCK -> stepClock();
       case EMPTY_DISK, OLD_DISK, FLIP_BITS -> damageDisk(fault, machine);
@@ -162,6 +163,11 @@ public final class FaultInjector {
       }
     }
     repairLater(world.network()::healPartitions);
+  }
+
+  private void losePackets(int nodeId) {
+    world.network().setPacketLoss(nodeId, random.nextDouble(0.05, 0.4));
+    repairLater(() -> world.network().setPacketLoss(nodeId, 0));
   }
 
   private void partition() {

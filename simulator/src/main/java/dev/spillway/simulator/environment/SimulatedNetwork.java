@@ -12,15 +12,22 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** The links between nodes: delay, loss, duplication, reordering and one-way partitions. */
 public final class SimulatedNetwork {
+  private static final long RETRANSMISSION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** The transport then gives up the connection and opens another. */
+  private static final int MAX_RETRANSMISSION_COUNT = 3;
+
   private final VirtualTime time;
   private final RandomGenerator random;
   private final Map<Integer, Endpoint> endpoints = new TreeMap<>();
   private final Set<Link> blockedLinks = new HashSet<>();
+  private final Map<Integer, Double> packetLossByNodeId = new HashMap<>();
   private NetworkConditions conditions = NetworkConditions.RELIABLE;
 
   private record Link(int senderId, int receiverId) {}
@@ -53,6 +60,11 @@ public final class SimulatedNetwork {
   /** Drops everything that {@code senderId} sends to {@code receiverId}, but not the reverse. */
   public void blockLink(int senderId, int receiverId) {
     blockedLinks.add(new Link(senderId, receiverId));
+  }
+
+  /** Makes each packet to or from {@code nodeId} need a retransmission with {@code probability}. */
+  public void setPacketLoss(int nodeId, double probability) {
+    packetLossByNodeId.put(nodeId, probability);
   }
 
   public void healPartitions() {
@@ -109,6 +121,21 @@ public final class SimulatedNetwork {
     return !blockedLinks.isEmpty() && blockedLinks.contains(new Link(senderId, receiverId));
   }
 
+  /** As in TCP, the first retransmission is fast, and each further one waits twice as long. */
+  private long sampleRetransmissionNanos(int senderId, int receiverId) {
+    double probability =
+        Math.max(
+            packetLossByNodeId.getOrDefault(senderId, 0.0),
+            packetLossByNodeId.getOrDefault(receiverId, 0.0));
+    long delayNanos = 0;
+    if (sampleEvent(probability)) {
+      for (int count = 0; count < MAX_RETRANSMISSION_COUNT && sampleEvent(probability); count++) {
+        delayNanos += RETRANSMISSION_TIMEOUT_NANOS << count;
+      }
+    }
+    return delayNanos;
+  }
+
   private boolean sampleEvent(double probability) {
     return probability > 0 && random.nextDouble() < probability;
   }
@@ -154,7 +181,9 @@ public final class SimulatedNetwork {
       }
       long nowNanos = time.getNowNanos();
       long deliveryNanos =
-          Math.max(nowNanos + sampleDelayNanos(), lastDeliveries[indexOf(channel)]);
+          Math.max(
+              nowNanos + sampleDelayNanos() + sampleRetransmissionNanos(nodeId, receiverId),
+              lastDeliveries[indexOf(channel)]);
       if (sampleEvent(conditions.reorderProbability())) {
         deliveryNanos += random.nextLong(conditions.maxReorderNanos() + 1);
       } else {

@@ -6,6 +6,7 @@ import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.state.Command;
 import dev.spillway.log.state.Member;
+import dev.spillway.log.state.Membership;
 import dev.spillway.simulator.environment.DelayDistribution;
 import dev.spillway.simulator.environment.NetworkConditions;
 import dev.spillway.simulator.environment.SimulatedProcess;
@@ -153,6 +154,66 @@ class FailoverTest {
     assertThat(log.getState().getMembership().getEpoch()).isEqualTo(epoch);
   }
 
+  @ParameterizedTest(name = "{0} nodes, leader: {1}")
+  @CsvSource({"3, false", "3, true", "8, false", "8, true"})
+  void nodeWithLossyLinksIsExcludedUntilTheLossEnds(int nodeCount, boolean isLeader) {
+    LongSummaryStatistics settlingMillis = new LongSummaryStatistics();
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      LogCluster cluster = startCluster(nodeCount, seed);
+      int victimId = (cluster.getAnyLog().getLeaderId() + (isLeader ? 0 : 1)) % nodeCount;
+      ReplicatedLog observer = cluster.logs.get((victimId + 1) % nodeCount);
+
+      cluster.network.setPacketLoss(victimId, 0.3);
+      settlingMillis.accept(measureLastMembershipChange(cluster, observer, 10_000));
+      Membership membership = observer.getState().getMembership();
+
+      assertThat(membership.getLiveMembers())
+          .hasSize(nodeCount - 1)
+          .noneMatch(member -> member.nodeId() == victimId);
+      assertThat(measureLongestCommitGap(cluster, observer, 10_000)).isLessThan(50);
+      assertThat(observer.getState().getMembership().getEpoch()).isEqualTo(membership.getEpoch());
+
+      cluster.network.setPacketLoss(victimId, 0);
+      cluster.runForMillis(4_000);
+      assertThat(isLive(observer, victimId)).isTrue();
+    }
+    System.out.printf(
+        "Lossy links, %d nodes, leader %s: %s%n", nodeCount, isLeader, settlingMillis);
+    assertThat(settlingMillis.getMax()).isLessThan(6_000);
+  }
+
+  @Test
+  void leaderWithASlowDiskStepsDownAlthoughTheTimeoutsHaveGrown() {
+    LogCluster cluster = new LogCluster(NODE_COUNT, 7);
+    proposeRepeatedly(cluster);
+    int leaderId = cluster.getAnyLog().getLeaderId();
+    ReplicatedLog observer = cluster.logs.get((leaderId + 1) % NODE_COUNT);
+
+    for (int syncCount = 0; syncCount < 5; syncCount++) {
+      cluster.consensusLoops.get(leaderId).stall(TimeUnit.MILLISECONDS.toNanos(500));
+      cluster.runForMillis(530);
+    }
+
+    assertThat(observer.getLeaderId()).isNotEqualTo(leaderId);
+    assertThat(listLiveMembersExcept(observer, leaderId)).hasSize(NODE_COUNT - 1);
+  }
+
+  @Test
+  void lossOnEveryLinkCausesNoSeriesOfElections() {
+    LogCluster cluster = startCluster(NODE_COUNT, 6);
+    ReplicatedLog log = cluster.getAnyLog();
+    cluster.logs.keySet().forEach(nodeId -> cluster.network.setPacketLoss(nodeId, 0.1));
+
+    int leaderChangeCount = 0;
+    for (int step = 0; step < 600; step++) {
+      int leaderId = log.getLeaderId();
+      cluster.runForMillis(100);
+      leaderChangeCount += log.getLeaderId() == leaderId ? 0 : 1;
+    }
+
+    assertThat(leaderChangeCount).isLessThanOrEqualTo(6);
+  }
+
   @Test
   void relayThatCannotReceiveIsTheOnlyNodeFenced() {
     LogCluster cluster = startCluster(16, 4);
@@ -231,6 +292,18 @@ class FailoverTest {
       longestNanos = Math.max(longestNanos, cluster.time.getNowNanos() - startNanos);
     }
     return TimeUnit.NANOSECONDS.toMillis(longestNanos);
+  }
+
+  /** Runs for {@code durationMillis}, and returns when the membership last changed. */
+  private static long measureLastMembershipChange(
+      LogCluster cluster, ReplicatedLog log, long durationMillis) {
+    long changeMillis = 0;
+    for (long millis = 100; millis <= durationMillis; millis += 100) {
+      int epoch = log.getState().getMembership().getEpoch();
+      cluster.runForMillis(100);
+      changeMillis = log.getState().getMembership().getEpoch() == epoch ? changeMillis : millis;
+    }
+    return changeMillis;
   }
 
   private static boolean isLive(ReplicatedLog log, int nodeId) {

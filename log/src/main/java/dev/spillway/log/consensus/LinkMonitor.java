@@ -1,0 +1,88 @@
+package dev.spillway.log.consensus;
+
+import dev.spillway.log.config.LogConfig;
+import dev.spillway.log.consensus.ConsensusMessage.Heartbeat;
+import dev.spillway.transport.Clock;
+
+/**
+ * Counts the recent stalls of the link between the leader and one node. Heavy packet loss, or a
+ * disk that blocks a consensus loop, causes many stalls that each end before the failure timeout. A
+ * pause of the node's process is not a stall. See journal/unstable-links.md.
+ */
+final class LinkMonitor {
+  private static final int UNSTABLE_STALL_COUNT = 3;
+
+  /** The stalls are forgotten after this many failure timeouts without another. */
+  private static final int MEMORY_TIMEOUT_COUNT = 10;
+
+  private final Clock clock;
+  private final LogConfig.Timing timing;
+  private long lastHeartbeatMillis;
+
+  /** The time for which the heartbeats have reported a late feed, without the node's pauses. */
+  private long lateFeedMillis;
+
+  private long millisSinceStall;
+  private int stallCount;
+
+  LinkMonitor(Clock clock, LogConfig.Timing timing) {
+    this.clock = clock;
+    this.timing = timing;
+    lastHeartbeatMillis = clock.getMonotonicMillis();
+  }
+
+  void record(Heartbeat heartbeat) {
+    long pauseMillis = Math.max(0, heartbeat.sendGapMillis() - timing.getHeartbeatMillis());
+    long silenceMillis = Math.max(0, getSilenceMillis() - pauseMillis);
+    lastHeartbeatMillis = clock.getMonotonicMillis();
+    long waitMillis = lateFeedMillis + silenceMillis;
+    boolean isFeedLate = !heartbeat.hasLeader() || heartbeat.getFeedDelayMillis(timing) > 0;
+    if (isFeedLate && silenceMillis < timing.nodeTimeoutMillis()) {
+      lateFeedMillis = waitMillis;
+      return;
+    }
+    lateFeedMillis = 0;
+    millisSinceStall += waitMillis;
+    if (waitMillis >= timing.nodeTimeoutMillis()) {
+      // A long stall counts twice. One alone, as in a partition, does not make a link unstable.
+      addStalls(waitMillis >= 2 * timing.nodeTimeoutMillis() ? 2 : 1);
+    } else if (hasProvenStable()) {
+      stallCount = 0;
+    }
+  }
+
+  /** Takes over the verdict that a previous leader reached about its own links. */
+  void markUnstable() {
+    addStalls(UNSTABLE_STALL_COUNT);
+  }
+
+  boolean isUnstable() {
+    return stallCount >= UNSTABLE_STALL_COUNT && !isDown();
+  }
+
+  boolean hasStalledRecently() {
+    return stallCount > 0 || lateFeedMillis + getSilenceMillis() >= timing.nodeTimeoutMillis();
+  }
+
+  boolean hasProvenStable() {
+    return millisSinceStall >= getMemoryMillis();
+  }
+
+  /** Returns whether the node has been silent for so long that its link is no evidence. */
+  boolean isDown() {
+    return getSilenceMillis() >= getMemoryMillis();
+  }
+
+  private long getMemoryMillis() {
+    return MEMORY_TIMEOUT_COUNT * timing.nodeTimeoutMillis();
+  }
+
+  private void addStalls(int count) {
+    stallCount += count;
+    millisSinceStall = 0;
+  }
+
+  private long getSilenceMillis() {
+    return clock.getMonotonicMillis() - lastHeartbeatMillis;
+  }
+}
