@@ -26,7 +26,7 @@ final class CoverLedger {
     if (overlapsOtherSource(source)) {
       return false;
     }
-    if (source instanceof UnitPart part && !part.isWhole()) {
+    if (source instanceof UnitPart part && part.isLane()) {
       splitUnits.add(part.withLane(UnitPart.WHOLE));
     }
     return acceptedSources.add(source);

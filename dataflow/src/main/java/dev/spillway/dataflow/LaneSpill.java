@@ -9,6 +9,8 @@ import dev.spillway.log.state.Slice;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -44,8 +46,15 @@ final class LaneSpill {
   /** The nodes whose pull is being read. A slow disk must not accumulate their retries. */
   private final Set<Integer> requesterIds = new HashSet<>();
 
+  /** By requester. A slow link must not accumulate copies of an answer. */
+  private final Map<Integer, Answer> lastAnswers = new HashMap<>();
+
   private long createdFileCount;
   private long unwrittenBytes;
+
+  private record Answer(Set<ContributionId> ids, Backoff resendBackoff) {}
+
+  private record LaneId(String fileName, Source lane) {}
 
   private record SliceId(int tableId, long startMillis) {
     SliceId(Slice slice) {
@@ -125,19 +134,46 @@ final class LaneSpill {
     return findFile(id).isPresent();
   }
 
-  /** Passes the first of {@code ids} that are stored to {@code callback}, on the main loop. */
+  /**
+   * Passes the most urgent of {@code ids} that are stored to {@code callback}, on the main loop.
+   */
   void read(int requesterId, List<ContributionId> ids, Consumer<List<Contribution>> callback) {
     Map<ContributionId, SliceFile> filesById = new LinkedHashMap<>();
-    ids.forEach(id -> findFile(id).ifPresent(file -> filesById.put(id, file)));
-    if (!filesById.isEmpty() && requesterIds.add(requesterId)) {
-      diskWork.submit(
-          /* maxInlineBytes= */ 0,
-          () -> readContributions(filesById),
-          contributions -> {
-            requesterIds.remove(requesterId);
-            callback.accept(contributions);
-          });
+    ids.stream()
+        .filter(this::contains)
+        .sorted(Comparator.comparingLong(this::getWindowEndMillis))
+        .forEachOrdered(id -> filesById.put(id, findFile(id).orElseThrow()));
+    if (filesById.isEmpty() || requesterIds.contains(requesterId)) {
+      return;
     }
+    long nowMillis = context.getMonotonicMillis();
+    Answer last = lastAnswers.get(requesterId);
+    Backoff backoff;
+    if (last == null || Collections.disjoint(last.ids, filesById.keySet())) {
+      backoff = new Backoff(nowMillis, Outbox.FIRST_RESEND_MILLIS);
+    } else if (last.resendBackoff.tryRetry(nowMillis)) {
+      backoff = last.resendBackoff;
+    } else {
+      return;
+    }
+    requesterIds.add(requesterId);
+    diskWork.submit(
+        /* maxInlineBytes= */ 0,
+        () -> readContributions(filesById),
+        contributions -> {
+          requesterIds.remove(requesterId);
+          lastAnswers.put(
+              requesterId,
+              new Answer(
+                  contributions.stream().map(Contribution::id).collect(Collectors.toSet()),
+                  backoff));
+          callback.accept(contributions);
+        });
+  }
+
+  private long getWindowEndMillis(ContributionId id) {
+    return Objects.requireNonNull(context.getAssignment().findPendingWindow(id.target()))
+        .endMillis();
   }
 
   void removeUnneededFiles() {
@@ -197,12 +233,13 @@ final class LaneSpill {
 
   private List<Contribution> readContributions(Map<ContributionId, SliceFile> filesById) {
     List<Contribution> contributions = new ArrayList<>();
+    Map<LaneId, List<IndexEntry>> indexes = new HashMap<>();
     long byteCount = 0;
     for (Map.Entry<ContributionId, SliceFile> entry : filesById.entrySet()) {
       SliceFile file = entry.getValue();
       try {
         if (byteCount < MAX_ANSWER_BYTES && !file.hasFailed) {
-          contributions.add(readContribution(file, entry.getKey()));
+          contributions.add(readContribution(file, entry.getKey(), indexes));
           byteCount += contributions.getLast().rows().remaining();
         }
       } catch (IOException e) {
@@ -212,15 +249,22 @@ final class LaneSpill {
     return contributions;
   }
 
-  private Contribution readContribution(SliceFile file, ContributionId id) throws IOException {
-    Extent indexExtent = Objects.requireNonNull(file.indexes.get(id.source()));
+  private Contribution readContribution(
+      SliceFile file, ContributionId id, Map<LaneId, List<IndexEntry>> indexes) throws IOException {
+    LaneId laneId = new LaneId(file.name, id.source());
+    List<IndexEntry> index = indexes.get(laneId);
+    if (index == null) {
+      Extent indexExtent = Objects.requireNonNull(file.indexes.get(id.source()));
+      index =
+          new WireReader(scratchFiles.read(file.name, indexExtent)).readList(IndexEntry::readFrom);
+      indexes.put(laneId, index);
+    }
     Extent extent =
-        new WireReader(scratchFiles.read(file.name, indexExtent))
-            .readList(IndexEntry::readFrom).stream()
-                .filter(entry -> entry.target.equals(id.target()))
-                .findAny()
-                .orElseThrow(() -> new IOException("the index lacks " + id))
-                .extent();
+        index.stream()
+            .filter(entry -> entry.target.equals(id.target()))
+            .findAny()
+            .orElseThrow(() -> new IOException("the index lacks " + id))
+            .extent();
     return Contribution.readFrom(new WireReader(scratchFiles.read(file.name, extent)));
   }
 }
