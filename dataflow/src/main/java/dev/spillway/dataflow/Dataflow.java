@@ -42,6 +42,9 @@ public final class Dataflow {
   private static final long MAINTENANCE_INTERVAL_MILLIS = 50;
   private static final long START_TIMEOUT_MILLIS = 5000;
 
+  /** With later windows, as after a restart of all nodes, real work is the better warm-up. */
+  private static final long MAX_WARM_UP_WINDOW_DELAY_MILLIS = 2000;
+
   private final DataflowConfig config;
   private final Environment environment;
   private final ReplicatedLog log;
@@ -157,6 +160,9 @@ public final class Dataflow {
   private void runMaintenance() {
     resignation.resignIfStalled();
     warmUp.includeCatalog(log.getState().getCatalog());
+    if (getOldestWindowDelayMillis() > MAX_WARM_UP_WINDOW_DELAY_MILLIS) {
+      warmUp.cancel();
+    }
     Pipeline current = getOrCreatePipeline();
     if (current != null) {
       current.runMaintenance();

@@ -14,8 +14,8 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Combines, merges and encodes synthetic windows of each new table plan, so that the JIT has
@@ -31,7 +31,7 @@ final class WarmUp {
 
   private final Scheduler compute;
   private final int roundCount;
-  private final AtomicInteger runningCount = new AtomicInteger();
+  private final Set<TablePlan> runningPlans = ConcurrentHashMap.newKeySet();
   private Catalog catalog = Catalog.EMPTY;
   private Set<TablePlan> warmPlans = Set.of();
 
@@ -49,18 +49,27 @@ final class WarmUp {
     List<TablePlan> plans = current.tables().stream().map(current::getTablePlan).toList();
     for (TablePlan plan : plans) {
       if (!warmPlans.contains(plan)) {
-        runningCount.incrementAndGet();
-        compute.execute(() -> runStep(UdfRemover.removeCalls(plan), new ArrayList<>(), 0));
+        TablePlan withoutUdfs = UdfRemover.removeCalls(plan);
+        runningPlans.add(withoutUdfs);
+        compute.execute(() -> runStep(withoutUdfs, new ArrayList<>(), 0));
       }
     }
     warmPlans = new HashSet<>(plans);
   }
 
   boolean isFinished() {
-    return runningCount.get() == 0;
+    return runningPlans.isEmpty();
+  }
+
+  /** Skips the remaining steps of the plans included so far. */
+  void cancel() {
+    runningPlans.clear();
   }
 
   private void runStep(TablePlan plan, List<ByteBuffer> partials, int step) {
+    if (!runningPlans.contains(plan)) {
+      return;
+    }
     if (step < PARTIAL_COUNT) {
       TaskExecutor executor = new TaskExecutor(plan, ClassLoader.getPlatformClassLoader());
       partials.add(executor.execute(SyntheticInput.generate(plan, getRecordCount(plan), step)));
@@ -70,7 +79,7 @@ final class WarmUp {
     if (step + 1 < PARTIAL_COUNT + roundCount) {
       compute.schedule(STEP_INTERVAL_NANOS, () -> runStep(plan, partials, step + 1));
     } else {
-      runningCount.decrementAndGet();
+      runningPlans.remove(plan);
     }
   }
 

@@ -27,7 +27,7 @@ final class ExecutorSupervisor {
   /** A longer gap between two checks is a pause of this node, not of its executors. */
   private static final long ROUTER_PAUSE_NANOS = 40 * MILLISECOND;
 
-  /** While no input is waiting, a longer warm-up costs nothing. */
+  /** While no input is waiting, the plans share a longer warm-up. A starting node waits for it. */
   private static final int IDLE_WARM_UP_FACTOR = 20;
 
   /** With more backlog, a worker warms up on real tasks: they are late in either case. */
@@ -123,7 +123,9 @@ final class ExecutorSupervisor {
       return 0;
     }
     return config.warmUpMillis()
-        * (plans.getPlans().stream().anyMatch(RoutedPlan::hasInput) ? 1 : IDLE_WARM_UP_FACTOR);
+        * (plans.getPlans().stream().anyMatch(RoutedPlan::hasInput)
+            ? 1
+            : Math.ceilDiv(IDLE_WARM_UP_FACTOR, plans.getPlans().size()));
   }
 
   private void evict(RemoteExecutor executor, @Nullable String taskFailureReason) {
