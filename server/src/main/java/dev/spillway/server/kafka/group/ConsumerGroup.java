@@ -37,7 +37,7 @@ final class ConsumerGroup {
   static final int MAX_MEMBER_COUNT = 1000;
   private static final int MIN_SESSION_TIMEOUT_MILLIS = 1000;
   private static final int MAX_SESSION_TIMEOUT_MILLIS = 1_800_000;
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   private final SequencedMap<String, GroupMember> members = new LinkedHashMap<>();
 
@@ -45,17 +45,21 @@ final class ConsumerGroup {
   private final Map<String, Long> issuedMemberIds = new HashMap<>();
 
   private final LongSupplier clockMillis;
-  private final Consumer<ConsumerGroup> onSettled;
+  private final Consumer<ConsumerGroup> saveState;
   private GroupState state = GroupState.EMPTY;
   private int generationId;
   private String protocolType = "";
   private String protocolName = "";
   private long rebalanceDeadlineMillis;
+  private boolean hasUnsavedChange;
 
-  /** {@code onSettled} runs whenever the group becomes STABLE or EMPTY. */
-  ConsumerGroup(LongSupplier clockMillis, Consumer<ConsumerGroup> onSettled) {
+  /**
+   * {@code saveState} runs whenever a successor of this coordinator needs a new {@link
+   * #encodeState}.
+   */
+  ConsumerGroup(LongSupplier clockMillis, Consumer<ConsumerGroup> saveState) {
     this.clockMillis = clockMillis;
-    this.onSettled = onSettled;
+    this.saveState = saveState;
   }
 
   /**
@@ -154,11 +158,16 @@ final class ConsumerGroup {
     issuedMemberIds.values().removeIf(expiryMillis -> expiryMillis < nowMillis);
     boolean overdue = state != GroupState.STABLE && nowMillis >= rebalanceDeadlineMillis;
     Predicate<GroupMember> isExpired =
-        member ->
-            member.isExpired(nowMillis)
-                || (overdue && member.pendingJoin == null && member.pendingSync == null);
+        member -> member.isExpired(nowMillis) || (overdue && !member.isWaitingForResponse());
     if (members.values().removeIf(isExpired)) {
+      hasUnsavedChange = true;
       startRebalance();
+    }
+    for (GroupMember member : members.values()) {
+      hasUnsavedChange |= member.updateStoredSilence(nowMillis, state == GroupState.STABLE);
+    }
+    if (hasUnsavedChange) {
+      save();
     }
   }
 
@@ -195,28 +204,39 @@ final class ConsumerGroup {
     return description;
   }
 
-  /** Encodes a stable group, so that another coordinator can continue it without a rebalance. */
+  /**
+   * Encodes the group, so that another coordinator can continue it, and a stable one without a
+   * rebalance. A member that waits for its first generation joins again anyway.
+   */
   byte[] encodeState() {
     return new WireWriter()
         .writeByte(FORMAT_VERSION)
+        .writeBoolean(state == GroupState.STABLE)
         .writeInt(generationId)
         .writeString(protocolType)
         .writeString(protocolName)
-        .writeList(members.values(), GroupMember::writeTo)
+        .writeList(
+            members.values().stream().filter(member -> member.hasGeneration).toList(),
+            GroupMember::writeTo)
         .toArray();
   }
 
-  /** Restores the result of {@link #encodeState}. Every session starts again now. */
+  /**
+   * Restores the result of {@link #encodeState}. Time without a coordinator counts toward no
+   * session timeout.
+   */
   void restoreState(WireReader reader) {
     reader.readVersion("consumer group", FORMAT_VERSION);
+    boolean isStable = reader.readBoolean();
     generationId = reader.readInt();
     protocolType = reader.readString();
     protocolName = reader.readString();
     for (GroupMember member : reader.readList(GroupMember::readFrom)) {
-      member.lastRequestMillis = clockMillis.getAsLong();
+      member.lastRequestMillis = clockMillis.getAsLong() - member.storedSilenceMillis;
       members.put(member.memberId, member);
-      state = GroupState.STABLE;
+      state = isStable ? GroupState.STABLE : GroupState.PREPARING_REBALANCE;
     }
+    resetRebalanceDeadline();
   }
 
   static JoinGroupResponseData createJoinError(Errors error, String memberId) {
@@ -276,13 +296,19 @@ final class ConsumerGroup {
 
   private void discardMember(GroupMember member, Errors error) {
     members.remove(member.memberId);
+    hasUnsavedChange = true;
     member.failPendingRequests(error, clockMillis.getAsLong());
+  }
+
+  private void save() {
+    hasUnsavedChange = false;
+    saveState.accept(this);
   }
 
   private void startRebalance() {
     if (members.isEmpty()) {
       state = GroupState.EMPTY;
-      onSettled.accept(this);
+      save();
       return;
     }
     if (state != GroupState.PREPARING_REBALANCE) {
@@ -308,6 +334,7 @@ final class ConsumerGroup {
             .orElseThrow();
     for (GroupMember member : members.values()) {
       member.assignment = new byte[0];
+      member.hasGeneration = true;
       member.completeJoin(createJoinResponse(member), clockMillis.getAsLong());
     }
   }
@@ -320,7 +347,7 @@ final class ConsumerGroup {
       }
     }
     state = GroupState.STABLE;
-    onSettled.accept(this);
+    save();
     for (GroupMember member : members.values()) {
       member.completeSync(createSyncResponse(member), clockMillis.getAsLong());
     }

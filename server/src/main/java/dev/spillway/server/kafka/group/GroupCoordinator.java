@@ -146,7 +146,7 @@ public final class GroupCoordinator implements AutoCloseable {
     var group =
         new ConsumerGroup(
             () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
-            settled -> saveState(groupId, settled));
+            changed -> saveState(groupId, changed));
     state.map(WireReader::new).ifPresent(group::restoreState);
     return group;
   }

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One member of a {@link ConsumerGroup}, which owns and modifies it. */
 final class GroupMember {
+  private static final int SILENCE_STEP_COUNT = 6;
+
   final String memberId;
   final @Nullable String instanceId;
   final String clientId;
@@ -26,6 +28,15 @@ final class GroupMember {
   int rebalanceTimeoutMillis;
   byte[] assignment = new byte[0];
   long lastRequestMillis;
+  boolean hasGeneration;
+
+  /**
+   * The part of the session that a later coordinator counts as used. If each began a new session, a
+   * dead member would block its partitions and every rebalance for as long as coordinators keep
+   * changing.
+   */
+  int storedSilenceMillis;
+
   @Nullable CompletableFuture<JoinGroupResponseData> pendingJoin;
   @Nullable CompletableFuture<SyncGroupResponseData> pendingSync;
 
@@ -56,9 +67,25 @@ final class GroupMember {
 
   /** A member cannot send heartbeats while it waits for a response, so it does not expire then. */
   boolean isExpired(long nowMillis) {
-    return pendingJoin == null
-        && pendingSync == null
-        && nowMillis - lastRequestMillis > sessionTimeoutMillis;
+    return !isWaitingForResponse() && nowMillis - lastRequestMillis > sessionTimeoutMillis;
+  }
+
+  /**
+   * Returns whether {@link #storedSilenceMillis} changed. It moves in steps, and in a stable group
+   * not before half of the session, so that ordinary heartbeats cause no write.
+   */
+  boolean updateStoredSilence(long nowMillis, boolean isGroupStable) {
+    long silenceMillis = isWaitingForResponse() ? 0 : nowMillis - lastRequestMillis;
+    int previousMillis = storedSilenceMillis;
+    storedSilenceMillis =
+        isGroupStable && silenceMillis < sessionTimeoutMillis / 2
+            ? 0
+            : (int) (silenceMillis - silenceMillis % (sessionTimeoutMillis / SILENCE_STEP_COUNT));
+    return storedSilenceMillis != previousMillis;
+  }
+
+  boolean isWaitingForResponse() {
+    return pendingJoin != null || pendingSync != null;
   }
 
   void completeJoin(JoinGroupResponseData response, long nowMillis) {
@@ -91,6 +118,7 @@ final class GroupMember {
         .writeString(clientHost)
         .writeInt(sessionTimeoutMillis)
         .writeInt(rebalanceTimeoutMillis)
+        .writeInt(storedSilenceMillis)
         .writeBytes(assignment)
         .writeList(
             protocols.entrySet(),
@@ -108,6 +136,8 @@ final class GroupMember {
             reader.readString());
     member.sessionTimeoutMillis = reader.readInt();
     member.rebalanceTimeoutMillis = reader.readInt();
+    member.storedSilenceMillis = reader.readInt();
+    member.hasGeneration = true;
     member.assignment = reader.readBytes();
     for (int count = reader.readCount(); count > 0; count--) {
       member.protocols.put(reader.readString(), reader.readBytes());

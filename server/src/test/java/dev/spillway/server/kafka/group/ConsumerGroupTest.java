@@ -3,6 +3,8 @@ package dev.spillway.server.kafka.group;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.codec.WireReader;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
@@ -17,7 +19,8 @@ class ConsumerGroupTest {
   private static final int REBALANCE_TIMEOUT_MILLIS = 5_000;
 
   private long nowMillis;
-  private final ConsumerGroup group = new ConsumerGroup(() -> nowMillis, _ -> {});
+  private final List<byte[]> savedStates = new ArrayList<>();
+  private ConsumerGroup group = createGroup();
 
   @Test
   void expiresAMemberAfterItsSessionTimeout() {
@@ -88,6 +91,59 @@ class ConsumerGroupTest {
     var restored = new ConsumerGroup(() -> nowMillis, _ -> {});
     restored.restoreState(new WireReader(group.encodeState()));
     assertThat(restored.describe()).isEqualTo(group.describe());
+  }
+
+  @Test
+  void expiresADeadMemberAlthoughTheCoordinatorKeepsChanging() {
+    startStableGroup(createJoin("", "range"));
+
+    for (int changeCount = 0; changeCount < 2; changeCount++) {
+      var blocked = joinGroup(createJoin("", "range"));
+      advanceClock(SESSION_TIMEOUT_MILLIS * 2 / 5);
+      assertThat(blocked).isNotDone();
+      changeCoordinator();
+    }
+    var successor = joinGroup(createJoin("", "range"));
+    advanceClock(SESSION_TIMEOUT_MILLIS * 2 / 5);
+
+    assertThat(successor.getNow(null).members()).hasSize(1);
+  }
+
+  @Test
+  void nextCoordinatorDoesNotWaitForAMemberThatHasLeft() {
+    JoinGroupResponseData first = startStableGroup(createJoin("", "range"));
+    var second = joinGroup(createJoin("", "range"));
+    first = startStableGroup(createJoin(first.memberId(), "range"));
+    group.leave(second.getNow(null).memberId(), null);
+    advanceClock(1);
+
+    changeCoordinator();
+
+    assertThat(sendHeartbeat(first)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+    assertThat(joinGroup(createJoin(first.memberId(), "range")).getNow(null).members()).hasSize(1);
+  }
+
+  @Test
+  void regularHeartbeatsCauseNoWrite() {
+    JoinGroupResponseData member = startStableGroup(createJoin("", "range"));
+
+    for (int count = 0; count < 10; count++) {
+      advanceClock(SESSION_TIMEOUT_MILLIS / 3);
+      sendHeartbeat(member);
+    }
+
+    assertThat(savedStates).hasSize(1);
+  }
+
+  private ConsumerGroup createGroup() {
+    return new ConsumerGroup(() -> nowMillis, changed -> savedStates.add(changed.encodeState()));
+  }
+
+  /** The outage before the change is longer than any session. */
+  private void changeCoordinator() {
+    nowMillis += 2 * SESSION_TIMEOUT_MILLIS;
+    group = createGroup();
+    group.restoreState(new WireReader(savedStates.getLast()));
   }
 
   private void advanceClock(long millis) {
