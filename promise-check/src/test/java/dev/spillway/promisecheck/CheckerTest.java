@@ -12,15 +12,16 @@ import dev.spillway.promisecheck.history.Entry;
 import dev.spillway.promisecheck.history.HistoryFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Plants one defect at a time in a correct history, and expects the matching violation. */
@@ -217,17 +218,21 @@ class CheckerTest {
                                 window.json().replaceFirst("\\[.*]", "[]"),
                                 HORIZON)
                             : entry)),
-        new Defect(
-            Promise.STREAM_ORDER, "a gap", entries -> entries.remove(findWindowIndex(entries) + 1)),
-        new Defect(
-            Promise.STREAM_ORDER,
-            "the first window is missing",
-            entries -> entries.remove(findWindowIndex(entries))),
+        new Defect(Promise.STREAM_ORDER, "a gap", removeWindow("STREAM", 1)),
+        new Defect(Promise.STREAM_ORDER, "the first window is missing", removeWindow("STREAM", 0)),
         new Defect(
             Promise.STREAM_ORDER,
             "a repeat",
-            entries ->
-                entries.add(findWindowIndex(entries), entries.get(findWindowIndex(entries)))));
+            entries -> entries.addFirst(findWindow(entries, "STREAM", 0))),
+        new Defect(Promise.RANGE_ORDER, "a gap", removeWindow("RANGE", 1)),
+        new Defect(
+            Promise.OFFSET_LOOKUP,
+            "the window's first row is skipped",
+            append(new Entry.OffsetLookup("top_products", 0, START + 1000, 11))),
+        new Defect(
+            Promise.OFFSET_LOOKUP,
+            "the window is not found",
+            append(new Entry.OffsetLookup("top_products", 0, START, Entry.NO_OFFSET))));
   }
 
   private static List<Defect> listRecoveryDefects() {
@@ -258,6 +263,16 @@ class CheckerTest {
   }
 
   @Test
+  void acceptsReceiptOfAnotherViewAfterTheLastRead() {
+    List<Entry> entries = SampleHistory.createEntries();
+    String receipt =
+        "{\"view\":\"other\",\"window_start\":\"" + Instant.ofEpochMilli(START) + "\"}";
+    var row = new Entry.Row(findRows(entries, "window_receipts").size(), START + 19_999, receipt);
+    entries.add(new Entry.Fetch("ASSIGNED", "window_receipts", 0, List.of(row), HORIZON));
+    assertThat(Checker.checkHistory(entries).getViolatedPromises()).isEmpty();
+  }
+
+  @Test
   void rejectsUnfinishedHistory() {
     List<Entry> entries = SampleHistory.createEntries();
     entries.removeLast();
@@ -270,6 +285,22 @@ class CheckerTest {
     List<Entry> entries = SampleHistory.createEntries();
     defect.mutation().accept(entries);
     assertThat(Checker.checkHistory(entries).getViolatedPromises()).contains(defect.promise());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3000, false", "30000, false", "30001, true", "70000, true"})
+  void countsStallOfDeadLetterReaderOnlyWhileARowIsUnread(long readDelayMillis, boolean isStall) {
+    List<Entry> entries = SampleHistory.createEntries();
+    entries.set(entries.size() - 1, new Entry.End(HORIZON, START + 65_000));
+    entries.replaceAll(
+        entry ->
+            entry instanceof Entry.Fetch fetch && fetch.topic().equals("dead_letters")
+                ? new Entry.Fetch(
+                    fetch.reader(), fetch.topic(), 0, fetch.rows(), START + readDelayMillis)
+                : entry);
+    String report = Checker.checkHistory(entries).format();
+    assertThat(report).contains("no progress of ASSIGNED on product_totals");
+    assertThat(report.contains("no progress of ASSIGNED on dead_letters")).isEqualTo(isStall);
   }
 
   @Test
@@ -326,10 +357,14 @@ class CheckerTest {
         .orElseThrow();
   }
 
-  private static int findWindowIndex(List<Entry> entries) {
-    return IntStream.range(0, entries.size())
-        .filter(index -> entries.get(index) instanceof Entry.Window)
-        .findFirst()
-        .orElseThrow();
+  private static Consumer<List<Entry>> removeWindow(String reader, int index) {
+    return entries -> entries.remove(findWindow(entries, reader, index));
+  }
+
+  private static Entry findWindow(List<Entry> entries, String reader, int index) {
+    return entries.stream()
+        .filter(entry -> entry instanceof Entry.Window window && window.reader().startsWith(reader))
+        .toList()
+        .get(index);
   }
 }

@@ -35,6 +35,9 @@ final class SampleHistory {
           .findFirst()
           .orElseThrow();
 
+  private static final List<ReaderKind> HTTP_READER_KINDS =
+      List.of(ReaderKind.STREAM, ReaderKind.RANGE);
+
   private final List<Entry> entries = new ArrayList<>();
   private final Map<String, List<Entry.Row>> topics = new TreeMap<>();
 
@@ -42,7 +45,8 @@ final class SampleHistory {
     var sample = new SampleHistory();
     sample.addRequests();
     for (View view : View.values()) {
-      sample.entries.add(new Entry.Reader(view.getTopic(), ReaderKind.STREAM));
+      HTTP_READER_KINDS.forEach(
+          kind -> sample.entries.add(new Entry.Reader(kind + "-" + view, kind)));
       for (long start = START; start < HORIZON; start += view.getWindowMillis()) {
         sample.addWindow(view, start);
       }
@@ -54,6 +58,8 @@ final class SampleHistory {
           (topic, rows) ->
               sample.entries.add(new Entry.Fetch(kind.name(), topic, 0, rows, HORIZON)));
     }
+    sample.entries.add(new Entry.OffsetLookup("top_products", 0, START + 1000, 10));
+    sample.entries.add(new Entry.OffsetLookup("top_products", 0, HORIZON, Entry.NO_OFFSET));
     sample.entries.add(new Entry.End(HORIZON, HORIZON));
     return sample.entries;
   }
@@ -98,7 +104,10 @@ final class SampleHistory {
                 .formatted(
                     view.getTopic(), events.size(), events.size() - goodEvents.size(), rows.size());
     addRow(View.RECEIPTS, end - 1, counts + "\"processed_count\":" + goodEvents.size() + "}");
-    entries.add(new Entry.Window(view.getTopic(), view, counts + "\"rows\":" + rows + "}", end));
+    for (ReaderKind kind : HTTP_READER_KINDS) {
+      entries.add(
+          new Entry.Window(kind + "-" + view, view, counts + "\"rows\":" + rows + "}", end));
+    }
   }
 
   private static List<String> createRows(View view, List<Event> events) {

@@ -27,6 +27,7 @@ final class ConsumerCheck {
     for (Entry entry : history.entries) {
       switch (entry) {
         case Entry.Fetch fetch -> checkFetch(fetch);
+        case Entry.OffsetLookup lookup -> checkLookup(lookup);
         case Entry.Commit commit ->
             commits.put(
                 new TopicPartition(commit.topic(), commit.partition()), commit.nextOffset());
@@ -71,6 +72,16 @@ final class ConsumerCheck {
     nextOffsets.put(partition, nextOffset);
     if (isGroup) {
       groupNextOffsets.merge(partition, nextOffset, Math::max);
+    }
+  }
+
+  private void checkLookup(Entry.OffsetLookup lookup) {
+    report.addCount("offset lookups", 1);
+    long expectedOffset =
+        topics.findOffset(
+            new TopicPartition(lookup.topic(), lookup.partition()), lookup.timestamp());
+    if (lookup.offset() != expectedOffset) {
+      report.addViolation(Promise.OFFSET_LOOKUP, lookup + ", expected offset " + expectedOffset);
     }
   }
 

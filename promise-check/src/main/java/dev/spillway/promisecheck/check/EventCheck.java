@@ -12,8 +12,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * Finds each single event in {@code request_events} or {@code dead_letters}, and compares that with
@@ -21,8 +19,6 @@ import java.util.regex.Pattern;
  */
 final class EventCheck {
   private static final long NOT_COUNTED = 0;
-  private static final Pattern PAYLOAD_PREFIX =
-      Pattern.compile("\\{\"request_id\":(\\d+),\"event_bit\":(\\d+),");
 
   private final History history;
   private final Topics topics;
@@ -71,16 +67,12 @@ final class EventCheck {
   private void addDeadLetter(JsonNode row) {
     report.addCount("dead letters", 1);
     String payload = row.path("payload").asText();
-    Matcher matcher = PAYLOAD_PREFIX.matcher(payload);
-    int index =
-        matcher.lookingAt()
-            ? Long.numberOfTrailingZeros(Long.parseLong(matcher.group(2)))
-            : Long.SIZE;
-    if (index >= EVENTS_PER_REQUEST) {
+    Workload.Event event = history.workload.findEvent(payload);
+    if (event == null) {
       report.addViolation(Promise.DEAD_LETTERS, "no event has the payload of " + row);
       return;
     }
-    Workload.Event event = history.workload.createEvent(Long.parseLong(matcher.group(1)), index);
+    int index = event.index();
     long arrivalMillis = Json.getMillis(row, "arrival_time");
     addEvent(event, REQUEST_EVENTS.getWindowStart(arrivalMillis), true);
     Ledger.RequestState state = ledger.requests.get(event.requestId());

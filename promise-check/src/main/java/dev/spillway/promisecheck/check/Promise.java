@@ -26,10 +26,14 @@ public enum Promise {
   CONTIGUOUS_READS,
   /** A group resumes neither before its confirmed commit nor after an unread row. */
   GROUP_OFFSETS,
+  /** A lookup by time finds the first row of that window, or of the next one with rows. */
+  OFFSET_LOOKUP,
   /** A window over HTTP is whole, and equals the topic's rows and the receipt. */
   WHOLE_WINDOWS,
   /** A resumed event stream has no gap and no repeat. */
   STREAM_ORDER,
+  /** The pages of a time range have every window once and in order, from whichever nodes. */
+  RANGE_ORDER,
   /** Each view has one correct receipt per window, in order, including empty windows. */
   RECEIPTS,
   /** Exactly the bad events are dead letters, with their payload, offset and arrival time. */

@@ -1,10 +1,15 @@
 package dev.spillway.promisecheck.check;
 
 import dev.spillway.promisecheck.history.Entry;
+import dev.spillway.promisecheck.history.Json;
+import dev.spillway.promisecheck.history.View;
+import dev.spillway.promisecheck.history.Workload;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** Checks that every request completes, and that no client waits too long for progress. */
@@ -20,6 +25,9 @@ final class RecoveryCheck {
   private final Ledger ledger;
   private final Report report;
   private final Map<String, List<Long>> progressTimes = new TreeMap<>();
+
+  /** By client of dead letters and time of its fetch: when the oldest fetched event was stored. */
+  private final Map<String, NavigableMap<Long, Long>> deadLetterStoreTimes = new HashMap<>();
 
   RecoveryCheck(History history, Ledger ledger, Report report) {
     this.history = history;
@@ -42,9 +50,7 @@ final class RecoveryCheck {
         addProgress(state.request.producer(), acknowledgement.timeMillis());
       }
     }
-    history
-        .select(Entry.Fetch.class)
-        .forEach(fetch -> addRead(fetch.reader(), fetch.topic(), fetch.timeMillis()));
+    history.select(Entry.Fetch.class).forEach(this::addFetch);
     history
         .select(Entry.Window.class)
         .forEach(window -> addRead(window.reader(), window.view().getTopic(), window.timeMillis()));
@@ -52,12 +58,51 @@ final class RecoveryCheck {
     summarizeStatus();
   }
 
+  private void addFetch(Entry.Fetch fetch) {
+    addRead(fetch.reader(), fetch.topic(), fetch.timeMillis());
+    if (fetch.topic().equals(View.DEAD_LETTERS)) {
+      NavigableMap<Long, Long> storeTimes =
+          deadLetterStoreTimes.computeIfAbsent(
+              formatClient(fetch.reader(), fetch.topic()), _ -> new TreeMap<>());
+      fetch
+          .rows()
+          .forEach(row -> storeTimes.merge(fetch.timeMillis(), findStoreTime(row), Math::min));
+    }
+  }
+
+  /** Returns when the event of {@code deadLetter} was acknowledged or, failing that, first sent. */
+  private long findStoreTime(Entry.Row deadLetter) {
+    Workload.Event event =
+        history.workload.findEvent(Json.parse(deadLetter.json()).path("payload").asText());
+    Ledger.RequestState state = event == null ? null : ledger.requests.get(event.requestId());
+    if (event == null || state == null) {
+      return history.start.timeMillis();
+    }
+    Entry.Acknowledgement acknowledgement = state.findAcknowledgement(event.index());
+    return acknowledgement == null ? state.request.timeMillis() : acknowledgement.timeMillis();
+  }
+
+  /**
+   * Returns since when {@code client} had work that was still pending at {@code timeMillis}. Only a
+   * reader of dead letters is ever without work, because most requests have no bad event.
+   */
+  private long findPendingWorkTime(String client, long timeMillis) {
+    NavigableMap<Long, Long> storeTimes = deadLetterStoreTimes.get(client);
+    return storeTimes == null
+        ? history.start.timeMillis()
+        : storeTimes.tailMap(timeMillis).values().stream().reduce(timeMillis, Math::min);
+  }
+
+  private static String formatClient(String reader, String topic) {
+    return reader + " on " + topic;
+  }
+
   private void addRead(String reader, String topic, long timeMillis) {
     Entry.ReaderKind kind = history.readerKinds.get(reader);
     if (kind == Entry.ReaderKind.GROUP) {
       addProgress("the group", timeMillis);
     } else if (kind == Entry.ReaderKind.ASSIGNED || kind == Entry.ReaderKind.STREAM) {
-      addProgress(reader + " on " + topic, timeMillis);
+      addProgress(formatClient(reader, topic), timeMillis);
       addProgress(ALL_SUBSCRIBERS, timeMillis);
     }
   }
@@ -73,11 +118,12 @@ final class RecoveryCheck {
     times.sort(null);
     long previousMillis = history.start.timeMillis();
     for (int index = 0; index < times.size() && previousMillis < loadEndMillis; index++) {
-      long stallMillis = times.get(index) - previousMillis;
+      long startMillis = Math.max(previousMillis, findPendingWorkTime(client, times.get(index)));
+      long stallMillis = times.get(index) - startMillis;
       if (stallMillis > MAX_STALL_MILLIS) {
-        report.addViolation(Promise.RECOVERY, describeStall(client, previousMillis, stallMillis));
+        report.addViolation(Promise.RECOVERY, describeStall(client, startMillis, stallMillis));
       } else if (isClusterWide && stallMillis > NOTED_STALL_MILLIS) {
-        report.addNote(describeStall(client, previousMillis, stallMillis));
+        report.addNote(describeStall(client, startMillis, stallMillis));
       }
       report.addMaximum(
           "longest stall in ms of " + (isClusterWide ? client : "one client"), stallMillis);

@@ -14,6 +14,13 @@ import java.util.stream.Collectors;
 
 /** Compares the rows, the receipt and each HTTP copy of every window with the expected results. */
 final class ResultCheck {
+  private static final Map<Entry.ReaderKind, Promise> ORDER_PROMISES =
+      Map.of(
+          Entry.ReaderKind.STREAM,
+          Promise.STREAM_ORDER,
+          Entry.ReaderKind.RANGE,
+          Promise.RANGE_ORDER);
+
   private final History history;
   private final Topics topics;
   private final ExpectedResults expected;
@@ -44,13 +51,16 @@ final class ResultCheck {
         checkHttpWindow(window, json, windowStart);
       }
     }
-    for (String reader : history.listReaders(Entry.ReaderKind.STREAM)) {
-      checkSequence(
-          Promise.STREAM_ORDER,
-          reader,
-          viewsByReader.getOrDefault(reader, View.REQUEST_EVENTS),
-          startsByReader.getOrDefault(reader, List.of()));
-    }
+    ORDER_PROMISES.forEach(
+        (kind, promise) -> {
+          for (String reader : history.listReaders(kind)) {
+            checkSequence(
+                promise,
+                reader,
+                viewsByReader.getOrDefault(reader, View.REQUEST_EVENTS),
+                startsByReader.getOrDefault(reader, List.of()));
+          }
+        });
   }
 
   private void checkRows(View view, long windowStart) {

@@ -42,6 +42,15 @@ final class Topics {
     return windowsByTopic.computeIfAbsent(topic, _ -> new TreeMap<>());
   }
 
+  /** Returns the offset of the first row at or after {@code timestamp}, or {@code NO_OFFSET}. */
+  long findOffset(TopicPartition partition, long timestamp) {
+    return partitions.getOrDefault(partition, new TreeMap<>()).values().stream()
+        .filter(row -> row.timestamp() >= timestamp)
+        .mapToLong(Entry.Row::offset)
+        .findFirst()
+        .orElse(Entry.NO_OFFSET);
+  }
+
   /** Returns the receipts of {@code view} in offset order. */
   List<JsonNode> getReceipts(View view) {
     return receipts.stream()
@@ -80,7 +89,10 @@ final class Topics {
       if (view != null) {
         checkViewRow(view, partition, row, json);
       }
-      if (windowStart < horizonMillis) {
+      // The recorder waits only for its own views, so others can publish after its last read.
+      boolean isOtherReceipt =
+          partition.topic().equals(View.RECEIPTS) && findView(json.path("view").asText()) == null;
+      if (windowStart < horizonMillis && !isOtherReceipt) {
         horizonOffsets.put(partition, row.offset() + 1);
         getWindows(partition.topic())
             .computeIfAbsent(windowStart, _ -> new ArrayList<>())

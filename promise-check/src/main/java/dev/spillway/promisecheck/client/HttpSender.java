@@ -7,10 +7,10 @@ import dev.spillway.promisecheck.history.Workload;
 import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -39,7 +39,7 @@ final class HttpSender implements Session.Client {
   private final Pacer pacer;
   private final String producerId = UUID.randomUUID().toString();
   private final SplittableRandom random = new SplittableRandom();
-  private final List<Request> acknowledgedRequests = new ArrayList<>();
+  private final List<Request> acknowledgedRequests = new CopyOnWriteArrayList<>();
 
   HttpSender(Session session, boolean usesSequence, double loadShare) {
     this.session = session;
@@ -106,9 +106,11 @@ final class HttpSender implements Session.Client {
         IntStream.range(0, Workload.EVENTS_PER_REQUEST)
             .mapToObj(index -> session.workload.createEvent(request.id, index).toJson())
             .collect(Collectors.joining("\n"));
+    boolean isStored = acknowledgedRequests.contains(request);
     try {
       return recordResponse(
           request.id,
+          isStored,
           session.send(
               session
                   .createRequest(
@@ -124,10 +126,13 @@ final class HttpSender implements Session.Client {
     }
   }
 
-  private Outcome recordResponse(long requestId, HttpResponse<String> response) {
+  private Outcome recordResponse(long requestId, boolean isStored, HttpResponse<String> response) {
     JsonNode body = Json.parse(response.body());
     int status = response.statusCode();
     if (status == 200) {
+      if (isStored && !body.path("duplicate").asBoolean()) {
+        recordError("the repeated request " + requestId + " is not marked as a duplicate: " + body);
+      }
       session.record(
           new Entry.Acknowledgement(
               requestId,
@@ -147,6 +152,7 @@ final class HttpSender implements Session.Client {
       return Outcome.MISMATCH;
     }
     if ((status != 429 && status != 503)
+        || body.path("message").asText().isBlank()
         || response.headers().firstValue("Retry-After").isEmpty()) {
       recordError("request " + requestId + " got status " + status + ": " + response.body());
     }

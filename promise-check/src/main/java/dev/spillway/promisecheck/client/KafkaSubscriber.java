@@ -3,7 +3,9 @@ package dev.spillway.promisecheck.client;
 import dev.spillway.promisecheck.history.Entry;
 import dev.spillway.promisecheck.history.View;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,6 +15,7 @@ import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -45,6 +48,30 @@ final class KafkaSubscriber {
           .flatMap(topic -> consumer.partitionsFor(topic).stream())
           .map(partition -> new TopicPartition(partition.topic(), partition.partition()))
           .toList();
+    }
+  }
+
+  /** Looks up every partition of every view at each time at which all views start a window. */
+  static void lookUpOffsets(Session session, List<TopicPartition> partitions, long horizonMillis) {
+    List<String> viewTopics = Arrays.stream(View.values()).map(View::getTopic).toList();
+    try (var consumer = createConsumer(session, Map.of())) {
+      for (long timestamp = View.LONGEST.getWindowStart(session.startMillis);
+          timestamp <= horizonMillis;
+          timestamp += View.LONGEST.getWindowMillis()) {
+        var timestamps = new HashMap<TopicPartition, Long>();
+        for (TopicPartition partition : partitions) {
+          if (viewTopics.contains(partition.topic())) {
+            timestamps.put(partition, timestamp);
+          }
+        }
+        Map<TopicPartition, OffsetAndTimestamp> answers = consumer.offsetsForTimes(timestamps);
+        for (TopicPartition partition : timestamps.keySet()) {
+          OffsetAndTimestamp answer = answers.get(partition);
+          long offset = answer == null ? Entry.NO_OFFSET : answer.offset();
+          session.record(
+              new Entry.OffsetLookup(partition.topic(), partition.partition(), timestamp, offset));
+        }
+      }
     }
   }
 

@@ -54,15 +54,15 @@ public final class Recorder {
     startSubscribers();
     List<Thread> producers = startProducers();
     Thread.sleep(Math.max(0, session.getLoadEndMillis() - System.currentTimeMillis()));
-    waitUntil("producers to finish", () -> producers.stream().noneMatch(Thread::isAlive));
-    View longestView = View.PRODUCT_TOTALS;
+    waitForClients("producers to finish", producers);
     long horizonMillis =
-        longestView.getWindowStart(session.getLastArrivalMillis()) + longestView.getWindowMillis();
+        View.LONGEST.getWindowStart(session.getLastArrivalMillis())
+            + View.LONGEST.getWindowMillis();
     for (String address : session.options.httpAddresses) {
       waitUntil(address + " to be ready", () -> fetchBody(address, "/readyz").isPresent());
       waitUntil(
           address + " to publish",
-          () -> hasPublished(address, horizonMillis + longestView.getWindowMillis()));
+          () -> hasPublished(address, horizonMillis + View.LONGEST.getWindowMillis()));
     }
     Map<TopicPartition, Long> endOffsets = rereadTopics();
     waitUntil(
@@ -71,6 +71,7 @@ public final class Recorder {
             kafkaSubscribers.stream().allMatch(subscriber -> subscriber.hasReached(endOffsets))
                 && httpSubscribers.stream()
                     .allMatch(subscriber -> subscriber.hasReached(horizonMillis)));
+    readByTime(horizonMillis);
     session.stop();
     session.record(new Entry.End(horizonMillis, session.getLoadEndMillis()));
   }
@@ -154,8 +155,26 @@ public final class Recorder {
                             endOffsets.putAll(
                                 NodeReader.readPartitions(session, address, partitions))))
             .toList();
-    waitUntil("the topics to be read again", () -> readers.stream().noneMatch(Thread::isAlive));
+    waitForClients("the topics to be read again", readers);
     return endOffsets;
+  }
+
+  private void readByTime(long horizonMillis) throws InterruptedException {
+    var readers = new ArrayList<Thread>();
+    readers.add(
+        session.startClient(
+            "offset-lookup",
+            () -> KafkaSubscriber.lookUpOffsets(session, partitions, horizonMillis)));
+    for (View view : View.values()) {
+      String name = "range-" + view.getTopic();
+      readers.add(session.startClient(name, new RangeReader(session, view, name, horizonMillis)));
+    }
+    waitForClients("the reads by time", readers);
+  }
+
+  private void waitForClients(String description, List<Thread> clients)
+      throws InterruptedException {
+    waitUntil(description, () -> clients.stream().noneMatch(Thread::isAlive));
   }
 
   private boolean hasPublished(String address, long timeMillis) throws InterruptedException {

@@ -18,13 +18,14 @@ import java.util.List;
   @JsonSubTypes.Type(Entry.Reader.class),
   @JsonSubTypes.Type(Entry.Fetch.class),
   @JsonSubTypes.Type(Entry.Commit.class),
+  @JsonSubTypes.Type(Entry.OffsetLookup.class),
   @JsonSubTypes.Type(Entry.Window.class),
   @JsonSubTypes.Type(Entry.Status.class),
   @JsonSubTypes.Type(Entry.ClientError.class),
   @JsonSubTypes.Type(Entry.End.class)
 })
 public sealed interface Entry {
-  int FORMAT_VERSION = 3;
+  int FORMAT_VERSION = 4;
 
   /** The offset of an acknowledgement that carries neither an offset nor an arrival time. */
   long NO_OFFSET = -1;
@@ -60,6 +61,8 @@ public sealed interface Entry {
     REREAD,
     /** Follows one view as server-sent events. */
     STREAM,
+    /** Reads one view's past windows after the load, each page from a random node. */
+    RANGE,
     /** Polls the latest window of each view. */
     POLL
   }
@@ -74,6 +77,9 @@ public sealed interface Entry {
 
   /** A confirmed commit of the consumer group. */
   record Commit(String topic, int partition, long nextOffset) implements Entry {}
+
+  /** The answer of {@code offsetsForTimes}, with {@link #NO_OFFSET} if it found no row. */
+  record OffsetLookup(String topic, int partition, long timestamp, long offset) implements Entry {}
 
   /** A whole window that was received over HTTP. */
   record Window(String reader, View view, String json, long timeMillis) implements Entry {}

@@ -12,6 +12,9 @@ public enum View {
   TOP_PRODUCTS(1000, "product_id"),
   RISK_TOTALS(1000, "");
 
+  /** The view whose window length is a multiple of all the others. */
+  public static final View LONGEST = PRODUCT_TOTALS;
+
   public static final String DEAD_LETTERS = "dead_letters";
   public static final String RECEIPTS = "window_receipts";
 

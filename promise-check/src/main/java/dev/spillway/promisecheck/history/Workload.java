@@ -3,7 +3,10 @@ package dev.spillway.promisecheck.history;
 import curio.FraudModel;
 import java.math.BigDecimal;
 import java.util.SplittableRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Derives every event from a seed, a request id and an index, so a history stores only those. */
 public record Workload(long seed) {
@@ -15,18 +18,16 @@ public record Workload(long seed) {
   private static final int BAD_EVENT_INTERVAL = 250;
 
   /**
-   * Most bad events are in every fourth run of this many requests, because a dead letter turns off
-   * the speculative aggregation of its slice.
+   * Only every fourth run of this many requests has bad events, because a dead letter turns off the
+   * speculative aggregation of its slice.
    */
   private static final int REQUESTS_PER_RUN = 2000;
 
   private static final int BAD_RUN_INTERVAL = 4;
-
-  /** The most requests between two bad events. A long gap would look like a stalled reader. */
-  private static final int MAX_BAD_REQUEST_INTERVAL = 200;
-
   private static final int SCORES_PER_EVENT = 8;
   private static final String USER_AGENT = "Mozilla/5.0";
+  private static final Pattern PAYLOAD_PREFIX =
+      Pattern.compile("\\{\"request_id\":(\\d+),\"event_bit\":(\\d+),");
   private static final int[] RISK_BY_VIEWER =
       IntStream.range(0, VIEWER_COUNT).map(Workload::computeRisk).toArray();
 
@@ -67,9 +68,18 @@ public record Workload(long seed) {
         (int) (rank * rank * rank * PRODUCT_COUNT),
         random.nextInt(100_000),
         random.nextInt(VIEWER_COUNT),
-        (index == 0 && requestId % MAX_BAD_REQUEST_INTERVAL == MAX_BAD_REQUEST_INTERVAL - 1)
-            || (requestId / REQUESTS_PER_RUN % BAD_RUN_INTERVAL == 0
-                && random.nextInt(BAD_EVENT_INTERVAL) == 0));
+        requestId / REQUESTS_PER_RUN % BAD_RUN_INTERVAL == 0
+            && random.nextInt(BAD_EVENT_INTERVAL) == 0);
+  }
+
+  /** Returns the event that {@code payload} starts to describe, or null if there is none. */
+  public @Nullable Event findEvent(String payload) {
+    Matcher matcher = PAYLOAD_PREFIX.matcher(payload);
+    if (!matcher.lookingAt()) {
+      return null;
+    }
+    int index = Long.numberOfTrailingZeros(Long.parseLong(matcher.group(2)));
+    return index < EVENTS_PER_REQUEST ? createEvent(Long.parseLong(matcher.group(1)), index) : null;
   }
 
   private static String formatIp(int viewerId) {
