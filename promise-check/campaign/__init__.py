@@ -1,0 +1,1 @@
+"""The fault campaign of docs/promise-check.md."""

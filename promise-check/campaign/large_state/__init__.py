@@ -1,0 +1,1 @@
+"""A second workload, with large state and results, and its own clients and oracle."""
