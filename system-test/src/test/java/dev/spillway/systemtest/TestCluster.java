@@ -1,5 +1,6 @@
 package dev.spillway.systemtest;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -18,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -122,15 +124,32 @@ public abstract class TestCluster implements AutoCloseable {
     return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
   }
 
-  /** Repeats an idempotent request after a timeout or status 429 or 503, as clients must. */
+  /**
+   * Repeats an idempotent request after a timeout or status 429 or 503, as clients must. Fails if
+   * the request was refused although it was stored, which deduplication would otherwise hide.
+   */
   public HttpResponse<String> sendWithRetries(HttpRequest.Builder request) {
-    return await("a status other than 429 and 503")
-        .atMost(TIMEOUT)
-        .pollDelay(Duration.ZERO)
-        .ignoreExceptionsInstanceOf(HttpTimeoutException.class)
-        .until(
-            () -> send(request),
-            response -> response.statusCode() != 429 && response.statusCode() != 503);
+    var attemptCount = new AtomicInteger();
+    var refusalCount = new AtomicInteger();
+    HttpResponse<String> finalResponse =
+        await("a status other than 429 and 503")
+            .atMost(TIMEOUT)
+            .pollDelay(Duration.ZERO)
+            .ignoreExceptionsInstanceOf(HttpTimeoutException.class)
+            .until(
+                () -> {
+                  attemptCount.incrementAndGet();
+                  HttpResponse<String> response = send(request);
+                  refusalCount.addAndGet(response.statusCode() == 429 ? 1 : 0);
+                  return response;
+                },
+                response -> response.statusCode() != 429 && response.statusCode() != 503);
+    if (refusalCount.get() > 0 && refusalCount.get() == attemptCount.get() - 1) {
+      assertThat(finalResponse.body())
+          .as("the response after %s refusals and no unknown outcome", refusalCount)
+          .doesNotContain("\"duplicate\":true");
+    }
+    return finalResponse;
   }
 
   /** Returns the last page of a view's windows, with the windows of all pages in it. */

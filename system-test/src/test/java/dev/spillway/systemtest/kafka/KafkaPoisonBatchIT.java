@@ -16,8 +16,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -33,6 +33,10 @@ import org.junit.jupiter.api.io.TempDir;
 /** A batch with a valid header and invalid content is acknowledged, then dead-lettered whole. */
 class KafkaPoisonBatchIT {
   private static final int BOMB_MEBIBYTES = 4096;
+
+  /** Retriable errors that do not depend on a batch's content, unlike CORRUPT_MESSAGE. */
+  private static final Set<Errors> TRANSIENT_ERRORS =
+      Set.of(Errors.NOT_ENOUGH_REPLICAS, Errors.REQUEST_TIMED_OUT, Errors.NOT_LEADER_OR_FOLLOWER);
 
   @TempDir private Path directory;
   private long producerId;
@@ -110,7 +114,7 @@ class KafkaPoisonBatchIT {
                 .setPartitionData(List.of(partition)));
     var header = new RequestHeader(ApiKeys.PRODUCE, (short) 9, "test", 0);
     var verdict =
-        await("a verdict that is not retriable")
+        await("a verdict that is not transient")
             .atMost(LocalCluster.TIMEOUT)
             .until(
                 () ->
@@ -120,9 +124,7 @@ class KafkaPoisonBatchIT {
                         .next()
                         .partitionResponses()
                         .getFirst(),
-                response ->
-                    !(Errors.forCode(response.errorCode()).exception()
-                        instanceof RetriableException));
+                response -> !TRANSIENT_ERRORS.contains(Errors.forCode(response.errorCode())));
     assertThat(verdict.baseOffset()).as(verdict.toString()).isEqualTo(nextSequence);
     nextSequence += declaredCount;
   }
