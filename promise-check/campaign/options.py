@@ -55,8 +55,6 @@ def parse_options() -> Options:
         parser.error(f"--seconds must be at least {MIN_LOAD_SECONDS}, got {options.seconds}")
     if min(options.base_rate, options.large_state_rate) <= 0:
         parser.error("--base-rate and --large-state-rate must be positive")
-    if options.output_directory.exists():
-        parser.error(f"output_directory {options.output_directory} exists")
     if os.geteuid() != 0:
         parser.error("network namespaces and loop devices need root")
     if missing_programs := [name for name in REQUIRED_PROGRAMS if not shutil.which(name)]:

@@ -8,6 +8,9 @@ from ..host import Host
 from .injector import Fault, Injector
 
 SLOW_WRITE_NANOS_PER_BYTE = 200  # 5 MB/s
+CLOCK_STEP = "clock step"
+CLOCK_SKEW = "clock skew"
+MAJORITY_CLOCK_STEP = "clock step of most nodes"
 
 
 class EnvironmentFaults(Injector):
@@ -17,9 +20,9 @@ class EnvironmentFaults(Injector):
         """Returns the faults of one round."""
         actions = [
             *[self._slow_disk, self._drop_packets] * 3,
-            *[self._step_clock] * 2,
-            self._skew_clocks,
-            self._set_back_most_clocks,
+            *[partial(self._shift_clocks, CLOCK_STEP)] * 2,
+            partial(self._shift_clocks, CLOCK_SKEW),
+            partial(self._shift_clocks, MAJORITY_CLOCK_STEP),
         ]
         return [partial(self._apply_action, action) for action in actions]
 
@@ -42,18 +45,14 @@ class EnvironmentFaults(Injector):
         for host in self.cluster.hosts:
             host.network.stop_packet_loss()
 
-    def _step_clock(self, node: Host, seconds: float) -> None:
-        self._shift_clocks("clock step", {node: self.rng.choice([-3600, -45, 45, 3600])}, seconds)
-
-    def _skew_clocks(self, _node: Host, seconds: float) -> None:
-        offsets = {node: self.rng.uniform(-1.5, 1.5) for node in self.cluster.nodes}
-        self._shift_clocks("clock skew", offsets, seconds)
-
-    def _set_back_most_clocks(self, _node: Host, seconds: float) -> None:
-        nodes = self.rng.sample(self.cluster.nodes, len(self.cluster.nodes) * 3 // 4)
-        self._shift_clocks("clock step of most nodes", dict.fromkeys(nodes, -120), seconds)
-
-    def _shift_clocks(self, name: str, offsets: dict[Host, float], seconds: float) -> None:
+    def _shift_clocks(self, name: str, target: Host, seconds: float) -> None:
+        nodes = self.cluster.nodes
+        offsets_by_name: dict[str, dict[Host, float]] = {
+            CLOCK_STEP: {target: self.rng.choice([-3600, -45, 45, 3600])},
+            CLOCK_SKEW: {node: self.rng.uniform(-1.5, 1.5) for node in nodes},
+            MAJORITY_CLOCK_STEP: dict.fromkeys(self.rng.sample(nodes, len(nodes) * 3 // 4), -120),
+        }
+        offsets = offsets_by_name[name]
         self.log_fault(name, offsets, offset_seconds=list(offsets.values()), seconds=seconds)
         for node, offset_seconds in offsets.items():
             node.preload.set_clock_offset(offset_seconds)
