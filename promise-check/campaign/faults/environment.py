@@ -18,7 +18,7 @@ class EnvironmentFaults(Injector):
 
     def list_faults(self) -> list[Fault]:
         """Returns the faults of one round."""
-        actions = [
+        actions: list[Callable[[Host, float], None]] = [
             *[self._slow_disk, self._drop_packets] * 3,
             *[partial(self._shift_clocks, CLOCK_STEP)] * 2,
             partial(self._shift_clocks, CLOCK_SKEW),
