@@ -1,4 +1,4 @@
-"""The command-line options that benchmarks/run and benchmarks/compare share."""
+"""The command-line options that benchmarks/run, compare and width share."""
 
 import argparse
 import os
@@ -8,7 +8,8 @@ import tempfile
 from pathlib import Path
 
 from .processes import parse_cpu_list, split_cpus
-from .systems import SQL_FILES, SpillwayCluster
+from .statements import extend_script
+from .systems import HOME, SQL_FILES, SpillwayCluster
 
 # The one-machine profile gives 8 of 32 cores to the nodes, 18 to the workers and 6 to the load.
 SYSTEM_SHARE = 26 / 32
@@ -26,20 +27,26 @@ def create_parser(description, default_workload):
     add("--nodes", type=int, default=8, metavar="N", help="default: %(default)s")
     add("--max-workers", metavar="N", help="0 turns reshaping off")
     add("--set", action="append", default=[], metavar="KEY=VALUE", help="a Spillway setting")
-    add("--sql", action="append", default=[], metavar="FILE", help="further views, for Spillway only")
-    for role, count in (("node", 8), ("worker", 18), ("load", 6)):
-        default = f"default: {count}/32 of the CPUs that this process may use"
+    add("--sql", action="append", default=[], metavar="FILE", help="further statements, for Spillway only")
+    for role in ("node", "worker", "load"):
+        default = "default: a share of the CPUs that this process may use"
         add(f"--{role}-cpus", type=parse_cpu_list, metavar="LIST", help=default)
     add("--port-base", type=int, default=19000, metavar="P", help="uses P to P+299; default: 19000")
     add("--output-directory", type=Path, metavar="DIR", help="for reports, logs and the data")
     return parser
 
 
-def parse_options(parser):
-    """Returns the options, with all defaults resolved, and the arguments for `spillway load`."""
+def parse_options(parser, system_share=SYSTEM_SHARE, node_share=NODE_SHARE_OF_SYSTEM):
+    """Returns the options, with all defaults resolved, and the arguments for `spillway load`.
+
+    If `node_share` is None, the workers' default CPUs are those of the nodes.
+    """
     options, load_arguments = parser.parse_known_args()
-    system_cpus, load_cpus = split_cpus(sorted(os.sched_getaffinity(0)), SYSTEM_SHARE)
-    node_cpus, worker_cpus = split_cpus(system_cpus, NODE_SHARE_OF_SYSTEM)
+    system_cpus, load_cpus = split_cpus(sorted(os.sched_getaffinity(0)), system_share)
+    if node_share is None:
+        node_cpus = worker_cpus = options.node_cpus or system_cpus
+    else:
+        node_cpus, worker_cpus = split_cpus(system_cpus, node_share)
     options.node_cpus = options.node_cpus or node_cpus
     options.worker_cpus = options.worker_cpus or worker_cpus
     options.load_cpus = options.load_cpus or load_cpus
@@ -51,12 +58,15 @@ def parse_options(parser):
     return options, load_arguments
 
 
-def create_spillway(options, directory):
+def create_spillway(options, directory, load_arguments):
     directory.mkdir(parents=True, exist_ok=True)
     if (directory / "data").exists():
         raise SystemExit(f"{directory / 'data'} exists; use an empty --output-directory")
     arguments = [argument for setting in options.set for argument in ("--set", setting)]
-    arguments += [argument for path in options.sql for argument in ("--sql", path)]
+    script = "".join((HOME / "examples/curio" / name).read_text() for name in SQL_FILES[options.workload])
+    script_file = directory / "workload.sql"
+    script_file.write_text(extend_script(script, load_arguments))
+    arguments += [argument for path in (script_file, *options.sql) for argument in ("--sql", path)]
     if options.max_workers is not None:
         arguments += ["--max-workers", options.max_workers]
     return SpillwayCluster(

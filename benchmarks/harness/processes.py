@@ -1,10 +1,11 @@
-"""CPU lists, and the CPU time of process trees as Linux reports it in /proc."""
+"""CPU lists, and the CPU time and memory of process trees as Linux reports it in /proc."""
 
 import os
 from dataclasses import dataclass
 from pathlib import Path
 
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
+PAGE_BYTES = os.sysconf("SC_PAGE_SIZE")
 
 
 def parse_cpu_list(text):
@@ -24,10 +25,11 @@ def split_cpus(cpus, share):
 
 
 @dataclass(frozen=True)
-class ProcessTimes:
+class ProcessUsage:
     parent_pid: int
     own_seconds: float
     exited_children_seconds: float
+    resident_bytes: int
 
 
 class ProcessTable:
@@ -41,10 +43,11 @@ class ProcessTable:
             except (FileNotFoundError, ProcessLookupError):
                 continue
             user, system, children_user, children_system = map(int, fields[11:15])
-            self._processes[int(path.parent.name)] = ProcessTimes(
+            self._processes[int(path.parent.name)] = ProcessUsage(
                 int(fields[1]),
                 (user + system) / TICKS_PER_SECOND,
                 (children_user + children_system) / TICKS_PER_SECOND,
+                int(fields[21]) * PAGE_BYTES,
             )
 
     def find_children(self, pid):
@@ -60,3 +63,7 @@ class ProcessTable:
             return 0
         descendants = sum(map(self.sum_tree_seconds, self.find_children(pid)))
         return times.own_seconds + times.exited_children_seconds + descendants
+
+    def sum_tree_resident_bytes(self, pid):
+        own_bytes = self._processes[pid].resident_bytes if pid in self._processes else 0
+        return own_bytes + sum(map(self.sum_tree_resident_bytes, self.find_children(pid)))

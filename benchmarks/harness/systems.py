@@ -65,8 +65,6 @@ class SpillwayCluster:
         command += ["--kafka-port", self.port_base, "--http-port", self.port_base + 100]
         command += ["--node-cpus", format_cpu_list(self.node_cpus)]
         command += ["--worker-cpus", format_cpu_list(self.worker_cpus)]
-        for name in SQL_FILES[self.workload]:
-            command += ["--sql", HOME / "examples/curio" / name]
         log_file = self.directory / "cluster.log"
         with log_file.open("w") as log:
             self._process = subprocess.Popen(
@@ -122,6 +120,9 @@ class SpillwayCluster:
             "executors": sum(self._executor_seconds.values()),
             "workers": workers,
         }
+
+    def measure_resident_bytes(self, table):
+        return table.sum_tree_resident_bytes(self._process.pid)
 
     def _read_pids(self, pattern):
         texts = (path.read_text() for path in (self.directory / "data").glob(pattern))
@@ -204,6 +205,9 @@ class FlinkCluster:
                 self._process_seconds[path.name] = seconds
         kafka = self._process_seconds["kafka"]
         return {"kafka": kafka, "flink": sum(self._process_seconds.values()) - kafka}
+
+    def measure_resident_bytes(self, table):
+        return sum(table.sum_tree_resident_bytes(read_pid(path)) for path in (self.directory / "pid").iterdir())
 
     def kill_node(self):
         os.kill(read_pid(self.directory / "pid/taskmanager0"), signal.SIGKILL)

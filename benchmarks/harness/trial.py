@@ -11,6 +11,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 from .processes import ProcessTable, format_cpu_list
+from .statements import parse_schema_options
 from .systems import SPILLWAY, UDF_JAR, create_load_java_options
 
 SAMPLE_INTERVAL_SECONDS = 0.5
@@ -20,21 +21,30 @@ UNPIN_DELAY_SECONDS = 2.5
 
 
 @dataclass
+class Sample:
+    """The CPU time so far by role, and the system's memory, at one second of the run."""
+
+    second: float
+    cpu_seconds: dict
+    resident_bytes: int
+
+
+@dataclass
 class Trial:
-    """`report` is the JSON report; `cpu_cost` maps roles to CPU-seconds per million events."""
+    """`report` is the JSON report; `cpu_cost` maps roles to CPU-seconds per million events.
+
+    `burst_cores` has the cores that the system and the load used during the last burst's hold.
+    """
 
     text: str
     report: dict
     cpu_cost: dict
     load_cpu_cost: float
+    burst_cores: dict
+    peak_resident_bytes: int
 
     def is_exact(self):
         return self.report["check"]["exact"]
-
-    def divide_cpu_cost(self, table_count):
-        """The report counts the events of one table only."""
-        self.cpu_cost = {role: cost / table_count for role, cost in self.cpu_cost.items()}
-        self.load_cpu_cost /= table_count
 
     def format_summary(self):
         summary = self.text.splitlines()[-1]
@@ -74,15 +84,17 @@ def run_trial(system, load_cpus, load_arguments, faults=(), show_progress=False)
     if not report_file.exists():
         raise SystemExit(f"spillway load exited with code {load.returncode} and no report")
     report = json.loads(report_file.read_text())
-    cpu_cost = _compute_cpu_cost(report, samples)
+    cpu_cost = _compute_cpu_cost(report, samples, parse_schema_options(load_arguments).tables)
     load_cpu_cost = cpu_cost.pop("load", 0)
-    trial = Trial(text_file.read_text(), report, cpu_cost, load_cpu_cost)
+    peak_bytes = max((sample.resident_bytes for sample in samples), default=0)
+    burst_cores = _compute_burst_cores(report["spec"]["rates"], samples)
+    trial = Trial(text_file.read_text(), report, cpu_cost, load_cpu_cost, burst_cores, peak_bytes)
     text_file.write_text(trial.format_report() + "\n")
     return trial
 
 
 def _supervise_load(load, system, faults, show_progress):
-    """Injects the faults, and returns pairs of a time and the CPU time by role until the exit."""
+    """Injects the faults, and returns the samples until the exit."""
     for line in load.stderr:
         if show_progress or not line.startswith("started"):
             sys.stderr.write(line)
@@ -111,8 +123,8 @@ def _supervise_load(load, system, faults, show_progress):
                 table = ProcessTable()
                 seconds = system.measure_cpu_seconds(table)
                 seconds["load"] = table.get_own_seconds(load.pid)
-                samples.append((time.monotonic() - start, seconds))
-                time.sleep(SAMPLE_INTERVAL_SECONDS - (samples[-1][0] % SAMPLE_INTERVAL_SECONDS))
+                samples.append(Sample(time.monotonic() - start, seconds, system.measure_resident_bytes(table)))
+                time.sleep(SAMPLE_INTERVAL_SECONDS - (samples[-1].second % SAMPLE_INTERVAL_SECONDS))
         finally:
             has_exited.set()
     for injection in injections:
@@ -126,13 +138,29 @@ def _add_cpus(pid, cpus):
         subprocess.run(["taskset", "-apc", cpu_list, str(pid)], capture_output=True, check=False)
 
 
-def _compute_cpu_cost(report, samples):
+def _compute_cpu_cost(report, samples, table_count):
     """Divides the CPU time from the end of the warm-up to the last row by the events sent then."""
     if "ALL" not in report["phases"]:
         return {}
     start = int(report["spec"]["rates"]["warm_up_seconds"])
     end = max(window["end_seconds"] + window["delay_millis"] / 1000 for window in report["windows"])
-    first = min(samples, key=lambda sample: abs(sample[0] - start))[1]
-    last = min(samples, key=lambda sample: abs(sample[0] - end))[1]
-    millions = (report["phases"]["ALL"]["event_count"] - report.get("unsent_count", 0)) / 1e6
-    return {role: (last[role] - first[role]) / millions for role in last}
+    first, last = (_find_sample(samples, second).cpu_seconds for second in (start, end))
+    # The report counts the events of one table.
+    event_count = table_count * (report["phases"]["ALL"]["event_count"] - report.get("unsent_count", 0))
+    return {role: (last[role] - first[role]) * 1e6 / event_count for role in last}
+
+
+def _compute_burst_cores(rates, samples):
+    period = rates["ramp_seconds"] + rates["hold_seconds"] + rates["tail_seconds"]
+    end = rates["warm_up_seconds"] + rates["lead_seconds"] + rates["burst_count"] * period - rates["tail_seconds"]
+    first, last = (_find_sample(samples, second) for second in (end - rates["hold_seconds"], end))
+    if rates["burst_count"] == 0 or first is last:
+        return {}
+    duration = last.second - first.second
+    cores = {role: (seconds - first.cpu_seconds[role]) / duration for role, seconds in last.cpu_seconds.items()}
+    load_cores = cores.pop("load")
+    return {"system": sum(cores.values()), "load": load_cores}
+
+
+def _find_sample(samples, second):
+    return min(samples, key=lambda sample: abs(sample.second - second))

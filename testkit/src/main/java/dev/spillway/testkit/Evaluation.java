@@ -58,7 +58,7 @@ final class Evaluation {
             ? List.of()
             : LongStream.iterate(
                     acksByWindow.firstKey(),
-                    start -> start <= acksByWindow.lastKey(),
+                    start -> start < checker.computeLatestWindowEnd(acksByWindow.lastKey()),
                     start -> start + View.WINDOW_MILLIS)
                 .boxed()
                 .toList();
@@ -66,7 +66,7 @@ final class Evaluation {
       shard.startOracle(windowStarts);
     }
     for (long windowStart : windowStarts) {
-      WindowTotals totals = new WindowTotals();
+      WindowTotals totals = checker.createTotals();
       for (Shard shard : shards) {
         shard.addNextTotals(totals);
       }

@@ -74,7 +74,9 @@ public final class LoadRun implements Closeable {
     this.spec = spec;
     this.target = target;
     this.options = options;
-    checker = new ResultChecker(spec.workload(), target, options.stallTimeout(), violations);
+    checker =
+        new ResultChecker(
+            spec.workload(), spec.createExtraViews(), target, options.stallTimeout(), violations);
     this.monitor = monitor;
   }
 

@@ -5,6 +5,8 @@ import dev.spillway.testkit.workload.LoadSpec;
 import dev.spillway.testkit.workload.ProducerSettings;
 import dev.spillway.testkit.workload.RateProfile;
 import dev.spillway.testkit.workload.Workload;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -19,6 +21,13 @@ final class SpecOptions {
       paramLabel = "NAME",
       description = "counts (curio.sql; the default) or fraud (curio.sql and fraud.sql).")
   private Workload workload = Workload.COUNTS;
+
+  @Option(
+      names = "--extra-views",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Deployed views to read, time and check beside those of the workload.")
+  private List<String> extraViewNames = new ArrayList<>();
 
   @Option(names = "--seed", paramLabel = "N", description = "Default: a new one for each run.")
   private long seed = ThreadLocalRandom.current().nextLong(1_000_000_000);
@@ -88,6 +97,12 @@ final class SpecOptions {
   private int eventBytes = PLAIN_EVENT_BYTES;
 
   @Option(
+      names = "--shape",
+      paramLabel = "NAME",
+      description = "flat (the default) or nested (the members are in envelope.body).")
+  private EventSettings.Shape shape = EventSettings.Shape.FLAT;
+
+  @Option(
       names = "--bad-record-interval",
       paramLabel = "N",
       description = "Makes one of N records invalid and checks its dead letter.")
@@ -136,6 +151,7 @@ final class SpecOptions {
     }
     return new LoadSpec(
         workload,
+        extraViewNames,
         seed,
         new RateProfile(
             (double) baseRate,
@@ -146,7 +162,8 @@ final class SpecOptions {
             holdSeconds,
             tailSeconds,
             burstCount),
-        new EventSettings(keys, productCount, eventBytes - PLAIN_EVENT_BYTES, badRecordInterval),
+        new EventSettings(
+            keys, productCount, eventBytes - PLAIN_EVENT_BYTES, badRecordInterval, shape),
         new ProducerSettings(
             producerCount, protocol, compression, partitioning, lingerMillis, stopsAtEnd));
   }

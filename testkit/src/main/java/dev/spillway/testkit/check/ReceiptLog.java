@@ -19,13 +19,18 @@ final class ReceiptLog extends TopicLog {
   record Receipt(
       long acknowledgedCount, long processedCount, long deadLetterCount, long rowCount) {}
 
-  private final Map<String, NavigableMap<Long, Receipt>> receiptsByView = new HashMap<>();
+  private record ViewReceipts(long windowMillis, NavigableMap<Long, Receipt> byWindow) {}
+
+  private final Map<String, ViewReceipts> receiptsByView = new HashMap<>();
   private final String nameSuffix;
 
   ReceiptLog(Iterable<View> views, String nameSuffix, Violations violations) {
     super("window_receipts", false, violations);
     this.nameSuffix = nameSuffix;
-    views.forEach(view -> receiptsByView.put(view.getTopic() + nameSuffix, new TreeMap<>()));
+    views.forEach(
+        view ->
+            receiptsByView.put(
+                view.topic() + nameSuffix, new ViewReceipts(view.windowMillis(), new TreeMap<>())));
   }
 
   /** Views advance independently, so order is checked per view and not per partition. */
@@ -36,14 +41,14 @@ final class ReceiptLog extends TopicLog {
   }
 
   private long storeRow(JsonNode row) {
-    String view = row.required("view").asText();
-    NavigableMap<Long, Receipt> receipts = receiptsByView.get(view);
-    if (receipts != null) {
+    ViewReceipts view = receiptsByView.get(row.required("view").asText());
+    if (view != null) {
+      NavigableMap<Long, Receipt> receipts = view.byWindow();
+      long windowMillis = view.windowMillis();
       long windowStart = Instant.parse(row.required("window_start").asText()).toEpochMilli();
       long windowEnd = Instant.parse(row.required("window_end").asText()).toEpochMilli();
-      long expectedStart =
-          receipts.isEmpty() ? windowStart : receipts.lastKey() + View.WINDOW_MILLIS;
-      if (windowStart != expectedStart || windowEnd != expectedStart + View.WINDOW_MILLIS) {
+      long expectedStart = receipts.isEmpty() ? windowStart : receipts.lastKey() + windowMillis;
+      if (windowStart != expectedStart || windowEnd != expectedStart + windowMillis) {
         violations.add(
             Kind.RECEIPT,
             "expected the window that starts at %s, got %s"
@@ -61,8 +66,8 @@ final class ReceiptLog extends TopicLog {
   }
 
   synchronized @Nullable Receipt findReceipt(View view, long windowStart) {
-    NavigableMap<Long, Receipt> receipts = receiptsByView.get(view.getTopic() + nameSuffix);
-    return receipts == null ? null : receipts.get(windowStart);
+    ViewReceipts receipts = receiptsByView.get(view.topic() + nameSuffix);
+    return receipts == null ? null : receipts.byWindow().get(windowStart);
   }
 
   void compareWindow(View view, long windowStart, Receipt expected) {
@@ -71,7 +76,7 @@ final class ReceiptLog extends TopicLog {
       violations.add(
           Kind.RECEIPT,
           "%s of %s is %s, expected %s"
-              .formatted(describeWindow(windowStart), view.getTopic(), actual, expected));
+              .formatted(describeWindow(windowStart), view.topic(), actual, expected));
     }
   }
 }

@@ -4,14 +4,19 @@ import dev.spillway.testkit.check.ReceiptLog.Receipt;
 import dev.spillway.testkit.context.Target;
 import dev.spillway.testkit.oracle.Row;
 import dev.spillway.testkit.oracle.WindowTotals;
+import dev.spillway.testkit.workload.ExtraView;
 import dev.spillway.testkit.workload.View;
 import dev.spillway.testkit.workload.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
  * Compares everything that the subscribers received with the oracle, window by window. Subscribers
@@ -21,17 +26,23 @@ public final class ResultChecker {
   private static final long POLL_MILLIS = 10;
 
   /**
-   * A compared window.
+   * A compared window of one second, together with the longer windows that have the same end.
    *
    * @param lastRowMicros when the last row of any view was received; empty for no row
    */
   public record CheckedWindow(long windowStart, long rowCount, OptionalLong lastRowMicros) {}
 
+  private record ExpectedWindow(ViewLog log, long windowStart, List<Row> rows, Receipt receipt) {}
+
   private final boolean isPeer;
   private final long stallTimeoutNanos;
+  private final List<ExtraView> extraViews;
   private final List<ViewLog> views;
   private final ReceiptLog receipts;
   private final DeadLetterLog deadLetters;
+
+  /** The totals so far of the current window of each view whose windows exceed a second. */
+  private final Map<ViewLog, WindowTotals> openWindows = new ConcurrentHashMap<>();
 
   /** Once a wait has timed out the run has failed, and later windows are not awaited. */
   private boolean hasTimedOut;
@@ -42,12 +53,19 @@ public final class ResultChecker {
    * @param stallTimeout how long to wait for the next row of an incomplete window
    */
   public ResultChecker(
-      Workload workload, Target target, Duration stallTimeout, Violations violations) {
+      Workload workload,
+      List<ExtraView> extraViews,
+      Target target,
+      Duration stallTimeout,
+      Violations violations) {
     isPeer = target.isPeer();
     stallTimeoutNanos = stallTimeout.toNanos();
-    views =
-        workload.getViews().stream().map(view -> new ViewLog(view, target, violations)).toList();
-    receipts = new ReceiptLog(workload.getViews(), target.nameSuffix(), violations);
+    this.extraViews = extraViews;
+    List<View> allViews =
+        Stream.concat(workload.getViews().stream(), extraViews.stream().map(ExtraView::view))
+            .toList();
+    views = allViews.stream().map(view -> new ViewLog(view, target, violations)).toList();
+    receipts = new ReceiptLog(allViews, target.nameSuffix(), violations);
     deadLetters = new DeadLetterLog(target.getTableName(), violations);
   }
 
@@ -64,39 +82,57 @@ public final class ResultChecker {
   /** Returns when the last row so far of a window that has not been compared was received. */
   public OptionalLong findLastRowMicros(long windowStart) {
     return views.stream()
-        .mapToLong(log -> log.getLastRowMicros(windowStart))
+        .mapToLong(
+            log ->
+                log.getLastRowMicros(
+                    windowStart + View.WINDOW_MILLIS - log.getView().windowMillis()))
         .filter(micros -> micros != Long.MIN_VALUE)
         .max();
   }
 
-  /** Waits until the window's rows have been received, and compares them. */
+  /** Returns totals without events, for {@link #checkWindow}. */
+  public WindowTotals createTotals() {
+    return new WindowTotals(extraViews);
+  }
+
+  /** Returns the latest end of any view's window that contains the time. */
+  public long computeLatestWindowEnd(long epochMillis) {
+    return views.stream()
+        .mapToLong(log -> log.getView().windowMillis())
+        .map(windowMillis -> (epochMillis / windowMillis + 1) * windowMillis)
+        .max()
+        .orElseThrow();
+  }
+
+  /**
+   * Waits for the rows of all windows that end with the second from {@code windowStart}, and
+   * compares them. It must be called for consecutive seconds.
+   *
+   * @param totals the events of this second
+   */
   public CheckedWindow checkWindow(long windowStart, WindowTotals totals)
       throws InterruptedException {
-    List<List<Row>> expectedRows =
-        views.parallelStream().map(log -> totals.computeRows(log.getView())).toList();
-    for (int index = 0; index < views.size(); index++) {
-      awaitRows(views.get(index), windowStart, expectedRows.get(index).size());
+    List<ExpectedWindow> expectedWindows =
+        views.parallelStream()
+            .flatMap(log -> addSecond(log, windowStart + View.WINDOW_MILLIS, totals).stream())
+            .toList();
+    for (ExpectedWindow expected : expectedWindows) {
+      awaitRows(expected.log(), expected.windowStart(), expected.rows().size());
     }
     CheckedWindow checked =
         new CheckedWindow(
             windowStart,
-            expectedRows.stream().mapToLong(List::size).sum(),
+            expectedWindows.stream().mapToLong(expected -> expected.rows().size()).sum(),
             findLastRowMicros(windowStart));
-    List<Long> badIndexes = totals.getBadEventIndexes();
-    long processedCount = totals.countProcessedEvents();
-    for (int index = 0; index < views.size(); index++) {
-      ViewLog log = views.get(index);
-      List<Row> rows = expectedRows.get(index);
-      log.compareWindow(windowStart, rows);
+    for (ExpectedWindow expected : expectedWindows) {
+      expected.log().compareWindow(expected.windowStart(), expected.rows());
       if (!isPeer) {
-        long badCount = badIndexes.size();
         receipts.compareWindow(
-            log.getView(),
-            windowStart,
-            new Receipt(processedCount + badCount, processedCount, badCount, rows.size()));
+            expected.log().getView(), expected.windowStart(), expected.receipt());
       }
     }
     if (!isPeer) {
+      List<Long> badIndexes = totals.getBadEventIndexes();
       LongSupplier receivedCount = () -> deadLetters.countRows(windowStart);
       waitUntil(() -> receivedCount.getAsLong() >= badIndexes.size(), receivedCount);
       deadLetters.compareWindow(windowStart, badIndexes);
@@ -111,13 +147,33 @@ public final class ResultChecker {
    */
   public void checkRemainingRows(long firstStart, long lastStart) {
     for (ViewLog log : views) {
-      for (long start : log.getWindowStarts(firstStart, isPeer ? lastStart : Long.MAX_VALUE)) {
+      long viewFirstStart = firstStart - firstStart % log.getView().windowMillis();
+      for (long start : log.getWindowStarts(viewFirstStart, isPeer ? lastStart : Long.MAX_VALUE)) {
         log.compareWindow(start, List.of());
       }
     }
     for (long start : deadLetters.getWindowStarts(firstStart)) {
       deadLetters.compareWindow(start, List.of());
     }
+  }
+
+  /** Adds a second's totals to the view's current window, and returns the window if it ends. */
+  private Optional<ExpectedWindow> addSecond(ViewLog log, long secondEnd, WindowTotals second) {
+    View view = log.getView();
+    WindowTotals totals = second;
+    if (view.windowMillis() > View.WINDOW_MILLIS) {
+      totals = openWindows.computeIfAbsent(log, _ -> createTotals());
+      totals.addAll(second);
+    }
+    if (!view.isWindowBound(secondEnd)) {
+      return Optional.empty();
+    }
+    openWindows.remove(log);
+    List<Row> rows = totals.computeRows(view);
+    long processedCount = totals.countProcessedEvents();
+    long badCount = totals.getBadEventIndexes().size();
+    Receipt receipt = new Receipt(processedCount + badCount, processedCount, badCount, rows.size());
+    return Optional.of(new ExpectedWindow(log, secondEnd - view.windowMillis(), rows, receipt));
   }
 
   private void awaitRows(ViewLog log, long windowStart, long expectedCount)

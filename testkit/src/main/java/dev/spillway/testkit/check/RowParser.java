@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.spillway.testkit.oracle.Row;
+import dev.spillway.testkit.workload.Column;
 import dev.spillway.testkit.workload.View;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -17,7 +18,12 @@ final class RowParser {
 
   record WindowedRow(long windowStart, Row row) {}
 
-  private final List<String> members = new ArrayList<>(List.of("window_start", "window_end"));
+  private final View view;
+  private final List<Column> columns = new ArrayList<>();
+
+  /** The names of {@link #columns}, and then those of the two window bounds. */
+  private final List<String> members = new ArrayList<>();
+
   private final boolean requiresDeclaredScale;
 
   // Consecutive rows share their window, so each bound is parsed once.
@@ -25,12 +31,17 @@ final class RowParser {
   private final long[] lastBounds = new long[2];
 
   RowParser(View view, boolean requiresDeclaredScale) {
-    members.addAll(view.getColumns());
+    this.view = view;
+    columns.addAll(view.keyColumns());
+    columns.addAll(view.valueColumns());
+    columns.forEach(column -> members.add(column.name()));
+    members.addAll(List.of("window_start", "window_end"));
     this.requiresDeclaredScale = requiresDeclaredScale;
   }
 
   WindowedRow parseRow(byte[] json) throws IOException {
-    long[] values = new long[6];
+    int keyCount = view.keyColumns().size();
+    long[] values = new long[keyCount + 3];
     int seenMask = 0;
     try (JsonParser parser = JSON.createParser(json)) {
       require(parser.nextToken() == JsonToken.START_OBJECT, "expected an object");
@@ -39,30 +50,40 @@ final class RowParser {
         require(index >= 0 && (seenMask & (1 << index)) == 0, "unknown or repeated member");
         seenMask |= 1 << index;
         parser.nextToken();
-        values[index] = index < 2 ? parseBound(index, parser.getText()) : parseValue(name, parser);
+        if (index < columns.size()) {
+          values[index] = parseValue(columns.get(index), parser);
+        } else {
+          parseBound(index - columns.size(), parser.getText());
+        }
       }
       require(parser.nextToken() == null, "text after the object");
     }
     require(Integer.bitCount(seenMask) == members.size(), "a column is missing");
     require(
-        values[0] == View.getWindowStart(values[0]) && values[1] - values[0] == View.WINDOW_MILLIS,
+        view.isWindowBound(lastBounds[0]) && lastBounds[1] - lastBounds[0] == view.windowMillis(),
         "the bounds are not those of a window");
-    return new WindowedRow(values[0], new Row(values[2], values[3], values[4], values[5]));
+    return new WindowedRow(
+        lastBounds[0],
+        new Row(
+            view.packKey(values), values[keyCount], values[keyCount + 1], values[keyCount + 2]));
   }
 
-  private long parseBound(int index, String text) {
+  private void parseBound(int index, String text) {
     if (!text.equals(lastBoundTexts[index])) {
       lastBounds[index] = Instant.parse(text).toEpochMilli();
       lastBoundTexts[index] = text;
     }
-    return lastBounds[index];
   }
 
-  private long parseValue(String column, JsonParser parser) throws IOException {
+  private long parseValue(Column column, JsonParser parser) throws IOException {
+    if (column.type() == Column.Type.HEXADECIMAL || column.type() == Column.Type.DICTIONARY) {
+      require(parser.currentToken() == JsonToken.VALUE_STRING, "expected a string");
+      return column.encodeString(parser.getText());
+    }
     if (parser.currentToken() == JsonToken.VALUE_NULL) {
       return Row.NULL;
     }
-    if (!View.isDecimal(column)) {
+    if (column.type() == Column.Type.INTEGER) {
       require(parser.currentToken() == JsonToken.VALUE_NUMBER_INT, "expected an integer");
       return parser.getLongValue();
     }

@@ -16,17 +16,17 @@ import java.util.TreeMap;
 
 /** The received rows of one view. */
 final class ViewLog extends TopicLog {
-  private static final int MAX_KEY = 100_000_000;
-
   private final View view;
   private final ThreadLocal<RowParser> parsers;
   private final NavigableMap<Long, WindowRows> windows = new TreeMap<>();
 
-  /** The partition of each key plus 1, or 0 for a key that has had no row. */
-  private int[] partitionsByKey = new int[0];
+  private final KeyIndex receivedKeys = new KeyIndex();
+
+  /** For each index of {@link #receivedKeys}, the partition of the key's latest row plus 1. */
+  private int[] partitions = new int[0];
 
   ViewLog(View view, Target target, Violations violations) {
-    super(view.getTopic() + target.nameSuffix(), target.isPeer(), violations);
+    super(view.topic() + target.nameSuffix(), target.isPeer(), violations);
     this.view = view;
     parsers = ThreadLocal.withInitial(() -> new RowParser(view, !target.isPeer()));
   }
@@ -46,24 +46,23 @@ final class ViewLog extends TopicLog {
     windows
         .computeIfAbsent(parsed.windowStart(), _ -> new WindowRows())
         .addRow(row, receivedMicros);
-    // A key outside the range was never sent, and is reported as an unexpected row.
-    if (row.key() >= 0 && row.key() <= MAX_KEY) {
-      checkPartition((int) row.key(), partition);
-    }
+    checkPartition(row, partition);
     return parsed.windowStart();
   }
 
-  private void checkPartition(int key, int partition) {
-    if (key >= partitionsByKey.length) {
-      partitionsByKey = Arrays.copyOf(partitionsByKey, 2 * key + 1);
+  private void checkPartition(Row row, int partition) {
+    int index = receivedKeys.addKey(row.key());
+    if (index == partitions.length) {
+      partitions = Arrays.copyOf(partitions, 2 * index + 1);
     }
-    int previous = partitionsByKey[key] - 1;
+    int previous = partitions[index] - 1;
     if (previous >= 0 && previous != partition) {
       violations.add(
           Kind.KEY_CHANGED_PARTITION,
-          "%s has key %d in partitions %d and %d".formatted(getTopic(), key, previous, partition));
+          "%s has the key of %s in partitions %d and %d"
+              .formatted(getTopic(), row.describe(view), previous, partition));
     }
-    partitionsByKey[key] = partition + 1;
+    partitions[index] = partition + 1;
   }
 
   synchronized long countRows(long windowStart) {

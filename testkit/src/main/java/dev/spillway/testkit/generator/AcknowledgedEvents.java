@@ -51,7 +51,7 @@ final class AcknowledgedEvents {
   }
 
   WindowTotals computeTotals(long windowStart, @Nullable FraudScorer scorer) {
-    WindowTotals totals = new WindowTotals();
+    WindowTotals totals = new WindowTotals(generator.getSpec().createExtraViews());
     for (Range range : rangesByWindow.getOrDefault(windowStart, List.of())) {
       for (int offset = 0; offset < range.count(); offset++) {
         totals.addEvent(generator.generateEvent(range.firstIndex() + offset * stride), scorer);

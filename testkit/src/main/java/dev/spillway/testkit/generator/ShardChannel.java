@@ -18,7 +18,7 @@ import java.net.Socket;
  * their fixed order, and no addresses, credentials, paths or code.
  */
 final class ShardChannel implements Closeable {
-  private static final int MAGIC_AND_VERSION = 0x53504c02;
+  private static final int MAGIC_AND_VERSION = 0x53504c03;
   private static final int HANDSHAKE_TIMEOUT_MILLIS = 60_000;
   private static final int MAX_MESSAGE_BYTES = 64 << 20;
   private static final int BUFFER_BYTES = 1 << 17;

@@ -1,12 +1,12 @@
 package dev.spillway.testkit.oracle;
 
 import dev.spillway.testkit.workload.Event;
+import dev.spillway.testkit.workload.ExtraView;
 import dev.spillway.testkit.workload.View;
 import dev.spillway.testkit.workload.Viewers;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -15,34 +15,43 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The oracle: the totals of the acknowledged events of one window, and the rows that the Curio
- * views must have for them. It restates the queries in plain Java. Not thread-safe.
+ * The oracle: the totals of the acknowledged events of one window, and the rows that the views must
+ * have for them. It restates the queries in plain Java. Not thread-safe.
  */
 public final class WindowTotals {
   private static final int TOP_COUNT = 10;
   private static final int SUSPICIOUS_SCORE = 700;
 
-  // Indexes into the totals of one product.
+  // The columns of the totals of one product.
   private static final int EVENTS = 0;
   private static final int CLICKS = 1;
   private static final int PURCHASES = 2;
   private static final int REVENUE = 3;
   private static final int SUSPICIOUS_EVENTS = 4;
   private static final int AMOUNT_AT_RISK = 5;
-  private static final int TOTAL_COUNT = 6;
-  private static final int PRODUCT_BYTES = (1 + TOTAL_COUNT) * Long.BYTES;
+  private static final int PRODUCT_COLUMN_COUNT = 6;
 
-  private final KeyIndex products = new KeyIndex();
+  // A group of an extra view has EVENTS and this column.
+  private static final int AMOUNT = 1;
+  private static final int GROUP_COLUMN_COUNT = 2;
 
-  /** {@link #TOTAL_COUNT} totals for each index of {@link #products}. */
-  private long[] totals = new long[0];
+  private final KeyedTotals products = new KeyedTotals(PRODUCT_COLUMN_COUNT);
+  private final List<ExtraView> extraViews;
+
+  /** The groups of each of {@link #extraViews}. */
+  private final KeyedTotals[] groups;
 
   private final List<Long> badEventIndexes = new ArrayList<>();
+
+  public WindowTotals(List<ExtraView> extraViews) {
+    this.extraViews = extraViews;
+    groups = new KeyedTotals[extraViews.size()];
+    Arrays.setAll(groups, _ -> new KeyedTotals(GROUP_COLUMN_COUNT));
+  }
 
   /** Counts an event. A null {@code scorer} leaves the fraud view empty. */
   public void addEvent(Event event, @Nullable FraudScorer scorer) {
@@ -50,13 +59,13 @@ public final class WindowTotals {
       badEventIndexes.add(event.index());
       return;
     }
-    int offset = addProduct(event.productId());
-    totals[offset + EVENTS]++;
+    int index = products.addKey(event.productId());
+    products.addValue(index, EVENTS, 1);
     if (event.type() == Event.Type.CLICK) {
-      totals[offset + CLICKS]++;
+      products.addValue(index, CLICKS, 1);
     } else if (event.type() == Event.Type.PURCHASE) {
-      totals[offset + PURCHASES]++;
-      totals[offset + REVENUE] += event.amountCents();
+      products.addValue(index, PURCHASES, 1);
+      products.addValue(index, REVENUE, event.amountCents());
     }
     long viewerId = event.viewerId();
     if (scorer != null
@@ -66,24 +75,34 @@ public final class WindowTotals {
                 Viewers.getUserAgent(viewerId),
                 event.dwellMillis())
             >= SUSPICIOUS_SCORE) {
-      totals[offset + SUSPICIOUS_EVENTS]++;
-      totals[offset + AMOUNT_AT_RISK] += event.amountCents();
+      products.addValue(index, SUSPICIOUS_EVENTS, 1);
+      products.addValue(index, AMOUNT_AT_RISK, event.amountCents());
+    }
+    addToGroups(event);
+  }
+
+  private void addToGroups(Event event) {
+    for (int viewIndex = 0; viewIndex < groups.length; viewIndex++) {
+      ExtraView view = extraViews.get(viewIndex);
+      if (view.filter().test(event)) {
+        int index = groups[viewIndex].addKey(view.key().applyAsLong(event));
+        groups[viewIndex].addValue(index, EVENTS, 1);
+        groups[viewIndex].addValue(index, AMOUNT, event.amountCents());
+      }
     }
   }
 
   public void addAll(WindowTotals other) {
     badEventIndexes.addAll(other.badEventIndexes);
-    for (int index = 0; index < other.products.getSize(); index++) {
-      int offset = addProduct(other.products.getKey(index));
-      for (int column = 0; column < TOTAL_COUNT; column++) {
-        totals[offset + column] += other.getTotal(index, column);
-      }
+    products.addAll(other.products);
+    for (int viewIndex = 0; viewIndex < groups.length; viewIndex++) {
+      groups[viewIndex].addAll(other.groups[viewIndex]);
     }
   }
 
   /** Returns the number of valid events. */
   public long countProcessedEvents() {
-    return streamProducts().mapToLong(index -> getTotal(index, EVENTS)).sum();
+    return products.streamIndexes().mapToLong(index -> products.getTotal(index, EVENTS)).sum();
   }
 
   public List<Long> getBadEventIndexes() {
@@ -91,25 +110,22 @@ public final class WindowTotals {
   }
 
   public List<Row> computeRows(View view) {
-    return switch (view) {
-      case PRODUCT_STATS -> computeProductStats().toList();
-      case TOP_PRODUCTS ->
+    return switch (view.topic()) {
+      case "product_stats" -> computeProductStats().toList();
+      case "top_products" ->
           rank(
-              streamProducts()
+              products
+                  .streamIndexes()
                   .mapToObj(
-                      index -> new Row(products.getKey(index), getTotal(index, EVENTS), 0, 0)));
-      case TOP_SELLERS -> rank(computeSellerRevenue());
-      case SUSPICIOUS_PRODUCTS ->
-          streamProducts()
-              .filter(index -> getTotal(index, SUSPICIOUS_EVENTS) > 0)
-              .mapToObj(
-                  index ->
-                      new Row(
-                          products.getKey(index),
-                          getTotal(index, SUSPICIOUS_EVENTS),
-                          toNullableSum(getTotal(index, AMOUNT_AT_RISK)),
-                          0))
-              .toList();
+                      index ->
+                          new Row(products.getKey(index), products.getTotal(index, EVENTS), 0, 0)));
+      case "top_sellers" -> rank(computeSellerRevenue());
+      case "suspicious_products" ->
+          computeCountsAndSums(products, SUSPICIOUS_EVENTS, AMOUNT_AT_RISK);
+      default -> {
+        int viewIndex = extraViews.stream().map(ExtraView::view).toList().indexOf(view);
+        yield computeCountsAndSums(groups[viewIndex], EVENTS, AMOUNT);
+      }
     };
   }
 
@@ -118,15 +134,10 @@ public final class WindowTotals {
     for (long index : badEventIndexes) {
       output.writeLong(index);
     }
-    ByteBuffer buffer = ByteBuffer.allocate(products.getSize() * PRODUCT_BYTES);
-    for (int index = 0; index < products.getSize(); index++) {
-      buffer.putLong(products.getKey(index));
-      for (int column = 0; column < TOTAL_COUNT; column++) {
-        buffer.putLong(getTotal(index, column));
-      }
+    products.writeTo(output);
+    for (KeyedTotals viewGroups : groups) {
+      viewGroups.writeTo(output);
     }
-    output.writeInt(products.getSize());
-    output.write(buffer.array());
   }
 
   /** Adds totals that {@link #writeTo} wrote. */
@@ -134,54 +145,53 @@ public final class WindowTotals {
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
       badEventIndexes.add(input.readLong());
     }
-    ByteBuffer buffer = ByteBuffer.allocate(PRODUCT_BYTES);
-    for (int remaining = input.readInt(); remaining > 0; remaining--) {
-      input.readFully(buffer.clear().array());
-      int offset = addProduct(buffer.getLong());
-      for (int column = 0; column < TOTAL_COUNT; column++) {
-        totals[offset + column] += buffer.getLong();
-      }
+    products.addFrom(input);
+    for (KeyedTotals viewGroups : groups) {
+      viewGroups.addFrom(input);
     }
-  }
-
-  /** Returns the offset of the product's totals. */
-  private int addProduct(long productId) {
-    int offset = products.addKey(productId) * TOTAL_COUNT;
-    if (offset == totals.length) {
-      totals = Arrays.copyOf(totals, 2 * offset + TOTAL_COUNT);
-    }
-    return offset;
-  }
-
-  private IntStream streamProducts() {
-    return IntStream.range(0, products.getSize());
-  }
-
-  private long getTotal(int productIndex, int column) {
-    return totals[productIndex * TOTAL_COUNT + column];
   }
 
   private Stream<Row> computeProductStats() {
-    return streamProducts()
+    return products
+        .streamIndexes()
         .mapToObj(
             index ->
                 new Row(
                     products.getKey(index),
-                    getTotal(index, CLICKS),
-                    getTotal(index, PURCHASES),
-                    toNullableSum(getTotal(index, REVENUE))));
+                    products.getTotal(index, CLICKS),
+                    products.getTotal(index, PURCHASES),
+                    toNullableSum(products.getTotal(index, REVENUE))));
   }
 
   private Stream<Row> computeSellerRevenue() {
     Map<Integer, Long> revenueBySeller = new HashMap<>();
-    for (int index = 0; index < products.getSize(); index++) {
-      if (getTotal(index, PURCHASES) > 0) {
-        int sellerId = Event.getSellerId((int) products.getKey(index));
-        revenueBySeller.merge(sellerId, getTotal(index, REVENUE), Long::sum);
-      }
-    }
+    products
+        .streamIndexes()
+        .filter(index -> products.getTotal(index, PURCHASES) > 0)
+        .forEach(
+            index ->
+                revenueBySeller.merge(
+                    Event.getSellerId((int) products.getKey(index)),
+                    products.getTotal(index, REVENUE),
+                    Long::sum));
     return revenueBySeller.entrySet().stream()
         .map(entry -> new Row(entry.getKey(), entry.getValue(), 0, 0));
+  }
+
+  /** Returns a row for each key whose count is positive. */
+  private static List<Row> computeCountsAndSums(
+      KeyedTotals totals, int countColumn, int sumColumn) {
+    return totals
+        .streamIndexes()
+        .filter(index -> totals.getTotal(index, countColumn) > 0)
+        .mapToObj(
+            index ->
+                new Row(
+                    totals.getKey(index),
+                    totals.getTotal(index, countColumn),
+                    toNullableSum(totals.getTotal(index, sumColumn)),
+                    0))
+        .toList();
   }
 
   /** Orders by the first value descending, then by key, and sets the row number. */

@@ -1,5 +1,7 @@
 package dev.spillway.testkit.workload;
 
+import java.util.Locale;
+
 /**
  * One generated event. The session, country, address and user agent are functions of the viewer.
  *
@@ -19,16 +21,27 @@ public record Event(
     boolean isBad) {
 
   private static final int SELLER_COUNT = 50_000;
+  private static final int SHOW_COUNT = 2000;
 
   /** The value of the event_type column. */
   public enum Type {
     CLICK,
     ADD_TO_CART,
-    PURCHASE
+    PURCHASE;
+
+    private final String text = name().toLowerCase(Locale.ROOT);
+
+    String getText() {
+      return text;
+    }
   }
 
   /** Returns the seller of a product, which never changes. */
   public static int getSellerId(int productId) {
     return 1 + Hashing.toRange(Hashing.mix(productId), SELLER_COUNT);
+  }
+
+  static int getShowId(int productId) {
+    return 1 + getSellerId(productId) % SHOW_COUNT;
   }
 }

@@ -12,25 +12,30 @@ public final class EventEncoder {
   public static final Pattern BAD_RECORD_ID = Pattern.compile("bad-(\\d{1,18})");
 
   private static final HexFormat HEX = HexFormat.of();
-  private static final int SHOW_COUNT = 2000;
+  private static final String ENVELOPE_START =
+      "{\"envelope\":{\"hops\":[{\"id\":1,\"ok\":true},{\"id\":2}],\"body\":";
   private static final String PADDING_TEXT = createPaddingText();
 
   private final StringBuilder json = new StringBuilder();
   private final int paddingBytes;
+  private final boolean isNested;
   private final long startEpochMillis;
 
   public EventEncoder(EventSettings settings, long startEpochMillis) {
     this.paddingBytes = settings.paddingBytes();
+    isNested = settings.shape() == EventSettings.Shape.NESTED;
     this.startEpochMillis = startEpochMillis;
   }
 
   public byte[] encodeEvent(Event event) {
     json.setLength(0);
+    json.append(isNested ? ENVELOPE_START : "");
     if (event.isBad()) {
       appendBadRecord(event);
     } else {
       appendValidRecord(event);
     }
+    json.append(isNested ? "}}" : "");
     // All characters are ASCII, for which this charset is a plain copy.
     return json.toString().getBytes(ISO_8859_1);
   }
@@ -43,20 +48,14 @@ public final class EventEncoder {
   }
 
   private void appendValidRecord(Event event) {
-    int sellerId = Event.getSellerId(event.productId());
     json.append("{\"event_id\":\"").append(HEX.toHexDigits(event.id()));
-    json.append(
-        switch (event.type()) {
-          case CLICK -> "\",\"event_type\":\"click";
-          case ADD_TO_CART -> "\",\"event_type\":\"add_to_cart";
-          case PURCHASE -> "\",\"event_type\":\"purchase";
-        });
+    json.append("\",\"event_type\":\"").append(event.type().getText());
     json.append("\",\"event_time\":").append(startEpochMillis + event.scheduledMicros() / 1000);
     json.append(",\"viewer_id\":").append(event.viewerId());
     json.append(",\"session_id\":\"");
     json.append(HEX.toHexDigits(Viewers.getSessionId(event.viewerId())));
-    json.append("\",\"show_id\":").append(1 + sellerId % SHOW_COUNT);
-    json.append(",\"seller_id\":").append(sellerId);
+    json.append("\",\"show_id\":").append(Event.getShowId(event.productId()));
+    json.append(",\"seller_id\":").append(Event.getSellerId(event.productId()));
     json.append(",\"product_id\":").append(event.productId());
     if (event.type() == Event.Type.CLICK) {
       json.append(",\"quantity\":null,\"amount\":null");

@@ -7,7 +7,8 @@ package dev.spillway.testkit.workload;
  * @param paddingBytes the length of an additional member that no view reads, or 0 for none
  * @param badRecordInterval on average, one of this many records is invalid; 0 for none
  */
-public record EventSettings(Keys keys, int productCount, int paddingBytes, int badRecordInterval) {
+public record EventSettings(
+    Keys keys, int productCount, int paddingBytes, int badRecordInterval, Shape shape) {
   public static final EventSettings DEFAULT = new EventSettings(Keys.SKEWED, 1_000_000, 0, 0);
 
   static final int MAX_PADDING_BYTES = 1 << 18;
@@ -18,6 +19,18 @@ public record EventSettings(Keys keys, int productCount, int paddingBytes, int b
     /** Zipf 1.1; 80% of the traffic above the base rate goes to 50 products. */
     SKEWED,
     UNIFORM
+  }
+
+  /** The structure of an event's JSON. */
+  public enum Shape {
+    FLAT,
+    /** The members are in {@code envelope.body}, after an array of objects that no view reads. */
+    NESTED
+  }
+
+  /** Creates settings for flat events. */
+  public EventSettings(Keys keys, int productCount, int paddingBytes, int badRecordInterval) {
+    this(keys, productCount, paddingBytes, badRecordInterval, Shape.FLAT);
   }
 
   public EventSettings {

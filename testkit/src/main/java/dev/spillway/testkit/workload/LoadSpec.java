@@ -1,8 +1,15 @@
 package dev.spillway.testkit.workload;
 
-/** Everything that determines the events of a run and their schedule. */
+import java.util.List;
+
+/**
+ * Everything that determines the events of a run, their schedule and the expected rows.
+ *
+ * @param extraViewNames the {@link ExtraView}s that are deployed beside the workload's views
+ */
 public record LoadSpec(
     Workload workload,
+    List<String> extraViewNames,
     long seed,
     RateProfile rates,
     EventSettings events,
@@ -12,17 +19,22 @@ public record LoadSpec(
   public static LoadSpec of(Workload workload, long seed, RateProfile rates) {
     return new LoadSpec(
         workload,
+        List.of(),
         seed,
         rates,
         EventSettings.DEFAULT,
         ProducerSettings.of(4, ProducerSettings.Protocol.KAFKA));
   }
 
+  public List<ExtraView> createExtraViews() {
+    return extraViewNames.stream().distinct().map(ExtraView::forName).toList();
+  }
+
   public LoadSpec withEvents(EventSettings settings) {
-    return new LoadSpec(workload, seed, rates, settings, producers);
+    return new LoadSpec(workload, extraViewNames, seed, rates, settings, producers);
   }
 
   public LoadSpec withProducers(ProducerSettings settings) {
-    return new LoadSpec(workload, seed, rates, events, settings);
+    return new LoadSpec(workload, extraViewNames, seed, rates, events, settings);
   }
 }

@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 public final class Viewers {
   static final int COUNT = 40_000_000;
 
-  private static final List<String> COUNTRIES =
+  static final List<String> COUNTRIES =
       List.of("US", "US", "US", "US", "GB", "DE", "FR", "BR", "IN", "JP", "KR", "CA", "MX", "ID");
   private static final List<String> PLATFORMS =
       List.of(
@@ -16,13 +16,13 @@ public final class Viewers {
           "Linux; Android 1%d; SM-S928B",
           "Macintosh; Intel Mac OS X 14_%d",
           "Windows NT 10.%d; Win64; x64");
-  private static final String[] USER_AGENTS =
-      IntStream.range(0, 300).mapToObj(Viewers::createUserAgent).toArray(String[]::new);
+  static final List<String> USER_AGENTS =
+      IntStream.range(0, 300).mapToObj(Viewers::createUserAgent).toList();
 
   private Viewers() {}
 
   public static String getUserAgent(long viewerId) {
-    return USER_AGENTS[Hashing.toRange(Hashing.mix(viewerId + COUNT), USER_AGENTS.length)];
+    return USER_AGENTS.get(Hashing.toRange(Hashing.mix(viewerId + COUNT), USER_AGENTS.size()));
   }
 
   public static String getIp(long viewerId) {

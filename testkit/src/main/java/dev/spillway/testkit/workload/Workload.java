@@ -14,7 +14,7 @@ public enum Workload {
 
   public List<View> getViews() {
     return this == FRAUD
-        ? List.of(View.values())
+        ? List.of(View.PRODUCT_STATS, View.TOP_PRODUCTS, View.TOP_SELLERS, View.SUSPICIOUS_PRODUCTS)
         : List.of(View.PRODUCT_STATS, View.TOP_PRODUCTS, View.TOP_SELLERS);
   }
 }

@@ -7,6 +7,7 @@ import dev.spillway.testkit.check.Violations.Kind;
 import dev.spillway.testkit.context.Target;
 import dev.spillway.testkit.oracle.WindowTotals;
 import dev.spillway.testkit.workload.Event;
+import dev.spillway.testkit.workload.ExtraView;
 import dev.spillway.testkit.workload.Workload;
 import java.time.Duration;
 import java.time.Instant;
@@ -23,17 +24,25 @@ import org.junit.jupiter.api.Test;
 /** Each test changes one detail of a correct two-window history, whose rows are written out. */
 class ResultCheckerTest {
   private static final long START = 1_800_000_000_000L;
+  private static final String LONG_VIEW = "products_per_2_s";
   private static final int SELLER = Event.getSellerId(5);
 
   private final Violations violations = new Violations();
   private final ResultChecker checker =
       new ResultChecker(
-          Workload.FRAUD, Target.of("", List.of()), Duration.ofMillis(20), violations);
+          Workload.FRAUD,
+          List.of(ExtraView.forName(LONG_VIEW)),
+          Target.of("", List.of()),
+          Duration.ofMillis(20),
+          violations);
   private final Map<String, List<String>> rowsByTopic = new HashMap<>();
-  private final List<WindowTotals> windows = List.of(new WindowTotals(), new WindowTotals());
+  private final List<WindowTotals> windows =
+      List.of(checker.createTotals(), checker.createTotals());
 
   @BeforeEach
   void createHistory() {
+    addRow(LONG_VIEW, 0, 2, "'product_id':5,'event_count':4,'total_amount':23.00");
+    addRow(LONG_VIEW, 0, 2, "'product_id':9,'event_count':4,'total_amount':6.00");
     for (int window = 0; window < windows.size(); window++) {
       addEvent(window, Event.Type.CLICK, 9, 0, 700);
       addEvent(window, Event.Type.ADD_TO_CART, 9, 300, 0);
@@ -70,6 +79,12 @@ class ResultCheckerTest {
           "'table':'events','arrival_time':'%s','payload':'bad-%d'"
               .formatted(Instant.ofEpochMilli(START + 1000L * window + 500), 40 + window));
     }
+    addRow(
+        "window_receipts",
+        0,
+        2,
+        "'view':'%s','acknowledged_count':10,'processed_count':8,'dead_letter_count':2,'row_count':2"
+            .formatted(LONG_VIEW));
   }
 
   @Test
@@ -109,6 +124,21 @@ class ResultCheckerTest {
     replaceText("suspicious_products", 2, "10.50", "10.51");
 
     assertThat(checkHistory()).containsExactly(Kind.WRONG_ROW);
+  }
+
+  @Test
+  void failsOnALongWindowThatCountsOnlyOneOfItsSeconds() throws InterruptedException {
+    replaceText(LONG_VIEW, 0, "\"event_count\":4", "\"event_count\":2");
+
+    assertThat(checkHistory()).containsExactly(Kind.WRONG_ROW);
+  }
+
+  @Test
+  void timesALongWindowWithTheSecondInWhichItEnds() {
+    addRecord(LONG_VIEW, 0, 0, getRows(LONG_VIEW).getFirst(), 77);
+
+    assertThat(checker.findLastRowMicros(START)).isEmpty();
+    assertThat(checker.findLastRowMicros(START + 1000)).hasValue(77);
   }
 
   @Test
@@ -218,10 +248,14 @@ class ResultCheckerTest {
   }
 
   private void addRow(String topic, int window, String members) {
+    addRow(topic, window, 1, members);
+  }
+
+  private void addRow(String topic, int window, int windowSeconds, String members) {
     Instant start = Instant.ofEpochMilli(START).plusSeconds(window);
     String row =
         "{'window_start':'%s','window_end':'%s',%s}"
-            .formatted(start, start.plusSeconds(1), members);
+            .formatted(start, start.plusSeconds(windowSeconds), members);
     getRows(topic).add(row.replace('\'', '"'));
   }
 
