@@ -35,6 +35,13 @@ public final class BatchFormat {
   public static final int CODEC_MASK = 7;
 
   public static final int CONTROL_FLAG = 0x20;
+
+  /**
+   * An attribute that Kafka does not define: the payload is not records but one value per line. It
+   * lets a node store a compressed HTTP body as it is.
+   */
+  public static final int LINES_FLAG = 0x4000;
+
   public static final int CODEC_NONE = 0;
   public static final int CODEC_GZIP = 1;
   public static final int CODEC_SNAPPY = 2;

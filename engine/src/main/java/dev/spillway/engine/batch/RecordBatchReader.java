@@ -1,6 +1,7 @@
 package dev.spillway.engine.batch;
 
 import dev.spillway.codec.BatchFormat;
+import dev.spillway.codec.LineEnds;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.DataException;
 import java.nio.ByteBuffer;
@@ -40,10 +41,14 @@ public final class RecordBatchReader {
     checkHeader(input);
     int start = arena.getSize();
     try {
-      int codec = input.getShort(BatchFormat.ATTRIBUTES) & BatchFormat.CODEC_MASK;
+      int attributes = input.getShort(BatchFormat.ATTRIBUTES);
+      int codec = attributes & BatchFormat.CODEC_MASK;
       Decompressor.decompress(
           codec, input.position(BatchFormat.HEADER_BYTES), arena, Decompressor.MAX_BYTES);
-      int actualCount = locateValues(start, firstRecord, recordCount);
+      int actualCount =
+          (attributes & BatchFormat.LINES_FLAG) == 0
+              ? locateValues(start, firstRecord, recordCount)
+              : locateLines(start, firstRecord, recordCount);
       if (actualCount != declaredCount) {
         throw new DataException(
             "batch declares " + declaredCount + " records but holds " + actualCount);
@@ -86,17 +91,32 @@ public final class RecordBatchReader {
       int keyLength = readLength(bytes, recordEnd, -1, index);
       position += Math.max(keyLength, 0);
       int valueLength = readLength(bytes, recordEnd - 1, -1, index); // A header count follows.
-      int rangeIndex = index - firstRecord;
-      if (rangeIndex >= 0 && rangeIndex < recordCount) {
-        if (rangeIndex == values.length) {
-          values = Arrays.copyOf(values, 2 * rangeIndex);
-        }
-        values[rangeIndex] =
-            valueLength < 0 ? NULL_VALUE : ByteArena.createSlice(position, valueLength);
-      }
+      long value = valueLength < 0 ? NULL_VALUE : ByteArena.createSlice(position, valueLength);
+      storeIfInRange(index - firstRecord, recordCount, value);
       position = recordEnd;
     }
     return index;
+  }
+
+  /** Returns the number of lines. The last one needs no line end. */
+  private int locateLines(int start, int firstRecord, int recordCount) {
+    int index = 0;
+    for (int lineStart = start; lineStart < arena.getSize(); index++) {
+      int lineEnd = LineEnds.findFirst(arena.getArray(), lineStart, arena.getSize());
+      storeIfInRange(
+          index - firstRecord, recordCount, ByteArena.createSlice(lineStart, lineEnd - lineStart));
+      lineStart = lineEnd + 1;
+    }
+    return index;
+  }
+
+  private void storeIfInRange(int rangeIndex, int recordCount, long value) {
+    if (rangeIndex >= 0 && rangeIndex < recordCount) {
+      if (rangeIndex == values.length) {
+        values = Arrays.copyOf(values, 2 * rangeIndex);
+      }
+      values[rangeIndex] = value;
+    }
   }
 
   /** Reads a length of at least {@code minimum} whose bytes end at or before {@code end}. */

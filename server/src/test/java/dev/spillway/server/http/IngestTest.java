@@ -1,5 +1,7 @@
 package dev.spillway.server.http;
 
+import static dev.spillway.server.http.ingest.Bodies.compressGzip;
+import static dev.spillway.server.http.ingest.Bodies.decodeEvents;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,18 +11,11 @@ import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.ProducerKey;
 import dev.spillway.server.http.ingest.IngestApi;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 import java.net.http.HttpResponse;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.zip.GZIPOutputStream;
-import org.apache.kafka.common.record.internal.CompressionType;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.RecordBatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,26 +32,8 @@ class IngestTest extends EndpointFixture {
     return sendPost(PATH, body, "Idempotency-Key", "k");
   }
 
-  private static byte[] compressGzip(byte[] bytes) throws IOException {
-    ByteArrayOutputStream compressed = new ByteArrayOutputStream();
-    try (GZIPOutputStream output = new GZIPOutputStream(compressed)) {
-      output.write(bytes);
-    }
-    return compressed.toByteArray();
-  }
-
   private static List<String> decodeBatch(ProducerBatch appended) {
-    Iterable<? extends RecordBatch> batches =
-        MemoryRecords.readableRecords(appended.batch().slice()).batches();
-    assertThat(batches).hasSize(1);
-    RecordBatch batch = batches.iterator().next();
-    batch.ensureValid();
-    assertThat(batch.compressionType()).isEqualTo(CompressionType.ZSTD);
-    assertThat(batch.countOrNull()).isEqualTo(appended.recordCount());
-    assertThat(batch.lastOffset()).isEqualTo(appended.recordCount() - 1);
-    List<String> values = new ArrayList<>();
-    batch.forEach(record -> values.add(UTF_8.decode(record.value()).toString()));
-    return values;
+    return decodeEvents(appended.batch(), appended.recordCount());
   }
 
   @Test

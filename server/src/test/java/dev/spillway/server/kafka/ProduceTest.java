@@ -197,6 +197,9 @@ class ProduceTest {
     assertRejected(
         patchBatch(b -> b.putShort(BatchFormat.ATTRIBUTES, (short) 7)),
         Errors.UNSUPPORTED_COMPRESSION_TYPE);
+    assertRejected(
+        patchBatch(b -> b.putShort(BatchFormat.ATTRIBUTES, (short) BatchFormat.LINES_FLAG)),
+        Errors.INVALID_RECORD);
     assertThat(cluster.appends).isEmpty();
   }
 

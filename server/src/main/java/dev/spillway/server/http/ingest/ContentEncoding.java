@@ -2,6 +2,7 @@ package dev.spillway.server.http.ingest;
 
 import com.github.luben.zstd.RecyclingBufferPool;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import dev.spillway.codec.BatchFormat;
 import dev.spillway.server.http.protocol.ApiException;
 import java.io.ByteArrayInputStream;
 import java.io.FilterInputStream;
@@ -13,14 +14,20 @@ import org.jspecify.annotations.Nullable;
 
 /** The compression of a request body. */
 enum ContentEncoding {
-  IDENTITY,
-  GZIP,
-  ZSTD;
+  IDENTITY(BatchFormat.CODEC_NONE),
+  GZIP(BatchFormat.CODEC_GZIP),
+  ZSTD(BatchFormat.CODEC_ZSTD);
 
   private static final int GZIP_BUFFER_BYTES = 8192;
 
   /** A zstd frame declares how much memory its decoder allocates; this caps that at 16 MiB. */
   private static final int MAX_ZSTD_WINDOW_LOG = 24;
+
+  final int codec;
+
+  ContentEncoding(int codec) {
+    this.codec = codec;
+  }
 
   static ContentEncoding parse(@Nullable String header) {
     return switch (header == null ? "" : header.toLowerCase(Locale.ROOT)) {

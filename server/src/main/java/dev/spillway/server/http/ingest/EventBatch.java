@@ -2,96 +2,119 @@ package dev.spillway.server.http.ingest;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
+import dev.spillway.codec.BatchFormat;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.server.http.ingest.EventReader.SizeLimitException;
 import java.io.ByteArrayOutputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
-import org.apache.kafka.common.record.TimestampType;
-import org.apache.kafka.common.record.internal.CompressionType;
-import org.apache.kafka.common.record.internal.DefaultRecord;
-import org.apache.kafka.common.record.internal.DefaultRecordBatch;
-import org.apache.kafka.common.record.internal.Record;
-import org.apache.kafka.common.record.internal.RecordBatch;
+import java.util.zip.CheckedOutputStream;
 
 /**
- * The events of one request as one zstd Kafka record batch.
+ * The events of one request as one compressed batch with {@link BatchFormat#LINES_FLAG}.
  *
  * @param digest covers the events only, so a retry may differ in compression or line ends
  */
 record EventBatch(ByteBuffer batch, int eventCount, long digest) {
-  private static final int HEADER_BYTES = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
-
   /**
-   * Kafka's batch builder creates a zstd stream for each batch, which costs a small request more
-   * than the compression itself; see journal/http-ingest.md.
+   * A gzip stream does not state its size, and admission control measures it only up to twice this
+   * compression ratio. Beyond that it would reserve far more memory than for our zstd frame.
    */
+  private static final int MAX_REUSED_RATIO = 32;
+
+  /** Creating a context costs a small request more than the compression itself. */
   private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
       ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(1));
 
-  /** {@code expectedBytes} only sizes the first buffer. */
-  static EventBatch encode(EventReader reader, int expectedBytes) throws IOException {
-    RecordBuffer records = new RecordBuffer(expectedBytes + expectedBytes / 8);
-    DataOutputStream output = new DataOutputStream(records);
-    int eventCount = 0;
-    for (ByteBuffer event = reader.readEvent(); event != null; event = reader.readEvent()) {
-      if (eventCount == ProducerBatch.MAX_RECORD_COUNT) {
-        throw new SizeLimitException("more than " + ProducerBatch.MAX_RECORD_COUNT + " events");
+  /** What {@link #writeLines} wrote; {@code isVerbatim} is {@link EventReader#isVerbatim}. */
+  private record Lines(int count, long byteCount, long digest, boolean isVerbatim) {}
+
+  /**
+   * Stores a compressed body of plain lines as it is, and compresses the events of any other body.
+   *
+   * @param isDeclaredLines whether the content type states that each line is an event
+   */
+  static EventBatch encode(byte[] body, ContentEncoding encoding, boolean isDeclaredLines)
+      throws IOException {
+    if (encoding != ContentEncoding.IDENTITY && fitsInBatch(body.length)) {
+      Lines lines =
+          writeLines(body, encoding, isDeclaredLines, OutputStream.nullOutputStream(), true);
+      if (lines.isVerbatim()
+          && body.length < lines.byteCount()
+          && lines.byteCount() <= (long) MAX_REUSED_RATIO * body.length) {
+        return create(lines, encoding.codec, ByteBuffer.wrap(body));
       }
-      DefaultRecord.writeTo(output, eventCount++, 0, null, event, Record.EMPTY_HEADERS);
     }
-    return new EventBatch(records.toBatch(eventCount), eventCount, records.computeDigest());
+    LineBuffer buffer = new LineBuffer(body.length + 1);
+    Lines lines = writeLines(body, encoding, isDeclaredLines, buffer, false);
+    return create(lines, BatchFormat.CODEC_ZSTD, buffer.compress());
   }
 
-  /** Uncompressed records. Their bytes depend only on the events. */
-  private static final class RecordBuffer extends ByteArrayOutputStream {
-    RecordBuffer(int capacity) {
+  /** With {@code requiresVerbatim}, it stops as soon as the body turns out not to be verbatim. */
+  @SuppressWarnings("ByteBufferBackingArray") // EventReader returns buffers at array offset 0
+  private static Lines writeLines(
+      byte[] body,
+      ContentEncoding encoding,
+      boolean isDeclaredLines,
+      OutputStream target,
+      boolean requiresVerbatim)
+      throws IOException {
+    // Two polynomials make one 64-bit checksum, both computed in hardware.
+    CRC32 high = new CRC32();
+    CRC32C low = new CRC32C();
+    OutputStream output = new CheckedOutputStream(new CheckedOutputStream(target, low), high);
+    try (InputStream input = encoding.open(body, IngestApi.MAX_BODY_BYTES)) {
+      EventReader reader =
+          isDeclaredLines ? EventReader.forLines(input) : EventReader.detectFormat(input);
+      int count = 0;
+      long byteCount = 0;
+      ByteBuffer event;
+      while ((reader.isVerbatim() || !requiresVerbatim) && (event = reader.readEvent()) != null) {
+        if (count++ == ProducerBatch.MAX_RECORD_COUNT) {
+          throw new SizeLimitException("more than " + ProducerBatch.MAX_RECORD_COUNT + " events");
+        }
+        output.write(event.array(), event.position(), event.remaining());
+        output.write('\n');
+        byteCount += event.remaining() + 1;
+      }
+      long digest = (high.getValue() << Integer.SIZE) | low.getValue();
+      return new Lines(count, byteCount, digest, reader.isVerbatim());
+    }
+  }
+
+  private static boolean fitsInBatch(int payloadBytes) {
+    return BatchFormat.HEADER_BYTES + payloadBytes <= ProducerBatch.MAX_BYTES;
+  }
+
+  private static EventBatch create(Lines lines, int codec, ByteBuffer payload)
+      throws SizeLimitException {
+    if (!fitsInBatch(payload.remaining())) {
+      throw new SizeLimitException(
+          "the events exceed " + ProducerBatch.MAX_BYTES + " bytes as stored");
+    }
+    ByteBuffer batch = ByteBuffer.allocate(BatchFormat.HEADER_BYTES + payload.remaining());
+    batch.position(BatchFormat.HEADER_BYTES).put(payload).flip();
+    batch.putInt(BatchFormat.LENGTH, batch.limit() - BatchFormat.LEADER_EPOCH);
+    batch.put(BatchFormat.MAGIC, BatchFormat.MAGIC_VALUE);
+    batch.putShort(BatchFormat.ATTRIBUTES, (short) (BatchFormat.LINES_FLAG | codec));
+    batch.putInt(BatchFormat.RECORD_COUNT, lines.count());
+    batch.putInt(BatchFormat.CHECKSUM, BatchFormat.computeChecksum(batch));
+    return new EventBatch(batch, lines.count(), lines.digest());
+  }
+
+  private static final class LineBuffer extends ByteArrayOutputStream {
+    LineBuffer(int capacity) {
       super(capacity);
     }
 
-    /** Two polynomials make one 64-bit checksum, both computed in hardware. */
-    long computeDigest() {
-      CRC32 high = new CRC32();
-      CRC32C low = new CRC32C();
-      high.update(buf, 0, count);
-      low.update(buf, 0, count);
-      return (high.getValue() << Integer.SIZE) | low.getValue();
-    }
-
-    ByteBuffer toBatch(int recordCount) throws SizeLimitException {
-      int capacity = (int) Zstd.compressBound(count);
-      byte[] bytes = new byte[HEADER_BYTES + capacity];
-      int size =
-          HEADER_BYTES
-              + COMPRESSOR.get().compressByteArray(bytes, HEADER_BYTES, capacity, buf, 0, count);
-      if (size > ProducerBatch.MAX_BYTES) {
-        throw new SizeLimitException(
-            "the events exceed " + ProducerBatch.MAX_BYTES + " bytes as stored");
-      }
-      ByteBuffer batch = ByteBuffer.wrap(Arrays.copyOf(bytes, size));
-      DefaultRecordBatch.writeHeader(
-          batch.duplicate(),
-          /* baseOffset= */ 0,
-          /* lastOffsetDelta= */ recordCount - 1,
-          size,
-          RecordBatch.MAGIC_VALUE_V2,
-          CompressionType.ZSTD,
-          TimestampType.CREATE_TIME,
-          /* baseTimestamp= */ 0,
-          /* maxTimestamp= */ 0,
-          RecordBatch.NO_PRODUCER_ID,
-          RecordBatch.NO_PRODUCER_EPOCH,
-          RecordBatch.NO_SEQUENCE,
-          /* isTransactional= */ false,
-          /* isControlBatch= */ false,
-          /* isDeleteHorizonSet= */ false,
-          RecordBatch.NO_PARTITION_LEADER_EPOCH,
-          recordCount);
-      return batch;
+    ByteBuffer compress() {
+      byte[] bytes = new byte[(int) Zstd.compressBound(count)];
+      int size = COMPRESSOR.get().compressByteArray(bytes, 0, bytes.length, buf, 0, count);
+      return ByteBuffer.wrap(bytes, 0, size);
     }
   }
 }

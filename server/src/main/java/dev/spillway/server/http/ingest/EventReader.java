@@ -27,6 +27,11 @@ public interface EventReader {
   /** Returns the line, from 1, on which the last event started. */
   long getLineNumber();
 
+  /** Returns whether the input so far was only the returned events, with one LF between them. */
+  default boolean isVerbatim() {
+    return false;
+  }
+
   /** Reads one event per line, without validating it: a malformed line becomes a dead letter. */
   static EventReader forLines(InputStream input) throws IOException {
     return new LineReader(input);

@@ -13,7 +13,6 @@ import dev.spillway.server.http.protocol.Request;
 import dev.spillway.server.http.protocol.Response;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -73,11 +72,8 @@ public final class IngestApi {
         Objects.requireNonNullElse(request.getHeader(HttpHeaderNames.CONTENT_TYPE), "")
             .toLowerCase(Locale.ROOT);
     boolean isDeclaredLines = contentType.contains("ndjson") || contentType.contains("jsonl");
-    try (InputStream input = encoding.open(request.getBody(), MAX_BODY_BYTES)) {
-      EventBatch events =
-          EventBatch.encode(
-              isDeclaredLines ? EventReader.forLines(input) : EventReader.detectFormat(input),
-              request.getBody().length);
+    try {
+      EventBatch events = EventBatch.encode(request.getBody(), encoding, isDeclaredLines);
       if (events.eventCount() == 0) {
         throw ApiException.forInvalidRequest("the body holds no events");
       }

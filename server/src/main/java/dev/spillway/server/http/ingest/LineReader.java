@@ -1,5 +1,6 @@
 package dev.spillway.server.http.ingest;
 
+import dev.spillway.codec.LineEnds;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -29,6 +30,8 @@ final class LineReader implements EventReader {
   private int position;
   private int limit;
   private long lineNumber = 1;
+  private boolean isAtEndOfEvent;
+  private boolean isVerbatim = true;
 
   LineReader(InputStream input) throws IOException {
     this.input = input;
@@ -54,12 +57,19 @@ final class LineReader implements EventReader {
     }
     ByteBuffer line = wrapTrimmed(length);
     position += length;
+    isVerbatim &= line.remaining() == length;
+    isAtEndOfEvent = true;
     return length == 0 ? null : line;
   }
 
   @Override
   public long getLineNumber() {
     return lineNumber;
+  }
+
+  @Override
+  public boolean isVerbatim() {
+    return isVerbatim;
   }
 
   /** Returns the next non-blank line, or a long prefix of it, without consuming it. */
@@ -84,10 +94,13 @@ final class LineReader implements EventReader {
   private void skipWhitespace() throws IOException {
     while (ensureBuffered(1)) {
       if (isWhitespace(buffer[position])) {
+        isVerbatim &= isAtEndOfEvent && buffer[position] == '\n';
+        isAtEndOfEvent = false;
         lineNumber += buffer[position++] == '\n' ? 1 : 0;
       } else if (buffer[position] == BYTE_ORDER_MARK[0]
           && ensureBuffered(BYTE_ORDER_MARK.length)
           && startsWith(BYTE_ORDER_MARK)) {
+        isVerbatim = false;
         position += BYTE_ORDER_MARK.length;
       } else {
         return;
@@ -99,12 +112,10 @@ final class LineReader implements EventReader {
   private int findLineLength(int maxLength) throws IOException {
     int length = 0;
     while (length <= maxLength && ensureBuffered(length + 1)) {
-      for (int i = position + length; i < limit; i++) {
-        if (buffer[i] == '\n' || buffer[i] == '\r') {
-          return i - position;
-        }
+      length = LineEnds.findFirst(buffer, position + length, limit) - position;
+      if (position + length < limit) {
+        break;
       }
-      length = limit - position;
     }
     return length;
   }

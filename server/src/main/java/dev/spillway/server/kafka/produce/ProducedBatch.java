@@ -79,6 +79,9 @@ final class ProducedBatch {
     if ((attributes & TRANSACTIONAL_AND_CONTROL_FLAGS) != 0) {
       throw Errors.INVALID_RECORD.exception(NO_TRANSACTIONS);
     }
+    if ((attributes & BatchFormat.LINES_FLAG) != 0) {
+      throw Errors.INVALID_RECORD.exception("the batch has an undefined attribute");
+    }
     int codec = attributes & BatchFormat.CODEC_MASK;
     if (codec > CompressionType.ZSTD.id) {
       throw Errors.UNSUPPORTED_COMPRESSION_TYPE.exception("unknown compression codec " + codec);
