@@ -18,9 +18,11 @@ public record NodeConfig(
     ProcessConfig process,
     ListenerConfig listeners,
     ClientSecurity security,
+    double smallRequestsPerSecond,
     LogConfig log,
     RouterConfig router,
     DataflowConfig dataflow) {
+  private static final int DEFAULT_SMALL_REQUESTS_PER_CORE = 2000;
 
   /** Throws {@link ConfigurationException} with every problem of {@code configuration}. */
   public static NodeConfig read(Configuration configuration, boolean isRecoveryForced) {
@@ -49,6 +51,8 @@ public record NodeConfig(
         process,
         listeners,
         security,
+        readCoreCount(configuration)
+            * configuration.get(Settings.SMALL_REQUESTS_PER_CORE, DEFAULT_SMALL_REQUESTS_PER_CORE),
         new LogConfig(
             nodeId,
             listeners.advertised(),
@@ -87,10 +91,13 @@ public record NodeConfig(
         configuration.get(Settings.NODE_TIMEOUT_MILLIS, defaults.nodeTimeoutMillis()));
   }
 
+  private static double readCoreCount(Configuration configuration) {
+    return configuration.get(
+        Settings.NODE_CORES, (double) Runtime.getRuntime().availableProcessors());
+  }
+
   private static RouterConfig readRouter(Configuration configuration) {
-    double coreCount =
-        configuration.get(Settings.NODE_CORES, (double) Runtime.getRuntime().availableProcessors());
-    RouterConfig router = RouterConfig.forNodeCores(coreCount);
+    RouterConfig router = RouterConfig.forNodeCores(readCoreCount(configuration));
     router =
         configuration.find(Settings.ROUTER_MAX_WORKERS).map(router::withMaxWorkers).orElse(router);
     router =

@@ -44,6 +44,8 @@ public final class Settings {
   public static final Setting<Integer> KAFKA_PORT = definePort("kafka.port");
   public static final Setting<Address> KAFKA_ADVERTISED_ADDRESS =
       define("kafka.advertised-address", ValueParsers::parseAddress);
+  public static final Setting<Integer> SMALL_REQUESTS_PER_CORE =
+      define("kafka.small-requests-per-core", createIntegerParser(1, 1_000_000));
   public static final Setting<Integer> HTTP_PORT = definePort("http.port");
   public static final Setting<Address> HTTP_ADVERTISED_ADDRESS =
       define("http.advertised-address", ValueParsers::parseAddress);

@@ -12,6 +12,7 @@ import dev.spillway.server.kafka.metadata.MetadataCache;
 import dev.spillway.server.kafka.metadata.MetadataHandler;
 import dev.spillway.server.kafka.metadata.TopicAdminHandler;
 import dev.spillway.server.kafka.produce.ProduceHandler;
+import dev.spillway.server.kafka.produce.ProducerThrottle;
 import dev.spillway.server.kafka.sasl.SaslHandler;
 import dev.spillway.server.kafka.wire.ApiDispatcher;
 import dev.spillway.server.kafka.wire.ConnectionInitializer;
@@ -49,12 +50,13 @@ public final class KafkaServer implements AutoCloseable {
       Address address,
       @Nullable SslContext tls,
       PrometheusRegistry registry,
-      ConnectionLimits limits)
+      ConnectionLimits limits,
+      ProducerThrottle throttle)
       throws IOException {
     var cache = new MetadataCache(node);
     coordinator = new GroupCoordinator(node, cache, eventLoops.next());
     var dispatcher = new ApiDispatcher();
-    addDataRoutes(dispatcher, node, cache, registry);
+    addDataRoutes(dispatcher, node, cache, throttle, registry);
     addGroupRoutes(dispatcher, coordinator, cache);
     var sasl = new SaslHandler(security, tls != null);
     dispatcher.addImmediateRoute(ApiKeys.SASL_HANDSHAKE, 1, sasl::selectMechanism);
@@ -94,8 +96,9 @@ public final class KafkaServer implements AutoCloseable {
       ApiDispatcher dispatcher,
       NodeService node,
       MetadataCache cache,
+      ProducerThrottle throttle,
       PrometheusRegistry registry) {
-    var produce = new ProduceHandler(node, cache, registry);
+    var produce = new ProduceHandler(node, cache, throttle, registry);
     var topics = new TopicAdminHandler(cache);
     dispatcher.addRoute(ApiKeys.PRODUCE, 11, produce::produce);
     dispatcher.addImmediateRoute(ApiKeys.INIT_PRODUCER_ID, 5, produce::initProducerId);

@@ -10,6 +10,7 @@ import dev.spillway.server.config.NodeConfig;
 import dev.spillway.server.http.HttpEndpoint;
 import dev.spillway.server.http.HttpSettings;
 import dev.spillway.server.kafka.KafkaServer;
+import dev.spillway.server.kafka.produce.ProducerThrottle;
 import dev.spillway.server.kafka.wire.ConnectionLimits;
 import dev.spillway.transport.Address;
 import dev.spillway.transport.Clock;
@@ -224,7 +225,8 @@ public final class Node implements AutoCloseable {
             listeners.getBindAddress(listeners.kafkaPort()),
             tls,
             registry,
-            ConnectionLimits.DEFAULT));
+            ConnectionLimits.DEFAULT,
+            new ProducerThrottle(config.smallRequestsPerSecond(), System.nanoTime())));
     if (tls == null && !config.security().isCleartextAllowed()) {
       LOG.warn(
           "Without TLS or security.allow-cleartext, only Kafka clients with SCRAM can authenticate");

@@ -16,6 +16,7 @@ import dev.spillway.server.api.NodeService;
 import dev.spillway.server.api.ResultStreams;
 import dev.spillway.server.kafka.group.GroupCoordinator;
 import dev.spillway.server.kafka.metadata.MetadataCache;
+import dev.spillway.server.kafka.produce.ProducerThrottle;
 import dev.spillway.server.kafka.wire.ConnectionLimits;
 import dev.spillway.sql.SqlPlanner;
 import dev.spillway.transport.Address;
@@ -109,7 +110,8 @@ final class FakeCluster implements AutoCloseable {
             new Address("127.0.0.1", 0),
             tls,
             new PrometheusRegistry(),
-            limits);
+            limits,
+            new ProducerThrottle(Double.MAX_VALUE, System.nanoTime()));
     servers.put(nodeId, server);
     setLive(nodeId, true);
   }

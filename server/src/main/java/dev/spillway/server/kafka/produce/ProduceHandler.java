@@ -40,11 +40,17 @@ public final class ProduceHandler {
 
   private final NodeService node;
   private final MetadataCache cache;
+  private final ProducerThrottle throttle;
   private final ProduceMetrics metrics;
 
-  public ProduceHandler(NodeService node, MetadataCache cache, PrometheusRegistry registry) {
+  public ProduceHandler(
+      NodeService node,
+      MetadataCache cache,
+      ProducerThrottle throttle,
+      PrometheusRegistry registry) {
     this.node = node;
     this.cache = cache;
+    this.throttle = throttle;
     this.metrics = new ProduceMetrics(registry);
   }
 
@@ -68,7 +74,9 @@ public final class ProduceHandler {
     ProduceRequestData body = request.parseBody(ProduceRequestData::new);
     ClusterMetadata metadata = cache.getMetadata();
     ClientSession session = request.getSession();
-    var operation = new ProduceOperation(request, body.acks() != 0, metrics);
+    int throttleMillis = throttle.recordRequest(request.getFrameLength(), System.nanoTime());
+    metrics.countThrottle(throttleMillis);
+    var operation = new ProduceOperation(request, body.acks() != 0, throttleMillis, metrics);
     List<ValidBatch> batches = new ArrayList<>();
     ApiException rejection = null;
     int entryCount = 0;

@@ -9,6 +9,7 @@ import org.apache.kafka.common.protocol.Errors;
 final class ProduceMetrics {
   private final Counter batches;
   private final CounterDataPoint acknowledgedBatches;
+  private final Counter throttledRequests;
 
   ProduceMetrics(PrometheusRegistry registry) {
     batches =
@@ -19,6 +20,18 @@ final class ProduceMetrics {
             .withoutExemplars()
             .register(registry);
     acknowledgedBatches = batches.labelValues(Errors.NONE.name());
+    throttledRequests =
+        Counter.builder()
+            .name("spillway_kafka_throttled_requests_total")
+            .help("Produce responses that asked the producer to pause")
+            .withoutExemplars()
+            .register(registry);
+  }
+
+  void countThrottle(int throttleMillis) {
+    if (throttleMillis > 0) {
+      throttledRequests.inc();
+    }
   }
 
   void countBatch(Errors error) {

@@ -31,7 +31,9 @@ final class ProduceOperation {
   private final ProduceMetrics metrics;
   private final OversizedBatches oversizedBatches;
 
-  ProduceOperation(Request request, boolean responseExpected, ProduceMetrics metrics) {
+  ProduceOperation(
+      Request request, boolean responseExpected, int throttleMillis, ProduceMetrics metrics) {
+    response.setThrottleTimeMs(throttleMillis);
     this.request = request;
     this.responseExpected = responseExpected;
     this.metrics = metrics;

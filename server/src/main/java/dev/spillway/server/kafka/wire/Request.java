@@ -78,7 +78,7 @@ public final class Request {
     return responseExpected;
   }
 
-  int getFrameLength() {
+  public int getFrameLength() {
     return body.capacity();
   }
 
