@@ -176,7 +176,7 @@ The first run with 16 tables showed disk reads without any fault. The input cach
 for each table in it. At 384,000 events/s the reader threads took 45 and 47 ms per second in two runs. The cache now counts the reads, and those threads are idle.
 The rest of the profile is flat.
 
-All series ran on a busy machine, with four cores for the load. Only the second is [published](../docs/performance-one-machine.md#several-tables).
+All series ran on a busy machine, with four cores for the load. Only the second is [published](width.md#several-tables).
 
 | Total load | p99 with 1 table, ms | With 4 | With 16 | Flaw |
 |---|---|---|---|---|

@@ -100,7 +100,7 @@ and 3,000 groups of 1 KB. It spilled 425 MB, and published 7.0, 7.5 and 7.6 s af
 
 ## What it costs
 
-These are the [wider queries](../docs/performance-one-machine.md#wider-queries) on `506d1e4`, in turn with that table's runs. None became more expensive,
+These are the [wider queries](width.md#wider-queries) on `506d1e4`, in turn with that table's runs. None became more expensive,
 but the later commit also has new compiler options, so this does not isolate the cost of the bounds.
 
 | CPU-seconds per million events | None | Minute | Top-k | 20 views | Strings | Patterns |

@@ -25,26 +25,28 @@ def _add_views(total_count):
     return "--extra-views " + ",".join(f"filtered_{number}" for number in range(total_count - 3))
 
 
+_TEN_TABLES = "--tables 10 --producers 5 --consumers-per-view 1"
+
 BURST_CASES = {
-    "plain": BurstCase(1_000_000),
-    "step": BurstCase(1_000_000, "--ramp 0"),
-    "repeated-bursts": BurstCase(1_000_000, "--bursts 3 --hold 3 --tail 2"),
+    "plain": BurstCase(1_300_000),
+    "step": BurstCase(1_300_000, "--ramp 0"),
+    "repeated-bursts": BurstCase(1_300_000, "--bursts 3 --hold 3 --tail 2"),
     "uniform-keys": BurstCase(400_000, "--keys uniform"),
     "2-kb-events": BurstCase(300_000, "--event-bytes 2048"),
     "no-compression": BurstCase(400_000, "--compression none"),
-    "lz4": BurstCase(1_000_000, "--compression lz4"),
+    "lz4": BurstCase(1_300_000, "--compression lz4"),
     "snappy": BurstCase(800_000, "--compression snappy"),
     "gzip": BurstCase(600_000, "--compression gzip"),
-    "2000-producers": BurstCase(30_000, "--producers 2000"),
+    "2000-producers": BurstCase(200_000, "--producers 2000"),
     "few-producers": BurstCase(1_200_000, "--producers 6"),
-    "keyed-records": BurstCase(400_000, "--partitioning keyed"),
-    "http": BurstCase(500_000, "--protocol http"),
-    "string-keys": BurstCase(300_000, "--extra-views by_session"),
+    "keyed-records": BurstCase(800_000, "--partitioning keyed"),
+    "http": BurstCase(900_000, "--protocol http"),
+    "string-keys": BurstCase(380_000, "--extra-views by_session"),
     "composite-keys": BurstCase(700_000, "--extra-views by_product_country_type"),
     "regular-expressions": BurstCase(500_000, "--extra-views by_network,by_browser"),
-    "nested-events": BurstCase(900_000, "--shape nested"),
+    "nested-events": BurstCase(1_100_000, "--shape nested"),
     "20-views": BurstCase(400_000, _add_views(20)),
-    "10-tables": BurstCase(700_000, "--tables 10 --producers 5"),
+    "10-tables": BurstCase(700_000, _TEN_TABLES),
 }
 
 _TEN_SECOND_VIEW = "--extra-views products_per_10_s"
@@ -61,11 +63,11 @@ GROWTH_CASES = {
     ),
     "event-bytes": GrowthCase(50_000, {"400": "", "4,000": "--event-bytes 4000"}),
     "views": GrowthCase(100_000, {"3": "", "30": _add_views(30)}),
-    "tables": GrowthCase(100_000, {"1": "", "10": "--tables 10 --producers 5"}),
+    "tables": GrowthCase(100_000, {"1": "", "10": _TEN_TABLES}),
     "producers": GrowthCase(10_000, {"200": "--producers 200", "2,000": "--producers 2000"}),
     "window-length": GrowthCase(
         300_000, {"1 s": "--extra-views products_per_1_s", "10 s": _TEN_SECOND_VIEW}
     ),
-    # With the warm-up, the run contains a whole minute wherever it starts.
-    "minute-window": GrowthCase(300_000, {"60 s": "--extra-views products_per_60_s"}, seconds=100),
+    # The run contains a whole minute wherever it starts.
+    "minute-window": GrowthCase(300_000, {"60 s": "--extra-views products_per_60_s"}, seconds=120),
 }

@@ -8,8 +8,8 @@ import tempfile
 from pathlib import Path
 
 from .processes import parse_cpu_list, split_cpus
-from .statements import extend_script
-from .systems import HOME, SQL_FILES, SpillwayCluster
+from .statements import create_script
+from .systems import SQL_FILES, SpillwayCluster
 
 # The one-machine profile gives 8 of 32 cores to the nodes, 18 to the workers and 6 to the load.
 SYSTEM_SHARE = 26 / 32
@@ -63,9 +63,8 @@ def create_spillway(options, directory, load_arguments):
     if (directory / "data").exists():
         raise SystemExit(f"{directory / 'data'} exists; use an empty --output-directory")
     arguments = [argument for setting in options.set for argument in ("--set", setting)]
-    script = "".join((HOME / "examples/curio" / name).read_text() for name in SQL_FILES[options.workload])
     script_file = directory / "workload.sql"
-    script_file.write_text(extend_script(script, load_arguments))
+    script_file.write_text(create_script(options.workload, load_arguments))
     arguments += [argument for path in (script_file, *options.sql) for argument in ("--sql", path)]
     if options.max_workers is not None:
         arguments += ["--max-workers", options.max_workers]

@@ -3,6 +3,8 @@
 import argparse
 import re
 
+from .systems import HOME, SQL_FILES
+
 KEY_EXPRESSIONS = {
     "by_session": {"session_id": "session_id"},
     "by_product_country_type": {name: name for name in ("product_id", "country", "event_type")},
@@ -27,9 +29,10 @@ def parse_schema_options(load_arguments):
     return parser.parse_known_args(list(map(str, load_arguments)))[0]
 
 
-def extend_script(script, load_arguments):
-    """Adapts the script of a workload to the options --extra-views, --shape and --tables."""
+def create_script(workload, load_arguments):
+    """Returns the statements of a workload, adapted to --extra-views, --shape and --tables."""
     options = parse_schema_options(load_arguments)
+    script = "".join((HOME / "examples/curio" / name).read_text() for name in SQL_FILES[workload])
     script += "".join(map(_create_extra_view, options.extra_views))
     if options.shape == "nested":
         script = re.sub(r"(?<=CREATE TABLE events \()(.*?),(?=\s+arrival_time)", _nest_columns, script, flags=re.DOTALL)
@@ -38,6 +41,11 @@ def extend_script(script, load_arguments):
     for index in range(1, options.tables):
         script += "".join(names.sub(rf"\1_{index}", text) for text, _ in statements)
     return script
+
+
+def create_drop_script(script):
+    definitions = re.findall(r"CREATE (\w+ \w+)", script)
+    return "".join(f"DROP {definition};\n" for definition in reversed(definitions))
 
 
 def _create_extra_view(name):

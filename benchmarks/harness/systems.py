@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -155,10 +156,27 @@ class SpillwayCluster:
         """`node` is an index, `leader`, or `follower` for the node after the leader."""
         if node not in ("leader", "follower"):
             return int(node)
-        url = f"http://127.0.0.1:{self.port_base + 100}/v1/status"
-        with urllib.request.urlopen(url, timeout=5) as response:
-            leader = json.load(response)["sequencer_leader"]
+        leader = json.loads(self._send_request("/v1/status"))["sequencer_leader"]
         return leader if node == "leader" else (leader + 1) % self.node_count
+
+    def execute_sql(self, script):
+        self._send_request("/v1/sql", script.encode())
+
+    def read_window_state_bytes(self):
+        """Returns the size of the aggregate tables and queued contributions of node 0."""
+        metrics = self._send_request("/metrics")
+        return float(re.search(r"^spillway_merge_memory_bytes (\S+)", metrics, re.MULTILINE)[1])
+
+    def shrink_heaps(self):
+        """Runs a full collection on each node, which returns its unused heap to the system."""
+        for pid in self._read_pids("node-*/pid"):
+            jcmd = Path(f"/proc/{pid}/exe").resolve().with_name("jcmd")
+            subprocess.run([jcmd, str(pid), "GC.run"], check=True, stdout=subprocess.DEVNULL)
+
+    def _send_request(self, path, body=None):
+        url = f"http://127.0.0.1:{self.port_base + 100}{path}"
+        with urllib.request.urlopen(url, body, timeout=30) as response:
+            return response.read().decode()
 
 
 @dataclass

@@ -94,7 +94,7 @@ public final class LoadRun implements Closeable {
         tables.stream().map(table -> new LoadRun(spec, table, options, monitor)).toList();
     try {
       for (LoadRun run : runs) {
-        run.connect();
+        run.connect(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), runs.size()));
       }
       RunClock clock = createClock(spec.seed());
       monitor.start(clock, spec.rates());
@@ -115,8 +115,8 @@ public final class LoadRun implements Closeable {
     }
   }
 
-  private void connect() throws IOException, InterruptedException {
-    createShards();
+  private void connect(int maxPacerCount) throws IOException, InterruptedException {
+    createShards(maxPacerCount);
     for (TopicLog log : checker.getLogs()) {
       int count = options.consumersPerView();
       int partitionCount = 1;
@@ -133,12 +133,12 @@ public final class LoadRun implements Closeable {
     }
   }
 
-  private void createShards() throws IOException {
+  private void createShards(int maxPacerCount) throws IOException {
     long timeoutMillis = options.stallTimeout().toMillis();
     RunOptions.RemoteGenerators remote = options.remoteGenerators();
     if (remote == null) {
       ShardAssignment assignment = new ShardAssignment(spec, 0, 1, timeoutMillis);
-      shards.add(new LocalShard(assignment, target, options.scorer()));
+      shards.add(new LocalShard(assignment, target, options.scorer(), maxPacerCount));
       return;
     }
     remote.listener().setSoTimeout(Math.toIntExact(timeoutMillis));

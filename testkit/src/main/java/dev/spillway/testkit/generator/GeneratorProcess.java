@@ -27,7 +27,11 @@ public final class GeneratorProcess {
       throws IOException, InterruptedException {
     try (ShardChannel channel = new ShardChannel(connect(coordinator, joinTimeout));
         LocalShard shard =
-            new LocalShard(channel.receiveJson(ShardAssignment.class), target, scorer)) {
+            new LocalShard(
+                channel.receiveJson(ShardAssignment.class),
+                target,
+                scorer,
+                Runtime.getRuntime().availableProcessors())) {
       shard.awaitReady();
       for (int index = 0; index < ShardChannel.CLOCK_PROBE_COUNT; index++) {
         channel.input.readLong();

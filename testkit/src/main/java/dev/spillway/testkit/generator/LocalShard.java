@@ -27,6 +27,7 @@ public final class LocalShard implements Shard {
   private final EventGenerator generator;
   private final @Nullable FraudScorer scorer;
   private final Duration stallTimeout;
+  private final int maxPacerCount;
   private final ProducerGroup producers;
   private final ExecutorService oracleThreads =
       Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().name("oracle-", 0).factory());
@@ -39,13 +40,16 @@ public final class LocalShard implements Shard {
    * Creates a shard.
    *
    * @param scorer required for the fraud workload
+   * @param maxPacerCount the most threads that generate and send events
    */
-  public LocalShard(ShardAssignment assignment, Target target, @Nullable FraudScorer scorer) {
+  public LocalShard(
+      ShardAssignment assignment, Target target, @Nullable FraudScorer scorer, int maxPacerCount) {
     boolean isFraud = assignment.spec().workload() == Workload.FRAUD;
     if (isFraud && scorer == null) {
       throw new IllegalArgumentException("the fraud workload needs the UDF jar (--udf-jar)");
     }
     this.scorer = isFraud ? scorer : null;
+    this.maxPacerCount = maxPacerCount;
     generator = new EventGenerator(assignment.spec());
     stallTimeout = Duration.ofMillis(assignment.stallTimeoutMillis());
     producers =
@@ -66,7 +70,7 @@ public final class LocalShard implements Shard {
   @Override
   public void start(RunClock runClock) {
     clock = runClock;
-    producers.start(runClock);
+    producers.start(runClock, maxPacerCount);
   }
 
   /** Sends no further event. The events already sent are still checked. Thread-safe. */

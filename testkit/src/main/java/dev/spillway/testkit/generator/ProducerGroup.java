@@ -78,8 +78,8 @@ final class ProducerGroup implements AutoCloseable {
             : new KafkaEventProducer(target, generator, index, entry.getValue()));
   }
 
-  void start(RunClock clock) {
-    int pacerCount = Math.min(producers.size(), Runtime.getRuntime().availableProcessors());
+  void start(RunClock clock, int maxPacerCount) {
+    int pacerCount = Math.min(producers.size(), maxPacerCount);
     List<Map<Integer, EventProducer>> assignments =
         Stream.<Map<Integer, EventProducer>>generate(TreeMap::new).limit(pacerCount).toList();
     int position = 0;
