@@ -38,7 +38,7 @@ public final class TaskExecutor {
   private final TablePlan plan;
   private final ByteArena arena = new ByteArena(64 << 10);
   private final RecordBatchReader reader = new RecordBatchReader(arena);
-  private final JsonDecoder decoder = new JsonDecoder(arena);
+  private final JsonDecoder decoder;
   private final ValueVector arrivalTimes =
       new ValueVector(DataType.TIMESTAMP, arena, VECTOR_CAPACITY);
   private final Selection rows = new Selection(VECTOR_CAPACITY);
@@ -57,6 +57,7 @@ public final class TaskExecutor {
   /** Throws {@link IllegalStateException} if {@code udfs} lacks a function that a view calls. */
   public TaskExecutor(TablePlan plan, ClassLoader udfs) {
     this.plan = plan;
+    decoder = new JsonDecoder(arena, !plan.callsUdf());
     compiler = new ExpressionCompiler(arena, VECTOR_CAPACITY, udfs, this::bindInput);
     views = new ViewAggregator[plan.views().size()];
     double rowBytes = 1;

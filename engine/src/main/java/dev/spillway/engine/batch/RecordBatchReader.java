@@ -131,8 +131,14 @@ public final class RecordBatchReader {
 
   private long readVarLong(byte[] bytes, int recordIndex) {
     byte next = bytes[position++];
+    if (next >= 0) {
+      return next;
+    }
     long value = next & 0x7F;
-    for (int shift = 7; next < 0; shift += 7) {
+    next = bytes[position++];
+    value |= (long) (next & 0x7F) << 7;
+    // Most values have one or two bytes, and entering the loop costs more than reading them.
+    for (int shift = 14; next < 0; shift += 7) {
       if (shift == 7 * MAX_VARINT_BYTES) {
         throw createFramingException(recordIndex);
       }

@@ -6,11 +6,11 @@ import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.Bytes;
 import dev.spillway.engine.vector.DataException;
-import dev.spillway.engine.vector.Timestamps;
 import dev.spillway.engine.vector.ValueVector;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes JSON objects from an arena into the vectors of the bound columns, in one pass.
@@ -18,7 +18,7 @@ import java.util.List;
  * <p>The whole text is validated, but only bound columns are converted and type-checked. A missing
  * member is NULL, and the last of duplicate members wins. A leading byte order mark is skipped.
  * Strings are slices of the arena, copied only if they have escapes. See {@link Member} for how
- * names are matched.
+ * names are matched. Records of the most common {@link RecordShape} are decoded by generated code.
  */
 public final class JsonDecoder {
   static final int MAX_DEPTH = 128;
@@ -30,6 +30,9 @@ public final class JsonDecoder {
 
   /** One record in this many updates predictions, which wastes little when they keep failing. */
   private static final int LEARNING_INTERVAL = 16;
+
+  /** A prime, so that the samples do not follow a period of the input. */
+  private static final int SHAPE_SAMPLE_INTERVAL = 4099;
 
   private static final int BYTE_ORDER_MARK = 0xBFBBEF;
 
@@ -46,8 +49,19 @@ public final class JsonDecoder {
   /** The second result of {@link #parseSeparator}. */
   private Member parsedMember = root;
 
-  public JsonDecoder(ByteArena arena) {
+  private final ShapeSelector shapes;
+
+  /** The shape of the current record, if that is a sample. */
+  private @Nullable RecordShape sample;
+
+  /** {@code generatesCode} pays only if decoding is a large share of the cost of a record. */
+  public JsonDecoder(ByteArena arena, boolean generatesCode) {
+    this(arena, new ShapeSelector(generatesCode ? SHAPE_SAMPLE_INTERVAL : Long.MAX_VALUE));
+  }
+
+  JsonDecoder(ByteArena arena, ShapeSelector shapes) {
     this.arena = arena;
+    this.shapes = shapes;
   }
 
   /** Returns the vector that receives {@code column}. Call it before the first decode. */
@@ -98,9 +112,51 @@ public final class JsonDecoder {
     if (end == arena.getSize()) {
       arena.appendByte(0);
     }
-    isLearning = recordCount++ % LEARNING_INTERVAL == 0;
     byte byteAfterText = bytes[end];
     bytes[end] = 0;
+    try {
+      if (shapes.countRecord()) {
+        parseSample(bytes, start, end, row);
+      } else if (!tryDecodeShape(bytes, start, end, row)) {
+        parseRecord(bytes, start, end, row);
+      }
+    } finally {
+      bytes[end] = byteAfterText;
+    }
+  }
+
+  /** Returns false for a record of another shape, and for an invalid one. */
+  private boolean tryDecodeShape(byte[] bytes, int start, int end, int row) {
+    ShapeDecoder decoder = shapes.getDecoder();
+    if (decoder == null) {
+      return false;
+    }
+    int arenaSize = arena.getSize();
+    try {
+      if (decoder.decode(bytes, start, row) == end) {
+        return true;
+      }
+    } catch (SyntaxException | DataException e) {
+      // The parser finds the error again, and describes it.
+    }
+    arena.setSize(arenaSize);
+    return false;
+  }
+
+  private void parseSample(byte[] bytes, int start, int end, int row) {
+    RecordShape shape = new RecordShape(start);
+    sample = shape;
+    try {
+      parseRecord(bytes, start, end, row);
+    } finally {
+      sample = null;
+    }
+    shape.finish(bytes, end);
+    shapes.addSample(shape);
+  }
+
+  private void parseRecord(byte[] bytes, int start, int end, int row) {
+    isLearning = recordCount++ % LEARNING_INTERVAL == 0;
     try {
       boolean hasMark = (Bytes.getWord(bytes, start) & 0xFFFFFF) == BYTE_ORDER_MARK;
       int position = JsonScanner.skipWhitespace(bytes, hasMark ? start + 3 : start);
@@ -114,8 +170,6 @@ public final class JsonDecoder {
     } catch (SyntaxException e) {
       String cause = e.position >= end ? "unexpected end of text" : e.getMessage();
       throw new DataException("invalid JSON at byte " + (e.position - start) + ": " + cause);
-    } finally {
-      bytes[end] = byteAfterText;
     }
   }
 
@@ -143,6 +197,7 @@ public final class JsonDecoder {
         position = valueStart;
       }
       position = JsonScanner.skipWhitespace(bytes, position);
+      int valueStart = position;
       ValueVector vector = member.vector;
       if (vector == null) {
         position = skipValue(bytes, position, member, row, depth);
@@ -152,6 +207,7 @@ public final class JsonDecoder {
       } else {
         position = decodeScalar(bytes, position, member, vector, row);
       }
+      sampleValue(bytes, valueStart, position, vector);
     }
   }
 
@@ -192,9 +248,9 @@ public final class JsonDecoder {
     TypeKind kind = vector.type.kind();
     try {
       if (first == '"' && (kind == TypeKind.STRING || kind == TypeKind.TIMESTAMP)) {
-        return decodeString(bytes, start + 1, vector, row);
+        return StringDecoder.decode(bytes, start + 1, vector, row);
       }
-      if (isNumberStart(first) && isNumeric(kind)) {
+      if (JsonScanner.isNumberStart(first) && isNumeric(kind)) {
         return NumberDecoder.decode(bytes, start, vector, row);
       }
       return decodeKeyword(bytes, start, member, vector, row);
@@ -203,26 +259,10 @@ public final class JsonDecoder {
     }
   }
 
-  private int decodeString(byte[] bytes, int start, ValueVector vector, int row) {
-    int end = JsonScanner.skipPlainText(bytes, start);
-    long value = ByteArena.createSlice(start, end - start);
-    if (bytes[end] != '"') {
-      end = JsonScanner.findStringEnd(bytes, end);
-      value = JsonScanner.unescape(arena, start, end);
-    }
-    if (vector.type.kind() == TypeKind.TIMESTAMP) {
-      int offset = ByteArena.getOffset(value);
-      value = Timestamps.parse(bytes, offset, offset + ByteArena.getLength(value));
-    }
-    vector.setRaw(row, value);
-    return end + 1;
-  }
-
   /** Decodes null or a boolean. Any other value that reaches this point has the wrong type. */
-  private static int decodeKeyword(
-      byte[] bytes, int start, Member member, ValueVector vector, int row) {
+  private int decodeKeyword(byte[] bytes, int start, Member member, ValueVector vector, int row) {
     byte first = bytes[start];
-    if (first == '"' || first == '{' || first == '[' || isNumberStart(first)) {
+    if (first == '"' || first == '{' || first == '[' || JsonScanner.isNumberStart(first)) {
       throw createTypeException(vector, first);
     }
     int end = JsonScanner.skipKeyword(bytes, start);
@@ -239,16 +279,12 @@ public final class JsonDecoder {
 
   private int skipValue(byte[] bytes, int start, Member member, int row, int depth) {
     byte first = bytes[start];
-    if (first == '"') {
-      return JsonScanner.findStringEnd(bytes, start + 1) + 1;
-    } else if (isNumberStart(first)) {
-      return JsonScanner.skipNumber(bytes, start);
-    } else if (first == '{') {
+    if (first == '{') {
       return decodeObject(bytes, start, member, row, depth + 1);
     } else if (first == '[') {
       return skipArray(bytes, start, member, row, depth + 1);
     }
-    return JsonScanner.skipKeyword(bytes, start);
+    return JsonScanner.skipScalar(bytes, start);
   }
 
   private int skipArray(byte[] bytes, int start, Member member, int row, int depth) {
@@ -258,7 +294,9 @@ public final class JsonDecoder {
       return position + 1;
     }
     while (true) {
-      position = JsonScanner.skipWhitespace(bytes, skipValue(bytes, position, member, row, depth));
+      int valueEnd = skipValue(bytes, position, member, row, depth);
+      sampleValue(bytes, position, valueEnd, null);
+      position = JsonScanner.skipWhitespace(bytes, valueEnd);
       if (bytes[position] == ']') {
         return position + 1;
       }
@@ -274,9 +312,18 @@ public final class JsonDecoder {
     return JsonScanner.skipWhitespace(bytes, position + 1);
   }
 
-  private static void clearDescendants(Member member, int row) {
+  private void sampleValue(byte[] bytes, int start, int end, @Nullable ValueVector vector) {
+    if (sample != null) {
+      sample.addValue(bytes, start, end, vector);
+    }
+  }
+
+  private void clearDescendants(Member member, int row) {
     for (ValueVector vector : member.descendantVectors) {
       vector.setNull(row);
+      if (sample != null) {
+        sample.addNull(vector);
+      }
     }
   }
 
@@ -284,10 +331,6 @@ public final class JsonDecoder {
     if (depth > MAX_DEPTH) {
       throw new SyntaxException("nesting exceeds " + MAX_DEPTH + " levels", position);
     }
-  }
-
-  private static boolean isNumberStart(byte character) {
-    return (character >= '0' && character <= '9') || character == '-';
   }
 
   private static boolean isNumeric(TypeKind kind) {

@@ -222,10 +222,31 @@ final class JsonScanner {
     return skipExponent(bytes, skipFraction(bytes, skipInteger(bytes, digitsStart)));
   }
 
+  static boolean isNumberStart(byte character) {
+    return (character >= '0' && character <= '9') || character == '-';
+  }
+
+  static boolean isNull(long word) {
+    return (int) word == 0x6C6C756E;
+  }
+
+  static boolean isMemberEnd(byte character) {
+    return character == ',' || character == '}';
+  }
+
+  /** Skips a value that is neither an object nor an array. */
+  static int skipScalar(byte[] bytes, int start) {
+    byte first = bytes[start];
+    if (first == '"') {
+      return findStringEnd(bytes, start + 1) + 1;
+    }
+    return isNumberStart(first) ? skipNumber(bytes, start) : skipKeyword(bytes, start);
+  }
+
   /** Skips {@code true}, {@code false} or {@code null}. */
   static int skipKeyword(byte[] bytes, int position) {
     long word = Bytes.getWord(bytes, position);
-    if ((int) word == 0x6C6C756E || (int) word == 0x65757274) {
+    if (isNull(word) || (int) word == 0x65757274) {
       return position + 4;
     }
     if ((word & 0xFFFFFFFFFFL) == 0x65736C6166L) {

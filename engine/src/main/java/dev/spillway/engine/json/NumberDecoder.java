@@ -16,18 +16,24 @@ final class NumberDecoder {
 
   /** Stores the number at {@code start} in a numeric vector and returns the position after it. */
   static int decode(byte[] bytes, int start, ValueVector vector, int row) {
+    TypeKind kind = vector.type.kind();
+    boolean isInteger = kind == TypeKind.BIGINT || kind == TypeKind.INT;
+    int end = isInteger ? tryDecodeShortInteger(bytes, start, vector, row) : start;
+    return end != start ? end : decodeAnyNumber(bytes, start, vector, row);
+  }
+
+  /**
+   * As {@link #decode} for the most common case: an integer from 1 to 99,999,999, which is in range
+   * for an INT or BIGINT {@code vector}. Returns {@code start} for any other text.
+   */
+  static int tryDecodeShortInteger(byte[] bytes, int start, ValueVector vector, int row) {
     long word = Bytes.getWord(bytes, start);
     int count = JsonScanner.countDigits(word);
-    byte next = bytes[start + count];
-    TypeKind kind = vector.type.kind();
-    // The most common case: an integer from 1 to 99,999,999, which is in range for both types.
-    if ((kind == TypeKind.BIGINT || kind == TypeKind.INT)
-        && bytes[start] > '0'
-        && (next == ',' || next == '}')) {
-      vector.setRaw(row, parseDigits(word, count));
-      return start + count;
+    if ((byte) word == '0' || count == 0 || !JsonScanner.isMemberEnd(bytes[start + count])) {
+      return start;
     }
-    return decodeAnyNumber(bytes, start, vector, row);
+    vector.setRaw(row, parseDigits(word, count));
+    return start + count;
   }
 
   private static int decodeAnyNumber(byte[] bytes, int start, ValueVector vector, int row) {

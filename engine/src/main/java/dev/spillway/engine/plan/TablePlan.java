@@ -10,6 +10,17 @@ public record TablePlan(TableDefinition table, List<ViewDefinition> views) {
     views = List.copyOf(views);
   }
 
+  public boolean callsUdf() {
+    for (ViewDefinition view : views) {
+      for (Expression expression : view.listRecordExpressions()) {
+        if (expression.containsMatch(Expression.UdfCall.class::isInstance)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   public void writeTo(WireWriter writer) {
     writer.writeByte(PlanEncoding.VERSION);
     table.writeTo(writer);

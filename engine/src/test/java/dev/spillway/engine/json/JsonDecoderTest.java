@@ -14,6 +14,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,6 +80,9 @@ class JsonDecoderTest {
           "18446744073709551617");
   private static final byte[] MUTATION_BYTES = "{}[]\",:\\ \t0159.eE-+untf\0é😀".getBytes(UTF_8);
 
+  private static final Pattern NAME_OR_SCALAR =
+      Pattern.compile("\"([^\"\\\\]|\\\\.)*\"(\\s*:)?|[-+.\\w]+");
+
   private final SplittableRandom random = new SplittableRandom(20270108);
 
   @Test
@@ -95,6 +100,55 @@ class JsonDecoderTest {
       target = round % 5000 == 0 ? new JsonFuzzTarget() : target;
     }
     assertThat(validCount).isBetween(recordCount / 10, recordCount * 9 / 10);
+  }
+
+  @Test
+  void generatedCodeAgreesWithJacksonOnOtherValuesAndMutatedRecords() {
+    int variantCount = 0;
+    int matchCount = 0;
+    for (int round = 0; round < 3_000; round++) {
+      String text = generateObject(List.of(), 0);
+      byte[] bytes = text.getBytes(UTF_8);
+      JsonFuzzTarget target = new JsonFuzzTarget();
+      assertThat(target.compileShape(bytes)).as(text).isEqualTo(target.checkRecord(bytes));
+      for (int count = 0; count < 10; count++) {
+        byte[] variant = replaceScalars(text).getBytes(UTF_8);
+        matchCount += target.checkRecord(variant) && target.hasCompiledShape(variant) ? 1 : 0;
+        variantCount++;
+        target.checkRecord(mutateText(variant));
+      }
+    }
+    assertThat(matchCount).isBetween(variantCount / 5, variantCount * 9 / 10);
+  }
+
+  @Test
+  void decodesRecordsThatAreTooLargeForGeneratedCode() {
+    for (String member :
+        List.of("\"x\":[" + "1,".repeat(300) + "1]", " ".repeat(300) + "\"x\":1")) {
+      byte[] text = ("{" + member + ",\"i\":7}").getBytes(UTF_8);
+      JsonFuzzTarget target = new JsonFuzzTarget();
+
+      assertThat(target.compileShape(text)).isFalse();
+      assertThat(target.checkRecord(text)).isTrue();
+    }
+  }
+
+  @Test
+  void generatesCodeOnlyForTheDominantShape() {
+    byte[] first = "{\"i\":1,\"b\":true}".getBytes(UTF_8);
+    byte[] second = "{\"b\":true}".getBytes(UTF_8);
+    JsonFuzzTarget target = new JsonFuzzTarget();
+    assertThat(target.compileShape(first)).isTrue();
+
+    for (int count = 0; count < 2_000; count++) {
+      target.checkRecord(count % 11 == 0 ? first : second);
+    }
+    assertThat(target.hasCompiledShape(second)).isTrue();
+
+    for (int count = 0; count < 2_000; count++) {
+      target.checkRecord(count % 7 < 3 ? first : second);
+    }
+    assertThat(List.of(first, second)).noneMatch(target::hasCompiledShape);
   }
 
   @Test
@@ -210,7 +264,7 @@ class JsonDecoderTest {
 
   private static ValueVector decodeValue(String text, DataType type) {
     ByteArena arena = new ByteArena(0);
-    JsonDecoder decoder = new JsonDecoder(arena);
+    JsonDecoder decoder = new JsonDecoder(arena, false);
     ValueVector vector = decoder.bindColumn(new Column(List.of("v"), type), 1);
     arena.append(text.getBytes(UTF_8));
     decoder.decode(arena.getSliceFrom(0), 0);
@@ -258,6 +312,18 @@ class JsonDecoderTest {
               : BigDecimal.valueOf(random.nextLong() >> random.nextInt(64), random.nextInt(22))
                   .toString();
     };
+  }
+
+  /** Replaces about a quarter of the scalars with values of any type. */
+  private String replaceScalars(String text) {
+    return NAME_OR_SCALAR
+        .matcher(text)
+        .replaceAll(
+            match ->
+                Matcher.quoteReplacement(
+                    match.group().endsWith(":") || random.nextInt(4) > 0
+                        ? match.group()
+                        : generateValue(chooseFrom(JsonFuzzTarget.COLUMNS), 4)));
   }
 
   private String padToken(String token) {

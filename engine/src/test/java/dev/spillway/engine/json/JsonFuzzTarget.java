@@ -45,6 +45,8 @@ public final class JsonFuzzTarget {
           new Column(List.of("row", "row"), DataType.ROW),
           new Column(List.of("row", "row", "s"), DataType.STRING));
 
+  private static final int SAMPLE_INTERVAL = 4;
+
   private static final JsonFactory JACKSON =
       JsonFactory.builder()
           .streamReadConstraints(
@@ -61,20 +63,45 @@ public final class JsonFuzzTarget {
               + "|(\\\\u[dD][89a-fA-F]\\p{XDigit}{2})|\\\\.");
 
   private final ByteArena arena = new ByteArena(16);
-  private final JsonDecoder decoder = new JsonDecoder(arena);
+  private final ShapeSelector shapes = new ShapeSelector(SAMPLE_INTERVAL, Runnable::run);
+  private final JsonDecoder decoder = new JsonDecoder(arena, shapes);
   private final List<ValueVector> vectors =
       COLUMNS.stream().map(column -> decoder.bindColumn(column, 1)).toList();
 
-  /** Each line is a record for one decoder, so that the fuzzer also drives its predictions. */
+  /**
+   * Each line is a record for one decoder, so that the fuzzer also drives its predictions. The
+   * first line's shape is compiled.
+   */
   public static void fuzzerTestOneInput(byte[] input) {
     JsonFuzzTarget target = new JsonFuzzTarget();
     int start = 0;
     for (int end = 0; end <= input.length; end++) {
       if (end == input.length || input[end] == '\n') {
-        target.checkRecord(Arrays.copyOfRange(input, start, end));
+        byte[] text = Arrays.copyOfRange(input, start, end);
+        if (start == 0) {
+          target.compileShape(text);
+        }
+        target.checkRecord(text);
         start = end + 1;
       }
     }
+  }
+
+  /** Repeats {@code text} on a new target, and returns whether generated code then accepts it. */
+  boolean compileShape(byte[] text) {
+    for (int count = 0; count < SAMPLE_INTERVAL * ShapeSelector.REQUIRED_VOTE_COUNT; count++) {
+      parseWithDecoder(text);
+    }
+    return hasCompiledShape(text);
+  }
+
+  /** Returns whether generated code accepts the valid record {@code text}. */
+  boolean hasCompiledShape(byte[] text) {
+    arena.setSize(0);
+    arena.append(text);
+    arena.appendByte(0);
+    ShapeDecoder generated = shapes.getDecoder();
+    return generated != null && generated.decode(arena.reserve(text.length), 0, 0) == text.length;
   }
 
   /** Returns whether the record is valid. */
@@ -93,6 +120,8 @@ public final class JsonFuzzTarget {
     arena.append(text);
     // Text after the record must not complete it.
     arena.append("\"}}}".getBytes(UTF_8));
+    // A column that the decoder does not set must not pass as NULL, or as the previous value.
+    vectors.forEach(vector -> vector.setRaw(0, 0));
     try {
       decoder.decode(ByteArena.createSlice(0, text.length), 0);
     } catch (DataException e) {

@@ -1,8 +1,6 @@
 package dev.spillway.worker.process;
 
-import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.TablePlan;
-import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.transport.Address;
 import dev.spillway.transport.Role;
 import dev.spillway.transport.WorkerIdentity;
@@ -113,8 +111,7 @@ public final class WorkerCommand {
    */
   public boolean prepareWorkers(List<TablePlan> plans, Address node, @Nullable String cpus)
       throws IOException, InterruptedException {
-    hasUdfCalls =
-        plans.stream().flatMap(plan -> plan.views().stream()).anyMatch(WorkerCommand::callsUdf);
+    hasUdfCalls = plans.stream().anyMatch(TablePlan::callsUdf);
     return aotCache.build(
         plans,
         (planFile, outputFile) ->
@@ -166,18 +163,6 @@ public final class WorkerCommand {
       environment.put(WorkerMain.TLS_CA_FILE_VARIABLE, tlsCaFile.toString());
     }
     return builder;
-  }
-
-  private static boolean callsUdf(ViewDefinition view) {
-    return callsUdf(view.filter())
-        || view.groupKeys().stream().anyMatch(WorkerCommand::callsUdf)
-        || view.aggregates().stream()
-            .anyMatch(aggregate -> callsUdf(aggregate.argument()) || callsUdf(aggregate.filter()));
-  }
-
-  private static boolean callsUdf(Expression expression) {
-    return expression instanceof Expression.UdfCall
-        || expression.arguments().stream().anyMatch(WorkerCommand::callsUdf);
   }
 
   private static List<String> getPinning(@Nullable String cpus) {
