@@ -232,11 +232,13 @@ public final class Router implements JobRunner {
    * most while it catches up. They stay in use if no more workers can be had for a long backlog.
    */
   private boolean canSpareResidents(int readyWorkerCount, long nowNanos) {
+    // A recomputation has no arrivals. Its backlog counts as the demand of one second.
+    double demandCores =
+        Math.max(scaler.getDemandCores(), Nanos.toSeconds((double) plans.getBacklogNanos()));
     boolean areWorkersEnough =
         Math.min(readyWorkerCount, fleet.getHostCores())
             >= Math.min(
-                SPARE_DEMAND_FACTOR * scaler.getDemandCores(),
-                SPARE_LOCAL_FACTOR * config.localCores());
+                SPARE_DEMAND_FACTOR * demandCores, SPARE_LOCAL_FACTOR * config.localCores());
     return readyWorkerCount > 0
         && areWorkersEnough
         && !(fleet.isExhausted() && HedgePolicy.isOverloaded(estimateBacklogMillis(nowNanos)));
@@ -266,7 +268,10 @@ public final class Router implements JobRunner {
       residentCores += executor.isResident ? speed : 0;
       cores += executor.isResident ? 0 : speed;
     }
-    return cores + Math.max(residentCores, config.localCores() / 2);
+    // Workers cannot outrun their hosts, whose cores are unknown without a launcher.
+    double hostCores = fleet.getHostCores();
+    return (hostCores > 0 ? Math.min(cores, hostCores) : cores)
+        + Math.max(residentCores, config.localCores() / 2);
   }
 
   private final class ProcessListener implements ExecutorSupervisor.Listener {

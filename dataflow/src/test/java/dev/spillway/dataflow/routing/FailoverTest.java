@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.log.state.InputChunk;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +33,21 @@ class FailoverTest {
     fixture.runLoad(2 * PEAK_RATE, 500);
     assertThat(fixture.delaysMillis).singleElement().matches(delay -> delay < 160);
     fixture.assertExactCoverage();
+  }
+
+  @Test
+  void usesTheResidentExecutorsBesideWorkersForABacklogWithoutArrivals() {
+    RouterFixture restarted = new RouterFixture(CONFIG, 2);
+    restarted.launcher.coreCount = 2 * FakeCluster.NODE_COUNT;
+
+    restarted.submitJob(IntStream.generate(() -> 2_000).limit(100).toArray());
+    restarted.runLoad(0, 500);
+    long residentNanosAtLaunch = restarted.residentCpuNanos;
+    restarted.runLoad(0, 300);
+
+    assertThat(restarted.getWorkers()).isNotEmpty();
+    assertThat(restarted.residentCpuNanos - residentNanosAtLaunch)
+        .isGreaterThan(400 * Nanos.MILLISECOND);
   }
 
   @Test
