@@ -77,6 +77,10 @@
         <configuration>
           <forkCount>${system-test.fork-count}</forkCount>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
+          <environmentVariables>
+            <!-- No class archive, so that tests do not depend on each other. -->
+            <XDG_CACHE_HOME>/dev/null</XDG_CACHE_HOME>
+          </environmentVariables>
         </configuration>
         <executions>
           <execution>

@@ -26,6 +26,8 @@ public final class ManualCluster extends TestCluster {
 
   private final Map<String, Process> processes = new TreeMap<>();
   private final Map<String, Object> settings = new TreeMap<>();
+  private final Map<String, String> environment =
+      new TreeMap<>(Map.of("SPILLWAY_JAVA_OPTS", JAVA_OPTIONS));
   private final List<ProcessHandle> orphans = new ArrayList<>();
   private String internalHost = LOOPBACK_HOST;
   private PartitionProxy proxy;
@@ -41,6 +43,11 @@ public final class ManualCluster extends TestCluster {
   /** Sets a key of docs/configuration.md for the processes that start from now on. */
   public void setSetting(String key, Object value) {
     settings.put(key, value);
+  }
+
+  /** Sets an environment variable for the processes that start from now on. */
+  public void setVariable(String name, String value) {
+    environment.put(name, value);
   }
 
   /** Routes the seeds' internal traffic through a proxy. Call it before any process starts. */
@@ -147,7 +154,7 @@ public final class ManualCluster extends TestCluster {
     List<String> arguments = new ArrayList<>(List.of(command, "--exit-with-parent"));
     allSettings.forEach((key, value) -> arguments.add("--set=" + key + "=" + value));
     ProcessBuilder builder = CommandProcess.INSTALLATION.createProcess(arguments);
-    builder.environment().put("SPILLWAY_JAVA_OPTS", JAVA_OPTIONS);
+    builder.environment().putAll(environment);
     Path logFile = getDirectory().resolve("logs").resolve(getName(target) + ".log");
     Process process =
         builder

@@ -98,6 +98,7 @@ public final class NodeCommand implements Callable<Integer> {
     Thread.setDefaultUncaughtExceptionHandler((_, error) -> FatalErrors.halt(error));
     parentWatch.start();
     CompilerPriority.lowerPriority();
+    ClassArchive.buildInBackgroundIfRequested();
     Node node = new Node(config);
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
     node.run();

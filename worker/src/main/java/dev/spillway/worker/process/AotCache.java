@@ -5,16 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.TablePlan;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 
 /**
@@ -22,7 +18,6 @@ import java.util.function.BiFunction;
  * is named after the runtime that can use it and the plans on which it was trained.
  */
 final class AotCache {
-  private static final long TRAINING_TIMEOUT_SECONDS = 120;
 
   private final Path directory;
   private final String filePrefix;
@@ -66,14 +61,11 @@ final class AotCache {
     Path planFile = Files.write(Files.createTempFile(directory, "training", ".plan"), encodedPlans);
     Path outputFile = Path.of(planFile + ".output");
     try {
-      runToCompletion(createTrainingRun.apply(planFile, outputFile));
-      try (FileChannel output = FileChannel.open(outputFile, StandardOpenOption.READ)) {
-        output.force(true);
-      }
-      Files.move(outputFile, cacheFile, StandardCopyOption.ATOMIC_MOVE);
+      ArchiveBuilder.buildArchive(
+          createTrainingRun.apply(planFile, outputFile), outputFile, cacheFile);
     } finally {
       Files.deleteIfExists(planFile);
-      Files.deleteIfExists(outputFile);
+
       Files.deleteIfExists(Path.of(outputFile + ".config"));
     }
     deleteOtherCaches(cacheFile);
@@ -87,22 +79,6 @@ final class AotCache {
           Files.deleteIfExists(file);
         }
       }
-    }
-  }
-
-  private static void runToCompletion(ProcessBuilder builder)
-      throws IOException, InterruptedException {
-    Process process = builder.redirectOutput(ProcessBuilder.Redirect.DISCARD).start();
-    try {
-      if (!process.waitFor(TRAINING_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
-        throw new IOException("the training run exceeded " + TRAINING_TIMEOUT_SECONDS + " s");
-      }
-      if (process.exitValue() != 0) {
-        throw new IOException("the training run exited with code " + process.exitValue());
-      }
-    } finally {
-      process.descendants().forEach(ProcessHandle::destroyForcibly);
-      process.destroyForcibly();
     }
   }
 
