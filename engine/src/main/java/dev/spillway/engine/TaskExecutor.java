@@ -56,8 +56,16 @@ public final class TaskExecutor {
 
   /** Throws {@link IllegalStateException} if {@code udfs} lacks a function that a view calls. */
   public TaskExecutor(TablePlan plan, ClassLoader udfs) {
+    this(plan, udfs, false);
+  }
+
+  /**
+   * If {@code isLongLived}, and no UDF dominates the cost, generates code for the input's JSON
+   * shape. Compiling that takes as much CPU time as it saves in about 6 million records.
+   */
+  public TaskExecutor(TablePlan plan, ClassLoader udfs, boolean isLongLived) {
     this.plan = plan;
-    decoder = new JsonDecoder(arena, !plan.callsUdf());
+    decoder = new JsonDecoder(arena, isLongLived && !plan.callsUdf());
     compiler = new ExpressionCompiler(arena, VECTOR_CAPACITY, udfs, this::bindInput);
     views = new ViewAggregator[plan.views().size()];
     double rowBytes = 1;

@@ -268,14 +268,15 @@ class AggregationTest {
         createCall(DataType.BOOLEAN, ScalarFunction.NOT_EQUAL, NAME, createLiteral("purchase"));
     TablePlan plan =
         createPlan(new ViewBuilder(List.of(ID, NAME), ALL_AGGREGATES).setFilter(isOther));
-    TaskExecutor executor = new TaskExecutor(plan, Pipeline.UDFS);
-    executor.execute(ranges);
+    TaskExecutor executor = new TaskExecutor(plan, Pipeline.UDFS, true);
+    ByteBuffer expectedPartial = executor.execute(ranges);
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long bytesBefore = threads.getCurrentThreadAllocatedBytes();
 
-    executor.execute(ranges);
+    ByteBuffer partial = executor.execute(ranges);
 
     assertThat(threads.getCurrentThreadAllocatedBytes() - bytesBefore).isLessThan(2 * 100_000);
+    assertThat(partial).isEqualTo(expectedPartial);
   }
 
   @Test

@@ -114,7 +114,7 @@ public final class WorkerSession implements ConnectionListener {
     runningMessage = request;
     TaskExecutor executor;
     try {
-      executor = new TaskExecutor(request.plan(), udfs);
+      executor = new TaskExecutor(request.plan(), udfs, isResident);
     } catch (RuntimeException | LinkageError e) {
       runningMessage = null;
       send(new PlanFailed(request.planId(), false, e.toString()));

@@ -20,7 +20,7 @@ import org.openjdk.jmh.annotations.State;
 import org.openjdk.jmh.annotations.Warmup;
 import org.openjdk.jmh.infra.Blackhole;
 
-/** Time per event of a worker, from compressed batches to encoded partials. */
+/** Time per event of a resident executor, from compressed batches to encoded partials. */
 @State(Scope.Thread)
 @BenchmarkMode(Mode.AverageTime)
 @OutputTimeUnit(TimeUnit.NANOSECONDS)
@@ -43,7 +43,7 @@ public class ExecutorBenchmark {
 
   @Setup
   public void createInput() {
-    executor = new TaskExecutor(scenario.createPlan(), getClass().getClassLoader());
+    executor = new TaskExecutor(scenario.createPlan(), getClass().getClassLoader(), true);
     tasks = scenario.createTasks(EVENT_COUNT, eventsPerTask);
   }
 
