@@ -15,6 +15,8 @@ final class LinkMonitor {
   /** The stalls are forgotten after this many failure timeouts without another. */
   private static final int MEMORY_TIMEOUT_COUNT = 10;
 
+  private static final int MAX_MEMORY_DOUBLINGS = 2;
+
   private final Clock clock;
   private final LogConfig.Timing timing;
   private long lastHeartbeatMillis;
@@ -22,19 +24,27 @@ final class LinkMonitor {
   /** The time for which the heartbeats have reported a late feed, without the node's pauses. */
   private long lateFeedMillis;
 
+  private long lastPauseMillis;
   private long millisSinceStall;
   private int stallCount;
+
+  /** Each time that the link becomes unstable again, it needs twice as long to prove stable. */
+  private int recoveryCount;
 
   LinkMonitor(Clock clock, LogConfig.Timing timing) {
     this.clock = clock;
     this.timing = timing;
     lastHeartbeatMillis = clock.getMonotonicMillis();
+    lastPauseMillis = lastHeartbeatMillis - getMemoryMillis();
   }
 
   void record(Heartbeat heartbeat) {
     long pauseMillis = Math.max(0, heartbeat.sendGapMillis() - timing.getHeartbeatMillis());
     long silenceMillis = Math.max(0, getSilenceMillis() - pauseMillis);
     lastHeartbeatMillis = clock.getMonotonicMillis();
+    if (pauseMillis >= timing.nodeTimeoutMillis() / 2) {
+      lastPauseMillis = lastHeartbeatMillis;
+    }
     long waitMillis = lateFeedMillis + silenceMillis;
     boolean isFeedLate = !heartbeat.hasLeader() || heartbeat.getFeedDelayMillis(timing) > 0;
     if (isFeedLate && silenceMillis < timing.nodeTimeoutMillis()) {
@@ -47,6 +57,7 @@ final class LinkMonitor {
       // A long stall counts twice. One alone, as in a partition, does not make a link unstable.
       addStalls(waitMillis >= 2 * timing.nodeTimeoutMillis() ? 2 : 1);
     } else if (hasProvenStable()) {
+      recoveryCount += stallCount >= UNSTABLE_STALL_COUNT ? 1 : 0;
       stallCount = 0;
     }
   }
@@ -65,7 +76,15 @@ final class LinkMonitor {
   }
 
   boolean hasProvenStable() {
-    return millisSinceStall >= getMemoryMillis();
+    int doublingCount = isUnstable() ? Math.min(recoveryCount, MAX_MEMORY_DOUBLINGS) : 0;
+    return millisSinceStall >= getMemoryMillis() << doublingCount;
+  }
+
+  /**
+   * Returns whether the node's main loop has paused recently, as it does when it lacks CPU time.
+   */
+  boolean hasNodePausedRecently() {
+    return clock.getMonotonicMillis() - lastPauseMillis < getMemoryMillis();
   }
 
   /** Returns whether the node has been silent for so long that its link is no evidence. */

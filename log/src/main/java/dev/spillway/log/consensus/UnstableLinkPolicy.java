@@ -6,7 +6,8 @@ import java.util.List;
 
 /**
  * Decides which end of an unstable link is at fault, for one term. Every window waits for every
- * live node, so such a node is kept out of the cluster while two thirds of the nodes remain.
+ * live node, so such a node is kept out of the cluster while two thirds of the nodes remain. A node
+ * that lacks CPU time stays, because a failover costs more of it.
  */
 final class UnstableLinkPolicy {
   private final int leaderId;
@@ -32,7 +33,10 @@ final class UnstableLinkPolicy {
 
   /** Returns whether {@code nodeId} should be fenced, or stay so. */
   boolean shouldExclude(int nodeId, Membership membership) {
-    if (!isUnstable(nodeId) || haveMostOtherLinksStalled(nodeId, membership)) {
+    boolean isLiveAndStarved =
+        getLink(nodeId).hasNodePausedRecently()
+            && membership.findByNodeId(nodeId).filter(Member::isLive).isPresent();
+    if (!isUnstable(nodeId) || isLiveAndStarved || haveMostOtherLinksStalled(nodeId, membership)) {
       return false;
     }
     return membership.canCarryLoad(
@@ -49,7 +53,7 @@ final class UnstableLinkPolicy {
       isLeaderAtFault |= isUnstable(nodeId) && haveMostOtherLinksStalled(nodeId, membership);
     }
     isInstabilityInherited &= !membership.canCarryLoad(1L + stableCount);
-    return isLeaderAtFault && !isInstabilityInherited;
+    return isLeaderAtFault && !isInstabilityInherited && !getLink(leaderId).hasNodePausedRecently();
   }
 
   private boolean isUnstable(int nodeId) {

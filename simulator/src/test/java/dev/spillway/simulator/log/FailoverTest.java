@@ -199,6 +199,25 @@ class FailoverTest {
   }
 
   @Test
+  void leaderThatLacksCpuTimeKeepsLeading() {
+    LogCluster cluster = new LogCluster(NODE_COUNT, 8);
+    proposeRepeatedly(cluster);
+    ReplicatedLog log = cluster.getAnyLog();
+    int leaderId = log.getLeaderId();
+    int epoch = log.getState().getMembership().getEpoch();
+
+    for (int pauseCount = 0; pauseCount < 8; pauseCount++) {
+      cluster.processes.get(leaderId).pause();
+      cluster.runForMillis(500);
+      cluster.processes.get(leaderId).resume();
+      cluster.runForMillis(100);
+    }
+
+    assertThat(log.getLeaderId()).isEqualTo(leaderId);
+    assertThat(log.getState().getMembership().getEpoch()).isEqualTo(epoch);
+  }
+
+  @Test
   void lossOnEveryLinkCausesNoSeriesOfElections() {
     LogCluster cluster = startCluster(NODE_COUNT, 6);
     ReplicatedLog log = cluster.getAnyLog();

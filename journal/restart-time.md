@@ -1,0 +1,49 @@
+# The time to recover from a restart of all nodes
+
+**Problem.** Run 9 of the [promise check](promise-check.md) failed: a consumer group made no progress for 32.2 s. Each power loss of all nodes stopped
+producers for 12.9 to 20.9 s, of which 4 s were the JVM's start and 5 s the warm-up.
+
+## Consumer groups
+
+A member that closes during an outage cannot leave its group, and the next rebalance waits for its session timeout. Each new coordinator started all sessions again,
+so the group needed a whole session without a change of coordinator: 6 s in the check, and 45 s with a client's defaults.
+
+| Option | |
+|---|---|
+| Store a deadline | An outage would expire the live members too |
+| Move the coordinator less often | It still moves when its node fails |
+| **Store each member's silence, in sixths of its session** | Chosen. Regular heartbeats cause no write. A removal is now stored at once, too |
+
+## Start-up
+
+The strict schedule, with 8 nodes, workers and clients on **12 saturated cores**, at 1,000 to 15,000 events/s. Other work used the remaining cores. Each row is one run of 130 s
+with two power losses of all nodes. The times are medians over the nodes, in seconds after the cut, and include about 1.5 s without power. The other faults fell
+at different moments, so the last column is mostly noise.
+
+| Variant | Listening | Registered | Longest stall of all producers |
+|---|---|---|---|
+| No merge warm-up while windows are late | 5.8 / 6.0 | 13.6 / 11.8 | 22.0 |
+| The same, with two processors and the [options of small nodes](node-jvm-options.md#nodes-with-less-than-two-cores) | 7.0 / 6.1 | 13.0 / 13.7 | 33.4 |
+| Resident executors help to recompute; the workers' AOT cache was still being built | 7.4 / 7.2 | 14.2 / 15.0 | 35.3 |
+| The same, with that cache | 7.0 / 7.2 | 14.1 / 15.9 | 16.6 |
+| The same, and an AOT cache for the nodes | 3.5 / 3.7 | 8.9 / 9.1 | 16.3 |
+| The first class archive, whose builder was killed, and not replaced, until the faults had ended | 7.2 / 6.1 | 13.8 / 12.3 | 14.0 |
+
+**On these cores the limit of 30 s does not hold.** One client waited over 30 s in the first four runs, and all producers waited 37.6 s in a run of 260 s with all kinds of faults.
+The nodes' compilers took a third of all CPU time. Their low priority has little effect there, because the kernel shares the cores equally among process sessions.
+
+- **The warm-up** ran into its timeout of 5 s, on views with long strings, while no node served. The executors' warm-up also grew with the number of tables.
+- **Resident executors stood idle** in a recomputation. They are spared when the workers exceed the demand, and the demand was zero while input was refused. They now take 143 to 174 CPU-seconds per run instead of 92 to 98.
+  The gain in time is below the noise.
+- **The options of small nodes** were the first guess, and gained nothing.
+
+One node on one core, three starts each in turn:
+
+| Classes from | Listening after, s | User CPU until ready, s | |
+|---|---|---|---|
+| The jars | 8.6 / 2.9 / 7.1 | 6.0 / 5.0 / 6.6 | The two slow starts also spent 3 to 4 s in page faults |
+| **An archive of the classes that a running node had loaded** | 1.7 / 1.8 / 2.4 | 3.2 / 3.6 / 4.9 | Chosen |
+| The same, linked | 1.3 / 2.3 / 2.1 | 2.7 / 4.9 / 4.5 | Needs equal module options |
+| An AOT cache | 1.5 / 2.4 / 2.4 | 2.7 / 4.6 / 4.5 | Needs a training cluster that exits |
+
+The first version built the archive after 30 s, and only on the node that got the lock. It now does so after 10 s, and the other nodes wait for the lock in case that one fails.
