@@ -61,7 +61,10 @@ def start_cluster(options: Options, installation: Path) -> Iterator[Cluster]:
             network = stack.enter_context(HostNetwork(index))
             network.connect()
             preload = PreloadControl(installation / "preload.so", directory / f"control-{index}")
-            environment = {"SPILLWAY_LIB": str(installation / "lib")}
+            environment = {
+                "SPILLWAY_LIB": str(installation / "lib"),
+                "XDG_CACHE_HOME": str(installation / "cache"),
+            }
             if index < options.node_count:
                 disk = LoopDisk(image_directory / f"{index}.img", directory / f"disk-{index}")
                 disk.erase()
