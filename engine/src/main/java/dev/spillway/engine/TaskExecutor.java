@@ -15,6 +15,7 @@ import dev.spillway.engine.vector.Selection;
 import dev.spillway.engine.vector.ValueVector;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,16 +57,17 @@ public final class TaskExecutor {
 
   /** Throws {@link IllegalStateException} if {@code udfs} lacks a function that a view calls. */
   public TaskExecutor(TablePlan plan, ClassLoader udfs) {
-    this(plan, udfs, false);
+    this(plan, udfs, null);
   }
 
   /**
-   * If {@code isLongLived}, and no UDF dominates the cost, generates code for the input's JSON
-   * shape. Compiling that takes as much CPU time as it saves in about 6 million records.
+   * With a {@code compilerThread}, and unless a UDF dominates the cost, generates code for the
+   * input's JSON shape. Compiling that takes as much CPU time as it saves in about 6 million
+   * records.
    */
-  public TaskExecutor(TablePlan plan, ClassLoader udfs, boolean isLongLived) {
+  public TaskExecutor(TablePlan plan, ClassLoader udfs, @Nullable Executor compilerThread) {
     this.plan = plan;
-    decoder = new JsonDecoder(arena, isLongLived && !plan.callsUdf());
+    decoder = new JsonDecoder(arena, plan.callsUdf() ? null : compilerThread);
     compiler = new ExpressionCompiler(arena, VECTOR_CAPACITY, udfs, this::bindInput);
     views = new ViewAggregator[plan.views().size()];
     double rowBytes = 1;

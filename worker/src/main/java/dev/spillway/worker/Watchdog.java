@@ -41,7 +41,13 @@ final class Watchdog {
   WorkerSession createSession(long workerId, boolean isResident, Connection router) {
     WorkerSession created =
         new WorkerSession(
-            workerId, isResident, ClassLoader.getSystemClassLoader(), this::getCpuNanos, router);
+            workerId,
+            isResident,
+            ClassLoader.getSystemClassLoader(),
+            // The first class that a JVM generates takes tens of milliseconds.
+            task -> Thread.ofPlatform().daemon().name("shape-compiler").start(task),
+            this::getCpuNanos,
+            router);
     session = created;
     return created;
   }

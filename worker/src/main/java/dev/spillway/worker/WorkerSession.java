@@ -22,6 +22,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,7 @@ public final class WorkerSession implements ConnectionListener {
   private final long workerId;
   private final boolean isResident;
   private final ClassLoader udfs;
+  private final Executor compilerThread;
   private final LongSupplier cpuNanos;
   private final Connection router;
   private final Map<Integer, TaskExecutor> executorsByPlanId = new HashMap<>();
@@ -51,11 +53,13 @@ public final class WorkerSession implements ConnectionListener {
       long workerId,
       boolean isResident,
       ClassLoader udfs,
+      Executor compilerThread,
       LongSupplier cpuNanos,
       Connection router) {
     this.workerId = workerId;
     this.isResident = isResident;
     this.udfs = udfs;
+    this.compilerThread = compilerThread;
     this.cpuNanos = cpuNanos;
     this.router = router;
   }
@@ -114,7 +118,7 @@ public final class WorkerSession implements ConnectionListener {
     runningMessage = request;
     TaskExecutor executor;
     try {
-      executor = new TaskExecutor(request.plan(), udfs, isResident);
+      executor = new TaskExecutor(request.plan(), udfs, isResident ? compilerThread : null);
     } catch (RuntimeException | LinkageError e) {
       runningMessage = null;
       send(new PlanFailed(request.planId(), false, e.toString()));

@@ -43,7 +43,7 @@ public class ExecutorBenchmark {
 
   @Setup
   public void createInput() {
-    executor = new TaskExecutor(scenario.createPlan(), getClass().getClassLoader(), true);
+    executor = new TaskExecutor(scenario.createPlan(), getClass().getClassLoader(), Runnable::run);
     tasks = scenario.createTasks(EVENT_COUNT, eventsPerTask);
   }
 

@@ -136,7 +136,7 @@ public enum JsonLibrary {
     private final ValueVector amount;
 
     SpillwayExtractor(ByteArena events) {
-      decoder = new JsonDecoder(events, true);
+      decoder = new JsonDecoder(events, Runnable::run);
       eventType = bindColumn(decoder, "event_type", DataType.STRING);
       productId = bindColumn(decoder, "product_id", DataType.BIGINT);
       sellerId = bindColumn(decoder, "seller_id", DataType.BIGINT);

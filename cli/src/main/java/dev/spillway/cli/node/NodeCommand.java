@@ -3,6 +3,7 @@ package dev.spillway.cli.node;
 import dev.spillway.server.config.Configuration;
 import dev.spillway.server.config.NodeConfig;
 import dev.spillway.server.config.Settings;
+import dev.spillway.server.node.ClassArchive;
 import dev.spillway.server.node.Node;
 import dev.spillway.transport.FatalErrors;
 import java.io.IOException;

@@ -10,6 +10,7 @@ import dev.spillway.engine.vector.ValueVector;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,9 +55,16 @@ public final class JsonDecoder {
   /** The shape of the current record, if that is a sample. */
   private @Nullable RecordShape sample;
 
-  /** {@code generatesCode} pays only if decoding is a large share of the cost of a record. */
-  public JsonDecoder(ByteArena arena, boolean generatesCode) {
-    this(arena, new ShapeSelector(generatesCode ? SHAPE_SAMPLE_INTERVAL : Long.MAX_VALUE));
+  /**
+   * Generates code on {@code compilerThread}, if given. That pays only if decoding is a large share
+   * of the cost of a record.
+   */
+  public JsonDecoder(ByteArena arena, @Nullable Executor compilerThread) {
+    this(
+        arena,
+        compilerThread == null
+            ? new ShapeSelector(Long.MAX_VALUE, Runnable::run)
+            : new ShapeSelector(SHAPE_SAMPLE_INTERVAL, compilerThread));
   }
 
   JsonDecoder(ByteArena arena, ShapeSelector shapes) {

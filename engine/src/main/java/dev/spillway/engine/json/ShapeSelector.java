@@ -19,11 +19,6 @@ final class ShapeSelector {
   private @Nullable ShapeDecoder decoder;
   private @Nullable CompletableFuture<ShapeDecoder> compilation;
 
-  /** Compiles on a new thread, because the first class that a JVM generates takes tens of ms. */
-  ShapeSelector(long sampleInterval) {
-    this(sampleInterval, task -> Thread.ofPlatform().daemon().name("shape-compiler").start(task));
-  }
-
   ShapeSelector(long sampleInterval, Executor compilerThread) {
     this.compilerThread = compilerThread;
     this.sampleInterval = sampleInterval;

@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -264,7 +265,7 @@ class JsonDecoderTest {
 
   private static ValueVector decodeValue(String text, DataType type) {
     ByteArena arena = new ByteArena(0);
-    JsonDecoder decoder = new JsonDecoder(arena, false);
+    JsonDecoder decoder = new JsonDecoder(arena, (Executor) null);
     ValueVector vector = decoder.bindColumn(new Column(List.of("v"), type), 1);
     arena.append(text.getBytes(UTF_8));
     decoder.decode(arena.getSliceFrom(0), 0);

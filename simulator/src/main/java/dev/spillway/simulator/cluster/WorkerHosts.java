@@ -92,7 +92,9 @@ final class WorkerHosts {
       this.thread = thread;
       ClassLoader udfs = WorkerHosts.class.getClassLoader();
       // The session reads the CPU clock before and after each task.
-      session = new WorkerSession(workerId, isResident, udfs, () -> cpuNanos += taskNanos, router);
+      session =
+          new WorkerSession(
+              workerId, isResident, udfs, Runnable::run, () -> cpuNanos += taskNanos, router);
       session.start();
     }
 

@@ -1,4 +1,4 @@
-package dev.spillway.cli.node;
+package dev.spillway.server.node;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.spillway.worker.process.ArchiveBuilder;
@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  *
  * @param classListFile the list that this JVM writes as it loads classes
  */
-record ClassArchive(Path archiveFile, Path classListFile) {
+public record ClassArchive(Path archiveFile, Path classListFile) {
   private static final Logger LOG = LoggerFactory.getLogger(ClassArchive.class);
   private static final String ARCHIVE_FILE_PROPERTY = "spillway.class-archive";
 
@@ -35,7 +35,7 @@ record ClassArchive(Path archiveFile, Path classListFile) {
 
   private static final int MAX_CLASS_LIST_COUNT = 64;
 
-  static void buildInBackgroundIfRequested() {
+  public static void buildInBackgroundIfRequested() {
     String archiveFile = System.getProperty(ARCHIVE_FILE_PROPERTY);
     if (archiveFile != null) {
       var archive =
