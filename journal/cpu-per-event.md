@@ -170,6 +170,40 @@ After 100 s and beside Flink + Kafka, the share was 34 / 38 / 38%; the 34% is Fl
 
 The goal needs another 13%. It would take the longer interval and most of the rows above that gain anything, and each of those costs delay or isolation.
 
+## The executor in a cluster
+
+JMH gave 410 ns per event and a cluster 710. We expected small tasks, table set-up and socket copies. But an executor ran only 24 tasks per second, of 11,000 events on average,
+and its profile was that of JMH: zstd 46%, JSON 28%, aggregation 12%, sockets 5%, record framing 3%, encoding 1.5%. **Most of the gap came from comparing a minimum with a mean.**
+
+| The same code on the load's own batches | ns per event |
+|---|---|
+| Replayed from a node's log in a loop, minimum of 40 rounds | 390 |
+| The median of those rounds | 580 |
+| With 35 ms of sleep between tasks, as in a cluster | 640 |
+| Tasks in a cluster | 638 |
+| With the sockets | 681 |
+| With the JVM's other threads; C2 adds up to 70 at times in the first minutes | 694 |
+
+A JVM's median was either about 410 or about 600. In a C loop, a chain of dependent multiplications varied by 7% while independent additions varied by 60%. That suggests
+a second hardware thread on the core, although the virtual machine reports none. A contended core needs 290 to 340 ns for the batch reader alone.
+
+The 0.20 µs of "combining" was 0.06 for combining and splitting, 0.09 for merging, sorting and encoding 150,000 result rows per second, and 0.02 for ranking. `MergeBenchmark` predicts about as much.
+
+| Change | Its own gain, ns per event | Kept |
+|---|---|---|
+| [Generated JSON decoders](json-decoder.md#generated-code) | 60 to 70 | Yes |
+| Record varints of one or two bytes skip the loop | 12 / 9 / 0 / -4 | Yes |
+| Hash probes without a branch on whether the key is new | None | No |
+| Tables sized from the previous task | None | No |
+| Short strings compared without a branch; argument states combined in a vectorized loop | None | No |
+| 64 instead of 256 KiB of text per vector | None | No |
+| Tasks of 4 instead of 1 MiB, with a reused receive buffer (one pair of clusters) | Combining: 55 to 37. The executor: none | No: 1% of the total, for four times the input in flight |
+
+Not built: FFM, since JNI is 1 of 438 samples in decompression; skipping the checksum, 4 ns; a Unix socket, at most 20.
+
+One node on two cores at 267,000 events/s, the old and the new engine at the same time, 10 s measured after 35 s: tasks took 637 / 678 / 674 ns per event before and 578 / 612 / 579 after.
+The remaining 0.2 µs to a third of Flink + Kafka is still the nodes' cost per round. A fifth profile of them showed nothing new.
+
 ## Several tables
 
 The first run with 16 tables showed disk reads without any fault. The input cache dropped a chunk at its first read, but the router reads a chunk once

@@ -48,6 +48,30 @@ the factor of two.** Each member's type is then an unpredictable branch for any 
 Doubles of 16 to 19 digits went to `Double.parseDouble`, which allocates. A long division by the power of
 five replaced that. It was done for the allocation and not timed.
 
+## Generated code
+
+In a cluster JSON was 28% of an executor. C2's code for the loop had about 55 instructions per member, most of them loads of the prediction, bounds
+checks and dispatch. The variants ran alternately in one JVM on batches from a node's log, as above. The figures are the change of the whole executor's median, from about
+600 ns per event, with one entry per JVM.
+
+| Variant | Change, ns | Kept |
+|---|---|---|
+| An inner loop without calls, for predicted members with plain values | -19 / -5 / +15 | No |
+| The same with `-XX:-UseFPUForSpilling`, since C2 kept the position in a vector register | -20 / -24 | No |
+| The same loop, with strings scanned 64 bytes at a time by the Vector API | +25; -31 with that option | No |
+| The record's text without its scalars, interpreted as a flat list of steps | -1 | No |
+| Straight-line code for this one schema, as an upper bound | -74 / -80 / -74 | |
+| The same with the Vector API | -70 | No |
+| Code generated from that list, which calls the general number decoder | -36 / -35 | |
+| ... with a separate call for short integers, which C2 can inline | -51 | |
+| ... and one comparison for `null` | -61 / -70 | **Yes** |
+
+When the core was not contended, the gain was 20 to 27 ns of 400. With JMH's inputs and the [varint change](cpu-per-event.md#the-executor-in-a-cluster): `COUNTS` 591 to 550,
+`NESTED` 772 to 629, `INDENTED` 625 to 574, and `INVALID` unchanged. Input without a dominant shape lost 2 to 3%: `REORDERED` 658 to 681, and `SHUFFLED` 1,166 to 1,189.
+
+- The first generated class took 45 and 79 ms on the task thread, which could have delayed a window. It now has its own thread.
+- New workers on one core needed 1.15 and 1.18 CPU-seconds for their first 96,000 records, instead of 0.78 and 0.86 (medians of seven starts). So only resident executors generate code.
+
 ## Wrong guesses
 
 - The first benchmark gave each event its own array and made ours copy it. That measured cache misses:
@@ -61,3 +85,5 @@ after 226,000 inputs: Jackson refuses an escaped unpaired surrogate in a member 
 value. RFC 8259's grammar allows both, and rejecting an event for an unread name helps nobody, so the
 decoder stayed and the oracle now replaces such escapes first. The next run, 978,000 inputs in 300 s, found
 nothing. Nor did 25.7 million inputs to the batch reader in 240 s.
+
+For generated code, the seeded test compiles the shapes of 3,000 records and decodes 20 variants of each. Jazzer found nothing in 167,000 inputs (60 s).
