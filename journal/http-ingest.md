@@ -16,6 +16,8 @@ same retry guarantee. Unlike a Kafka batch, its bytes must be opened on the node
 
 ## Building the batch
 
+Batches [now hold lines](width.md#http-store-the-body-as-it-is) instead of Kafka records. The zstd context per thread remains.
+
 `spillway load-http --warm-up 40`: 2,000 connections, 4,000 requests/s of 5 events, 1,000 subscribers, one node on 2 cores of a busy machine. Alternating runs.
 
 | Option | Event loop CPU (cores) | Acknowledgement p99 (ms) |

@@ -1,5 +1,81 @@
 # Variants and wider queries
 
+The variants had run once each at fixed rates, and the wider views were computed but never read. `benchmarks/width` now searches each one's
+limit, with every row checked ([the figures](../docs/performance-width.md)). All runs here had three nodes on three cores and the load on seven,
+on a machine whose other cores were busy. Equal runs differed by up to 30% in CPU time.
+
+## The first pass
+
+Commit `ed625c5`, one search each.
+
+| Case | Sustained peak, events/s | CPU-seconds per million | Cause of the limit |
+|---|---|---|---|
+| Plain | 1,397,500 | 1.84 | The generator; the system was 88% busy |
+| Keyed records | 781,200 | 3.26 | The generator |
+| Regular expressions | 559,000 | 5.36 | CPU. `REGEXP_REPLACE` on addresses was 41% of an executor's samples |
+| String keys | 419,300 | 5.45 | Delay: a row per event to encode after the close, on a core that also ingests |
+| 2,000 producers | about 15,400 | 121 | A request per event, in the clients and on the nodes |
+
+## Many producers: throttling
+
+With a linger of 20 ms, 2,000 producers send up to 100,000 requests/s, however few events there are. A profile of keyed records, whose requests are also small,
+had over half of the Kafka loop's samples in sending and in the scheduler. Parsing was 7%, and deduplication 5% of the main loop.
+Cheaper requests could not gain a factor of two, so there had to be fewer.
+
+| Option | Verdict |
+|---|---|
+| **Set `throttle_time_ms` above a rate of small requests** | Kept. The client pauses, and its next batch is larger |
+| Delay the responses | Not built. A client sends five requests per connection before it waits, so the same effect needs five times the delay |
+| Stop reading the socket, as Kafka also does | Not built. The small requests would already exist |
+| Throttle large requests too | Not built. It would cap a fast producer at five batches per pause |
+
+Bursts on new clusters after 10 to 12 s of warm-up, without and with the throttle in turn. The nodes were still compiling, which raises every figure.
+
+| | Without | With |
+|---|---|---|
+| 2,000 producers, 45,000/s: burst p50, ms | 3,383 / 3,449 / 3,850 | 320 / 356 / 391 |
+| p99, ms | at least 7,688 / 8,176 / 7,254 | 739 / 703 / 1,342 |
+| Events never sent, of 441,000 | 181,967 / 206,139 / 204,638 | 0 |
+| CPU-seconds per million | 139 / 136 / 151 | 65 / 66 / 65 |
+| Keyed records, 500,000/s: p99, ms | 1,423 / 1,279 / 970 | 1,180 / 689 / 915 |
+| CPU-seconds per million | 6.83 / 6.87 / 6.99 | 6.92 / 6.58 / 6.80 |
+
+One run of 2,000 producers at 200,000/s then had a p99 of 433 ms. **Keyed records gained nothing**: their 50 producers stay near the target rate.
+The target of 2,000 requests/s per core was not tuned. Only the Java client was measured.
+
+All three throttled runs of 2,000 producers returned retriable errors during the warm-up, and none of the others did. In the one whose logs we kept, a new
+one-core node was silent for 203 ms as the producers started, and was fenced. We know of no way in which the throttle could cause that, but did not rule it out.
+
+## HTTP: store the body as it is
+
+A node decompressed a body, split it into lines, framed those as Kafka records and compressed them again. Of the ingest threads' samples, 59% were in zstd,
+14% in framing and 12% in the search for line ends. A batch may now hold lines. If a compressed body is exactly its events with one LF between them, the node
+only counts and digests them. Any other body is normalized and compressed, but not framed. Both sides search line ends eight bytes at a time.
+
+300,000 events/s in zstd bodies, 8 s measured after 22 s, in turn. The search and the format were not timed apart.
+
+| | Before | After |
+|---|---|---|
+| Nodes, CPU-seconds per million | 8.88 / 8.37 / 8.67 | 7.12 / 7.00 / 6.54 |
+| Executors | 0.80 / 0.84 / 0.92 | 0.81 / 1.04 / 0.90 |
+| p99, ms | 437 / 630 / 652 | 300 / 392 / 222 |
+
+The node still decompresses, because the acknowledgement states the event count and a retry may be compressed differently.
+
+## Large results: not changed
+
+With uniform keys, string keys or 20 views, the delay is the time to sort, encode, compress and read the rows after the close. The merge threads' profile was flat
+apart from zstd, at a quarter. [A faster level](close-to-commit.md#options) had been rejected before. The next chunk of a result is encoded only once
+the previous one has committed, about 14 ms later; overlapping the two was not tried.
+
+## The method
+
+| Attempt | Result |
+|---|---|
+| A new cluster per case, with 20 s of warm-up | On two cores, the CPU time per event fell from 2.36 to 1.16 µs during one search, while the rate rose by 75%. All cases now share one cluster |
+| Three nodes on two cores, so that the generator is never the limit | Plain reached 1,572,200/s. But the nodes' fixed costs took most of the two cores when the host was busy, and ten tables failed at every rate down to 358,400/s, with the load's cores about as busy |
+| A constant rate with 4 s of warm-up | The load's own compilation put it 2 to 3 s behind. It now gets 10 s |
+
 ## Earlier figures
 
 These ran at fixed rates, so they showed no limit.
