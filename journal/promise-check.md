@@ -48,7 +48,9 @@ run 1). The counts omit what a replaced machine had injected before it was destr
 | 5 | `151cab5` | 560 s | 151 | 4, two erasing one disk | 22.7 million | 13.3 s | 16 passed; **`RECOVERY` failed, by a deployment error** |
 | 6 | `b9bcf99` | 1,060 s | 205 | 7, one erasing one disk | 45.6 million | 13.7 s | Passed |
 | 7, [on one machine](#run-7-on-one-machine) | `7cb9543` | 720 s | 204 | None; 4 kills of all nodes | 18.3 million | 13.5 s | Passed |
-| 8, [with power loss](#run-8-power-loss-on-one-machine) | `6583ae6` | 660 s | 189 | 7, three erasing one disk | 11.9 million | 14.9 s | Passed |
+| 8, [with power loss](#run-8-power-loss-on-one-machine) | `6583ae6` | 660 s | 189 | 7, three erasing one disk | 11.9 million | 14.9 s | **Does not count**: it passed a schedule that had been made milder |
+| 9, [strict again](#run-9-the-strict-schedule) | `ed625c5` | 660 s | 209 | 8, two erasing one disk | 11.4 million | 15.9 s | **`RECOVERY` failed** |
+| 10, [same seed](#run-10-the-same-seed-after-the-fixes) | `2c8a48c` | 660 s | 210 | 7, two erasing one disk | 9.3 million | 25.9 s | **`RECOVERY` failed**, and so did the stall limit of `LARGE_STATE` |
 
 No run of the real product lost, repeated, reordered or changed anything.
 
@@ -131,8 +133,60 @@ Three rehearsals shared 6 saturated cores with another job. **All three failed `
 | `5b773dd` | 3 | 29.8 s; 63.2 s | The same, and a second power loss. The base rate left an HTTP producer 24 s between requests |
 | `5b773dd` | 8 | 46.5 s; 99.9 s | The same, once. Resident executors were not ready 20 s after their nodes, so five nodes gave up their incarnations |
 
-After the first, the schedule was changed to hold back faults during a long outage, and to cut the power of all nodes only while they accept input. That is milder than run 6.
+After the first, the schedule was changed to hold back faults during a long outage, and to cut the power of all nodes only while they accept input. That is milder than run 6, and a failed fault test calls for a fix of the system, so run 8 shows nothing about `RECOVERY`.
 In run 8 the cores were over 95% busy in 15% of the samples during bursts, mostly while nodes started.
+
+## Run 9: the strict schedule
+
+The fault seed was 90108, and the load that of run 8. Three things changed before the run:
+
+- **Both waits of run 8 are gone.** The rehearsals also had no node fault until 8 s after all nodes were ready again, whereas run 6 had them in any state. Each power loss of all nodes
+  is now followed by a kill, SIGTERM or pause 1 to 11 s after the restart.
+- **The bad event in every 200th request is gone.** It put 2.3 bad events a second into each burst, whose slices last 0.5 s, and a dead letter turns speculation off in its slice. The loss of coverage was calculated, not measured.
+- **A reader of `dead_letters` stalls only while it has something to read**: from the acknowledgement of the oldest bad event that it has not received, or from the first attempt if there was none.
+  This was written while run 9 was recording, before its result, and reviewed by the author of the product's fixes. The old check reported six more stalls, of 31 to 39 s.
+
+The one violation was **the consumer group, without progress for 32.2 s**. These were all stalls above 8 s:
+
+| Stalls | Cause |
+|---|---|
+| The group: 32.2, 24.7, 20.7 and 18.1 s | Each ended with a rebalance, 4 to 18 s after the assigned consumers had resumed. A member that closes in an outage cannot leave, and each new coordinator began its session again. The coordinator logs nothing, so this was inferred from the code |
+| All producers: 12.9 to 20.9 s after each power loss of all nodes | 1.5 s without power, 4 s until the JVMs listened, 1.7 s until a leader, 5.2 s of warm-up, and up to 6 s of recomputation |
+| All subscribers: 9.2 s | A leader with 500 ms per sync kept leading, and fenced a dead node 4 s late |
+| All producers: 8.2, 10.0, 9.6 and 9.0 s | Further faults, while cold nodes worked off the input that had waited through an outage. In the last, a node with 30% packet loss registered 78 ms after its fence, and got lanes to recompute |
+
+[restart-time.md](restart-time.md) and [unstable-links.md](unstable-links.md) have the fixes.
+
+## The campaign in the repository
+
+`promise-check/run` replaces the scripts of runs 8 and 9. With mock hosts and seed 90108, it gives run 9's 124 faults of nodes, disks, links and clocks in the same order. Their times depend on the cluster,
+so the three sequences overlap differently in each run.
+
+A comparison with the documents added `OFFSET_LOOKUP`, `RANGE_ORDER`, `RESHAPING`, the `duplicate` flag and the message of a refusal. `PROCESS_EXITS` and `LARGE_STATE` had been checked outside the repository.
+The system tests' retries hid two things: deduplication concealed a refused request that had been stored, and a poison batch could get any retriable Kafka error. Both now fail the test.
+
+Two smoke tests had 3 nodes, workers and clients on 2 cores. Every answer was exact, and **both failed**:
+
+| Commit | Load | Longest stall of all producers; of one client | Also |
+|---|---|---|---|
+| `ed625c5` | 60 s | 17.3 s; 31.0 s | A false `CONTIGUOUS_READS`. The checker required a receipt of the second workload's 20 s view that was published after the last read. It now requires only the receipts for which the recorder waits |
+| `d197d1c` | 330 s | 89.9 s; 160.1 s | The new rule on unstable links took a lack of CPU time for packet loss, and replaced leaders without a fault. Starved nodes have since been exempted |
+
+## Run 10: the same seed after the fixes
+
+Every answer was exact, but **all producers waited 60.6, 34.0 and 32.9 s**, and one client 74.7 s. Each stall began with a power loss of all nodes.
+
+| | Run 9 | Run 10 |
+|---|---|---|
+| Largest backlog of a node before each such power loss | 9 to 656 ms | 0.6 to 7.7 s |
+| Cost per event in the routers' logs, median of each minute | 66 to 150 µs | 135 to 205 µs |
+| From the power loss until the nodes listened, median | 5.5 to 6.8 s | 5.9 to 6.9 s, with the new class archive |
+| Leaders that stepped down for unstable links | None | 11 |
+
+- **The cluster did not catch up between faults.** A power loss then found up to 77 CPU-seconds of accepted input. All input is refused until the oldest window is published, and each further failover
+  repeats a part of the work. In the longest stall, the workers fell from 15 to 3 while the delay rose from 24 to 43 s.
+- **The machine was probably slower.** The simulator saturated the other 10 cores throughout, and the class archive, which did load, gained nothing. The shorter warm-up may have contributed. The two were not separated.
+- **The rule on unstable links blamed the wrong node** at least four times. In the longest stall, the leader stepped down and was fenced for another node's packet loss.
 
 ## Found and fixed
 
@@ -183,6 +237,6 @@ saw status 500. It now counts as the ordinary `unavailable`.
   launched them before the others returned.
 - One SIGTERM of 11 in run 7 logged a `RejectedExecutionException` from an HTTP response. No client saw status 500.
   A streamed response that completed after the event loops had stopped reproduced such a line, and has since been fixed.
-- **A leader with 30% packet loss does not yield (run 8).** In 9.1 s it proposed to fence six healthy nodes, some twice, and no subscriber received a window for 9.9 s.
-  Another such leader, during a partition, was replaced after 4 s.
+- **A leader with 30% packet loss did not yield (run 8).** In 9.1 s it proposed to fence six healthy nodes, some twice, and no subscriber received a window for 9.9 s.
+  Another such leader, during a partition, was replaced after 4 s. [Since changed](unstable-links.md).
 - In run 8, producers waited 13.6 to 22.6 s after each power loss of all nodes. Eight cold nodes and their executors shared the 22 cores.
