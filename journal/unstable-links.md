@@ -18,10 +18,10 @@ Afterwards no gap between commits reached 50 ms for 10 s. The simulator models l
 
 | Nodes | Follower, ms | Leader, ms |
 |---|---|---|
-| 3 | 508, 1,900 | 1,500, 5,700 |
-| 8 | 525, 2,100 | 1,283, 2,800 |
+| 3 | 300, 400 | 1,067, 3,600 |
+| 8 | 383, 1,100 | 850, 2,800 |
 
-With real processes, a leader stepped down about 3 s after its syncs began to take 500 ms.
+With real processes and the first version, a leader stepped down about 3 s after its syncs began to take 500 ms.
 
 ## Wrong guesses
 
@@ -33,5 +33,7 @@ With real processes, a leader stepped down about 3 s after its syncs began to ta
 | A successor may step down once any link has been stable | 10% loss on all links changed the leader 8 times in a minute. Most links must be stable now |
 | Subtracting the sender's pauses separates CPU from network | With three nodes on two cores, leaders stepped down without a fault, and each fence restarted a recomputation. A node whose main loop pauses is now exempt |
 | Two seconds without a stall prove a link | At 10% loss a node was fenced again 2 to 3 s after its return. The time now doubles, twice |
+| Three stalls justify a fence, and a leader that steps down is fenced | Run 10 had 11 step-downs and 22 such fences, several of healthy nodes, and each cost a recomputation. A step-down now fences nobody, and a fence needs ten stalls |
+| A node may register as soon as a heartbeat arrives | That heartbeat often ends a stall, so a lossy node returned, and three nodes took 6.2 s to settle. The link must now work for two timeouts first |
 
 Not covered: loss between two nodes of which neither leads, and a node that has both loss and too little CPU time.

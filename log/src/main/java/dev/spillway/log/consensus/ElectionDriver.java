@@ -64,7 +64,7 @@ final class ElectionDriver {
       // Requests that the leader had queued follow this message, and would end the election.
       replica.raiseTerm(stepDown.term() + 1);
     }
-    suspect(leaderId, 0, stepDown.describeCause());
+    suspect(leaderId, stepDown.hasUnstableLinks() ? Long.MAX_VALUE : 0, stepDown.describeCause());
   }
 
   /** Has a leader with unstable links step down, unless the others cannot commit without it. */

@@ -12,6 +12,9 @@ import dev.spillway.transport.Clock;
 final class LinkMonitor {
   private static final int UNSTABLE_STALL_COUNT = 3;
 
+  /** A fence costs a recomputation, so it needs more evidence than any other reaction. */
+  private static final int UNUSABLE_STALL_COUNT = 10;
+
   /** The stalls are forgotten after this many failure timeouts without another. */
   private static final int MEMORY_TIMEOUT_COUNT = 10;
 
@@ -54,8 +57,10 @@ final class LinkMonitor {
     lateFeedMillis = 0;
     millisSinceStall += waitMillis;
     if (waitMillis >= timing.nodeTimeoutMillis()) {
-      // A long stall counts twice. One alone, as in a partition, does not make a link unstable.
-      addStalls(waitMillis >= 2 * timing.nodeTimeoutMillis() ? 2 : 1);
+      // A stall counts once per timeout. One alone, as in a partition, makes no link unstable.
+      stallCount +=
+          (int) Math.min(waitMillis / timing.nodeTimeoutMillis(), UNSTABLE_STALL_COUNT - 1);
+      millisSinceStall = 0;
     } else if (hasProvenStable()) {
       recoveryCount += stallCount >= UNSTABLE_STALL_COUNT ? 1 : 0;
       stallCount = 0;
@@ -64,7 +69,16 @@ final class LinkMonitor {
 
   /** Takes over the verdict that a previous leader reached about its own links. */
   void markUnstable() {
-    addStalls(UNSTABLE_STALL_COUNT);
+    stallCount = UNSTABLE_STALL_COUNT;
+  }
+
+  /** Returns whether the link has not yet worked for two timeouts since its last stall. */
+  boolean hasJustStalled() {
+    return stallCount > 0 && millisSinceStall < 2 * timing.nodeTimeoutMillis();
+  }
+
+  boolean isUnusable() {
+    return stallCount >= UNUSABLE_STALL_COUNT && !hasNodePausedRecently();
   }
 
   boolean isUnstable() {
@@ -94,11 +108,6 @@ final class LinkMonitor {
 
   private long getMemoryMillis() {
     return MEMORY_TIMEOUT_COUNT * timing.nodeTimeoutMillis();
-  }
-
-  private void addStalls(int count) {
-    stallCount += count;
-    millisSinceStall = 0;
   }
 
   private long getSilenceMillis() {

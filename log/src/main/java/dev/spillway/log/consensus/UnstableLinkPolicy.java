@@ -25,18 +25,18 @@ final class UnstableLinkPolicy {
 
   /** Notes that the previous leader, {@code nodeId}, stepped down because of its links. */
   void inheritInstability(int nodeId) {
-    if (nodeId != leaderId) {
-      isInstabilityInherited = true;
-      getLink(nodeId).markUnstable();
-    }
+    isInstabilityInherited = nodeId != leaderId;
+    getLink(nodeId).markUnstable();
   }
 
   /** Returns whether {@code nodeId} should be fenced, or stay so. */
   boolean shouldExclude(int nodeId, Membership membership) {
-    boolean isLiveAndStarved =
-        getLink(nodeId).hasNodePausedRecently()
-            && membership.findByNodeId(nodeId).filter(Member::isLive).isPresent();
-    if (!isUnstable(nodeId) || isLiveAndStarved || haveMostOtherLinksStalled(nodeId, membership)) {
+    LinkMonitor link = getLink(nodeId);
+    boolean isUnfit =
+        membership.findByNodeId(nodeId).filter(Member::isLive).isPresent()
+            ? link.isUnusable()
+            : link.isUnstable() || link.hasJustStalled();
+    if (nodeId == leaderId || !isUnfit || haveMostOtherLinksStalled(nodeId, membership)) {
       return false;
     }
     return membership.canCarryLoad(
