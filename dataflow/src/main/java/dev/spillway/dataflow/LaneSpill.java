@@ -9,7 +9,6 @@ import dev.spillway.log.state.Slice;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -46,13 +45,8 @@ final class LaneSpill {
   /** The nodes whose pull is being read. A slow disk must not accumulate their retries. */
   private final Set<Integer> requesterIds = new HashSet<>();
 
-  /** By requester. A slow link must not accumulate copies of an answer. */
-  private final Map<Integer, Answer> lastAnswers = new HashMap<>();
-
   private long createdFileCount;
   private long unwrittenBytes;
-
-  private record Answer(Set<ContributionId> ids, Backoff resendBackoff) {}
 
   private record LaneId(String fileName, Source lane) {}
 
@@ -143,30 +137,15 @@ final class LaneSpill {
         .filter(this::contains)
         .sorted(Comparator.comparingLong(this::getWindowEndMillis))
         .forEachOrdered(id -> filesById.put(id, findFile(id).orElseThrow()));
-    if (filesById.isEmpty() || requesterIds.contains(requesterId)) {
+    if (filesById.isEmpty() || !requesterIds.add(requesterId)) {
       return;
     }
-    long nowMillis = context.getMonotonicMillis();
-    Answer last = lastAnswers.get(requesterId);
-    Backoff backoff;
-    if (last == null || Collections.disjoint(last.ids, filesById.keySet())) {
-      backoff = new Backoff(nowMillis, Outbox.FIRST_RESEND_MILLIS);
-    } else if (last.resendBackoff.tryRetry(nowMillis)) {
-      backoff = last.resendBackoff;
-    } else {
-      return;
-    }
-    requesterIds.add(requesterId);
     diskWork.submit(
         /* maxInlineBytes= */ 0,
         () -> readContributions(filesById),
         contributions -> {
           requesterIds.remove(requesterId);
-          lastAnswers.put(
-              requesterId,
-              new Answer(
-                  contributions.stream().map(Contribution::id).collect(Collectors.toSet()),
-                  backoff));
+
           callback.accept(contributions);
         });
   }

@@ -21,7 +21,7 @@ import java.util.TreeMap;
  */
 final class Outbox {
   /** A pull that arrives sooner than this after a push has probably crossed it on the wire. */
-  static final long FIRST_RESEND_MILLIS = 50;
+  private static final long FIRST_RESEND_MILLIS = 50;
 
   private static final long ENTRY_OVERHEAD_BYTES = 320;
 

@@ -16,6 +16,7 @@ class RegressionTest {
     "0, a founder with an empty disk elected itself",
     "11, MicroRaft read entries that an earlier snapshot had dropped",
     "74, the same from MicroRaft's backoff timer",
+    "90002648, a backoff delayed spilled lanes that the owner had dropped",
     "189, a restart waited for a seed that had left",
     "416, a removed node asked for a new incarnation",
     "430, a restarted voter did not learn an added voter's address",
