@@ -47,3 +47,20 @@ One node on one core, three starts each in turn:
 | An AOT cache | 1.5 / 2.4 / 2.4 | 2.7 / 4.6 / 4.5 | Needs a training cluster that exits |
 
 The first version built the archive after 30 s, and only on the node that got the lock. It now does so after 10 s, and the other nodes wait for the lock in case that one fails.
+
+## Admission after an outage
+
+Run 10 had all of the above and **was worse than run 9**: all producers waited 60.6, 34.0 and 32.9 s. The simulator ran on the machine's other cores, and the routers measured
+a median of 192 µs per event instead of 134. That does not excuse it, and the rehearsals above had shown the same pattern, which we had put down to their cores.
+
+| Cause | Change |
+|---|---|
+| After a refusal no table has recent input, so the mean cost of a record was 0, and producers' buffers were admitted without limit. One node took 25 s of backlog under a limit of 3 s | Each batch counts at its own table's cost |
+| Even a backlog within the limit was about 77 CPU-seconds in all, which the next failure recomputed on cold nodes | A third of that limit, for 10 s after windows were too late |
+| Workers left while the backlog got later, because on busy hosts they did not look busy | Without arrivals, the backlog alone sets their number |
+| [False verdicts about links](unstable-links.md#wrong-guesses) added recomputations | More evidence before a fence |
+
+These changes were tested only together.
+
+A resend backoff for answers from spill files was also tried. It made three simulator seeds miss their progress limit (90002648, 90037912 and 90045348), because an owner
+that drops an answer for lack of memory asks again at once. It was removed.

@@ -17,6 +17,12 @@ record AdmissionControl(DataflowConfig config) {
    */
   private static final double BACKLOG_SHARE = 0.75;
 
+  /**
+   * The share just after windows were past the limit. Producers then send all that they have
+   * buffered, capacity is overestimated, and a further failure would recompute the whole backlog.
+   */
+  private static final double RECOVERY_BACKLOG_SHARE = 0.25;
+
   /** Keeps a contribution below the size of the largest message between nodes. */
   static final long MAX_TABLE_BYTES = 768 << 20;
 
@@ -128,6 +134,15 @@ record AdmissionControl(DataflowConfig config) {
               .formatted(windowDelayMillis, config.maxDelayMillis()));
     }
     return findBacklogReason(backlogMillis);
+  }
+
+  /** Like {@link #findBacklogReason}, for a cluster whose windows were recently too late. */
+  Optional<String> findRecoveryReason(long backlogMillis) {
+    return backlogMillis > RECOVERY_BACKLOG_SHARE * config.maxDelayMillis()
+        ? Optional.of(
+            "a backlog of %d ms could delay results past the limit of %d ms again"
+                .formatted(backlogMillis, config.maxDelayMillis()))
+        : Optional.empty();
   }
 
   /** Returns why a router that needs {@code backlogMillis} for its input should get no more. */

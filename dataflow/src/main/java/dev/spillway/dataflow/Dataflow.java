@@ -41,6 +41,7 @@ public final class Dataflow {
   private static final Logger LOG = LoggerFactory.getLogger(Dataflow.class);
   private static final long MAINTENANCE_INTERVAL_MILLIS = 50;
   private static final long START_TIMEOUT_MILLIS = 5000;
+  private static final long RECOVERY_MILLIS = 10_000;
 
   /** With later windows, as after a restart of all nodes, real work is the better warm-up. */
   private static final long MAX_WARM_UP_WINDOW_DELAY_MILLIS = 2000;
@@ -53,13 +54,14 @@ public final class Dataflow {
   private final BatchSizer sizer;
   private final WarmUp warmUp;
   private final Resignation resignation;
+  private final BacklogEstimate backlog = new BacklogEstimate();
   private @Nullable Pipeline pipeline;
-  private @Nullable BacklogSample backlogSample;
 
   /** The latest sample, with the reservations of the batches admitted since. */
   private TableSize windowState = TableSize.EMPTY;
 
   private long diskQuotaBytes;
+  private long recoveryEndMillis = Long.MIN_VALUE;
   private long startDeadlineMillis = Long.MAX_VALUE;
   private volatile Optional<String> refusalReason = Optional.empty();
   private volatile NodeReport report = NodeReport.IDLE;
@@ -78,9 +80,6 @@ public final class Dataflow {
       ComputeThreads compute,
       Scheduler spillThread,
       Disk spillDisk) {}
-
-  /** The router's status when this node's first {@code recordCount} records had reached it. */
-  private record BacklogSample(RouterStatus router, long recordCount) {}
 
   public Dataflow(DataflowConfig config, Environment environment, PrometheusRegistry registry) {
     this.config = config;
@@ -172,7 +171,7 @@ public final class Dataflow {
 
   private void updateAdmission(TableSize tables) {
     RouterStatus router = environment.jobRunner().getStatus();
-    backlogSample = new BacklogSample(router, log.getSequencedRecordCount());
+    backlog.update(router, log.getSequencedRecordCount());
     windowState = tables;
     log.reserveResultBytes(tables.getDiskBytes());
     diskQuotaBytes = log.computeDiskQuotaBytes();
@@ -183,6 +182,9 @@ public final class Dataflow {
         new NodeReport(
             router.workerCount(), router.isReshaped(), router.backlogMillis(), overloadReason);
     long windowDelayMillis = getOldestWindowDelayMillis();
+    if (windowDelayMillis > config.maxDelayMillis()) {
+      recoveryEndMillis = environment.clock().getMonotonicMillis() + RECOVERY_MILLIS;
+    }
     refusalReason =
         overloadReason.isEmpty()
             ? admission.findRefusalReason(
@@ -193,18 +195,11 @@ public final class Dataflow {
     metrics.refusing.set(refusalReason.or(this::findReservationReason).isPresent() ? 1 : 0);
   }
 
-  /**
-   * Includes the records admitted since the last sample. When a refusal ends, producers send all
-   * that they have buffered at once, which can be many times the limit.
-   */
   private Optional<String> findBacklogReason() {
-    if (backlogSample == null) {
-      return Optional.empty();
-    }
-    RouterStatus router = backlogSample.router();
-    long newRecordCount = log.getQueuedRecordCount() - backlogSample.recordCount();
-    return admission.findBacklogReason(
-        router.backlogMillis() + (long) (newRecordCount * router.millisPerRecord()));
+    long backlogMillis = backlog.computeMillis(log.getQueuedRecordCount());
+    return environment.clock().getMonotonicMillis() < recoveryEndMillis
+        ? admission.findRecoveryReason(backlogMillis)
+        : admission.findBacklogReason(backlogMillis);
   }
 
   private Optional<String> findReservationReason() {
@@ -261,6 +256,7 @@ public final class Dataflow {
         current.reserve(chunkId, batch.tableId(), size);
         windowState = stateWithBatch;
       }
+      backlog.addBatch(batch.tableId(), batch.recordCount());
       return Decision.ADMITTED;
     }
 

@@ -27,6 +27,16 @@ class AdmissionControlTest {
   }
 
   @Test
+  void allowsAShorterBacklogDuringRecovery() {
+    AdmissionControl control =
+        new AdmissionControl(DataflowConfig.DEFAULT.withMaxDelayMillis(4000));
+
+    assertThat(control.findBacklogReason(2000)).isEmpty();
+    assertThat(control.findRecoveryReason(2000)).isPresent();
+    assertThat(control.findRecoveryReason(1000)).isEmpty();
+  }
+
+  @Test
   void countsReservedStateTwiceTowardTheMemoryLimit() {
     AdmissionControl control =
         new AdmissionControl(DataflowConfig.DEFAULT.withMaxMemoryBytes(1_000_000));

@@ -3,6 +3,7 @@ package dev.spillway.dataflow.routing;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.TablePlan;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +58,16 @@ final class PlanRegistry {
       }
     }
     return recordCount > 0 ? nanos / recordCount : 0;
+  }
+
+  /** Returns, by table id, the time that one more record takes on {@code coreCount} cores. */
+  Map<Integer, Double> estimateMillisPerRecord(double coreCount) {
+    Map<Integer, Double> millisByTableId = new HashMap<>();
+    for (RoutedPlan plan : plans.values()) {
+      millisByTableId.put(
+          plan.plan.table().id(), plan.getNanosPerRecord() / coreCount / Nanos.MILLISECOND);
+    }
+    return millisByTableId;
   }
 
   long getBacklogNanos() {

@@ -137,7 +137,7 @@ public final class Router implements JobRunner {
         fleet.isReshaped(),
         estimateBacklogMillis(clock.getMonotonicNanos()),
         plans.getBacklogRecordCount(),
-        plans.getMeanNanosPerRecord() / estimateCores(clock.getMonotonicNanos()) / MILLISECOND,
+        plans.estimateMillisPerRecord(estimateCores(clock.getMonotonicNanos())),
         (int) readyResidentCount,
         scaler.getDemandCores(),
         monitor.getHealth());

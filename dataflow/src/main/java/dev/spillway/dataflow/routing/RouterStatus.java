@@ -1,5 +1,7 @@
 package dev.spillway.dataflow.routing;
 
+import java.util.Map;
+
 /**
  * The state of one node's router.
  *
@@ -7,7 +9,7 @@ package dev.spillway.dataflow.routing;
  * @param isReshaped whether the burst plan is in effect: workers are connected or starting
  * @param backlogMillis estimated time to compute all committed input that has no partial yet
  * @param backlogRecordCount committed records that have no partial yet
- * @param millisPerRecord what each further record adds to {@code backlogMillis}
+ * @param millisPerRecordByTableId what each further record adds to {@code backlogMillis}
  * @param readyResidentCount resident executors that are connected and warmed up
  * @param demandCores cores that the current arrival rate needs
  */
@@ -16,7 +18,7 @@ public record RouterStatus(
     boolean isReshaped,
     long backlogMillis,
     long backlogRecordCount,
-    double millisPerRecord,
+    Map<Integer, Double> millisPerRecordByTableId,
     int readyResidentCount,
     double demandCores,
     ExecutorHealth executorHealth) {}

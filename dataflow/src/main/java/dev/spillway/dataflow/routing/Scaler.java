@@ -41,6 +41,9 @@ final class Scaler {
   /** The drain time of a backlog that the arrival rate does not explain, as after a failover. */
   private static final double RECOVERY_DRAIN_SECONDS = 2;
 
+  /** The drain time of a backlog without any arrivals, for which producers are probably waiting. */
+  private static final double REFUSAL_DRAIN_SECONDS = 0.5;
+
   /** Below this utilization a backlog is due to the node or the hosts, and launches cannot help. */
   private static final double BUSY_UTILIZATION = 0.7;
 
@@ -130,6 +133,9 @@ final class Scaler {
     double drainCores =
         areWorkersBusy ? Math.max(backlogSeconds, missingCores * LEAD_SECONDS) / DRAIN_SECONDS : 0;
     int workerCount = getWorkerCount(getNeededCores(), drainCores - NORMAL_BACKLOG_CORES);
+    if (arrivals.getMeanRate(500) == 0) {
+      return Math.max(workerCount, (int) (backlogSeconds / REFUSAL_DRAIN_SECONDS));
+    }
     return demandCores < load.localCores()
         ? Math.max(workerCount, (int) (drainableSeconds / RECOVERY_DRAIN_SECONDS))
         : workerCount;
