@@ -1,6 +1,6 @@
 # The baseline
 
-Tag `baseline`, commit `344bbdbbf842712d38effcc4f4d9a057e40cc20a`: the first version that ran the main job end to
+Commit `344bbdbbf842712d38effcc4f4d9a057e40cc20a`: the first version that ran the main job end to
 end. This command runs on it and on later versions:
 
 ```sh

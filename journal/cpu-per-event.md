@@ -204,6 +204,15 @@ Not built: FFM, since JNI is 1 of 438 samples in decompression; skipping the che
 One node on two cores at 267,000 events/s, the old and the new engine at the same time, 10 s measured after 35 s: tasks took 637 / 678 / 674 ns per event before and 578 / 612 / 579 after.
 The remaining 0.2 µs to a third of Flink + Kafka is still the nodes' cost per round. A fifth profile of them showed nothing new.
 
+We tried to repeat the comparison with Flink + Kafka on `2c8a48c`, with six cores for the system, six for the load, and other benchmarks on the rest. It gave no valid ratio:
+
+| Run, in order | CPU-seconds per million | p99, ms | Flaw |
+|---|---|---|---|
+| Spillway | None | At least 15,876 | Half of the events were never sent, at a load average of 58. The cause was not established |
+| Flink + Kafka | 9.90 | 10,723 | It fell 10 s behind, and a build shared its cores |
+| Spillway | 2.52 | 259 | |
+| Flink + Kafka | 12.74 | 20,021 | It fell 20 s behind. The load generator cost 12.5 µs per event, against 7.1 in the run before |
+
 ## Several tables
 
 The first run with 16 tables showed disk reads without any fault. The input cache dropped a chunk at its first read, but the router reads a chunk once
