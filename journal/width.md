@@ -74,7 +74,11 @@ the previous one has committed, about 14 ms later; overlapping the two was not t
 |---|---|
 | A new cluster per case, with 20 s of warm-up | On two cores, the CPU time per event fell from 2.36 to 1.16 µs during one search, while the rate rose by 75%. All cases now share one cluster |
 | Three nodes on two cores, so that the generator is never the limit | Plain reached 1,572,200/s. But the nodes' fixed costs took most of the two cores when the host was busy, and ten tables failed at every rate down to 358,400/s, with the load's cores about as busy |
-| A constant rate with 4 s of warm-up | The load's own compilation put it 2 to 3 s behind. It now gets 10 s |
+| A constant rate with 4 s of warm-up | The load's own compilation put it 2 to 3 s behind. It now gets 10 s, and with 30 views it still fell 2.8 s behind on six cores |
+| Two suites at once, beside other benchmarks and builds | The generator sent a quarter less. Composite keys failed at 700,000 down to 358,400/s with the generator 1.5 to 5.7 s behind, and that search was abandoned. The second was disturbed too, and 2,000 producers did not repeat their 200,000/s |
+
+Nodes without any fault were fenced in the last pass: twice because a link "stalls repeatedly" during the overloads of 2,000 producers, once after 200 ms of silence, and once
+for a lost connection with gzip. The first search thus includes two failovers, and gzip's lowest failed rate is that of the last fence. Every row was exact.
 
 ## Earlier figures
 

@@ -34,7 +34,7 @@ BURST_CASES = {
     "uniform-keys": BurstCase(300_000, "--keys uniform"),
     "2-kb-events": BurstCase(260_000, "--event-bytes 2048"),
     "no-compression": BurstCase(480_000, "--compression none"),
-    "lz4": BurstCase(900_000, "--compression lz4"),
+    "lz4": BurstCase(1_250_000, "--compression lz4"),
     "snappy": BurstCase(800_000, "--compression snappy"),
     "gzip": BurstCase(550_000, "--compression gzip"),
     "2000-producers": BurstCase(70_000, "--producers 2000"),
