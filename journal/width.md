@@ -6,7 +6,7 @@ on a machine whose other cores were busy. Equal runs differed by up to 30% in CP
 
 ## The first pass
 
-Commit `ed625c5`, one search each.
+The product of `ed625c5` with the load of `cb96032`. One search each, on a new cluster.
 
 | Case | Sustained peak, events/s | CPU-seconds per million | Cause of the limit |
 |---|---|---|---|
@@ -77,8 +77,8 @@ the previous one has committed, about 14 ms later; overlapping the two was not t
 | A constant rate with 4 s of warm-up | The load's own compilation put it 2 to 3 s behind. It now gets 10 s, and with 30 views it still fell 2.8 s behind on six cores |
 | Two suites at once, beside other benchmarks and builds | The generator sent a quarter less. Composite keys failed at 700,000 down to 358,400/s with the generator 1.5 to 5.7 s behind, and that search was abandoned. The second was disturbed too, and 2,000 producers did not repeat their 200,000/s |
 
-Nodes without any fault were fenced in the last pass: twice because a link "stalls repeatedly" during the overloads of 2,000 producers, once after 200 ms of silence, and once
-for a lost connection with gzip. The first search thus includes two failovers, and gzip's lowest failed rate is that of the last fence. Every row was exact.
+In the last pass's four clusters, nodes were fenced at least eleven times with no injected fault, mostly after 200 ms of silence. Two fences fell in the search of 2,000 producers.
+Gzip's lowest failed rate had a fence in the same second as the other cluster, so the shared disk or host probably stalled. Every row was exact.
 
 ## Earlier figures
 
