@@ -51,6 +51,7 @@ run 1). The counts omit what a replaced machine had injected before it was destr
 | 8, [with power loss](#run-8-power-loss-on-one-machine) | `6583ae6` | 660 s | 189 | 7, three erasing one disk | 11.9 million | 14.9 s | **Does not count**: it passed a schedule that had been made milder |
 | 9, [strict again](#run-9-the-strict-schedule) | `ed625c5` | 660 s | 209 | 8, two erasing one disk | 11.4 million | 15.9 s | **`RECOVERY` failed** |
 | 10, [same seed](#run-10-the-same-seed-after-the-fixes) | `2c8a48c` | 660 s | 210 | 7, two erasing one disk | 9.3 million | 25.9 s | **`RECOVERY` failed**, and so did the stall limit of `LARGE_STATE` |
+| 11, [same seed](#run-11-a-bounded-backlog-on-an-idle-machine) | `ac073f9` | 660 s | 216 | 8, two erasing one disk | 10.8 million | 17.1 s | **Both failed again** |
 
 No run of the real product lost, repeated, reordered or changed anything.
 
@@ -187,6 +188,34 @@ Every answer was exact, but **all producers waited 60.6, 34.0 and 32.9 s**, and 
   repeats a part of the work. In the longest stall, the workers fell from 15 to 3 while the delay rose from 24 to 43 s.
 - **The machine was probably slower.** The simulator saturated the other 10 cores throughout, and the class archive, which did load, gained nothing. The shorter warm-up may have contributed. The two were not separated.
 - **The rule on unstable links blamed the wrong node** at least four times. In the longest stall, the leader stepped down and was fenced for another node's packet loss.
+
+## Run 11: a bounded backlog, on an idle machine
+
+Run 10 had a further cause: after a refusal, admission control counted new records at a cost of zero. `ac073f9` corrects that, admits less just after an outage, keeps more workers during a recomputation,
+and needs more evidence to fence a node for its link. The other 10 cores were also idle this time, so the gain over run 10 cannot be credited to these changes alone. The campaign's 22 cores were 84% busy.
+
+Every answer was exact, but **all producers waited 30.2 s, and one producer of the second workload 45.1 s**:
+
+| Seconds after the power loss of all nodes | |
+|---|---|
+| −11 to −4 | An earlier stall of all producers. The one producer had its last answer at −12.6 s, and got none in the following 4 s, so it waited through both |
+| −4 to 0 | 248,000 buffered events are admitted, while 12 workers are paused for a part of the time |
+| 4.8 to 5.7; 7.8; 10.3 | The nodes listen; one leads; they register. One node is killed at 6.2 s |
+| 10.5 | The leader steps down for unstable links, without a fault of any link or disk. That cost 0.1 s |
+| 11 to 16 | Recomputation. The largest estimate of a backlog grows from 3.5 to 8.3 s; nine workers are paused at 12.9 s |
+| 16.3 | A one-way partition of 3.4 s fences two nodes |
+| 21.5; 22.8; 23.8 | The leader is killed; its successor loses power, which takes 1.7 s to notice; 18 workers are killed |
+| 30.4 | Input is accepted again |
+
+| | Run 9 | Run 11 |
+|---|---|---|
+| From a power loss of all nodes until they registered, median | 12.6 to 14.6 s | 7.8 to 11.1 s |
+| Longest stall of the consumer group | 32.2 s | 18.8 s |
+| Longest stall of all producers; the next | 20.9 s; 17.6 s | 30.2 s; 20.1 s |
+| Events acknowledged | 11.4 million | 10.8 million |
+
+Run 9's violation did not recur, and nodes restart sooner, but **producers fared worse in this sequence of node faults than in run 9**. There the power loss found almost no backlog, and 4 s of service split the stall into 15.5 and 8.2 s.
+What remains is that all input is refused until the oldest window is published, and that every further failover repeats a part of the recomputation. No commit has passed this schedule.
 
 ## Found and fixed
 
