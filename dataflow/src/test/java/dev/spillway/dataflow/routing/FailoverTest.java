@@ -51,6 +51,19 @@ class FailoverTest {
   }
 
   @Test
+  void launchesEnoughWorkersToDrainABacklogWithoutArrivalsInHalfASecond() {
+    RouterFixture restarted = new RouterFixture(CONFIG, 3);
+    Job lanes = restarted.openJob(restarted.time.getWallMillis());
+    // 9 CPU-seconds.
+    lanes.addChunk(restarted.createChunk(IntStream.generate(() -> 5_000).limit(100).toArray()));
+    lanes.close();
+
+    restarted.runLoad(0, 100);
+
+    assertThat(restarted.launcher.getWorkerCount()).isGreaterThanOrEqualTo(18);
+  }
+
+  @Test
   void leavesItsWorkersToOtherNodesWhenFenced() {
     List<FakeExecutor> workers = fixture.getWorkers();
     fixture.cluster.incarnation = 0;
