@@ -45,7 +45,7 @@ public final class Consensus implements PeerListener {
   private @Nullable RaftReplica replica;
   private @Nullable SequencerLeader leader;
   private long resumedMillis;
-  private volatile VoterStatus status = VoterStatus.NONE;
+  private volatile VoterStatus status;
 
   /**
    * @param hasLeader thread-safe; whether this node is receiving a leader's feed
@@ -59,6 +59,7 @@ public final class Consensus implements PeerListener {
     this.environment = environment;
     this.peers = peers;
     this.hasLeader = hasLeader;
+    status = new VoterStatus(Optional.empty(), false, environment.clock().getMonotonicNanos());
     random = new SplittableRandom(environment.random().nextLong());
     comparison = new LogComparison(config, random);
     clusterFile = new ClusterFile(environment.consensusDisk(), config.seeds());
@@ -126,8 +127,11 @@ public final class Consensus implements PeerListener {
           leader.onHeartbeat(senderId, heartbeat);
         }
       }
-      case Invitation(VoterId id) -> {
-        if (id.generation() > getRetiredGeneration() && !status.id().equals(Optional.of(id))) {
+      case Invitation(VoterId id, long startNanos) -> {
+        // An earlier run may have voted as this id, and the disk may have lost that.
+        if (startNanos == status.startNanos()
+            && id.generation() > getRetiredGeneration()
+            && !status.id().equals(Optional.of(id))) {
           run(new RaftImage(id), LogPosition.EMPTY);
         }
       }
@@ -259,7 +263,7 @@ public final class Consensus implements PeerListener {
       replica = new RaftReplica(config, environment, random, newImage, floor, this::lead);
       resumedMillis = environment.clock().getMonotonicMillis();
       image = Optional.of(newImage);
-      status = new VoterStatus(Optional.of(newImage.getId()), true);
+      status = new VoterStatus(Optional.of(newImage.getId()), true, status.startNanos());
     } catch (IOException e) {
       LOGGER.warn("cannot start Raft: {}", e.toString());
       reloadImage();
@@ -319,6 +323,6 @@ public final class Consensus implements PeerListener {
     image = stored;
     // This node's own reply in the current round describes the previous image.
     comparison.reset();
-    status = new VoterStatus(stored.map(RaftImage::getId), false);
+    status = new VoterStatus(stored.map(RaftImage::getId), false, status.startNanos());
   }
 }

@@ -33,7 +33,7 @@ public sealed interface ConsensusMessage {
     return switch (tag) {
       case 1 -> new Raft(VoterId.readFrom(reader), RaftMessageCodec.read(reader));
       case 2 -> Heartbeat.readFrom(reader);
-      case 3 -> new Invitation(VoterId.readFrom(reader));
+      case 3 -> new Invitation(VoterId.readFrom(reader), reader.readLong());
       case 4 -> new Dismissal(VoterId.readFrom(reader));
       case 5 ->
           new LogQuery(
@@ -147,10 +147,11 @@ public sealed interface ConsensusMessage {
   }
 
   /** From the leader: discard any older id and run Raft as a learner under {@code id}. */
-  record Invitation(VoterId id) implements ConsensusMessage {
+  record Invitation(VoterId id, long startNanos) implements ConsensusMessage {
     @Override
     public void writeTo(WireWriter writer) {
       id.writeTo(writer.writeByte(3));
+      writer.writeLong(startNanos);
     }
   }
 

@@ -196,7 +196,9 @@ final class VoterManager {
       change(id, MembershipChangeMode.ADD_LEARNER);
       invited = null;
     } else {
-      send(id.nodeId(), new ConsensusMessage.Invitation(id));
+      findHeartbeat(id.nodeId())
+          .map(heartbeat -> new ConsensusMessage.Invitation(id, heartbeat.voter().startNanos()))
+          .ifPresent(invitation -> send(id.nodeId(), invitation));
     }
     return true;
   }

@@ -128,7 +128,8 @@ class RaftReplicaTest {
 
     time.runFor(TimeUnit.SECONDS.toNanos(1));
 
-    assertThat(consensus.getStatus()).isEqualTo(VoterStatus.NONE);
+    assertThat(consensus.getStatus())
+        .isEqualTo(new VoterStatus(Optional.empty(), false, getStartNanos(consensus)));
   }
 
   @Test
@@ -136,11 +137,18 @@ class RaftReplicaTest {
     Consensus consensus = startConsensus(createEnvironment(BEHIND.nodeId()));
     VoterId outdated = new VoterId(BEHIND.nodeId(), BEHIND.generation() - 1);
     AtomicBoolean isFirstQuery = new AtomicBoolean(true);
-    answerQueries(_ -> isFirstQuery.getAndSet(false), new ConsensusMessage.Invitation(outdated));
+    answerQueries(
+        _ -> isFirstQuery.getAndSet(false),
+        new ConsensusMessage.Invitation(outdated, getStartNanos(consensus)));
 
     time.runFor(TimeUnit.SECONDS.toNanos(1));
 
-    assertThat(consensus.getStatus()).isEqualTo(new VoterStatus(Optional.of(BEHIND), true));
+    assertThat(consensus.getStatus())
+        .isEqualTo(new VoterStatus(Optional.of(BEHIND), true, getStartNanos(consensus)));
+  }
+
+  private static long getStartNanos(Consensus consensus) {
+    return consensus.getStatus().startNanos();
   }
 
   private static Consensus startConsensus(LogEnvironment environment) throws IOException {
