@@ -60,7 +60,8 @@ a median of 192 µs per event instead of 134. That does not excuse it, and the r
 | Workers left while the backlog got later, because on busy hosts they did not look busy | Without arrivals, the backlog alone sets their number |
 | [False verdicts about links](unstable-links.md#wrong-guesses) added recomputations | More evidence before a fence |
 
-These changes were tested only together.
+These changes were tested only together, in run 11, on an otherwise idle machine. **It still failed**: all producers waited 30.2 s, and one client 45.1 s. That is worse than
+run 9, so only the gain for consumer groups is shown. Not tried: accepting input while old windows are recomputed, keeping finished lanes when their node fails, and an AOT cache for resident executors.
 
 A resend backoff for answers from spill files was also tried. It made three simulator seeds miss their progress limit (90002648, 90037912 and 90045348), because an owner
 that drops an answer for lack of memory asks again at once. It was removed.

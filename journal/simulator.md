@@ -85,6 +85,9 @@ the chunk if a replica has registered since, or has left. Either the commit prec
 happen. Seed 1001115 had the same cause: both seeds fail with only that check disabled. Reading the code showed one more gap, which no seed had
 reached: a node counted a copy that it was still writing as restored.
 
+Seed 90088196 was the only failure of 100,000 on `ac073f9`. An invitation was delayed until its node had become a voter, lost its log and restarted. The node then ran as the same id
+with an empty log, and the leader of two voters never committed again. It could also have voted. An invitation now names the run of the node that it is for.
+
 At 64 nodes the first run showed the leader sending 14,500 messages and 25 MB of entries a second. With relays,
 no node sends more than 1,900 and 3.2 MB.
 
