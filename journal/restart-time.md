@@ -65,3 +65,9 @@ run 9, so only the gain for consumer groups is shown. Not tried: accepting input
 
 A resend backoff for answers from spill files was also tried. It made three simulator seeds miss their progress limit (90002648, 90037912 and 90045348), because an owner
 that drops an answer for lack of memory asks again at once. It was removed.
+
+## Cost without faults
+
+`benchmarks/run --lead 8 --hold 12 --tail 5`, two runs of each commit in turn. `ed625c5` had a burst p99 of 531 / 420 ms at 44.1 / 44.4 CPU-seconds per million events, and
+`f1f7a89` had 446 / 376 ms at 44.8 / 42.2. A longer run of `f1f7a89` had 425 ms. The ranges overlap. Both miss the goal of 200 ms by far: the same machine had needed only 33 CPU-seconds
+for the old code a few hours earlier. Such drift may also be part of the difference between runs 9 and 11.
