@@ -17,6 +17,7 @@ public final class WireReader {
   private final int start;
   private final int end;
   private int position;
+  private int version = Integer.MAX_VALUE;
 
   /**
    * Reads the remaining bytes of {@code source}, whose position does not change. They are copied
@@ -98,11 +99,35 @@ public final class WireReader {
 
   /** Reads one byte and throws unless it is {@code expectedVersion}. */
   public void readVersion(String formatName, int expectedVersion) {
-    int version = readByte();
-    if (version != expectedVersion) {
+    readVersion(formatName, expectedVersion, expectedVersion);
+  }
+
+  /** Reads one byte and throws unless it is from {@code minVersion} to {@code maxVersion}. */
+  public int readVersion(String formatName, int minVersion, int maxVersion) {
+    int actualVersion = readByte();
+    if (actualVersion < minVersion || actualVersion > maxVersion) {
+      String expected = (minVersion < maxVersion ? minVersion + " to " : "") + maxVersion;
       throw new FormatException(
-          formatName + " has format version " + version + ", expected " + expectedVersion);
+          formatName + " has format version " + actualVersion + ", expected " + expected);
     }
+    return actualVersion;
+  }
+
+  /** Runs {@code decoder} with {@link #getVersion} set to {@code formatVersion}. */
+  public <T> T readWithVersion(int formatVersion, Function<WireReader, T> decoder) {
+    int outerVersion = version;
+    version = formatVersion;
+    T value = decoder.apply(this);
+    version = outerVersion;
+    return value;
+  }
+
+  /**
+   * Returns the version of the innermost {@link #readWithVersion}. Outside of one, the input has
+   * the current format, and the version is higher than any other.
+   */
+  public int getVersion() {
+    return version;
   }
 
   public String readString() {

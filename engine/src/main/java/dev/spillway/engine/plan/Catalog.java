@@ -59,7 +59,10 @@ public record Catalog(
   }
 
   public static Catalog readFrom(WireReader reader) {
-    reader.readVersion("plan", PlanEncoding.VERSION);
+    return PlanEncoding.readVersioned(reader, Catalog::readFields);
+  }
+
+  private static Catalog readFields(WireReader reader) {
     return new Catalog(
         reader.readVarInt(),
         reader.readList(TableDefinition::readFrom),

@@ -28,7 +28,10 @@ public record TablePlan(TableDefinition table, List<ViewDefinition> views) {
   }
 
   public static TablePlan readFrom(WireReader reader) {
-    reader.readVersion("plan", PlanEncoding.VERSION);
+    return PlanEncoding.readVersioned(reader, TablePlan::readFields);
+  }
+
+  private static TablePlan readFields(WireReader reader) {
     return new TablePlan(
         TableDefinition.readFrom(reader), reader.readList(ViewDefinition::readFrom));
   }

@@ -6,13 +6,18 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /** One Raft log entry: the leader's time and the proposals that arrived since its last entry. */
-public record SequencerEntry(long timeMillis, List<Proposal> proposals) {
-  private static final int FORMAT_VERSION = 3;
+public record SequencerEntry(int version, long timeMillis, List<Proposal> proposals) {
+  static final int MIN_VERSION = 3;
+  static final int VERSION = 4;
+
+  public SequencerEntry(long timeMillis, List<Proposal> proposals) {
+    this(VERSION, timeMillis, proposals);
+  }
 
   public static SequencerEntry decode(ByteBuffer bytes) {
     WireReader reader = new WireReader(bytes);
-    reader.readVersion("sequencer entry", FORMAT_VERSION);
-    return new SequencerEntry(reader.readVarLong(), reader.readList(Proposal::readFrom));
+    int version = reader.readVersion("sequencer entry", MIN_VERSION, VERSION);
+    return new SequencerEntry(version, reader.readVarLong(), reader.readList(Proposal::readFrom));
   }
 
   public ByteBuffer encode() {
@@ -20,7 +25,7 @@ public record SequencerEntry(long timeMillis, List<Proposal> proposals) {
     for (Proposal proposal : proposals) {
       capacity += proposal.command().remaining() + 24;
     }
-    WireWriter writer = new WireWriter(capacity).writeByte(FORMAT_VERSION).writeVarLong(timeMillis);
+    WireWriter writer = new WireWriter(capacity).writeByte(version).writeVarLong(timeMillis);
     return writer.writeList(proposals, Proposal::writeTo).toBuffer();
   }
 }

@@ -19,7 +19,8 @@ import java.util.TreeMap;
  * thread-safe.
  */
 public final class SequencerState {
-  private static final int SNAPSHOT_VERSION = 4;
+  private static final int MIN_SNAPSHOT_VERSION = 4;
+  private static final int SNAPSHOT_VERSION = 5;
 
   /** A longer gap between entries is an outage, or a step of the clocks. */
   private static final long OUTAGE_MILLIS = 10_000;
@@ -41,6 +42,9 @@ public final class SequencerState {
   private long entryCount;
   private long timeMillis;
   private long eventCount;
+
+  /** The version of the latest entry. Each entry is applied by the rules of its own version. */
+  private int entryVersion = SequencerEntry.VERSION;
 
   /** The time against which ages are measured. It stands still for a while after an outage. */
   private long expiryMillis;
@@ -129,6 +133,7 @@ public final class SequencerState {
 
   public void apply(SequencerEntry entry, StateListener listener) {
     entryCount++;
+    entryVersion = entry.version();
     advanceTime(entry.timeMillis());
     windows.closeSlices(timeMillis);
     nodes.advanceRamps(timeMillis, eventCount);
@@ -156,7 +161,8 @@ public final class SequencerState {
   }
 
   private boolean apply(Proposal proposal, StateListener listener) {
-    return switch (CommandCodec.read(new WireReader(proposal.command()))) {
+    WireReader reader = new WireReader(proposal.command());
+    return switch (reader.readWithVersion(entryVersion, CommandCodec::read)) {
       case Command.Initialize command -> initialize(command);
       case Command.Register command -> clusterId != 0 && nodes.register(command, timeMillis);
       case Command.Fence(int incarnation) -> nodes.fence(incarnation, timeMillis);
@@ -177,6 +183,11 @@ public final class SequencerState {
       case Command.PutValues command -> values.putAll(command.values());
       case Command.Barrier() -> true;
     };
+  }
+
+  /** Returns whether the current entry was written before an upgrade to entry version 4. */
+  boolean isReplayingVersion3() {
+    return entryVersion == 3;
   }
 
   private void advanceTime(long entryMillis) {
@@ -274,7 +285,8 @@ public final class SequencerState {
   }
 
   public ByteBuffer encodeSnapshot() {
-    WireWriter writer = new WireWriter(1 << 12).writeByte(SNAPSHOT_VERSION).writeLong(clusterId);
+    WireWriter writer = new WireWriter(1 << 12).writeByte(SNAPSHOT_VERSION);
+    writer.writeByte(entryVersion).writeLong(clusterId);
     writer.writeVarLong(entryCount).writeVarLong(timeMillis).writeVarLong(eventCount);
     writer.writeVarLong(expiryMillis).writeVarLong(expiryResumeMillis).writeVarLong(catalogVersion);
     settings.writeTo(writer);
@@ -291,8 +303,15 @@ public final class SequencerState {
 
   public static SequencerState decodeSnapshot(ByteBuffer snapshot) {
     WireReader reader = new WireReader(snapshot);
-    reader.readVersion("sequencer snapshot", SNAPSHOT_VERSION);
+    int version = reader.readVersion("sequencer snapshot", MIN_SNAPSHOT_VERSION, SNAPSHOT_VERSION);
+    // Snapshots and entries share their encodings, so decoders see the matching entry version.
+    int encodingVersion = version == 4 ? 3 : SequencerEntry.VERSION;
+    return reader.readWithVersion(encodingVersion, SequencerState::readFrom);
+  }
+
+  private static SequencerState readFrom(WireReader reader) {
     SequencerState state = new SequencerState();
+    state.entryVersion = reader.getVersion() == 3 ? 3 : reader.readByte();
     state.clusterId = reader.readLong();
     state.entryCount = reader.readVarLong();
     state.timeMillis = reader.readVarLong();
