@@ -12,7 +12,8 @@ class BacklogEstimateTest {
   void countsEachNewBatchAtItsTablesCostAfterAnIdlePeriod() {
     BacklogEstimate backlog = new BacklogEstimate();
     backlog.update(
-        new RouterStatus(0, false, 100, 0, Map.of(1, 0.25, 2, 0.0625), 1, 0, ExecutorHealth.READY),
+        new RouterStatus(
+            0, false, 100, Map.of(), 0, Map.of(1, 0.25, 2, 0.0625), 1, 0, ExecutorHealth.READY),
         500);
 
     backlog.addBatch(1, 16_000);

@@ -81,6 +81,11 @@ class SpeculativeJobTest implements JobRunner, Job {
   }
 
   @Override
+  public double getNanosPerRecord(TablePlan plan) {
+    return 0;
+  }
+
+  @Override
   public RouterStatus getStatus() {
     throw new UnsupportedOperationException("a speculative job reads no status");
   }

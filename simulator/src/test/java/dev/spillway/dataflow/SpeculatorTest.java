@@ -133,6 +133,11 @@ class SpeculatorTest implements JobRunner, Job {
   }
 
   @Override
+  public double getNanosPerRecord(TablePlan plan) {
+    return 0;
+  }
+
+  @Override
   public RouterStatus getStatus() {
     throw new UnsupportedOperationException("the speculator reads no status");
   }

@@ -14,4 +14,9 @@ public interface JobRunner {
 
   /** Returns the current load and plan shape. */
   RouterStatus getStatus();
+
+  /**
+   * Returns the measured time that one record of {@code plan} takes, or 0 without a measurement.
+   */
+  double getNanosPerRecord(TablePlan plan);
 }

@@ -70,6 +70,34 @@ final class PlanRegistry {
     return millisByTableId;
   }
 
+  /** Returns 0 for a plan that has no measurement. */
+  double getNanosPerRecord(TablePlan plan) {
+    RoutedPlan routed = plans.get(plan);
+    return routed == null || !routed.isMeasured() ? 0 : routed.getNanosPerRecord();
+  }
+
+  /**
+   * Returns the time until each table's backlog is computed on {@code coreCount} cores. With fair
+   * sharing, another table delays it by no more than its own backlog.
+   */
+  Map<Integer, Long> estimateBacklogMillisByTableId(double coreCount) {
+    Map<Integer, Long> nanosByTableId = new HashMap<>();
+    for (RoutedPlan plan : plans.values()) {
+      nanosByTableId.merge(
+          plan.plan.table().id(), plan.estimateNanos(plan.backlogRecordCount), Long::sum);
+    }
+    Map<Integer, Long> millisByTableId = new HashMap<>();
+    nanosByTableId.forEach(
+        (tableId, ownNanos) -> {
+          long nanos = 0;
+          for (long otherNanos : nanosByTableId.values()) {
+            nanos += Math.min(ownNanos, otherNanos);
+          }
+          millisByTableId.put(tableId, (long) (nanos / coreCount / Nanos.MILLISECOND));
+        });
+    return millisByTableId;
+  }
+
   long getBacklogNanos() {
     long nanos = 0;
     for (RoutedPlan plan : plans.values()) {

@@ -64,6 +64,11 @@ final class RoutedPlan {
         / (recordCount + warmUpWeightNanos / warmUpNanosPerRecord);
   }
 
+  /** Returns whether a task of real input has been timed. */
+  boolean isMeasured() {
+    return recordCount > 0;
+  }
+
   long estimateNanos(long records) {
     return (long) (records * getNanosPerRecord());
   }

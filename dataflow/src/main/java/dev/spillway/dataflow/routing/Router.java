@@ -136,11 +136,17 @@ public final class Router implements JobRunner {
         pool.getWorkerCount(),
         fleet.isReshaped(),
         estimateBacklogMillis(clock.getMonotonicNanos()),
+        plans.estimateBacklogMillisByTableId(estimateCores(clock.getMonotonicNanos())),
         plans.getBacklogRecordCount(),
         plans.estimateMillisPerRecord(estimateCores(clock.getMonotonicNanos())),
         (int) readyResidentCount,
         scaler.getDemandCores(),
         monitor.getHealth());
+  }
+
+  @Override
+  public double getNanosPerRecord(TablePlan plan) {
+    return plans.getNanosPerRecord(plan);
   }
 
   private void tick() {

@@ -8,6 +8,7 @@ import java.util.Map;
  * @param workerCount connected short-lived workers, without the resident executors
  * @param isReshaped whether the burst plan is in effect: workers are connected or starting
  * @param backlogMillis estimated time to compute all committed input that has no partial yet
+ * @param backlogMillisByTableId the same for one table, which shares the executors with the others
  * @param backlogRecordCount committed records that have no partial yet
  * @param millisPerRecordByTableId what each further record adds to {@code backlogMillis}
  * @param readyResidentCount resident executors that are connected and warmed up
@@ -17,6 +18,7 @@ public record RouterStatus(
     int workerCount,
     boolean isReshaped,
     long backlogMillis,
+    Map<Integer, Long> backlogMillisByTableId,
     long backlogRecordCount,
     Map<Integer, Double> millisPerRecordByTableId,
     int readyResidentCount,
