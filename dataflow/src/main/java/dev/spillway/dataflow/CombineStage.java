@@ -1,6 +1,7 @@
 package dev.spillway.dataflow;
 
 import dev.spillway.dataflow.Source.UnitPart;
+import dev.spillway.dataflow.admission.MemoryUsage;
 import dev.spillway.log.state.CoverUnit;
 import dev.spillway.log.state.PendingWindow;
 import dev.spillway.log.state.Slice;
@@ -127,12 +128,8 @@ final class CombineStage {
     jobs.values().forEach(UnitJob::cancel);
   }
 
-  TableSize getTableSize() {
-    TableSize total = TableSize.EMPTY;
-    for (UnitJob job : jobs.values()) {
-      total = total.combine(job.getTableSize());
-    }
-    return total;
+  void addMemoryUsage(MemoryUsage usage) {
+    jobs.forEach((key, job) -> usage.add(key.tableId, job.getTableSize()));
   }
 
   private void openJob(Slice slice, CoverUnit unit, UnitPart part) {

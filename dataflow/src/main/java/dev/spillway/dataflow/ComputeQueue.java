@@ -1,5 +1,6 @@
 package dev.spillway.dataflow;
 
+import dev.spillway.dataflow.admission.TableSize;
 import dev.spillway.transport.Scheduler;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicInteger;

@@ -1,21 +1,14 @@
 package dev.spillway.dataflow;
 
 import dev.spillway.codec.FormatException;
+import dev.spillway.dataflow.admission.AdmissionController;
+import dev.spillway.dataflow.admission.MemoryUsage;
 import dev.spillway.dataflow.routing.JobRunner;
-import dev.spillway.dataflow.routing.RouterStatus;
-import dev.spillway.engine.StateSize;
-import dev.spillway.log.Admission;
-import dev.spillway.log.Admission.Decision;
 import dev.spillway.log.LogListener;
-import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.ReplicatedLog;
-import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.BatchDescriptor;
 import dev.spillway.log.state.CoverUnit;
 import dev.spillway.log.state.InputChunk;
-import dev.spillway.log.state.NodeReport;
-import dev.spillway.log.state.PendingWindow;
-import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.Slice;
 import dev.spillway.transport.Clock;
 import dev.spillway.transport.Disk;
@@ -25,8 +18,6 @@ import dev.spillway.transport.Scheduler;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,7 +32,6 @@ public final class Dataflow {
   private static final Logger LOG = LoggerFactory.getLogger(Dataflow.class);
   private static final long MAINTENANCE_INTERVAL_MILLIS = 50;
   private static final long START_TIMEOUT_MILLIS = 5000;
-  private static final long RECOVERY_MILLIS = 10_000;
 
   /** With later windows, as after a restart of all nodes, real work is the better warm-up. */
   private static final long MAX_WARM_UP_WINDOW_DELAY_MILLIS = 2000;
@@ -50,21 +40,13 @@ public final class Dataflow {
   private final Environment environment;
   private final ReplicatedLog log;
   private final DataflowMetrics metrics;
-  private final AdmissionControl admission;
-  private final BatchSizer sizer;
+  private final AdmissionController admission;
   private final WarmUp warmUp;
   private final Resignation resignation;
-  private final BacklogEstimate backlog = new BacklogEstimate();
+
   private @Nullable Pipeline pipeline;
 
-  /** The latest sample, with the reservations of the batches admitted since. */
-  private TableSize windowState = TableSize.EMPTY;
-
-  private long diskQuotaBytes;
-  private long recoveryEndMillis = Long.MIN_VALUE;
   private long startDeadlineMillis = Long.MAX_VALUE;
-  private volatile Optional<String> refusalReason = Optional.empty();
-  private volatile NodeReport report = NodeReport.IDLE;
 
   /**
    * The components that the dataflow runs on.
@@ -86,8 +68,14 @@ public final class Dataflow {
     this.environment = environment;
     log = environment.log();
     metrics = new DataflowMetrics(registry);
-    admission = new AdmissionControl(config);
-    sizer = new BatchSizer(config, environment.jobRunner());
+    admission =
+        new AdmissionController(
+            config.getAdmissionLimits(),
+            log,
+            environment.jobRunner(),
+            environment.clock(),
+            this::speculate,
+            registry);
     resignation = new Resignation(log, environment.jobRunner(), environment.clock());
     warmUp = new WarmUp(environment.compute().merge().getFirst(), config.warmUpRoundCount());
   }
@@ -95,8 +83,8 @@ public final class Dataflow {
   /** Attaches to the log and the network. Call once, on the main loop. */
   public void start() {
     log.addListener(new StateObserver());
-    log.setAdmission(new BatchAdmission());
-    log.setReport(() -> report);
+    log.setAdmission(admission);
+    log.setReport(admission::getReport);
     log.setStartCondition(this::isReadyForWork);
     environment.network().listen(PeerChannel.EXCHANGE, environment.mainLoop(), this::receive);
     environment.mainLoop().repeat(MAINTENANCE_INTERVAL_MILLIS, this::runMaintenance);
@@ -131,7 +119,12 @@ public final class Dataflow {
       pipeline =
           new Pipeline(
               new NodeContext(
-                  environment, metrics, queue, new Reservations(), speculator, incarnation),
+                  environment,
+                  metrics,
+                  queue,
+                  admission.getReservations(),
+                  speculator,
+                  incarnation),
               config);
       pipeline.applyState();
     }
@@ -159,112 +152,21 @@ public final class Dataflow {
   private void runMaintenance() {
     resignation.resignIfStalled();
     warmUp.includeCatalog(log.getState().getCatalog());
-    if (getOldestWindowDelayMillis() > MAX_WARM_UP_WINDOW_DELAY_MILLIS) {
+    if (admission.getOldestWindowDelayMillis() > MAX_WARM_UP_WINDOW_DELAY_MILLIS) {
       warmUp.cancel();
     }
     Pipeline current = getOrCreatePipeline();
+    MemoryUsage usage = new MemoryUsage();
     if (current != null) {
       current.runMaintenance();
+      current.addMemoryUsage(usage);
     }
-    updateAdmission(current == null ? TableSize.EMPTY : current.getTableSize());
+    admission.update(usage);
   }
 
-  private void updateAdmission(TableSize tables) {
-    RouterStatus router = environment.jobRunner().getStatus();
-    backlog.update(router, log.getSequencedRecordCount());
-    windowState = tables;
-    log.reserveResultBytes(tables.getDiskBytes());
-    diskQuotaBytes = log.computeDiskQuotaBytes();
-    String overloadReason =
-        AdmissionControl.findDiskReason(tables, diskQuotaBytes)
-            .orElseGet(() -> admission.findOverloadReason(log.getNodeId(), tables));
-    report =
-        new NodeReport(
-            router.workerCount(), router.isReshaped(), router.backlogMillis(), overloadReason);
-    long windowDelayMillis = getOldestWindowDelayMillis();
-    if (windowDelayMillis > config.maxDelayMillis()) {
-      recoveryEndMillis = environment.clock().getMonotonicMillis() + RECOVERY_MILLIS;
-    }
-    refusalReason =
-        overloadReason.isEmpty()
-            ? admission.findRefusalReason(
-                windowDelayMillis, router.backlogMillis(), log.getState().getNodes().getReports())
-            : Optional.of(overloadReason);
-    metrics.memoryBytes.set((double) tables.memoryBytes());
-    metrics.windowDelaySeconds.set(windowDelayMillis / 1e3);
-    metrics.refusing.set(refusalReason.or(this::findReservationReason).isPresent() ? 1 : 0);
-  }
-
-  private Optional<String> findBacklogReason() {
-    long backlogMillis = backlog.computeMillis(log.getQueuedRecordCount());
-    return environment.clock().getMonotonicMillis() < recoveryEndMillis
-        ? admission.findRecoveryReason(backlogMillis)
-        : admission.findBacklogReason(backlogMillis);
-  }
-
-  private Optional<String> findReservationReason() {
-    return admission.findReservationReason(log.getNodeId(), windowState);
-  }
-
-  private long getOldestWindowDelayMillis() {
-    long timeMillis = log.getState().getTimeMillis();
-    long delayMillis = 0;
-    for (PendingWindow window : log.getState().getWindows().getPendingWindows()) {
-      delayMillis = Math.max(delayMillis, timeMillis - window.endMillis());
-    }
-    return delayMillis;
-  }
-
-  private final class BatchAdmission implements Admission {
-    @Override
-    public Optional<String> findRefusalReason() {
-      return refusalReason.or(() -> findBacklogReason()).or(() -> findReservationReason());
-    }
-
-    @Override
-    public Decision admitBatch(long chunkId, ProducerBatch batch) {
-      SequencerState state = log.getState();
-      int nodeCount = Math.max(1, state.getMembership().getPermanentCount());
-      var cluster =
-          new BatchSizer.Cluster(
-              state.getCatalog(),
-              nodeCount,
-              state.getSettings().keyGroupCount(),
-              state.getTimeMillis(),
-              diskQuotaBytes);
-      CompletableFuture<StateSize> measurement = sizer.computeSize(batch, cluster);
-      if (!measurement.isDone()) {
-        return new Decision.Deferred(measurement);
-      }
-      StateSize size = measurement.resultNow();
-      Optional<String> oversizeReason = admission.findOversizeReason(size);
-      if (oversizeReason.isPresent()) {
-        return new Decision.Rejected(
-            AppendResult.reject(AppendResult.Status.TOO_LARGE, oversizeReason.get()));
-      }
-      TableSize stateWithBatch = windowState.combine(TableSize.forReservation(size));
-      Optional<String> waitReason =
-          admission
-              .findLargeBatchReason(log.getNodeId(), windowState, size)
-              .or(() -> AdmissionControl.findDiskReason(stateWithBatch, diskQuotaBytes));
-      if (waitReason.isPresent()) {
-        return new Decision.Rejected(
-            AppendResult.reject(AppendResult.Status.REFUSED, waitReason.get()));
-      }
-      Pipeline current = getOrCreatePipeline();
-      if (current != null) {
-        current.reserve(chunkId, batch.tableId(), size);
-        windowState = stateWithBatch;
-      }
-      backlog.addBatch(batch.tableId(), batch.recordCount());
-      return Decision.ADMITTED;
-    }
-
-    @Override
-    public void onSealed(long chunkId, List<BatchDescriptor> batches) {
-      if (pipeline != null) {
-        pipeline.speculate(chunkId, batches);
-      }
+  private void speculate(long chunkId, List<BatchDescriptor> batches) {
+    if (pipeline != null) {
+      pipeline.speculate(chunkId, batches);
     }
   }
 

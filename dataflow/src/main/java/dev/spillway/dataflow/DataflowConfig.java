@@ -1,5 +1,7 @@
 package dev.spillway.dataflow;
 
+import dev.spillway.dataflow.admission.AdmissionLimits;
+
 /**
  * The limits of one node's dataflow. Past any of the first three, producers are refused.
  *
@@ -68,9 +70,11 @@ public record DataflowConfig(
         warmUpRoundCount);
   }
 
-  /** A lower memory limit does not lower this, because a batch above it can never be sent. */
-  long getMaxBatchStateBytes() {
-    return Math.max(maxMemoryBytes, DEFAULT_MEMORY_BYTES) / 2;
+  public AdmissionLimits getAdmissionLimits() {
+    // A lower memory limit does not lower this one, because a batch above it can never be sent.
+    long maxBatchStateBytes = Math.max(maxMemoryBytes, DEFAULT_MEMORY_BYTES) / 2;
+    return new AdmissionLimits(
+        maxDelayMillis, maxMemoryBytes, maxKeysPerWindow, maxBatchStateBytes);
   }
 
   /** Returns the limit of the partials and contributions that wait for a compute thread. */

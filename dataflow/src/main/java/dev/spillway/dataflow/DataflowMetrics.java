@@ -2,10 +2,9 @@ package dev.spillway.dataflow;
 
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
-import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 
-/** The metrics of the merge and of admission control. */
+/** The metrics of the merge. */
 final class DataflowMetrics {
   final CounterDataPoint acceptedContributions;
   final CounterDataPoint duplicateContributions;
@@ -16,9 +15,6 @@ final class DataflowMetrics {
   final Counter recomputedRecords;
   final Counter suspendedMerges;
   final Counter spilledBytes;
-  final Gauge memoryBytes;
-  final Gauge windowDelaySeconds;
-  final Gauge refusing;
 
   DataflowMetrics(PrometheusRegistry registry) {
     Counter contributions =
@@ -59,16 +55,6 @@ final class DataflowMetrics {
             registry,
             "spillway_merge_spilled_bytes_total",
             "Recomputed contributions that were written to disk above the memory limit");
-    memoryBytes =
-        createGauge(
-            registry, "spillway_merge_memory_bytes", "Aggregate tables and queued contributions");
-    windowDelaySeconds =
-        createGauge(
-            registry,
-            "spillway_oldest_window_delay_seconds",
-            "Time since the end of the oldest window that has no result");
-    refusing =
-        createGauge(registry, "spillway_admission_refusing", "1 while this node refuses input");
   }
 
   private static Counter createCounter(
@@ -79,9 +65,5 @@ final class DataflowMetrics {
         .labelNames(labels)
         .withoutExemplars()
         .register(registry);
-  }
-
-  private static Gauge createGauge(PrometheusRegistry registry, String name, String help) {
-    return Gauge.builder().name(name).help(help).withoutExemplars().register(registry);
   }
 }

@@ -1,6 +1,7 @@
 package dev.spillway.dataflow;
 
 import dev.spillway.dataflow.DelayTrace.Step;
+import dev.spillway.dataflow.admission.TableSize;
 import dev.spillway.engine.ResultChunk;
 import dev.spillway.engine.ResultEncoder;
 import dev.spillway.engine.StateSize;
@@ -186,6 +187,10 @@ final class GroupMerge {
 
   DelayTrace getTrace() {
     return trace;
+  }
+
+  int getTableId() {
+    return plan.table().id();
   }
 
   TableSize getTableSize() {

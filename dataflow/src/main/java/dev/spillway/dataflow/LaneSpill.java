@@ -2,6 +2,7 @@ package dev.spillway.dataflow;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.dataflow.admission.TableSize;
 import dev.spillway.log.ScratchFiles;
 import dev.spillway.log.ScratchFiles.Extent;
 import dev.spillway.log.state.PendingWindow;

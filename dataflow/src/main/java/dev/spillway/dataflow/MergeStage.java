@@ -1,5 +1,6 @@
 package dev.spillway.dataflow;
 
+import dev.spillway.dataflow.admission.MemoryUsage;
 import dev.spillway.engine.plan.Distribution;
 import dev.spillway.log.state.PendingWindow;
 import java.util.ArrayList;
@@ -113,7 +114,9 @@ final class MergeStage {
    * can own far more key groups than its input was admitted for.
    */
   void limitMemory(long maxBytes) {
-    if (getTableSize().memoryBytes() <= maxBytes) {
+    MemoryUsage usage = new MemoryUsage();
+    addMemoryUsage(usage);
+    if (usage.getTotal().memoryBytes() <= maxBytes) {
       merges.values().forEach(GroupMerge::resume);
       return;
     }
@@ -128,10 +131,9 @@ final class MergeStage {
     }
   }
 
-  TableSize getTableSize() {
-    return merges.values().stream()
-        .map(GroupMerge::getTableSize)
-        .reduce(TableSize.forBuffers(resultSender.getPendingBytes()), TableSize::combine);
+  void addMemoryUsage(MemoryUsage usage) {
+    usage.addSharedBytes(resultSender.getPendingBytes());
+    merges.values().forEach(merge -> usage.add(merge.getTableId(), merge.getTableSize()));
   }
 
   private void closeWindow(PendingWindow window) {

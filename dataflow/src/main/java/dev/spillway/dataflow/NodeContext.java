@@ -1,6 +1,7 @@
 package dev.spillway.dataflow;
 
 import dev.spillway.dataflow.DelayTrace.Step;
+import dev.spillway.dataflow.admission.Reservations;
 import dev.spillway.log.StageMetrics.Stage;
 import dev.spillway.log.state.SequencerState;
 import java.util.concurrent.TimeUnit;

@@ -1,7 +1,10 @@
 package dev.spillway.dataflow;
 
 import dev.spillway.dataflow.DelayTrace.Step;
+import dev.spillway.dataflow.admission.MemoryUsage;
+import dev.spillway.dataflow.admission.TableSize;
 import dev.spillway.log.state.Member;
+import dev.spillway.log.state.PendingWindow;
 import dev.spillway.log.state.Slice;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -31,14 +34,16 @@ final class Outbox {
   private final LaneSpill spill;
   private final long maxLaneBytes;
   private long laneBytes;
-  private long retainedBytes;
+  private final Map<Integer, Long> retainedBytesByTableId = new TreeMap<>();
 
   private static final class Entry {
+    final int tableId;
     Contribution contribution;
     Member owner;
     Backoff resendBackoff;
 
-    Entry(Contribution contribution, Member owner, long nowMillis) {
+    Entry(int tableId, Contribution contribution, Member owner, long nowMillis) {
+      this.tableId = tableId;
       this.contribution = contribution;
       this.owner = owner;
       this.resendBackoff = new Backoff(nowMillis, FIRST_RESEND_MILLIS);
@@ -117,11 +122,13 @@ final class Outbox {
     List<Entry> added = new ArrayList<>();
     for (Contribution contribution : contributions) {
       ContributionId id = contribution.id();
-      if (assignment.isPending(id.target()) && !isInMemory(id)) {
+      PendingWindow window = assignment.findPendingWindow(id.target());
+      if (window != null && !isInMemory(id)) {
+        int tableId = window.getSlices().getFirst().tableId();
         Member owner = assignment.getOwner(id.target());
-        Entry entry = new Entry(contribution, owner, context.getMonotonicMillis());
+        Entry entry = new Entry(tableId, contribution, owner, context.getMonotonicMillis());
         entries.computeIfAbsent(id.target(), _ -> new LinkedHashMap<>()).put(id.source(), entry);
-        retainedBytes += entry.getMemoryBytes();
+        retainedBytesByTableId.merge(tableId, entry.getMemoryBytes(), Long::sum);
         laneBytes += entry.getLaneBytes();
         added.add(entry);
       }
@@ -178,12 +185,15 @@ final class Outbox {
   }
 
   private void release(Entry entry) {
-    retainedBytes -= entry.getMemoryBytes();
+    retainedBytesByTableId.merge(entry.tableId, -entry.getMemoryBytes(), Long::sum);
+    retainedBytesByTableId.remove(entry.tableId, 0L);
     laneBytes -= entry.getLaneBytes();
   }
 
-  long getRetainedBytes() {
-    return retainedBytes + spill.getUnwrittenBytes();
+  void addMemoryUsage(MemoryUsage usage) {
+    usage.addSharedBytes(spill.getUnwrittenBytes());
+    retainedBytesByTableId.forEach(
+        (tableId, byteCount) -> usage.add(tableId, TableSize.forBuffers(byteCount)));
   }
 
   private void push(List<Entry> batch) {

@@ -1,6 +1,6 @@
 package dev.spillway.dataflow;
 
-import dev.spillway.engine.StateSize;
+import dev.spillway.dataflow.admission.MemoryUsage;
 import dev.spillway.log.state.BatchDescriptor;
 import dev.spillway.log.state.CoverUnit;
 import dev.spillway.log.state.Member;
@@ -56,10 +56,6 @@ final class Pipeline implements Exchange.Receiver {
     return context.incarnation();
   }
 
-  void reserve(long chunkId, int tableId, StateSize size) {
-    context.reservations().reserve(chunkId, tableId, size);
-  }
-
   /** Offers a chunk that has not committed yet to the {@link Speculator}. */
   void speculate(long chunkId, List<BatchDescriptor> batches) {
     for (Slice slice : combineStage.listSlicesWithoutDeadLetters()) {
@@ -93,7 +89,7 @@ final class Pipeline implements Exchange.Receiver {
 
   /** Frees what has committed, and requests what is overdue. */
   void runMaintenance() {
-    context.reservations().removeDecided(context.getState().getNodes()::isDecided);
+
     context.speculator().cancelDecided(context.getState().getNodes()::isDecided);
     combineStage.removeCommitted();
     outbox.removeCommitted();
@@ -125,14 +121,12 @@ final class Pipeline implements Exchange.Receiver {
     combineStage.closeCompleteJobs();
   }
 
-  /** Returns all memory that this incarnation holds, and its largest table of an open window. */
-  TableSize getTableSize() {
-    long bufferBytes =
-        outbox.getRetainedBytes() + deferredBytes + context.computeQueue().getQueuedBytes();
-    return TableSize.forBuffers(bufferBytes)
-        .combine(context.reservations().getSize())
-        .combine(combineStage.getTableSize())
-        .combine(mergeStage.getTableSize());
+  /** Adds all memory that this incarnation holds to {@code usage}. */
+  void addMemoryUsage(MemoryUsage usage) {
+    usage.addSharedBytes(deferredBytes + context.computeQueue().getQueuedBytes());
+    outbox.addMemoryUsage(usage);
+    combineStage.addMemoryUsage(usage);
+    mergeStage.addMemoryUsage(usage);
   }
 
   void close() {

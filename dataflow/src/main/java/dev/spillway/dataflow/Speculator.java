@@ -1,5 +1,6 @@
 package dev.spillway.dataflow;
 
+import dev.spillway.dataflow.admission.TableChunkId;
 import dev.spillway.dataflow.routing.JobRunner;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.TablePlan;
@@ -24,9 +25,6 @@ final class Speculator {
    * A chunk that is sealed earlier than this before the end is finished in time after its commit.
    */
   private static final long LEAD_MILLIS = 70;
-
-  /** No record has this offset, so no poison verdict applies to a speculative batch. */
-  static final long UNKNOWN_OFFSET = 1L << 62;
 
   private final JobRunner runner;
   private final DataflowMetrics metrics;
@@ -58,7 +56,7 @@ final class Speculator {
                 byteOffset,
                 batch.length(),
                 batch.partition(),
-                UNKNOWN_OFFSET,
+                InputBatch.UNKNOWN_OFFSET,
                 batch.recordCount()));
       }
       byteOffset += batch.length();

@@ -2,6 +2,8 @@ package dev.spillway.dataflow;
 
 import dev.spillway.dataflow.DelayTrace.Step;
 import dev.spillway.dataflow.Source.UnitPart;
+import dev.spillway.dataflow.admission.JobReservation;
+import dev.spillway.dataflow.admission.TableSize;
 import dev.spillway.dataflow.routing.Job;
 import dev.spillway.dataflow.routing.JobListener;
 import dev.spillway.engine.Combiner;

@@ -2,6 +2,7 @@ package dev.spillway.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.dataflow.admission.TableSize;
 import dev.spillway.transport.Cancellable;
 import dev.spillway.transport.Scheduler;
 import java.nio.ByteBuffer;

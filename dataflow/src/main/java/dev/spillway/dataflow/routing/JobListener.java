@@ -25,7 +25,7 @@ public interface JobListener {
    * Returns whether the partials are only measured. A poison record is then left out, without a
    * verdict.
    */
-  default boolean isTrial() {
+  default boolean isDryRun() {
     return false;
   }
 }

@@ -108,7 +108,7 @@ final class PoisonIsolator {
       taskQueue.accept(task);
       return;
     }
-    if (task.ledger.listener.isTrial()) {
+    if (task.ledger.listener.isDryRun()) {
       task.ledger.cover(task);
       return;
     }

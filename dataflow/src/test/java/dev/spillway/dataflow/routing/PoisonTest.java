@@ -37,9 +37,9 @@ class PoisonTest {
   }
 
   @Test
-  void aTrialLeavesOutAPoisonRecordWithoutAVerdict() {
+  void aDryRunLeavesOutAPoisonRecordWithoutAVerdict() {
     fixture.poisonByOffset.put(5L, FakeExecutor.Poison.EXIT);
-    fixture.isTrial = true;
+    fixture.isDryRun = true;
     fixture.submitJob(100);
     fixture.time.runFor(20_000);
 

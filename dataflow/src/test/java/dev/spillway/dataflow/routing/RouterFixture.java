@@ -47,7 +47,7 @@ final class RouterFixture {
   double fixedPeerRate;
 
   boolean isWarmUpFatal;
-  boolean isTrial;
+  boolean isDryRun;
   long residentCpuNanos;
   int attemptCount;
   long longestTaskNanos;
@@ -119,8 +119,8 @@ final class RouterFixture {
           }
 
           @Override
-          public boolean isTrial() {
-            return isTrial;
+          public boolean isDryRun() {
+            return isDryRun;
           }
 
           @Override

@@ -6,6 +6,9 @@ import dev.spillway.codec.WireWriter;
 /** A committed batch: where it lies in its chunk, and the offsets of its records. */
 public record InputBatch(
     int byteOffset, int length, int partition, long baseOffset, int recordCount) {
+  /** No record has this offset, so no poison verdict applies to a speculative batch. */
+  public static final long UNKNOWN_OFFSET = 1L << 62;
+
   /**
    * Bounds the unverified {@code declaredCount} of a batch of {@code length} bytes, for estimates
    * of work. Each record has its own offset delta, so even equal records take about a byte after

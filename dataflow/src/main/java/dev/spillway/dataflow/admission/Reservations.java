@@ -1,4 +1,4 @@
-package dev.spillway.dataflow;
+package dev.spillway.dataflow.admission;
 
 import dev.spillway.engine.StateSize;
 import java.util.HashMap;
@@ -8,9 +8,9 @@ import java.util.function.LongPredicate;
 
 /**
  * The window state that this node's admitted input may add, from its admission until a {@link
- * UnitJob} takes it over. Main loop only.
+ * JobReservation} takes it over. Main loop only.
  */
-final class Reservations {
+public final class Reservations {
   private final Map<TableChunkId, StateSize> sizeByChunk = new HashMap<>();
 
   void reserve(long chunkId, int tableId, StateSize size) {
@@ -18,7 +18,7 @@ final class Reservations {
   }
 
   /** Removes and returns the reservation of a committed chunk; 0 for another node's chunk. */
-  StateSize take(long chunkId, int tableId) {
+  public StateSize take(long chunkId, int tableId) {
     return Objects.requireNonNullElse(
         sizeByChunk.remove(new TableChunkId(tableId, chunkId)), StateSize.ZERO);
   }
@@ -28,8 +28,7 @@ final class Reservations {
     sizeByChunk.keySet().removeIf(key -> isDecided.test(key.chunkId()));
   }
 
-  TableSize getSize() {
-    return TableSize.forReservation(
-        sizeByChunk.values().stream().reduce(StateSize.ZERO, StateSize::addInput));
+  void addMemoryUsage(MemoryUsage usage) {
+    sizeByChunk.forEach((key, size) -> usage.add(key.tableId(), TableSize.forReservation(size)));
   }
 }

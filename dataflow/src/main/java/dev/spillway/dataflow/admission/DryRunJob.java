@@ -1,4 +1,4 @@
-package dev.spillway.dataflow;
+package dev.spillway.dataflow.admission;
 
 import dev.spillway.dataflow.routing.Job;
 import dev.spillway.dataflow.routing.JobListener;
@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Aggregates a batch that is not admitted yet, only to learn the size of its state. */
-final class TrialJob implements JobListener {
+final class DryRunJob implements JobListener {
   private final CompletableFuture<StateSize> result = new CompletableFuture<>();
   private final StateBound bound;
   private final long maxBytes;
@@ -22,7 +22,7 @@ final class TrialJob implements JobListener {
   private StateSize size = StateSize.ZERO;
 
   /** Starts the job, which stops early once the size exceeds {@code maxBytes}. */
-  TrialJob(
+  DryRunJob(
       JobRunner runner,
       TablePlan plan,
       StateBound bound,
@@ -36,7 +36,7 @@ final class TrialJob implements JobListener {
             0,
             batch.batch().remaining(),
             batch.partition(),
-            Speculator.UNKNOWN_OFFSET,
+            InputBatch.UNKNOWN_OFFSET,
             batch.recordCount());
     job = runner.openJob(plan, timeMillis, this);
     job.addUnstoredChunk(InputChunk.create(0, timeMillis, List.of(input)), batch.batch());
@@ -57,7 +57,7 @@ final class TrialJob implements JobListener {
   }
 
   @Override
-  public boolean isTrial() {
+  public boolean isDryRun() {
     return true;
   }
 

@@ -1,4 +1,4 @@
-package dev.spillway.dataflow;
+package dev.spillway.dataflow.admission;
 
 import dev.spillway.engine.StateSize;
 import dev.spillway.log.state.NodeReport;
@@ -6,10 +6,13 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Decides whether this node refuses input, and why. It keeps no state: a refusal ends as soon as
- * its cause does, so the accepted rate settles at the cluster's capacity.
+ * The limits past which input is refused. They keep no state: a refusal ends as soon as its cause
+ * does, so the accepted rate settles at the cluster's capacity.
+ *
+ * @param maxBatchStateBytes the most window state that one batch may add
  */
-record AdmissionControl(DataflowConfig config) {
+public record AdmissionLimits(
+    long maxDelayMillis, long maxMemoryBytes, long maxKeysPerWindow, long maxBatchStateBytes) {
   /**
    * The share of the delay limit that a router's backlog may take. The backlog responds at once to
    * a refusal, whereas a window's age keeps rising until the backlog is gone, so sustained overload
@@ -45,13 +48,13 @@ record AdmissionControl(DataflowConfig config) {
    * tables, so refusing here alone would not stop their growth.
    */
   String findOverloadReason(int nodeId, TableSize tables) {
-    if (tables.memoryBytes() > config.maxMemoryBytes()) {
+    if (tables.memoryBytes() > maxMemoryBytes) {
       return "unfinished windows exceed the memory limit of %d bytes on node %d"
-          .formatted(config.maxMemoryBytes(), nodeId);
+          .formatted(maxMemoryBytes, nodeId);
     }
-    if (tables.keyCount() > config.maxKeysPerWindow()) {
+    if (tables.keyCount() > maxKeysPerWindow) {
       return "an open window exceeds the limit of %d keys on node %d"
-          .formatted(config.maxKeysPerWindow(), nodeId);
+          .formatted(maxKeysPerWindow, nodeId);
     }
     if (tables.largestTableBytes() > MAX_TABLE_BYTES) {
       return "an open window exceeds the memory limit of %d bytes per table on node %d"
@@ -62,10 +65,10 @@ record AdmissionControl(DataflowConfig config) {
 
   /** Returns why a batch that can add {@code size} fits no node, however idle. */
   Optional<String> findOversizeReason(StateSize size) {
-    if (size.totalBytes() > config.getMaxBatchStateBytes()) {
+    if (size.totalBytes() > maxBatchStateBytes) {
       return Optional.of(
           "the batch could add %d bytes of window state, above the limit of %d; send smaller batches or give the nodes more memory"
-              .formatted(size.totalBytes(), config.getMaxBatchStateBytes()));
+              .formatted(size.totalBytes(), maxBatchStateBytes));
     }
     if (size.largestOutputBytes() > MAX_BATCH_OUTPUT_BYTES) {
       return Optional.of(
@@ -79,11 +82,11 @@ record AdmissionControl(DataflowConfig config) {
   Optional<String> findLargeBatchReason(int nodeId, TableSize tables, StateSize size) {
     long byteCount =
         tables.memoryBytes() + TABLE_GROWTH_FACTOR * (tables.reservedBytes() + size.totalBytes());
-    return byteCount <= MAX_OVERSHOOT * TABLE_GROWTH_FACTOR * config.getMaxBatchStateBytes()
+    return byteCount <= MAX_OVERSHOOT * TABLE_GROWTH_FACTOR * maxBatchStateBytes
         ? Optional.empty()
         : Optional.of(
             "a batch that could add %d bytes does not fit the memory limit of %d bytes on node %d now"
-                .formatted(size.totalBytes(), config.maxMemoryBytes(), nodeId));
+                .formatted(size.totalBytes(), maxMemoryBytes, nodeId));
   }
 
   /** Returns why the results of {@code tables} might not fit the disks, and so never commit. */
@@ -101,10 +104,10 @@ record AdmissionControl(DataflowConfig config) {
     if (reservedBytes <= MIN_RESERVED_BYTES) {
       return Optional.empty();
     }
-    if (tables.memoryBytes() + TABLE_GROWTH_FACTOR * reservedBytes > config.maxMemoryBytes()) {
+    if (tables.memoryBytes() + TABLE_GROWTH_FACTOR * reservedBytes > maxMemoryBytes) {
       return Optional.of(
           "input that is not aggregated yet could exceed the memory limit of %d bytes on node %d"
-              .formatted(config.maxMemoryBytes(), nodeId));
+              .formatted(maxMemoryBytes, nodeId));
     }
     if (tables.largestTableBytes() + reservedBytes > MAX_TABLE_BYTES) {
       return Optional.of(
@@ -128,30 +131,24 @@ record AdmissionControl(DataflowConfig config) {
         return Optional.of(report.overloadReason());
       }
     }
-    if (windowDelayMillis > config.maxDelayMillis()) {
+    if (windowDelayMillis > maxDelayMillis) {
       return Optional.of(
           "results are delayed by %d ms, above the limit of %d ms"
-              .formatted(windowDelayMillis, config.maxDelayMillis()));
+              .formatted(windowDelayMillis, maxDelayMillis));
     }
-    return findBacklogReason(backlogMillis);
+    return findBacklogReason(backlogMillis, false);
   }
 
-  /** Like {@link #findBacklogReason}, for a cluster whose windows were recently too late. */
-  Optional<String> findRecoveryReason(long backlogMillis) {
-    return backlogMillis > RECOVERY_BACKLOG_SHARE * config.maxDelayMillis()
+  /**
+   * Returns why a router that needs {@code backlogMillis} for its input should get no more.
+   *
+   * @param isRecovering whether windows were recently past the delay limit
+   */
+  Optional<String> findBacklogReason(long backlogMillis, boolean isRecovering) {
+    return backlogMillis > (isRecovering ? RECOVERY_BACKLOG_SHARE : BACKLOG_SHARE) * maxDelayMillis
         ? Optional.of(
-            "a backlog of %d ms could delay results past the limit of %d ms again"
-                .formatted(backlogMillis, config.maxDelayMillis()))
+            "a backlog of %d ms would delay results past the limit of %d ms"
+                .formatted(backlogMillis, maxDelayMillis))
         : Optional.empty();
-  }
-
-  /** Returns why a router that needs {@code backlogMillis} for its input should get no more. */
-  Optional<String> findBacklogReason(long backlogMillis) {
-    if (backlogMillis > BACKLOG_SHARE * config.maxDelayMillis()) {
-      return Optional.of(
-          "a backlog of %d ms would delay results past the limit of %d ms"
-              .formatted(backlogMillis, config.maxDelayMillis()));
-    }
-    return Optional.empty();
   }
 }

@@ -1,4 +1,4 @@
-package dev.spillway.dataflow;
+package dev.spillway.dataflow.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package dev.spillway.dataflow;
+package dev.spillway.dataflow.admission;
 
 import dev.spillway.engine.StateSize;
 import java.util.ArrayDeque;
@@ -8,7 +8,7 @@ import java.util.Deque;
  * The window state reserved for the records of one job that have no partial yet. It is freed in the
  * order of the chunks, which is the order in which the router cuts tasks.
  */
-final class JobReservation {
+public final class JobReservation {
   private final Deque<Chunk> chunks = new ArrayDeque<>();
 
   /** The covered records that belong to the first of {@link #chunks}. */
@@ -16,18 +16,18 @@ final class JobReservation {
 
   private record Chunk(long recordCount, StateSize size) {}
 
-  void addChunk(long recordCount, StateSize size) {
+  public void addChunk(long recordCount, StateSize size) {
     chunks.add(new Chunk(recordCount, size));
   }
 
-  void releaseRecords(long recordCount) {
+  public void releaseRecords(long recordCount) {
     coveredCount += recordCount;
     while (!chunks.isEmpty() && chunks.getFirst().recordCount <= coveredCount) {
       coveredCount -= chunks.removeFirst().recordCount;
     }
   }
 
-  TableSize getSize() {
+  public TableSize getSize() {
     return TableSize.forReservation(
         chunks.stream().map(Chunk::size).reduce(StateSize.ZERO, StateSize::addInput));
   }

@@ -1,4 +1,4 @@
-package dev.spillway.dataflow;
+package dev.spillway.dataflow.admission;
 
 import dev.spillway.dataflow.routing.JobRunner;
 import dev.spillway.engine.StateBound;
@@ -20,14 +20,14 @@ final class BatchSizer {
   private static final double MAX_CANDIDATE_SHARE = 0.125;
 
   /** More than the log defers, so that a result is still here when its batch is offered again. */
-  private static final int MAX_TRIAL_COUNT = 1024;
+  private static final int MAX_DRY_RUN_COUNT = 1024;
 
-  private final DataflowConfig config;
-  private final AdmissionControl admission;
+  private final AdmissionLimits limits;
   private final JobRunner runner;
   private final DecompressedSize sizes = new DecompressedSize();
   private final Map<Integer, Table> tables = new HashMap<>();
-  private final LinkedHashMap<BatchId, CompletableFuture<StateSize>> trials = new LinkedHashMap<>();
+  private final LinkedHashMap<BatchId, CompletableFuture<StateSize>> dryRuns =
+      new LinkedHashMap<>();
   private Catalog catalog = Catalog.EMPTY;
 
   /** What the size of a batch depends on, besides its content. */
@@ -38,15 +38,14 @@ final class BatchSizer {
 
   private record BatchId(int tableId, long digest) {}
 
-  BatchSizer(DataflowConfig config, JobRunner runner) {
-    this.config = config;
+  BatchSizer(AdmissionLimits limits, JobRunner runner) {
+    this.limits = limits;
     this.runner = runner;
-    admission = new AdmissionControl(config);
   }
 
   /**
    * Completes at once with the worst case, if that is admissible. It is usually far above the
-   * actual size, so any other batch is measured by a {@link TrialJob}.
+   * actual size, so any other batch is measured by a {@link DryRunJob}.
    */
   CompletableFuture<StateSize> computeSize(ProducerBatch batch, Cluster cluster) {
     includeCatalog(cluster.catalog);
@@ -62,24 +61,24 @@ final class BatchSizer {
             recordCount,
             table,
             cluster);
-    if (admission.findOversizeReason(worstCase).isEmpty()
+    if (limits.findOversizeReason(worstCase).isEmpty()
         && TableSize.forReservation(worstCase).getDiskBytes() <= cluster.diskQuotaBytes) {
       return CompletableFuture.completedFuture(worstCase);
     }
-    if (trials.size() > MAX_TRIAL_COUNT) {
-      trials.pollFirstEntry();
+    if (dryRuns.size() > MAX_DRY_RUN_COUNT) {
+      dryRuns.pollFirstEntry();
     }
-    return trials
+    return dryRuns
         .computeIfAbsent(
             new BatchId(batch.tableId(), batch.digest()),
             _ ->
-                new TrialJob(
+                new DryRunJob(
                         runner,
                         table.plan,
                         table.bound,
                         batch,
                         cluster.timeMillis,
-                        config.getMaxBatchStateBytes())
+                        limits.maxBatchStateBytes())
                     .getResult())
         .thenApply(size -> includeOtherNodes(size, recordCount, table, cluster));
   }
@@ -93,7 +92,7 @@ final class BatchSizer {
     double groupBytes = (double) size.largestOutputBytes() / recordCount;
     double candidateBytes = groupBytes * table.bound.getCandidateLimit() * cluster.keyGroupCount;
     double ownerShare =
-        candidateBytes > MAX_CANDIDATE_SHARE * config.maxMemoryBytes()
+        candidateBytes > MAX_CANDIDATE_SHARE * limits.maxMemoryBytes()
             ? 1
             : (double) Math.ceilDiv(cluster.keyGroupCount, cluster.nodeCount)
                 / cluster.keyGroupCount;
@@ -108,7 +107,7 @@ final class BatchSizer {
     if (catalog != currentCatalog) {
       catalog = currentCatalog;
       tables.clear();
-      trials.clear();
+      dryRuns.clear();
       for (TableDefinition table : catalog.tables()) {
         TablePlan plan = catalog.getTablePlan(table);
         tables.put(table.id(), new Table(plan, new StateBound(plan)));

@@ -1,4 +1,4 @@
-package dev.spillway.dataflow;
+package dev.spillway.dataflow.admission;
 
 import dev.spillway.dataflow.routing.RouterStatus;
 import java.util.Map;

@@ -1,16 +1,16 @@
-package dev.spillway.dataflow;
+package dev.spillway.dataflow.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.dataflow.DataflowConfig;
 import dev.spillway.engine.StateSize;
 import dev.spillway.log.state.NodeReport;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class AdmissionControlTest {
-  private final AdmissionControl admission =
-      new AdmissionControl(
-          DataflowConfig.DEFAULT.withMaxMemoryBytes(1000).withMaxKeysPerWindow(50));
+class AdmissionLimitsTest {
+  private final AdmissionLimits admission =
+      DataflowConfig.DEFAULT.withMaxMemoryBytes(1000).withMaxKeysPerWindow(50).getAdmissionLimits();
 
   @Test
   void acceptsUpToEveryLimit() {
@@ -28,18 +28,17 @@ class AdmissionControlTest {
 
   @Test
   void allowsAShorterBacklogDuringRecovery() {
-    AdmissionControl control =
-        new AdmissionControl(DataflowConfig.DEFAULT.withMaxDelayMillis(4000));
+    AdmissionLimits control = DataflowConfig.DEFAULT.withMaxDelayMillis(4000).getAdmissionLimits();
 
-    assertThat(control.findBacklogReason(2000)).isEmpty();
-    assertThat(control.findRecoveryReason(2000)).isPresent();
-    assertThat(control.findRecoveryReason(1000)).isEmpty();
+    assertThat(control.findBacklogReason(2000, false)).isEmpty();
+    assertThat(control.findBacklogReason(2000, true)).isPresent();
+    assertThat(control.findBacklogReason(1000, true)).isEmpty();
   }
 
   @Test
   void countsReservedStateTwiceTowardTheMemoryLimit() {
-    AdmissionControl control =
-        new AdmissionControl(DataflowConfig.DEFAULT.withMaxMemoryBytes(1_000_000));
+    AdmissionLimits control =
+        DataflowConfig.DEFAULT.withMaxMemoryBytes(1_000_000).getAdmissionLimits();
 
     assertThat(control.findReservationReason(3, createBuffers(400_000, 300_000))).isEmpty();
     assertThat(control.findReservationReason(3, createBuffers(400_000, 300_001)).orElseThrow())
@@ -49,8 +48,7 @@ class AdmissionControlTest {
   @Test
   void theLargestBatchWaitsUntilMostMemoryIsFree() {
     long limit = 1L << 40;
-    AdmissionControl control =
-        new AdmissionControl(DataflowConfig.DEFAULT.withMaxMemoryBytes(limit));
+    AdmissionLimits control = DataflowConfig.DEFAULT.withMaxMemoryBytes(limit).getAdmissionLimits();
     StateSize largest = new StateSize(limit / 2, 1, 0);
 
     assertThat(control.findOversizeReason(largest)).isEmpty();
@@ -61,10 +59,10 @@ class AdmissionControlTest {
 
   @Test
   void limitsOneOpenTableWhateverTheMemoryLimit() {
-    AdmissionControl large =
-        new AdmissionControl(DataflowConfig.DEFAULT.withMaxMemoryBytes(1L << 40));
-    TableSize full = createTable(AdmissionControl.MAX_TABLE_BYTES, 1);
-    TableSize oversized = createTable(AdmissionControl.MAX_TABLE_BYTES + 1, 1);
+    AdmissionLimits large =
+        DataflowConfig.DEFAULT.withMaxMemoryBytes(1L << 40).getAdmissionLimits();
+    TableSize full = createTable(AdmissionLimits.MAX_TABLE_BYTES, 1);
+    TableSize oversized = createTable(AdmissionLimits.MAX_TABLE_BYTES + 1, 1);
 
     assertThat(large.findOverloadReason(3, full.combine(full))).isEmpty();
     assertThat(large.findOverloadReason(3, oversized)).contains("bytes per table");

@@ -1,7 +1,8 @@
-package dev.spillway.dataflow;
+package dev.spillway.dataflow.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.dataflow.DataflowConfig;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.state.ProducerKey;
@@ -34,7 +35,9 @@ class BatchSizerTest {
             100,
             0,
             ByteBuffer.allocate(40_000));
-    BatchSizer sizer = new BatchSizer(DataflowConfig.DEFAULT.withMaxMemoryBytes(1 << 30), null);
+    BatchSizer sizer =
+        new BatchSizer(
+            DataflowConfig.DEFAULT.withMaxMemoryBytes(1 << 30).getAdmissionLimits(), null);
 
     assertThat(
             sizer

@@ -1,4 +1,4 @@
-package dev.spillway.dataflow;
+package dev.spillway.dataflow.admission;
 
 import dev.spillway.engine.StateSize;
 
@@ -11,24 +11,24 @@ import dev.spillway.engine.StateSize;
  * @param largestTableBytes of the largest open table
  * @param resultBytes the disk space by which the results of all of this can exceed its memory
  */
-record TableSize(
+public record TableSize(
     long memoryBytes, long reservedBytes, long keyCount, long largestTableBytes, long resultBytes) {
-  static final TableSize EMPTY = forBuffers(0);
+  public static final TableSize EMPTY = forBuffers(0);
 
-  static TableSize forTable(StateSize size, long keyCount) {
+  public static TableSize forTable(StateSize size, long keyCount) {
     return new TableSize(
         size.totalBytes(), 0, keyCount, size.largestOutputBytes(), size.resultBytes());
   }
 
-  static TableSize forReservation(StateSize size) {
+  public static TableSize forReservation(StateSize size) {
     return new TableSize(0, size.totalBytes(), 0, 0, size.resultBytes());
   }
 
-  static TableSize forBuffers(long memoryBytes) {
+  public static TableSize forBuffers(long memoryBytes) {
     return new TableSize(memoryBytes, 0, 0, 0, 0);
   }
 
-  TableSize combine(TableSize other) {
+  public TableSize combine(TableSize other) {
     return new TableSize(
         memoryBytes + other.memoryBytes,
         reservedBytes + other.reservedBytes,
@@ -38,13 +38,13 @@ record TableSize(
   }
 
   /** Returns the disk space of one copy of the results. */
-  long getDiskBytes() {
+  public long getDiskBytes() {
     // A row is in memory at least twice: in its sender's outbox, and in its owner's table.
     return memoryBytes / 2 + reservedBytes + resultBytes;
   }
 
   /** Drops the limits per table. Refusing input cannot stop a closed window from growing. */
-  TableSize toClosed() {
+  public TableSize toClosed() {
     return new TableSize(memoryBytes, reservedBytes, 0, 0, resultBytes);
   }
 }
