@@ -2,6 +2,7 @@ package dev.spillway.engine;
 
 import dev.spillway.engine.aggregate.ViewAggregator;
 import dev.spillway.engine.batch.RecordBatchReader;
+import dev.spillway.engine.expression.EvaluationProgress;
 import dev.spillway.engine.expression.ExpressionCompiler;
 import dev.spillway.engine.json.JsonDecoder;
 import dev.spillway.engine.plan.DataType;
@@ -47,6 +48,7 @@ public final class TaskExecutor {
   private final ViewAggregator[] views;
   private final int literalBytes;
   private final int maxRowCount;
+  private final boolean callsUdf;
 
   // The origin of each decoded row, for its dead letters.
   private final int[] rangeIndexByRow = new int[VECTOR_CAPACITY];
@@ -67,7 +69,8 @@ public final class TaskExecutor {
    */
   public TaskExecutor(TablePlan plan, ClassLoader udfs, @Nullable Executor compilerThread) {
     this.plan = plan;
-    decoder = new JsonDecoder(arena, plan.callsUdf() ? null : compilerThread);
+    callsUdf = plan.callsUdf();
+    decoder = new JsonDecoder(arena, callsUdf ? null : compilerThread);
     compiler = new ExpressionCompiler(arena, VECTOR_CAPACITY, udfs, this::bindInput);
     views = new ViewAggregator[plan.views().size()];
     double rowBytes = 1;
@@ -85,6 +88,11 @@ public final class TaskExecutor {
     return computePartial(ranges, Long.MAX_VALUE);
   }
 
+  /** Returns the progress of the running task. An aborted task returns an empty buffer. */
+  public EvaluationProgress getProgress() {
+    return compiler.getProgress();
+  }
+
   /** As {@link #execute}, but returns an empty buffer if the task should be split for its size. */
   public ByteBuffer tryExecute(List<BatchRange> ranges) {
     if (ranges.size() == 1 && ranges.getFirst().recordCount() == 1) {
@@ -96,10 +104,11 @@ public final class TaskExecutor {
 
   private ByteBuffer computePartial(List<BatchRange> ranges, long maxTableBytes) {
     TaskOutput output = new TaskOutput(plan, maxTableBytes);
+    getProgress().reset();
     long recordCount = 0;
     rowCount = 0;
     arena.setSize(literalBytes);
-    for (int rangeIndex = 0; rangeIndex < ranges.size() && !output.isOversized(); rangeIndex++) {
+    for (int rangeIndex = 0; rangeIndex < ranges.size() && !isDiscarded(output); rangeIndex++) {
       decodeRange(ranges, rangeIndex, output);
       recordCount += ranges.get(rangeIndex).recordCount();
       if (arena.getSize() - literalBytes > MAX_PENDING_TEXT_BYTES) {
@@ -108,7 +117,11 @@ public final class TaskExecutor {
     }
     aggregateRows(ranges, output, literalBytes);
     arena.shrink(literalBytes + MAX_IDLE_ARENA_BYTES);
-    return output.isOversized() ? ByteBuffer.allocate(0) : output.encodePartial(recordCount);
+    return isDiscarded(output) ? ByteBuffer.allocate(0) : output.encodePartial(recordCount);
+  }
+
+  private boolean isDiscarded(TaskOutput output) {
+    return output.isOversized() || getProgress().isAborted();
   }
 
   private void decodeRange(List<BatchRange> ranges, int rangeIndex, TaskOutput output) {
@@ -136,7 +149,7 @@ public final class TaskExecutor {
       if (rowCount + output.getPendingDeadLetterCount() >= maxRowCount
           || vectorTextBytes > MAX_VECTOR_TEXT_BYTES) {
         aggregateRows(ranges, output, batchEnd);
-        if (output.isOversized()) {
+        if (isDiscarded(output)) {
           return;
         }
       }
@@ -172,6 +185,7 @@ public final class TaskExecutor {
       }
     }
     output.finishVector();
+    getProgress().addSteps(callsUdf ? 0 : rowCount);
     vectorTextBytes = 0;
     rowCount = 0;
     arena.setSize(retainedBytes);

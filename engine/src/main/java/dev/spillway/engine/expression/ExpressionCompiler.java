@@ -24,6 +24,7 @@ public final class ExpressionCompiler {
   private final ByteArena arena;
   private final int capacity;
   private final ClassLoader udfs;
+  private final EvaluationProgress progress = new EvaluationProgress();
   private final Function<Expression, ValueVector> inputs;
 
   /** Keyed by encoding, because the first hashCode of a record class costs a new JVM tens of ms. */
@@ -42,6 +43,10 @@ public final class ExpressionCompiler {
     this.capacity = capacity;
     this.udfs = udfs;
     this.inputs = inputs;
+  }
+
+  public EvaluationProgress getProgress() {
+    return progress;
   }
 
   /** Discards cached results. Call it whenever the input vectors change. */
@@ -99,7 +104,7 @@ public final class ExpressionCompiler {
     if (expression instanceof Expression.UdfCall call) {
       Evaluator[] arguments = compileAll(call.arguments());
       var udf = new UdfInvoker(call.function(), udfs, CallEvaluator.getResults(arguments), result);
-      return new CallEvaluator(arguments, result, udf, false);
+      return new CallEvaluator(arguments, result, trackProgress(udf, result), false);
     }
     Expression.Call call = (Expression.Call) expression;
     ScalarFunction function = call.function();
@@ -201,5 +206,16 @@ public final class ExpressionCompiler {
       missingRows.count = missingCount;
       return delegate.evaluate(missingRows);
     }
+  }
+
+  private RowFunction trackProgress(RowFunction udf, ValueVector result) {
+    return row -> {
+      if (progress.isAborted()) {
+        result.setNull(row);
+      } else {
+        progress.addSteps(1);
+        udf.apply(row);
+      }
+    };
   }
 }
