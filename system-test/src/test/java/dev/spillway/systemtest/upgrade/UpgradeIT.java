@@ -1,0 +1,123 @@
+package dev.spillway.systemtest.upgrade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.spillway.systemtest.ClientProcess;
+import dev.spillway.systemtest.LocalCluster;
+import dev.spillway.systemtest.upgrade.Recording.Acknowledgement;
+import dev.spillway.systemtest.upgrade.Recording.Protocol;
+import dev.spillway.systemtest.upgrade.Recording.Row;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Opens the data directories that {@link ReleasedDataWriter} archived. Their age does not matter,
+ * because nothing expires in the first minutes after an outage.
+ */
+class UpgradeIT {
+  private record GroupKey(Instant windowStart, String source) {}
+
+  private record Totals(long orderCount, long tripledAmount) {
+    Totals add(Totals other) {
+      return new Totals(orderCount + other.orderCount, tripledAmount + other.tripledAmount);
+    }
+  }
+
+  @TempDir private Path directory;
+
+  @Test
+  void opensTheDataOfTheLastRelease() throws Exception {
+    ClientProcess.run(
+        directory,
+        List.of(
+            "tar",
+            "-xzf",
+            OrderClient.ARCHIVE.toAbsolutePath().toString(),
+            "-C",
+            directory.toString()),
+        List.of());
+    Recording recording =
+        OrderClient.JSON.readValue(
+            directory.resolve(OrderClient.RECORDING_FILE).toFile(), Recording.class);
+    try (LocalCluster cluster = OrderClient.defineCluster(directory).start()) {
+      OrderClient client = new OrderClient(cluster);
+      assertRecording(client, recording);
+      assertTotals(client, "per_minute", 60_000, recording.acknowledgements());
+
+      List<Acknowledgement> acknowledgements = new ArrayList<>(recording.acknowledgements());
+      int nextSequence = acknowledgements.getLast().sequence() + 1;
+      for (Protocol protocol : Protocol.values()) {
+        acknowledgements.add(client.sendOrder(protocol, nextSequence));
+      }
+      assertTotals(client, "per_second", 1_000, acknowledgements);
+      assertThat(client.readRows("dead_letters")).isEqualTo(recording.rows().get("dead_letters"));
+
+      // The Raft log now has entries of both builds.
+      cluster.killAll();
+      cluster.resume();
+      assertRecording(client, recording);
+      assertTotals(client, "per_second", 1_000, acknowledgements);
+    }
+  }
+
+  private static void assertRecording(OrderClient client, Recording recording) throws Exception {
+    try (Admin admin = client.createAdmin()) {
+      for (var group : recording.groupOffsets().entrySet()) {
+        assertThat(OrderClient.readGroupOffsets(admin, group.getKey()))
+            .as("offsets of group %s", group.getKey())
+            .isEqualTo(group.getValue());
+      }
+    }
+    recording
+        .rows()
+        .forEach(
+            (stream, rows) -> assertThat(client.readRows(stream)).as(stream).containsAll(rows));
+    for (Acknowledgement expected : recording.acknowledgements()) {
+      assertThat(client.sendOrder(expected.protocol(), expected.sequence()))
+          .as("the answer to a retry")
+          .isEqualTo(expected);
+    }
+  }
+
+  /** Asserts that {@code view} counts each order once, in the window of its acknowledgement. */
+  private static void assertTotals(
+      OrderClient client, String view, long windowMillis, List<Acknowledgement> acknowledgements) {
+    Map<GroupKey, Totals> expected = new HashMap<>();
+    for (Acknowledgement order : acknowledgements) {
+      Instant start = Instant.ofEpochMilli(order.arrivalMillis() / windowMillis * windowMillis);
+      expected.merge(
+          new GroupKey(start, order.protocol().name()),
+          new Totals(1, OrderFunctions.triple(order.sequence())),
+          Totals::add);
+    }
+    await(view)
+        .atMost(LocalCluster.TIMEOUT)
+        .untilAsserted(() -> assertThat(readTotals(client, view)).isEqualTo(expected));
+  }
+
+  private static Map<GroupKey, Totals> readTotals(OrderClient client, String view)
+      throws IOException {
+    Map<GroupKey, Totals> totals = new HashMap<>();
+    for (Row row : client.readRows(view)) {
+      JsonNode json = OrderClient.JSON.readTree(row.json());
+      totals.merge(
+          new GroupKey(
+              Instant.parse(json.required("window_start").asText()),
+              json.required("source").asText()),
+          new Totals(
+              json.required("order_count").asLong(), json.required("tripled_amount").asLong()),
+          Totals::add);
+    }
+    return totals;
+  }
+}
