@@ -9,6 +9,7 @@ import dev.spillway.log.replication.ChunkFetcher;
 import dev.spillway.log.replication.ChunkProtocol;
 import dev.spillway.log.replication.ChunkRepair;
 import dev.spillway.log.replication.ChunkReplicator;
+import dev.spillway.log.replication.ResponseMonitor;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.ChunkTable;
 import dev.spillway.log.state.Command;
@@ -71,9 +72,11 @@ public final class ReplicatedLog {
     peers = new PeerDirectory(environment.network());
     consensus = new Consensus(config, environment, peers, this::hasLeader);
     store = new ChunkStore(config, environment);
-    chunkProtocol = new ChunkProtocol(nodeId, environment.network(), store, new ChunkReplies());
-    replicator = new ChunkReplicator(nodeId, environment.clock(), chunkProtocol, this::getState);
-    fetcher = new ChunkFetcher(nodeId, environment.clock(), chunkProtocol, this::getState);
+    ResponseMonitor monitor = new ResponseMonitor(environment.clock());
+    chunkProtocol =
+        new ChunkProtocol(nodeId, environment.network(), store, monitor, new ChunkReplies());
+    replicator = new ChunkReplicator(nodeId, environment, chunkProtocol, monitor, this::getState);
+    fetcher = new ChunkFetcher(nodeId, environment, chunkProtocol, monitor, this::getState);
     repair =
         new ChunkRepair(
             nodeId,
@@ -327,10 +330,8 @@ public final class ReplicatedLog {
       return;
     }
     link.tick();
-    replicator.retryOverdue();
     appender.refuseUnstorableChunks();
     appender.releaseExpiredBatches(getState().getMembership());
-    fetcher.retryOverdue();
     boolean isServing = isServing();
     if (wasServing && !isServing && getIncarnation() != 0) {
       String cause = "the node lost contact with the sequencer";

@@ -1,5 +1,6 @@
 package dev.spillway.log.replication;
 
+import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.state.ChunkDescriptor;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.Membership;
@@ -7,7 +8,7 @@ import dev.spillway.log.state.ProposalId;
 import dev.spillway.log.state.ProposalKind;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.storage.DiskRecord;
-import dev.spillway.transport.Clock;
+import dev.spillway.transport.Cancellable;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -17,13 +18,19 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Reads a committed chunk from this node or, failing that, from each of its replicas in turn. */
+/**
+ * Reads a committed chunk from this node or from its replicas. If one is late, the next is asked
+ * too, and the first answer counts.
+ */
 public final class ChunkFetcher {
-  private static final long FIRST_TIMEOUT_MILLIS = 100;
-  private static final long MAX_TIMEOUT_MILLIS = 2_000;
-  private static final int BYTES_PER_MILLI = 20_000;
+  /** The wait after every source was asked, for the first round. It grows with each. */
+  private static final long ROUND_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final long MAX_ROUND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /**
    * Any number of subscribers read results, so those fetches are queued. The router bounds the
@@ -40,12 +47,22 @@ public final class ChunkFetcher {
     int source;
     int roundCount;
 
-    /** There is no timeout while the fetch is queued. */
-    long timeoutAtMillis;
+    long requestNanos;
+
+    /** There is none while the fetch is queued. */
+    @Nullable Cancellable timer;
+
+    void cancelTimer() {
+      if (timer != null) {
+        timer.cancel();
+        timer = null;
+      }
+    }
   }
 
   private final int localId;
-  private final Clock clock;
+  private final LogEnvironment environment;
+  private final ResponseMonitor monitor;
   private final ChunkProtocol protocol;
   private final Supplier<SequencerState> state;
   private final Map<Long, Fetch> fetches = new LinkedHashMap<>();
@@ -55,9 +72,14 @@ public final class ChunkFetcher {
       new TransferQueue(MAX_ACTIVE_BYTES_PER_QUEUE, this::askNext);
 
   public ChunkFetcher(
-      int localId, Clock clock, ChunkProtocol protocol, Supplier<SequencerState> state) {
+      int localId,
+      LogEnvironment environment,
+      ChunkProtocol protocol,
+      ResponseMonitor monitor,
+      Supplier<SequencerState> state) {
     this.localId = localId;
-    this.clock = clock;
+    this.environment = environment;
+    this.monitor = monitor;
     this.protocol = protocol;
     this.state = state;
   }
@@ -82,6 +104,9 @@ public final class ChunkFetcher {
       return;
     }
     if (chunk.isPresent()) {
+      if (nodeId != localId && nodeId == fetch.source && fetch.timer != null) {
+        monitor.recordDuration(environment.clock().getMonotonicNanos() - fetch.requestNanos);
+      }
       removeFetch(chunkId);
       fetch.result.complete(chunk.get());
     } else if (nodeId == fetch.source && !fetch.untried.isEmpty()) {
@@ -89,17 +114,23 @@ public final class ChunkFetcher {
     }
   }
 
-  public void retryOverdue() {
-    long nowMillis = clock.getMonotonicMillis();
-    for (long chunkId : List.copyOf(fetches.keySet())) {
-      Fetch fetch = fetches.get(chunkId);
-      if (fetch != null && nowMillis >= fetch.timeoutAtMillis) {
-        if (fetch.untried.isEmpty()) {
-          enqueueRound(chunkId, fetch);
-        } else {
-          askNext(chunkId);
-        }
-      }
+  private void startTimer(long chunkId, Fetch fetch, long timeoutNanos) {
+    fetch.timer =
+        environment
+            .mainLoop()
+            .schedule(timeoutNanos, () -> onTimeout(chunkId, fetch, timeoutNanos));
+  }
+
+  private void onTimeout(long chunkId, Fetch fetch, long timeoutNanos) {
+    fetch.timer = null;
+    if (fetch.untried.isEmpty()) {
+      enqueueRound(chunkId, fetch);
+    } else if (monitor.hasAnsweredWithin(fetch.source, timeoutNanos)
+        && environment.clock().getMonotonicNanos() - fetch.requestNanos < ROUND_TIMEOUT_NANOS) {
+      // The source is sending earlier chunks, so a second one would only share this node's link.
+      startTimer(chunkId, fetch, timeoutNanos);
+    } else {
+      askNext(chunkId);
     }
   }
 
@@ -109,14 +140,13 @@ public final class ChunkFetcher {
       askNext(chunkId);
       return;
     }
-    fetch.timeoutAtMillis = Long.MAX_VALUE;
     dequeue(chunkId);
     int length = state.get().getChunks().getLength(chunkId);
     (length < LARGE_CHUNK_BYTES ? smallResults : largeResults).add(chunkId, length);
   }
 
   private void removeFetch(long chunkId) {
-    fetches.remove(chunkId);
+    Objects.requireNonNull(fetches.remove(chunkId)).cancelTimer();
     dequeue(chunkId);
   }
 
@@ -139,21 +169,40 @@ public final class ChunkFetcher {
       fetch.untried.addAll(listSources(chunk, fetch.roundCount++));
     }
     fetch.source = fetch.untried.removeFirst();
-    long timeoutMillis = Math.min(MAX_TIMEOUT_MILLIS, FIRST_TIMEOUT_MILLIS * fetch.roundCount);
-    fetch.timeoutAtMillis =
-        clock.getMonotonicMillis() + timeoutMillis + chunk.length() / BYTES_PER_MILLI;
+    fetch.requestNanos = environment.clock().getMonotonicNanos();
+    int roundCount = fetch.untried.isEmpty() ? fetch.roundCount : fetch.roundCount - 1;
+    fetch.cancelTimer();
+    startTimer(
+        chunkId,
+        fetch,
+        monitor.getTimeoutNanos(chunk.length())
+            + Math.min(MAX_ROUND_TIMEOUT_NANOS, roundCount * ROUND_TIMEOUT_NANOS));
     protocol.requestFetch(fetch.source, chunk);
   }
 
-  /** Later rounds ask every live node: one that is not listed may still hold a copy. */
+  /**
+   * Input is read by another node when its origin is slow, so the origin comes last. Later rounds
+   * ask every live node: one that is not listed may still hold a copy.
+   */
   private Set<Integer> listSources(ChunkDescriptor chunk, int round) {
     Membership membership = state.get().getMembership();
-    Set<Integer> sources = new LinkedHashSet<>(List.of(localId));
+    int originId =
+        ProposalId.getKind(chunk.chunkId()) == ProposalKind.INPUT
+            ? membership
+                .findByIncarnation(ProposalId.getIncarnation(chunk.chunkId()))
+                .map(Member::nodeId)
+                .orElse(-1)
+            : -1;
+    Map<Integer, Integer> penalties = new LinkedHashMap<>();
     for (int nodeId : chunk.replicas()) {
       if (round > 0 || membership.findByNodeId(nodeId).filter(Member::isLive).isPresent()) {
-        sources.add(nodeId);
+        penalties.put(nodeId, nodeId == originId ? 2 : monitor.isLate(nodeId) ? 1 : 0);
       }
     }
+    Set<Integer> sources = new LinkedHashSet<>(List.of(localId));
+    penalties.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue())
+        .forEach(entry -> sources.add(entry.getKey()));
     if (round > 1) {
       membership.getLiveMembers().forEach(member -> sources.add(member.nodeId()));
     }

@@ -34,18 +34,26 @@ public final class ChunkProtocol implements PeerListener {
   private final int localId;
   private final PeerNetwork network;
   private final ChunkStore store;
+  private final ResponseMonitor monitor;
   private final Replies replies;
 
-  public ChunkProtocol(int localId, PeerNetwork network, ChunkStore store, Replies replies) {
+  public ChunkProtocol(
+      int localId,
+      PeerNetwork network,
+      ChunkStore store,
+      ResponseMonitor monitor,
+      Replies replies) {
     this.localId = localId;
     this.network = network;
     this.store = store;
+    this.monitor = monitor;
     this.replies = replies;
   }
 
   void requestStore(int nodeId, DiskRecord chunk) {
+    monitor.recordRequest(nodeId, chunk.getKey(), chunk.getSize());
     if (nodeId == localId) {
-      store.write(chunk, () -> replies.onStored(localId, chunk.getKey()));
+      store.write(chunk, () -> onStored(localId, chunk.getKey()));
     } else {
       network.send(
           nodeId, PeerChannel.CHUNKS, begin(STORE, chunk.getKey()).toBuffer(), chunk.bytes());
@@ -59,6 +67,7 @@ public final class ChunkProtocol implements PeerListener {
           chunk.checksum(),
           found -> replies.onFetched(localId, chunk.chunkId(), found));
     } else {
+      monitor.recordRequest(nodeId, chunk.chunkId(), chunk.length());
       network.send(
           nodeId,
           PeerChannel.CHUNKS,
@@ -84,12 +93,20 @@ public final class ChunkProtocol implements PeerListener {
                                   senderId,
                                   PeerChannel.CHUNKS,
                                   begin(STORED, chunkId).toBuffer())));
-      case STORED -> replies.onStored(senderId, chunkId);
+      case STORED -> onStored(senderId, chunkId);
       case FETCH ->
           store.read(chunkId, reader.readInt(), chunk -> sendFetched(senderId, chunkId, chunk));
-      case FETCHED -> replies.onFetched(senderId, chunkId, readChunk(reader));
+      case FETCHED -> {
+        monitor.recordAnswer(senderId, chunkId);
+        replies.onFetched(senderId, chunkId, readChunk(reader));
+      }
       default -> throw new FormatException("unknown chunk message " + type);
     }
+  }
+
+  private void onStored(int nodeId, long chunkId) {
+    monitor.recordAnswer(nodeId, chunkId);
+    replies.onStored(nodeId, chunkId);
   }
 
   private void sendFetched(int nodeId, long chunkId, Optional<DiskRecord> chunk) {

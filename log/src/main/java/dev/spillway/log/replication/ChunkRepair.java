@@ -10,7 +10,6 @@ import dev.spillway.log.state.ProposalId;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.storage.ChunkStore;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -46,9 +45,11 @@ public final class ChunkRepair {
   /** The chunks that the previous scan missed. One seen for the first time may be on its way. */
   private Set<Long> missing = Set.of();
 
+  /** The chunks that every scan has missed since the start. */
+  private final Set<Long> unrestored = new HashSet<>();
+
   private long nextScanMillis = Long.MIN_VALUE;
   private boolean hasScanned;
-  private boolean isRestored;
 
   public ChunkRepair(
       int localId,
@@ -67,7 +68,7 @@ public final class ChunkRepair {
 
   /** Returns whether this node has got back every chunk that it lacked when it started. */
   public boolean isRestored() {
-    return isRestored;
+    return hasScanned && unrestored.isEmpty();
   }
 
   /** Called a few times a second while the node is registered. */
@@ -113,7 +114,11 @@ public final class ChunkRepair {
                 requiredChunks.add(chunk);
               }
             });
-    isRestored |= nowMissing.isEmpty() || (hasScanned && Collections.disjoint(nowMissing, missing));
+    if (hasScanned) {
+      unrestored.retainAll(nowMissing);
+    } else {
+      unrestored.addAll(nowMissing);
+    }
     missing = nowMissing;
     hasScanned = true;
     copies.clearWaiting();

@@ -1,5 +1,6 @@
 package dev.spillway.log.replication;
 
+import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.state.ChunkDescriptor;
 import dev.spillway.log.state.ChunkTable;
 import dev.spillway.log.state.Incarnation;
@@ -8,34 +9,30 @@ import dev.spillway.log.state.ProposalId;
 import dev.spillway.log.state.ProposalKind;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.storage.DiskRecord;
-import dev.spillway.transport.Clock;
+import dev.spillway.transport.Cancellable;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
- * Makes this node's chunks durable: sends each to three nodes and waits for two syncs. A chunk that
- * waits too long goes to one more node, and the nodes that kept it waiting are avoided for a while.
+ * Makes this node's chunks durable: sends each to this node and its two successors, and waits for
+ * two syncs. A chunk that waits too long goes to one more node, and a late node is skipped.
  */
 public final class ChunkReplicator {
   private static final int DURABLE_COPY_COUNT = 2;
-  private static final long FIRST_RETRY_MILLIS = 40;
-  private static final long MAX_RETRY_MILLIS = 1_000;
-  private static final long AVOIDANCE_MILLIS = 1_000;
+  private static final int SENT_COPY_COUNT = ChunkTable.REPLICA_COUNT;
+  private static final long MAX_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** When every transfer is slow, extra copies would only add to the load. */
-  private static final int TYPICAL_DURATION_FACTOR = 4;
-
-  private static final double SAMPLE_WEIGHT = 0.05;
-
-  /** Longer chunks get more time, as on a link or disk of 50 MB/s. */
-  private static final int BYTES_PER_MILLI = 50_000;
+  /** The same node is asked again, in case a message was lost, only after this long. */
+  private static final long MIN_RESEND_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
   private static final class Transfer {
     final DiskRecord chunk;
@@ -43,9 +40,9 @@ public final class ChunkReplicator {
     final List<Integer> waiting = new ArrayList<>();
     final List<Integer> stored = new ArrayList<>();
     int lastIncarnation;
-    long startMillis;
-    long retryMillis;
-    long retryAtMillis;
+    long startNanos;
+    long retryNanos;
+    Cancellable timer = () -> {};
 
     Transfer(DiskRecord chunk, Consumer<ChunkDescriptor> onDurable) {
       this.chunk = chunk;
@@ -54,18 +51,21 @@ public final class ChunkReplicator {
   }
 
   private final int localId;
-  private final Clock clock;
+  private final LogEnvironment environment;
+  private final ResponseMonitor monitor;
   private final ChunkProtocol protocol;
   private final Supplier<SequencerState> state;
   private final Map<Long, Transfer> transfers = new LinkedHashMap<>();
-  private final Map<Integer, Long> avoidedUntilMillis = new HashMap<>();
-  private int rotation;
-  private double typicalMillis;
 
   public ChunkReplicator(
-      int localId, Clock clock, ChunkProtocol protocol, Supplier<SequencerState> state) {
+      int localId,
+      LogEnvironment environment,
+      ChunkProtocol protocol,
+      ResponseMonitor monitor,
+      Supplier<SequencerState> state) {
     this.localId = localId;
-    this.clock = clock;
+    this.environment = environment;
+    this.monitor = monitor;
     this.protocol = protocol;
     this.state = state;
   }
@@ -84,21 +84,25 @@ public final class ChunkReplicator {
   public void replicate(DiskRecord chunk, Consumer<ChunkDescriptor> onDurable) {
     Transfer transfer = new Transfer(chunk, onDurable);
     transfer.lastIncarnation = state.get().getNodes().getLastIncarnation();
-    transfer.startMillis = clock.getMonotonicMillis();
-    transfer.retryMillis =
-        Math.clamp(
-                (long) (TYPICAL_DURATION_FACTOR * typicalMillis),
-                FIRST_RETRY_MILLIS,
-                MAX_RETRY_MILLIS)
-            + chunk.getSize() / BYTES_PER_MILLI;
-    transfer.retryAtMillis = transfer.startMillis + transfer.retryMillis;
+    transfer.startNanos = environment.clock().getMonotonicNanos();
+    transfer.retryNanos = monitor.getTimeoutNanos(chunk.getSize());
     transfers.put(chunk.getKey(), transfer);
-    rotation++;
-    List<Integer> targets = rankTargets(transfer);
-    transfer.waiting.addAll(targets.subList(0, Math.min(ChunkTable.REPLICA_COUNT, targets.size())));
+    startTimer(transfer);
+    List<Integer> usualTargets = rankTargets(transfer, _ -> false).limit(SENT_COPY_COUNT).toList();
+    for (int nodeId : rankTargets(transfer, monitor::isLate).limit(SENT_COPY_COUNT).toList()) {
+      if (transfer.waiting.size() < getRequiredCopyCount() || !monitor.isLate(nodeId)) {
+        transfer.waiting.add(nodeId);
+      }
+    }
+    for (int nodeId : usualTargets) {
+      if (!transfer.waiting.contains(nodeId) && monitor.isProbeDue(nodeId)) {
+        transfer.waiting.add(nodeId);
+      }
+    }
     // Peers first: their copies take longer.
-    List.copyOf(transfer.waiting)
-        .reversed()
+    transfer.waiting.stream()
+        .sorted(Comparator.comparing(nodeId -> nodeId == localId))
+        .toList()
         .forEach(nodeId -> protocol.requestStore(nodeId, chunk));
   }
 
@@ -112,68 +116,69 @@ public final class ChunkReplicator {
   }
 
   private void finishIfDurable(Transfer transfer) {
-    long chunkId = transfer.chunk.getKey();
-    if (transfer.stored.size() >= getRequiredCopyCount() && transfers.remove(chunkId) != null) {
-      typicalMillis +=
-          SAMPLE_WEIGHT
-              * (Math.min(MAX_RETRY_MILLIS, clock.getMonotonicMillis() - transfer.startMillis)
-                  - typicalMillis);
-      List<Integer> replicas = new ArrayList<>(transfer.stored);
-      while (replicas.size() < ChunkTable.REPLICA_COUNT && !transfer.waiting.isEmpty()) {
-        replicas.add(transfer.waiting.removeLast());
-      }
-      DiskRecord chunk = transfer.chunk;
+    DiskRecord chunk = transfer.chunk;
+    if (transfer.stored.size() >= getRequiredCopyCount() && cancel(chunk.getKey())) {
+      monitor.recordDuration(environment.clock().getMonotonicNanos() - transfer.startNanos);
       transfer.onDurable.accept(
           new ChunkDescriptor(
-              chunkId,
+              chunk.getKey(),
               chunk.getContent().remaining(),
               chunk.getChecksum(),
-              List.copyOf(replicas),
+              listReplicas(transfer),
               transfer.lastIncarnation));
     }
   }
 
-  public void retryOverdue() {
-    long nowMillis = clock.getMonotonicMillis();
-    for (Transfer transfer : List.copyOf(transfers.values())) {
-      if (nowMillis >= transfer.retryAtMillis) {
-        transfer.retryMillis = Math.min(MAX_RETRY_MILLIS, transfer.retryMillis * 4);
-        transfer.retryAtMillis = nowMillis + transfer.retryMillis;
-        transfer.waiting.forEach(
-            nodeId -> avoidedUntilMillis.put(nodeId, nowMillis + AVOIDANCE_MILLIS));
-        retry(transfer);
-        // A drain may have lowered the number of copies to what the chunk has.
-        finishIfDurable(transfer);
-      }
-    }
+  /** A listed node that was not sent the chunk fetches it, unless the chunk is deleted soon. */
+  private List<Integer> listReplicas(Transfer transfer) {
+    Stream<Integer> unconfirmed =
+        Stream.concat(transfer.waiting.stream(), rankTargets(transfer, monitor::isLate))
+            .sorted(Comparator.comparing(monitor::isLate));
+    return Stream.concat(transfer.stored.stream(), unconfirmed)
+        .limit(ChunkTable.REPLICA_COUNT)
+        .toList();
   }
 
   /** Returns false if the chunk is already durable. Otherwise it is never reported as durable. */
   public boolean cancel(long chunkId) {
-    return transfers.remove(chunkId) != null;
+    Transfer transfer = transfers.remove(chunkId);
+    if (transfer != null) {
+      transfer.timer.cancel();
+    }
+    return transfer != null;
   }
 
   public void cancelAll() {
-    transfers.clear();
+    List.copyOf(transfers.keySet()).forEach(this::cancel);
   }
 
-  /** Asks one more node, or else the same ones again, in case a message was lost. */
+  private void startTimer(Transfer transfer) {
+    transfer.timer = environment.mainLoop().schedule(transfer.retryNanos, () -> retry(transfer));
+  }
+
+  /** Asks one more node, or else the same ones again. */
   private void retry(Transfer transfer) {
-    List<Integer> untried = rankTargets(transfer);
-    List<Integer> targets =
-        untried.isEmpty() ? List.copyOf(transfer.waiting) : untried.subList(0, 1);
-    if (!untried.isEmpty()) {
-      transfer.waiting.add(untried.getFirst());
+    boolean mayResend = transfer.retryNanos >= MIN_RESEND_NANOS;
+    transfer.retryNanos = Math.min(MAX_RETRY_NANOS, transfer.retryNanos * 4);
+    startTimer(transfer);
+    List<Integer> targets = rankTargets(transfer, monitor::isLate).limit(1).toList();
+    transfer.waiting.addAll(targets);
+    if (targets.isEmpty() && mayResend) {
+      targets = List.copyOf(transfer.waiting);
     }
     targets.forEach(nodeId -> protocol.requestStore(nodeId, transfer.chunk));
+    // A drain may have lowered the number of copies to what the chunk has.
+    finishIfDurable(transfer);
   }
 
-  /** Returns the nodes not asked yet, best first: this one, then the healthy ones in rotation. */
-  private List<Integer> rankTargets(Transfer transfer) {
+  /** Returns the nodes not asked yet, best first: this one, then its healthy successors. */
+  private Stream<Integer> rankTargets(Transfer transfer, IntPredicate isLate) {
     List<Member> members = new ArrayList<>(state.get().getMembership().getMembers());
-    Collections.rotate(members, rotation);
-    long nowMillis = clock.getMonotonicMillis();
-    members.sort(Comparator.comparingInt(member -> getPenalty(member, nowMillis)));
+    Map<Integer, Integer> penalties = new HashMap<>();
+    members.forEach(member -> penalties.put(member.nodeId(), getPenalty(member, isLate)));
+    members.sort(
+        Comparator.comparing((Member member) -> penalties.getOrDefault(member.nodeId(), 0))
+            .thenComparing(member -> member.nodeId() < localId));
     boolean isInput = ProposalId.getKind(transfer.chunk.getKey()) == ProposalKind.INPUT;
     List<Integer> targets = new ArrayList<>();
     for (Member member : members) {
@@ -183,21 +188,20 @@ public final class ChunkReplicator {
               < getRequiredCopyCount();
       boolean isTried =
           transfer.waiting.contains(member.nodeId()) || transfer.stored.contains(member.nodeId());
-      boolean isLastResort = transfer.retryMillis == MAX_RETRY_MILLIS && member.isLive();
+      boolean isLastResort = transfer.retryNanos == MAX_RETRY_NANOS && member.isLive();
       if (!isTried && (isFit || isNeeded || isLastResort)) {
         targets.add(member.nodeId());
       }
     }
-    return targets;
+    return targets.stream();
   }
 
-  private int getPenalty(Member member, long nowMillis) {
-    boolean isAvoided = avoidedUntilMillis.getOrDefault(member.nodeId(), nowMillis) > nowMillis;
+  private int getPenalty(Member member, IntPredicate isLate) {
     return (member.isLive() ? 0 : 16)
         + (member.isDraining() ? 8 : 0)
         + (isFull(member) ? 4 : 0)
-        + (isAvoided || (!member.isWarm() && member.nodeId() != localId) ? 2 : 0)
-        + (member.nodeId() == localId ? 0 : 1);
+        + (isLate.test(member.nodeId()) ? 2 : 0)
+        + (member.isWarm() || member.nodeId() == localId ? 0 : 1);
   }
 
   private boolean isFull(Member member) {

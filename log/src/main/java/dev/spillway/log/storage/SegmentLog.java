@@ -216,7 +216,8 @@ final class SegmentLog {
   void read(long chunkId, int checksum, Consumer<Optional<DiskRecord>> callback) {
     Location location = index.get(chunkId);
     if (location == null) {
-      callback.accept(Optional.empty());
+      // A chunk that waits for a slow disk is served from memory.
+      callback.accept(Optional.ofNullable(writes.get(chunkId)).map(Write::record));
       return;
     }
     environment
