@@ -78,6 +78,10 @@ final class LeaderLink {
     return leaderId;
   }
 
+  Leadership getLeadership() {
+    return new Leadership(leaderId, term);
+  }
+
   /** May be called from any thread. */
   boolean hasHeardLeaderWithin(long millis) {
     return leaderId >= 0 && environment.clock().getMonotonicMillis() - lastFeedMillis <= millis;

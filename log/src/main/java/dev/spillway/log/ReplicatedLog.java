@@ -153,6 +153,11 @@ public final class ReplicatedLog {
     return hasLeader() ? link.getLeaderId() : -1;
   }
 
+  /** Returns the node whose feed arrived last. */
+  public Leadership getLeadership() {
+    return link.getLeadership();
+  }
+
   public List<Integer> getVoterIds() {
     return follower.getVoterIds();
   }
@@ -310,15 +315,7 @@ public final class ReplicatedLog {
     if (content.isPresent()) {
       return CompletableFuture.completedFuture(content.get());
     }
-    return fetcher
-        .fetch(chunkId)
-        .thenApply(
-            chunk -> {
-              if (ProposalId.getKind(chunkId) == ProposalKind.RESULT) {
-                store.cacheResult(chunk);
-              }
-              return chunk.getContent();
-            });
+    return fetcher.fetch(chunkId).thenApply(DiskRecord::getContent);
   }
 
   private boolean hasLeader() {
@@ -374,6 +371,9 @@ public final class ReplicatedLog {
 
     @Override
     public void onFetched(int nodeId, long chunkId, Optional<DiskRecord> chunk) {
+      if (ProposalId.getKind(chunkId) == ProposalKind.RESULT) {
+        chunk.ifPresent(store::cacheResult);
+      }
       fetcher.onFetched(nodeId, chunkId, chunk);
     }
   }

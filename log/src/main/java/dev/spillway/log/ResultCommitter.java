@@ -64,6 +64,10 @@ final class ResultCommitter {
                       stages.record(Stage.RESULT_COMMIT, clock.getMonotonicNanos() - durableNanos));
           link.propose(slot, new Command.CommitResult(header, Optional.of(descriptor)));
         });
+    // The leader serves the subscribers. It reads the later chunks of a large result on demand.
+    if (header.outputId() > 0 && header.chunkIndex() == 0) {
+      replicator.sendToReader(slot.id, link.getLeaderId());
+    }
     return slot.outcome.thenCompose(
         isAccepted ->
             !isAccepted && durable.join().hasStaleReplica(state.get().getMembership())

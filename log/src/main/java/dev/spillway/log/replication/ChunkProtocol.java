@@ -4,6 +4,8 @@ import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.log.state.ChunkDescriptor;
+import dev.spillway.log.state.ProposalId;
+import dev.spillway.log.state.ProposalKind;
 import dev.spillway.log.storage.ChunkStore;
 import dev.spillway.log.storage.DiskRecord;
 import dev.spillway.transport.PeerChannel;
@@ -82,17 +84,7 @@ public final class ChunkProtocol implements PeerListener {
     int type = reader.readByte();
     long chunkId = reader.readVarLong();
     switch (type) {
-      case STORE ->
-          readChunk(reader)
-              .ifPresent(
-                  chunk ->
-                      store.write(
-                          chunk,
-                          () ->
-                              network.send(
-                                  senderId,
-                                  PeerChannel.CHUNKS,
-                                  begin(STORED, chunkId).toBuffer())));
+      case STORE -> readChunk(reader).ifPresent(chunk -> storeReplica(senderId, chunk));
       case STORED -> onStored(senderId, chunkId);
       case FETCH ->
           store.read(chunkId, reader.readInt(), chunk -> sendFetched(senderId, chunkId, chunk));
@@ -104,12 +96,22 @@ public final class ChunkProtocol implements PeerListener {
     }
   }
 
+  private void storeReplica(int senderId, DiskRecord chunk) {
+    if (ProposalId.getKind(chunk.getKey()) == ProposalKind.RESULT) {
+      store.cacheResult(chunk);
+    }
+    store.write(
+        chunk,
+        () -> network.send(senderId, PeerChannel.CHUNKS, begin(STORED, chunk.getKey()).toBuffer()));
+  }
+
   private void onStored(int nodeId, long chunkId) {
     monitor.recordAnswer(nodeId, chunkId);
     replies.onStored(nodeId, chunkId);
   }
 
-  private void sendFetched(int nodeId, long chunkId, Optional<DiskRecord> chunk) {
+  /** Also used without a request, for a node that is about to read the chunk. */
+  void sendFetched(int nodeId, long chunkId, Optional<DiskRecord> chunk) {
     ByteBuffer bytes = chunk.map(DiskRecord::bytes).orElse(ByteBuffer.allocate(0));
     network.send(nodeId, PeerChannel.CHUNKS, begin(FETCHED, chunkId).toBuffer(), bytes);
   }

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -104,6 +105,14 @@ public final class ChunkReplicator {
         .sorted(Comparator.comparing(nodeId -> nodeId == localId))
         .toList()
         .forEach(nodeId -> protocol.requestStore(nodeId, chunk));
+  }
+
+  /** Sends a chunk that is being replicated to the memory of {@code nodeId}, unless it gets one. */
+  public void sendToReader(long chunkId, int nodeId) {
+    Transfer transfer = transfers.get(chunkId);
+    if (transfer != null && nodeId != localId && !transfer.waiting.contains(nodeId)) {
+      protocol.sendFetched(nodeId, chunkId, Optional.of(transfer.chunk));
+    }
   }
 
   public void onStored(int nodeId, long chunkId) {

@@ -12,8 +12,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The chunks on this node's disk, with its own latest ones also in memory. Input and results have
- * separate files and writers, because they live for seconds and for hours. Runs on the main loop.
+ * The chunks on this node's disk, with its own latest input and the latest results also in memory.
+ * Input and results have separate files and writers, because they live for seconds and for hours.
+ * Runs on the main loop.
  */
 public final class ChunkStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(ChunkStore.class);
@@ -30,7 +31,7 @@ public final class ChunkStore {
   private final SegmentLog input;
   private final SegmentLog results;
   private final ChunkCache inputCache = new ChunkCache(64 << 20);
-  private final ChunkCache resultCache = new ChunkCache(8 << 20);
+  private final ChunkCache resultCache = new ChunkCache(24 << 20);
   private long expectedResultBytes;
   private long freeBytes;
   private boolean isFull;
