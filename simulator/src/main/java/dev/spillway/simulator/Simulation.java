@@ -1,6 +1,9 @@
 package dev.spillway.simulator;
 
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.ResultIndex;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.simulator.checker.Checker;
@@ -11,6 +14,8 @@ import dev.spillway.simulator.cluster.NodeProcess;
 import dev.spillway.simulator.cluster.Scenario;
 import dev.spillway.simulator.cluster.Schema;
 import dev.spillway.simulator.cluster.World;
+import dev.spillway.simulator.workload.Batch;
+import dev.spillway.simulator.workload.Client;
 import dev.spillway.simulator.workload.Producer;
 import dev.spillway.simulator.workload.Subscriber;
 import java.util.ArrayList;
@@ -32,7 +37,10 @@ public final class Simulation {
   private final World world;
   private final Cluster cluster;
   private final List<Producer> producers = new ArrayList<>();
+  private final List<Client> clients = new ArrayList<>();
   private final List<Subscriber> subscribers = new ArrayList<>();
+  private final List<Runnable> startActions = new ArrayList<>();
+  private long lastArrivalMillis;
 
   /** What a run did. Equal seeds give equal summaries. */
   public record Summary(
@@ -58,6 +66,15 @@ public final class Simulation {
   public Simulation(Scenario scenario) {
     world = World.create(scenario);
     cluster = new Cluster(world);
+    world
+        .history()
+        .addChecker(
+            new Checker() {
+              @Override
+              public void onAnswer(Batch batch, AppendResult answer, boolean isRetryOfCommitted) {
+                lastArrivalMillis = Math.max(lastArrivalMillis, answer.arrivalMillis());
+              }
+            });
   }
 
   public static Summary runSeed(long seed) {
@@ -74,9 +91,10 @@ public final class Simulation {
           formCluster();
           startClients();
           faults.start();
+          startActions.forEach(Runnable::run);
           runFor(world.scenario().loadMillis());
           faults.heal();
-          producers.forEach(Producer::stop);
+          clients.forEach(Client::stop);
           waitForCompletion();
         });
     return new Summary(
@@ -86,6 +104,16 @@ public final class Simulation {
         producers.stream().mapToLong(Producer::getAcknowledgedCount).sum(),
         producers.stream().mapToLong(Producer::getRefusalCount).sum(),
         cluster.getStartedWorkerCount());
+  }
+
+  /** Adds {@code client} to those of the scenario. */
+  void addClient(Client client) {
+    clients.add(client);
+  }
+
+  /** Runs {@code action} when the load starts. */
+  void addStartAction(Runnable action) {
+    startActions.add(action);
   }
 
   World getWorld() {
@@ -110,13 +138,20 @@ public final class Simulation {
 
   private void startClients() {
     for (int index = 0; index < world.scenario().producerCount(); index++) {
-      producers.add(new Producer(world, cluster, index));
+      producers.add(new Producer(world, cluster, index, Schema.TABLE_ID));
     }
-    for (ViewDefinition view : Schema.CATALOG_VERSIONS.get(1).views()) {
+    Schema schema = world.scenario().schema();
+    for (TableDefinition table : schema.getCatalog().tables()) {
+      if (table.id() != Schema.TABLE_ID) {
+        producers.add(new Producer(world, cluster, producers.size(), table.id()));
+      }
+    }
+    for (ViewDefinition view : schema.getCatalogVersions().get(1).views()) {
       subscribers.add(new Subscriber(world, cluster, view.id()));
     }
     subscribers.add(new Subscriber(world, cluster, ResultIndex.DEAD_LETTERS));
-    producers.forEach(Producer::start);
+    clients.addAll(producers);
+    clients.forEach(Client::start);
     subscribers.forEach(Subscriber::start);
   }
 
@@ -132,11 +167,17 @@ public final class Simulation {
   }
 
   private Optional<String> findUnfinishedWork() {
-    if (!producers.stream().allMatch(Producer::isIdle)) {
-      return Optional.of("a batch is not acknowledged");
+    if (!clients.stream().allMatch(Client::isIdle)) {
+      return Optional.of("a batch is not acknowledged, or a fetch is not answered");
     }
-    long lastArrivalMillis =
-        producers.stream().mapToLong(Producer::getLastArrivalMillis).max().orElse(0);
+    Catalog catalog = world.scenario().schema().getCatalog();
+    for (Subscriber reader : subscribers) {
+      if (lastArrivalMillis > 0
+          && catalog.findView(reader.getStreamId()).isPresent()
+          && !reader.hasRead(lastArrivalMillis)) {
+        return Optional.of("the last window of view " + reader.getStreamId() + " is not read");
+      }
+    }
     for (NodeProcess node : cluster.listNodes()) {
       SequencerState state = node.getLog().getState();
       if (state.getTimeMillis() <= lastArrivalMillis || !state.getWindows().getSlices().isEmpty()) {

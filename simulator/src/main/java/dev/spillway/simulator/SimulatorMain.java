@@ -1,8 +1,12 @@
 package dev.spillway.simulator;
 
 import dev.spillway.simulator.Simulation.Summary;
+import dev.spillway.simulator.cluster.NodeFault;
 import dev.spillway.simulator.cluster.Scenario;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -51,6 +55,46 @@ public final class SimulatorMain {
       @Option(names = "--nodes", defaultValue = "64") int nodeCount,
       @Option(names = "--workers", defaultValue = "2000") int workerCount) {
     System.out.print(ScaleRun.run(nodeCount, workerCount).formatTable());
+  }
+
+  @Command(
+      name = "delay",
+      mixinStandardHelpOptions = true,
+      showDefaultValues = true,
+      description = "Prints the worst window at the subscribers for each fault of one node.")
+  void measureDelay(
+      @Option(names = "--first-seed", defaultValue = "0") long firstSeed,
+      @Option(names = "--seeds", defaultValue = "3") long seedCount,
+      @Option(names = "--faults", split = ",", description = "Default: ${COMPLETION-CANDIDATES}")
+          @Nullable List<NodeFault> faults,
+      @Option(
+              names = "--leader",
+              arity = "1",
+              split = ",",
+              defaultValue = "false,true",
+              description = "Whether the fault hits the leader")
+          List<Boolean> roles,
+      @Option(names = "--nodes", defaultValue = "" + DelayRun.NODE_COUNT) int nodeCount,
+      @Option(
+              names = "--record-micros",
+              defaultValue = "" + DelayRun.RECORD_MICROS,
+              description = "The CPU time per record; 100 needs no workers")
+          int recordMicros,
+      @Option(names = "--log", description = "Prints each run's node logs and windows")
+          boolean printsLog) {
+    List<DelayRun.Setup> setups = new ArrayList<>();
+    for (boolean hitsLeader : roles) {
+      for (NodeFault fault : faults == null ? List.of(NodeFault.values()) : faults) {
+        for (long seed = firstSeed; seed < firstSeed + seedCount; seed++) {
+          setups.add(new DelayRun.Setup(fault, hitsLeader, seed, nodeCount, recordMicros));
+        }
+      }
+    }
+    if (printsLog) {
+      setups.forEach(setup -> System.out.println(DelayRun.run(setup, System.out::println)));
+    } else {
+      System.out.print(DelayReport.run(setups).formatTable());
+    }
   }
 
   @Command(name = "replay", description = "Runs one seed and prints its faults and node logs.")

@@ -1,5 +1,6 @@
 package dev.spillway.simulator.checker;
 
+import dev.spillway.engine.BatchRange;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.InputChunk;
 import dev.spillway.log.state.PublishedWindows;
@@ -25,7 +26,10 @@ public interface Checker {
 
   default void onProcessStarted(int nodeId) {}
 
-  default void onInputCommitted(InputChunk chunk) {}
+  default void onInputCommitted(int tableId, InputChunk chunk) {}
+
+  /** A node whose state is {@code state} has sent records of a batch to an executor. */
+  default void onRangeSent(int batchId, BatchRange range, SequencerState state) {}
 
   default void onPublished(PublishedWindows windows) {}
 

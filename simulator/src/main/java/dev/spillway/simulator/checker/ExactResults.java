@@ -19,16 +19,19 @@ import java.util.TreeMap;
  */
 final class ExactResults implements Checker {
   private final Set<Integer> acknowledgedIds = new HashSet<>();
-  private final TreeMap<Long, List<Event>> eventsByArrival = new TreeMap<>();
+  private final Schema schema;
+  private final TreeMap<Long, List<Batch>> batchesByArrival = new TreeMap<>();
   private final Map<PublishedWindows, Map<Integer, List<String>>> rowsByWindow =
       new LinkedHashMap<>();
+
+  ExactResults(Schema schema) {
+    this.schema = schema;
+  }
 
   @Override
   public void onAnswer(Batch batch, AppendResult answer, boolean isRetryOfCommitted) {
     if (answer.isAcknowledged() && acknowledgedIds.add(batch.id())) {
-      eventsByArrival
-          .computeIfAbsent(answer.arrivalMillis(), _ -> new ArrayList<>())
-          .addAll(batch.events());
+      batchesByArrival.computeIfAbsent(answer.arrivalMillis(), _ -> new ArrayList<>()).add(batch);
     }
   }
 
@@ -44,7 +47,8 @@ final class ExactResults implements Checker {
       PublishedWindows window = entry.getKey();
       List<String> rows =
           entry.getValue().values().stream().flatMap(List::stream).sorted().toList();
-      List<Event> events = listEvents(window.startMillis(), window.getEndMillis());
+      List<Event> events =
+          listEvents(schema.getTableId(window), window.startMillis(), window.getEndMillis());
       if (window.outputId() < 0) {
         checkEqual(window, "dead letter rows", (long) rows.size(), countMalformed(events));
         deadLetterCount += rows.size();
@@ -58,7 +62,7 @@ final class ExactResults implements Checker {
         checkEqual(window, "dead letter count", window.deadLetterCount(), countMalformed(events));
       }
     }
-    long expectedCount = countMalformed(listEvents(0, Long.MAX_VALUE));
+    long expectedCount = countMalformed(listEvents(Schema.TABLE_ID, 0, Long.MAX_VALUE));
     if (deadLetterCount != expectedCount) {
       throw new InvariantViolation(
           ExactResults.class,
@@ -69,13 +73,15 @@ final class ExactResults implements Checker {
   }
 
   /** A view can be dropped while a subscriber has read only some partitions of a window. */
-  private static boolean isDropped(PublishedWindows window) {
-    return Schema.CATALOG.findView(window.outputId()).isEmpty();
+  private boolean isDropped(PublishedWindows window) {
+    return schema.getCatalog().findView(window.outputId()).isEmpty();
   }
 
-  private List<Event> listEvents(long startMillis, long endMillis) {
-    return eventsByArrival.subMap(startMillis, endMillis).values().stream()
+  private List<Event> listEvents(int tableId, long startMillis, long endMillis) {
+    return batchesByArrival.subMap(startMillis, endMillis).values().stream()
         .flatMap(List::stream)
+        .filter(batch -> batch.getTableId() == tableId)
+        .flatMap(batch -> batch.events().stream())
         .toList();
   }
 

@@ -1,5 +1,6 @@
 package dev.spillway.simulator.checker;
 
+import dev.spillway.simulator.cluster.Schema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -14,16 +15,19 @@ public final class History {
   private @Nullable InvariantViolation violation;
 
   /** {@code copyCount} is the number of synced copies that an acknowledgement promises. */
-  public History(int copyCount) {
+  public History(Schema schema, int copyCount) {
     checkers.addAll(
         List.of(
             new DurableAcknowledgement(copyCount),
             new SingleCommit(),
-            new ExactResults(),
-            new OrderedWindows(),
-            new RetainedInput(),
+            new ExactResults(schema),
+            new OrderedWindows(schema),
+            new RetainedInput(schema),
             new HonestRefusal(),
             new NoStaleState()));
+    if (schema.equals(Schema.TWO_TABLES)) {
+      checkers.addAll(List.of(new KeptProgress(schema), new IsolatedRefusal(schema)));
+    }
   }
 
   public void addChecker(Checker checker) {

@@ -16,12 +16,17 @@ import java.util.TreeMap;
 final class OrderedWindows implements Checker {
   private final Map<Integer, TreeMap<Long, PublishedWindows>> windowsByOutput = new TreeMap<>();
   private final Map<PublishedWindows.Part, List<String>> rowsByPart = new HashMap<>();
-  private long firstArrivalMillis = Long.MAX_VALUE;
+  private final Map<Integer, Long> firstArrivalByTable = new HashMap<>();
+  private final Schema schema;
+
+  OrderedWindows(Schema schema) {
+    this.schema = schema;
+  }
 
   @Override
   public void onAnswer(Batch batch, AppendResult answer, boolean isRetryOfCommitted) {
     if (answer.isAcknowledged()) {
-      firstArrivalMillis = Math.min(firstArrivalMillis, answer.arrivalMillis());
+      firstArrivalByTable.merge(batch.getTableId(), answer.arrivalMillis(), Math::min);
     }
   }
 
@@ -56,8 +61,9 @@ final class OrderedWindows implements Checker {
     windowsByOutput.forEach(
         (outputId, windows) -> {
           PublishedWindows first = windows.firstEntry().getValue();
-          if (Schema.CATALOG.findView(outputId).isPresent()
-              && first.startMillis() > firstArrivalMillis) {
+          if (schema.getCatalog().findView(outputId).isPresent()
+              && first.startMillis()
+                  > firstArrivalByTable.getOrDefault(schema.getTableId(first), Long.MAX_VALUE)) {
             throw new InvariantViolation(
                 OrderedWindows.class, "the windows before %s were skipped", first);
           }

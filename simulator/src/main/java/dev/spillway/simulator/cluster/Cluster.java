@@ -1,5 +1,6 @@
 package dev.spillway.simulator.cluster;
 
+import dev.spillway.engine.plan.Catalog;
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.state.ClusterSettings;
 import dev.spillway.log.state.Command;
@@ -57,6 +58,15 @@ public final class Cluster {
     return Optional.empty();
   }
 
+  /** Returns the machine of the leader, or of a random follower, in a cluster that has a leader. */
+  public Machine pickMachine(boolean isLeader) {
+    int leaderId = listNodes().getFirst().getLog().getLeaderId();
+    return world.pick(
+        machines.stream()
+            .filter(machine -> (machine.getNodeId() == leaderId) == isLeader)
+            .toList());
+  }
+
   public int getStartedWorkerCount() {
     return workerHosts.getStartedCount();
   }
@@ -68,10 +78,10 @@ public final class Cluster {
         .findNode()
         .ifPresent(
             node -> {
+              List<Catalog> catalogs = world.scenario().schema().getCatalogVersions();
               int version = (int) node.getLog().getState().getCatalogVersion();
-              if (version < Math.min(maxVersion, Schema.CATALOG_VERSIONS.size())) {
-                submit(
-                    node, new Command.UpdateCatalog(version, Schema.CATALOG_VERSIONS.get(version)));
+              if (version < Math.min(maxVersion, catalogs.size())) {
+                submit(node, new Command.UpdateCatalog(version, catalogs.get(version)));
               }
             });
   }

@@ -1,5 +1,6 @@
 package dev.spillway.simulator.cluster;
 
+import dev.spillway.simulator.environment.Host;
 import dev.spillway.simulator.environment.SimulatedClock;
 import dev.spillway.simulator.environment.SimulatedDisk;
 import java.nio.ByteBuffer;
@@ -11,6 +12,7 @@ public final class Machine {
   private final World world;
   private final int nodeId;
   private final SimulatedClock clock;
+  private final Host host = new Host();
   private SimulatedDisk disk;
   private @Nullable NodeProcess node;
   private ExecutorDefect executorDefect = ExecutorDefect.NONE;
@@ -41,7 +43,11 @@ public final class Machine {
     return executorDefect;
   }
 
-  SimulatedClock getClock() {
+  public Host getHost() {
+    return host;
+  }
+
+  public SimulatedClock getClock() {
     return clock;
   }
 

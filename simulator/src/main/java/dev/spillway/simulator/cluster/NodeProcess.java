@@ -46,6 +46,7 @@ public final class NodeProcess {
   private final Router router;
   private final Dataflow dataflow;
   private final PrometheusRegistry registry = new PrometheusRegistry();
+  private CompletableFuture<Void> nextPublication = new CompletableFuture<>();
   private long residentId;
   private @Nullable SimulatedProcess resident;
   private @Nullable SimulatedProcess launcher;
@@ -55,7 +56,7 @@ public final class NodeProcess {
     this.machine = machine;
     this.workerHosts = workerHosts;
     nodeId = machine.getNodeId();
-    process = world.createProcess(machine.toString());
+    process = world.createProcess(machine.toString(), machine.getHost());
     mainLoop = process.createScheduler(LOOP_DELAY);
     PeerNetwork network = world.network().attachNode(nodeId, process);
     log = new ReplicatedLog(config, createLogEnvironment(machine, network, registry));
@@ -74,7 +75,7 @@ public final class NodeProcess {
             machine.getClock(),
             mainLoop,
             ComputeThreads.start(1, _ -> process.createScheduler(COMPUTE_DELAY)),
-            process.createScheduler(world.scenario().diskDelay()),
+            process.createDiskScheduler(world.scenario().diskDelay()),
             machine.getDisk().mount(process, "spill"));
     dataflow = new Dataflow(world.scenario().dataflow(), environment, registry);
   }
@@ -108,6 +109,11 @@ public final class NodeProcess {
         });
   }
 
+  /** Returns a future that completes on the main loop when this node has a new window. */
+  public CompletableFuture<Void> getNextPublication() {
+    return nextPublication;
+  }
+
   void start() {
     world.history().record(checker -> checker.onProcessStarted(nodeId));
     log.addListener(new HistoryRecorder());
@@ -138,7 +144,11 @@ public final class NodeProcess {
   }
 
   Side getWorkerSide(WorkerIdentity identity) {
-    return new Side(process, mainLoop, connection -> router.acceptWorker(connection, identity));
+    return new Side(
+        process,
+        mainLoop,
+        connection ->
+            router.acceptWorker(new TaskRecorder(connection, world.history(), log), identity));
   }
 
   Side getLauncherSide() {
@@ -159,10 +169,10 @@ public final class NodeProcess {
         mainLoop,
         process.createScheduler(
             LOOP_DELAY.withStalls(diskDelay.stallProbability() / 10, diskDelay.maxStallNanos())),
-        process.createScheduler(diskDelay),
-        process.createScheduler(diskDelay),
-        process.createScheduler(diskDelay),
-        process.createScheduler(diskDelay),
+        process.createDiskScheduler(diskDelay),
+        process.createDiskScheduler(diskDelay),
+        process.createDiskScheduler(diskDelay),
+        process.createDiskScheduler(diskDelay),
         machine.getDisk().mount(process, "consensus"),
         machine.getDisk().mount(process, "chunks"),
         registry);
@@ -201,12 +211,15 @@ public final class NodeProcess {
 
     @Override
     public void onInputCommitted(Slice slice, CoverUnit unit, InputChunk chunk) {
-      world.history().record(checker -> checker.onInputCommitted(chunk));
+      world.history().record(checker -> checker.onInputCommitted(slice.tableId(), chunk));
     }
 
     @Override
     public void onPublished(int streamId, PublishedWindows windows) {
       world.history().record(checker -> checker.onPublished(windows));
+      CompletableFuture<Void> publication = nextPublication;
+      nextPublication = new CompletableFuture<>();
+      publication.complete(null);
     }
 
     @Override

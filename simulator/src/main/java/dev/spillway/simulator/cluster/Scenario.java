@@ -32,7 +32,8 @@ public record Scenario(
     Set<Fault> faults,
     int faultIntervalMillis,
     int loadMillis,
-    LogConfig.Timing timing) {
+    LogConfig.Timing timing,
+    Schema schema) {
   private static final long MILLISECOND = 1_000_000;
 
   /** A run is too short for the timeouts to recover from their backoff after the start. */
@@ -55,8 +56,30 @@ public record Scenario(
       Workers workers,
       DataflowConfig dataflow,
       int loadMillis) {
-    return new Scenario(
+    return withoutFaults(
         0,
+        Schema.BASIC,
+        NetworkConditions.RELIABLE,
+        nodeCount,
+        producerCount,
+        batchIntervalMillis,
+        workers,
+        dataflow,
+        loadMillis);
+  }
+
+  public static Scenario withoutFaults(
+      long seed,
+      Schema schema,
+      NetworkConditions network,
+      int nodeCount,
+      int producerCount,
+      int batchIntervalMillis,
+      Workers workers,
+      DataflowConfig dataflow,
+      int loadMillis) {
+    return new Scenario(
+        seed,
         nodeCount,
         nodeCount,
         producerCount,
@@ -65,12 +88,13 @@ public record Scenario(
         LogConfig.DEFAULT_SEGMENT_BYTES,
         LogConfig.DEFAULT_SNAPSHOT_INTERVAL,
         dataflow,
-        NetworkConditions.RELIABLE,
+        network,
         DelayDistribution.uniform(MILLISECOND, 3 * MILLISECOND),
         Set.of(),
         loadMillis,
         loadMillis,
-        LogConfig.Timing.DEFAULT);
+        LogConfig.Timing.DEFAULT,
+        schema);
   }
 
   public static Scenario fromSeed(long seed) {
@@ -110,7 +134,8 @@ public record Scenario(
         faults,
         pick(random, List.of(150, 500, 1500)),
         random.nextInt(12) == 0 ? 20_000 : random.nextInt(2000, 6000),
-        pick(random, List.of(LogConfig.Timing.DEFAULT, LogConfig.Timing.DEFAULT, SHORT_TIMEOUTS)));
+        pick(random, List.of(LogConfig.Timing.DEFAULT, LogConfig.Timing.DEFAULT, SHORT_TIMEOUTS)),
+        Boolean.getBoolean("simulator.twoTables") ? Schema.TWO_TABLES : Schema.BASIC);
   }
 
   static <T> T pick(RandomGenerator random, List<T> choices) {

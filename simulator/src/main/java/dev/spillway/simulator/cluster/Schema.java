@@ -1,6 +1,8 @@
 package dev.spillway.simulator.cluster;
 
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.log.state.PublishedWindows;
 import dev.spillway.simulator.workload.Batch.Event;
 import dev.spillway.sql.SqlPlanner;
 import java.util.ArrayList;
@@ -58,13 +60,65 @@ public final class Schema {
       GROUP BY window_start, window_end, product;
       """;
 
-  /** The catalog at deployment, after another view is created, and after it is dropped. */
-  public static final List<Catalog> CATALOG_VERSIONS = planCatalogs();
+  private static final String CREATE_LONG_VIEW =
+      """
+      CREATE VIEW long_window AS
+      SELECT product, COUNT(*) AS event_count, SUM(amount) AS total
+      FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival_time), INTERVAL '%d' SECOND))
+      GROUP BY window_start, window_end, product;
+      """;
+  private static final String CREATE_SECOND_TABLE =
+      """
+      CREATE TABLE orders (product BIGINT, amount BIGINT, arrival_time AS PROCTIME())
+      WITH ('format' = 'json');
 
-  public static final Catalog CATALOG = CATALOG_VERSIONS.getFirst();
-  public static final int TABLE_ID = CATALOG.tables().getFirst().id();
+      CREATE VIEW order_totals AS
+      SELECT product, COUNT(*) AS event_count, SUM(amount) AS total
+      FROM TABLE(TUMBLE(TABLE orders, DESCRIPTOR(arrival_time), INTERVAL '1' SECOND))
+      GROUP BY window_start, window_end, product;
+      """;
 
-  private Schema() {}
+  /** Table {@code events}, with windows of up to 2 s. */
+  public static final Schema BASIC = new Schema(SCRIPT);
+
+  /** Also a view with a window of 10 s, and table {@code orders}, which has one key. */
+  public static final Schema TWO_TABLES =
+      new Schema(SCRIPT + CREATE_LONG_VIEW.formatted(10) + CREATE_SECOND_TABLE);
+
+  /** {@link #BASIC} and a view with a window of 1 minute. */
+  public static final Schema MINUTE_VIEW = new Schema(SCRIPT + CREATE_LONG_VIEW.formatted(60));
+
+  /** The id of table {@code events} in every schema. */
+  public static final int TABLE_ID = BASIC.getCatalog().tables().getFirst().id();
+
+  private final List<Catalog> catalogVersions;
+
+  private Schema(String script) {
+    catalogVersions = planCatalogs(script);
+  }
+
+  /** Returns the catalog at deployment, after another view is created, and after it is dropped. */
+  public List<Catalog> getCatalogVersions() {
+    return catalogVersions;
+  }
+
+  /** Returns the tables and views that exist throughout a run. */
+  public Catalog getCatalog() {
+    return catalogVersions.getFirst();
+  }
+
+  /** Returns the id of the table whose input is in {@code windows}. */
+  public int getTableId(PublishedWindows windows) {
+    Catalog catalog = catalogVersions.get(1);
+    return windows.outputId() < 0
+        ? catalog.findTable(windows.outputName()).orElseThrow().id()
+        : catalog.findView(windows.outputId()).orElseThrow().tableId();
+  }
+
+  @Override
+  public String toString() {
+    return getCatalog().views().stream().map(ViewDefinition::name).toList().toString();
+  }
 
   /** Returns the rows, in sorted order, that a window with {@code events} must have. */
   public static List<String> computeExpectedRows(String viewName, List<Event> events) {
@@ -95,9 +149,9 @@ public final class Schema {
     return events.stream().mapToLong(Event::amount).sum();
   }
 
-  private static List<Catalog> planCatalogs() {
+  private static List<Catalog> planCatalogs(String script) {
     SqlPlanner planner = new SqlPlanner(Schema.class.getClassLoader());
-    Catalog deployed = planner.apply(Catalog.EMPTY, SCRIPT);
+    Catalog deployed = planner.apply(Catalog.EMPTY, script);
     Catalog extended = planner.apply(deployed, CREATE_TEMPORARY_VIEW);
     return List.of(deployed, extended, planner.apply(extended, "DROP VIEW temporary_view"));
   }

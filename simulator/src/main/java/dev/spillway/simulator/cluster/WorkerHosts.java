@@ -1,6 +1,7 @@
 package dev.spillway.simulator.cluster;
 
 import dev.spillway.engine.BatchRange;
+import dev.spillway.simulator.environment.Host;
 import dev.spillway.simulator.environment.SimulatedConnection;
 import dev.spillway.simulator.environment.SimulatedConnection.Side;
 import dev.spillway.simulator.environment.SimulatedProcess;
@@ -29,7 +30,9 @@ final class WorkerHosts {
 
   /** Returns a process that dials {@code node} after its start delay, unless it has exited. */
   SimulatedProcess startWorker(NodeProcess node, long workerId, boolean isResident) {
-    SimulatedProcess process = world.createProcess("worker " + workerId);
+    SimulatedProcess process =
+        world.createProcess(
+            "worker " + workerId, isResident ? node.getProcess().getHost() : new Host());
     processes.add(process);
     process.addExitListener(_ -> processes.remove(process));
     startedCount += isResident ? 0 : 1;

@@ -1,6 +1,8 @@
 package dev.spillway.simulator.cluster;
 
 import dev.spillway.simulator.checker.History;
+import dev.spillway.simulator.environment.Host;
+import dev.spillway.simulator.environment.SimulatedClock;
 import dev.spillway.simulator.environment.SimulatedNetwork;
 import dev.spillway.simulator.environment.SimulatedProcess;
 import dev.spillway.simulator.environment.VirtualTime;
@@ -23,12 +25,26 @@ public record World(
   public static World create(Scenario scenario) {
     VirtualTime time = new VirtualTime();
     RandomGenerator random = new SplittableRandom(scenario.seed()).split();
-    History history = new History(Math.min(2, scenario.nodeCount()));
+    History history = new History(scenario.schema(), Math.min(2, scenario.nodeCount()));
     return new World(scenario, time, random, new SimulatedNetwork(time, random), history);
   }
 
   SimulatedProcess createProcess(String name) {
-    return new SimulatedProcess(name, time, random);
+    return createProcess(name, new Host());
+  }
+
+  SimulatedProcess createProcess(String name, Host host) {
+    return new SimulatedProcess(name, host, time, random);
+  }
+
+  /** Returns the time of a clock without skew. */
+  public long getTrueWallMillis() {
+    return SimulatedClock.EPOCH_MILLIS + TimeUnit.NANOSECONDS.toMillis(time.getNowNanos());
+  }
+
+  /** Runs {@code action} at {@code wallMillis} of {@link #getTrueWallMillis}. */
+  public void runAt(long wallMillis, Runnable action) {
+    time.schedule(TimeUnit.MILLISECONDS.toNanos(wallMillis - getTrueWallMillis()), action);
   }
 
   /** Runs {@code action} after a uniform delay of {@code minMillis} to {@code maxMillis}. */

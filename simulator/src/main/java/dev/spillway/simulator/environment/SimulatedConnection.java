@@ -85,7 +85,8 @@ public final class SimulatedConnection implements Connection {
   /** Runs {@code action} on the peer's thread, after everything transmitted earlier. */
   private void transmit(Runnable action) {
     long nowNanos = time.getNowNanos();
-    lastDeliveryNanos = Math.max(lastDeliveryNanos, nowNanos + network.sampleDelayNanos());
+    long delayNanos = network.sampleDelayNanos(side.process.getHost(), peer.side.process.getHost());
+    lastDeliveryNanos = Math.max(lastDeliveryNanos, nowNanos + delayNanos);
     time.schedule(lastDeliveryNanos - nowNanos, () -> peer.side.scheduler.execute(action));
   }
 

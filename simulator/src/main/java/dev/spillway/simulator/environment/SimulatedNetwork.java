@@ -98,7 +98,12 @@ public final class SimulatedNetwork {
         });
   }
 
-  long sampleDelayNanos() {
+  /** Returns the one-way delay of a segment on a TCP connection. */
+  public long sampleDelayNanos(Host sender, Host receiver) {
+    return sampleDelayNanos() + sender.getExtraDelayNanos(receiver, time.getNowNanos());
+  }
+
+  private long sampleDelayNanos() {
     return conditions.delay().sampleNanos(random);
   }
 
@@ -118,7 +123,13 @@ public final class SimulatedNetwork {
   }
 
   private boolean isBlocked(int senderId, int receiverId) {
-    return !blockedLinks.isEmpty() && blockedLinks.contains(new Link(senderId, receiverId));
+    return (senderId != receiverId && (isCutOff(senderId) || isCutOff(receiverId)))
+        || (!blockedLinks.isEmpty() && blockedLinks.contains(new Link(senderId, receiverId)));
+  }
+
+  private boolean isCutOff(int nodeId) {
+    Endpoint endpoint = endpoints.get(nodeId);
+    return endpoint != null && endpoint.process.getHost().isCutOff(time.getNowNanos());
   }
 
   /** As in TCP, the first retransmission is fast, and each further one waits twice as long. */
@@ -182,7 +193,10 @@ public final class SimulatedNetwork {
       long nowNanos = time.getNowNanos();
       long deliveryNanos =
           Math.max(
-              nowNanos + sampleDelayNanos() + sampleRetransmissionNanos(nodeId, receiverId),
+              nowNanos
+                  + sampleDelayNanos()
+                  + process.getHost().getSendDelayNanos()
+                  + sampleRetransmissionNanos(nodeId, receiverId),
               lastDeliveries[indexOf(channel)]);
       if (sampleEvent(conditions.reorderProbability())) {
         deliveryNanos += random.nextLong(conditions.maxReorderNanos() + 1);

@@ -2,6 +2,7 @@ package dev.spillway.simulator.environment;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -10,6 +11,7 @@ import java.util.random.RandomGenerator;
  */
 public final class SimulatedProcess {
   private final String name;
+  private final Host host;
   private final VirtualTime time;
   private final RandomGenerator random;
   private final List<SimulatedScheduler> schedulers = new ArrayList<>();
@@ -26,14 +28,32 @@ public final class SimulatedProcess {
   }
 
   public SimulatedProcess(String name, VirtualTime time, RandomGenerator random) {
+    this(name, new Host(), time, random);
+  }
+
+  public SimulatedProcess(String name, Host host, VirtualTime time, RandomGenerator random) {
     this.name = name;
+    this.host = host;
     this.time = time;
     this.random = random;
   }
 
   /** Creates a thread on which each task waits for a sample of {@code taskDelay}. */
   public SimulatedScheduler createScheduler(DelayDistribution taskDelay) {
-    SimulatedScheduler scheduler = new SimulatedScheduler(this, time, random, taskDelay);
+    return addScheduler(() -> taskDelay.sampleNanos(random));
+  }
+
+  /** As {@link #createScheduler}, for a thread whose tasks also wait for the host's disk. */
+  public SimulatedScheduler createDiskScheduler(DelayDistribution taskDelay) {
+    return addScheduler(() -> taskDelay.sampleNanos(random) + host.getDiskDelayNanos());
+  }
+
+  public Host getHost() {
+    return host;
+  }
+
+  private SimulatedScheduler addScheduler(LongSupplier taskDelayNanos) {
+    SimulatedScheduler scheduler = new SimulatedScheduler(this, time, taskDelayNanos);
     schedulers.add(scheduler);
     return scheduler;
   }

@@ -3,7 +3,7 @@ package dev.spillway.simulator.environment;
 import dev.spillway.transport.Cancellable;
 import dev.spillway.transport.Scheduler;
 import java.util.ArrayDeque;
-import java.util.random.RandomGenerator;
+import java.util.function.LongSupplier;
 
 /**
  * One thread of a {@link SimulatedProcess}. Tasks run in FIFO order, each after a random delay, so
@@ -12,22 +12,16 @@ import java.util.random.RandomGenerator;
 public final class SimulatedScheduler implements Scheduler {
   private final SimulatedProcess process;
   private final VirtualTime time;
-  private final RandomGenerator random;
-  private final DelayDistribution taskDelay;
+  private final LongSupplier taskDelayNanos;
   private final ArrayDeque<Runnable> readyTasks = new ArrayDeque<>();
   private final Runnable nextTaskEvent = this::runNextTask;
   private boolean isNextTaskScheduled;
   private long stallEndNanos = Long.MIN_VALUE;
 
-  SimulatedScheduler(
-      SimulatedProcess process,
-      VirtualTime time,
-      RandomGenerator random,
-      DelayDistribution taskDelay) {
+  SimulatedScheduler(SimulatedProcess process, VirtualTime time, LongSupplier taskDelayNanos) {
     this.process = process;
     this.time = time;
-    this.random = random;
-    this.taskDelay = taskDelay;
+    this.taskDelayNanos = taskDelayNanos;
   }
 
   @Override
@@ -58,7 +52,7 @@ public final class SimulatedScheduler implements Scheduler {
   void scheduleNextTask() {
     if (!isNextTaskScheduled && !readyTasks.isEmpty() && !isBlocked()) {
       isNextTaskScheduled = true;
-      time.schedule(taskDelay.sampleNanos(random), nextTaskEvent);
+      time.schedule(taskDelayNanos.getAsLong(), nextTaskEvent);
     }
   }
 

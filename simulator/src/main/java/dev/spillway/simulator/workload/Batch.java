@@ -36,20 +36,23 @@ public record Batch(int id, List<Event> events, ProducerBatch request) {
     }
   }
 
-  public static Batch generate(int id, ProducerKey key, int partition, RandomGenerator random) {
+  /** Only the first table gets several keys and malformed events. */
+  public static Batch generate(
+      int id, int tableId, ProducerKey key, int partition, RandomGenerator random) {
     List<Event> events = new ArrayList<>();
     SimpleRecord[] records = new SimpleRecord[1 + random.nextInt(MAX_EVENT_COUNT)];
     byte[] marker = ByteBuffer.allocate(MARKER_BYTES).putLong(MARKER).putInt(id).array();
     for (int index = 0; index < records.length; index++) {
       Event event =
-          new Event(
-              random.nextInt(PRODUCT_COUNT), random.nextLong(1L << 40), random.nextInt(40) == 0);
+          tableId == Schema.TABLE_ID
+              ? new Event(
+                  random.nextInt(PRODUCT_COUNT), random.nextLong(1L << 40), random.nextInt(40) == 0)
+              : new Event(0, random.nextLong(1L << 40), false);
       events.add(event);
       records[index] = new SimpleRecord(0, index == 0 ? marker : null, event.encode());
     }
     ByteBuffer encoded = MemoryRecords.withRecords(Compression.NONE, records).buffer();
-    ProducerBatch request =
-        new ProducerBatch(Schema.TABLE_ID, partition, key, records.length, id, encoded);
+    ProducerBatch request = new ProducerBatch(tableId, partition, key, records.length, id, encoded);
     return new Batch(id, List.copyOf(events), request);
   }
 
@@ -62,6 +65,10 @@ public record Batch(int id, List<Event> events, ProducerBatch request) {
       }
     }
     return idsByIndex;
+  }
+
+  public int getTableId() {
+    return request.tableId();
   }
 
   @Override

@@ -14,7 +14,7 @@ import java.util.List;
  * loses some answers, and repeats some batches after their acknowledgement. A producer with
  * idempotency keys abandons a batch whose only attempt was refused.
  */
-public final class Producer {
+public final class Producer implements Client {
   private static final int MAX_IN_FLIGHT = 5;
   private static final int MAX_BATCH_COUNT = 1_000_000;
   private static final int REQUEST_TIMEOUT_MILLIS = 600;
@@ -24,6 +24,7 @@ public final class Producer {
   private final World world;
   private final Cluster cluster;
   private final int producerId;
+  private final int tableId;
   private final ProducerKey.Kind kind;
   private final int partition;
 
@@ -35,7 +36,6 @@ public final class Producer {
   private int eventCount;
   private int acknowledgedCount;
   private int refusalCount;
-  private long lastArrivalMillis;
   private boolean isStopped;
 
   private static final class Delivery {
@@ -49,7 +49,8 @@ public final class Producer {
     }
   }
 
-  public Producer(World world, Cluster cluster, int producerId) {
+  public Producer(World world, Cluster cluster, int producerId, int tableId) {
+    this.tableId = tableId;
     this.world = world;
     this.cluster = cluster;
     this.producerId = producerId;
@@ -59,13 +60,14 @@ public final class Producer {
   }
 
   /** Creates batches at the scenario's rate until {@link #stop}. */
+  @Override
   public void start() {
     if (isStopped) {
       return;
     }
     if (deliveries.size() < MAX_IN_FLIGHT) {
       int id = producerId * MAX_BATCH_COUNT + batchCount;
-      Batch batch = Batch.generate(id, createKey(id), partition, world.random());
+      Batch batch = Batch.generate(id, tableId, createKey(id), partition, world.random());
       batchCount++;
       eventCount += batch.events().size();
       deliveries.add(new Delivery(batch));
@@ -75,16 +77,14 @@ public final class Producer {
   }
 
   /** Creates no more batches, but keeps retrying. */
+  @Override
   public void stop() {
     isStopped = true;
   }
 
+  @Override
   public boolean isIdle() {
     return deliveries.isEmpty();
-  }
-
-  public long getLastArrivalMillis() {
-    return lastArrivalMillis;
   }
 
   public int getAcknowledgedCount() {
@@ -141,7 +141,6 @@ public final class Producer {
     refusalCount += isRefused ? 1 : 0;
     if (answer.isAcknowledged()) {
       acknowledgedCount++;
-      lastArrivalMillis = Math.max(lastArrivalMillis, answer.arrivalMillis());
       finish(delivery);
       if (world.random().nextInt(20) == 0) {
         machine = world.pick(cluster.getMachines());

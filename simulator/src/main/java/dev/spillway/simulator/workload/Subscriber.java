@@ -37,6 +37,10 @@ public final class Subscriber {
     this.streamId = streamId;
   }
 
+  public int getStreamId() {
+    return streamId;
+  }
+
   /** Polls for the rest of the run. */
   public void start() {
     world.pick(cluster.getMachines()).findNode().ifPresent(this::readNextWindow);
@@ -45,7 +49,12 @@ public final class Subscriber {
 
   /** Returns whether {@code node} has published nothing that this subscriber has not read. */
   public boolean hasCaughtUp(NodeProcess node, long untilMillis) {
-    return positionMillis > untilMillis || listUnreadWindows(node).isEmpty();
+    return hasRead(untilMillis) || listUnreadWindows(node).isEmpty();
+  }
+
+  /** Returns whether the window that contains {@code millis} has been read. */
+  public boolean hasRead(long millis) {
+    return positionMillis > millis;
   }
 
   private List<PublishedWindows> listUnreadWindows(NodeProcess node) {

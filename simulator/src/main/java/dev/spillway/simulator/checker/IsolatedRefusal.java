@@ -1,0 +1,51 @@
+package dev.spillway.simulator.checker;
+
+import dev.spillway.engine.plan.TableDefinition;
+import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.log.state.AppendResult;
+import dev.spillway.simulator.cluster.Schema;
+import dev.spillway.simulator.workload.Batch;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Checks that a refusal names the table of its batch and no other, unless a disk is full, and that
+ * a table with one key is never refused for its keys.
+ */
+final class IsolatedRefusal implements Checker {
+  private final Schema schema;
+
+  IsolatedRefusal(Schema schema) {
+    this.schema = schema;
+  }
+
+  @Override
+  public void onAnswer(Batch batch, AppendResult answer, boolean isRetryOfCommitted) {
+    if (answer.status() != AppendResult.Status.REFUSED) {
+      return;
+    }
+    List<String> words = Pattern.compile("\\W+").splitAsStream(answer.message()).toList();
+    for (TableDefinition table : schema.getCatalog().tables()) {
+      boolean isNamed = words.contains(table.name());
+      boolean isValid =
+          table.id() == batch.getTableId()
+              ? isNamed || words.contains("disk")
+              : !isNamed && listViewNames(table).noneMatch(words::contains);
+      if (!isValid || (batch.getTableId() != Schema.TABLE_ID && words.contains("keys"))) {
+        throw new InvariantViolation(
+            IsolatedRefusal.class,
+            "%s of table %d was refused for a cause that is not its table's: %s",
+            batch,
+            batch.getTableId(),
+            answer.message());
+      }
+    }
+  }
+
+  private Stream<String> listViewNames(TableDefinition table) {
+    return schema.getCatalog().views().stream()
+        .filter(view -> view.tableId() == table.id())
+        .map(ViewDefinition::name);
+  }
+}

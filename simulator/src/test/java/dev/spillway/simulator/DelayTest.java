@@ -1,0 +1,73 @@
+package dev.spillway.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.spillway.simulator.cluster.NodeFault;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Disabled;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Bounds the delay at the subscribers, in virtual time, while one node fails or is slow. */
+class DelayTest {
+  private static final int SEED_COUNT = 3;
+  private static final long MAX_DELAY_MILLIS = 500;
+  private static final long MAX_NORMAL_DELAY_MILLIS = 200;
+
+  @Test
+  void outageOfTheOnlyNodeShowsInTheDelay() {
+    DelayRun.Result result =
+        DelayRun.run(new DelayRun.Setup(NodeFault.CUT_OFF, true, 0, 1, 100), null);
+
+    assertThat(result.healthy().getMaxDelayMillis(0)).isBetween(1L, 100L);
+    assertThat(result.faulty().getMaxDelayMillis(0)).isGreaterThan(NodeFault.DURATION_MILLIS - 200);
+  }
+
+  @Disabled("A window still waits for every node")
+  @ParameterizedTest
+  @EnumSource
+  void faultOfAFollowerKeepsTheDelayLimit(NodeFault fault) {
+    runAndCheckLimit(fault, false);
+  }
+
+  @Disabled("A window still waits for every node, and a slow leader keeps leading")
+  @ParameterizedTest
+  @EnumSource
+  void faultOfTheLeaderKeepsTheDelayLimit(NodeFault fault) {
+    runAndCheckLimit(fault, true);
+  }
+
+  @Disabled("A slow leader keeps leading")
+  @ParameterizedTest
+  @EnumSource(names = {"HALF_CPU", "SLOW_LINK", "PACKET_LOSS", "SLOW_DISK"})
+  void delayIsNormalSoonAfterTheLeaderIsDegraded(NodeFault fault) {
+    DelayReport report = run(fault, true);
+
+    assertThat(report.results())
+        .allSatisfy(
+            result ->
+                assertThat(result.faulty().getMaxDelayMillis(DelayRun.REACTION_MILLIS))
+                    .as("%s", result)
+                    .isLessThanOrEqualTo(MAX_NORMAL_DELAY_MILLIS));
+  }
+
+  private static void runAndCheckLimit(NodeFault fault, boolean hitsLeader) {
+    assertThat(run(fault, hitsLeader).results())
+        .allSatisfy(
+            result ->
+                assertThat(result.faulty().getMaxDelayMillis(0))
+                    .as("%s", result)
+                    .isLessThan(MAX_DELAY_MILLIS));
+  }
+
+  private static DelayReport run(NodeFault fault, boolean hitsLeader) {
+    return DelayReport.run(
+        LongStream.range(0, SEED_COUNT)
+            .mapToObj(
+                seed ->
+                    new DelayRun.Setup(
+                        fault, hitsLeader, seed, DelayRun.NODE_COUNT, DelayRun.RECORD_MICROS))
+            .toList());
+  }
+}
