@@ -11,10 +11,12 @@ import java.time.Duration;
  * @param keyGroupCount the key groups, and so the partitions, of a keyed view
  * @param partitionCount the partitions of each table
  * @param retentionMillis the age at which a published window is deleted
- * @param retentionBytes the total size of published results, counting one copy of each
+ * @param retentionBytes the total size of published results, counting one copy of each, or {@link
+ *     #RETENTION_BYTES_FROM_DISKS}
  */
 public record ClusterSettings(
     int keyGroupCount, int partitionCount, long retentionMillis, long retentionBytes) {
+  public static final long RETENTION_BYTES_FROM_DISKS = 0;
 
   /**
    * Returns the defaults for a cluster that starts with {@code nodeCount} nodes. Where that is few
@@ -23,7 +25,16 @@ public record ClusterSettings(
    */
   public static ClusterSettings forNodeCount(int nodeCount) {
     int partitionCount = nodeCount * Math.clamp(nodeCount - 1, 4, 8);
-    return new ClusterSettings(nodeCount, partitionCount, Duration.ofDays(1).toMillis(), 1L << 30);
+    return new ClusterSettings(
+        nodeCount, partitionCount, Duration.ofDays(1).toMillis(), RETENTION_BYTES_FROM_DISKS);
+  }
+
+  ClusterSettings withRetention(Command.SetRetention change) {
+    return new ClusterSettings(
+        keyGroupCount,
+        partitionCount,
+        change.millis().orElse(retentionMillis),
+        change.bytes().orElse(retentionBytes));
   }
 
   /** Returns the number of result groups, and so of Kafka partitions, of {@code view}. */
@@ -46,8 +57,18 @@ public record ClusterSettings(
   }
 
   static ClusterSettings readFrom(WireReader reader) {
+    int keyGroupCount = reader.readVarInt();
+    int partitionCount = reader.readVarInt();
+    long retentionMillis = reader.readVarLong();
+    long retentionBytes = reader.readVarLong();
+    // Version 3 stored its default as a size. A node that is configured with that size sets it
+    // again.
+    boolean isDefault = reader.getVersion() == 3 && retentionBytes == RetentionBudget.INITIAL_BYTES;
     return new ClusterSettings(
-        reader.readVarInt(), reader.readVarInt(), reader.readVarLong(), reader.readVarLong());
+        keyGroupCount,
+        partitionCount,
+        retentionMillis,
+        isDefault ? RETENTION_BYTES_FROM_DISKS : retentionBytes);
   }
 
   void writeTo(WireWriter writer) {

@@ -50,4 +50,18 @@ public sealed interface Command {
 
   /** Changes nothing. Once it is applied, so is everything that committed before it was sent. */
   record Barrier() implements Command {}
+
+  /**
+   * Replaces the first entries of a {@link ResultHistory} with {@code chunk}, their {@link
+   * ArchiveContent}. Rejected unless the first of them has {@code firstEntryKey}.
+   */
+  record ArchiveResults(
+      int streamId, int historyId, long firstEntryKey, int entryCount, ChunkDescriptor chunk)
+      implements Command {}
+
+  /** Changes the retention limits of the {@link ClusterSettings} that are present. */
+  record SetRetention(Optional<Long> millis, Optional<Long> bytes) implements Command {}
+
+  /** Records the capacity of a node's disk, which the default retention size follows. */
+  record SetDiskSize(int nodeId, long byteCount) implements Command {}
 }

@@ -47,6 +47,20 @@ final class CommandCodec {
       case Command.PutValues(Map<String, String> values) ->
           KeyValueStore.writeEntries(values, writer.writeByte(12));
       case Command.Barrier() -> writer.writeByte(13);
+      case Command.ArchiveResults archive -> {
+        writer.writeByte(20).writeVarInt(archive.streamId()).writeVarInt(archive.historyId());
+        archive
+            .chunk()
+            .writeTo(
+                writer.writeVarLong(archive.firstEntryKey()).writeVarInt(archive.entryCount()));
+      }
+      case Command.SetRetention(Optional<Long> millis, Optional<Long> bytes) ->
+          writer
+              .writeByte(21)
+              .writeOptional(millis, (value, target) -> target.writeVarLong(value))
+              .writeOptional(bytes, (value, target) -> target.writeVarLong(value));
+      case Command.SetDiskSize(int nodeId, long byteCount) ->
+          writer.writeByte(22).writeVarInt(nodeId).writeVarLong(byteCount);
     }
   }
 
@@ -83,6 +97,18 @@ final class CommandCodec {
               reader.readVarInt(), reader.readVarInt(), reader.readVarLong(), reader.readString());
       case 12 -> new Command.PutValues(KeyValueStore.readEntries(reader));
       case 13 -> new Command.Barrier();
+      case 20 ->
+          new Command.ArchiveResults(
+              reader.readVarInt(),
+              reader.readVarInt(),
+              reader.readVarLong(),
+              reader.readVarInt(),
+              ChunkDescriptor.readFrom(reader));
+      case 21 ->
+          new Command.SetRetention(
+              reader.readOptional(WireReader::readVarLong),
+              reader.readOptional(WireReader::readVarLong));
+      case 22 -> new Command.SetDiskSize(reader.readVarInt(), reader.readVarLong());
       default -> throw new FormatException("unknown sequencer command " + tag);
     };
   }

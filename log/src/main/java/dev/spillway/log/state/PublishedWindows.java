@@ -66,6 +66,20 @@ public record PublishedWindows(
     return parts.stream().mapToLong(Part::getRowCount).sum();
   }
 
+  /** Returns the first offset in the receipts, or else in {@code partition} of its own stream. */
+  public long getBaseOffset(boolean isReceipts, int partition) {
+    return isReceipts ? receiptOffset : parts.get(partition).baseOffset();
+  }
+
+  /** The counterpart of {@link #getBaseOffset}. */
+  public long getEndOffset(boolean isReceipts, int partition) {
+    return isReceipts ? receiptOffset + windowCount : parts.get(partition).getEndOffset();
+  }
+
+  List<Long> listChunkIds() {
+    return listChunks().stream().map(Chunk::chunkId).toList();
+  }
+
   /** Returns the chunks of all partitions, in order. */
   public List<Chunk> listChunks() {
     return parts.stream().flatMap(part -> part.chunks().stream()).toList();

@@ -2,14 +2,14 @@ package dev.spillway.log.state;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Deque;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 
 /** Assigns offsets to published results, finds them again, and deletes them by age and size. */
 public final class ResultIndex {
@@ -19,22 +19,28 @@ public final class ResultIndex {
   /** The stream that lists the windows of all views, with one offset for each. */
   public static final int WINDOW_RECEIPTS = -2;
 
-  /** Bounds the index, which every node keeps in memory and every snapshot contains. */
-  private static final int MAX_PART_COUNT = 100_000;
-
   /** Subscribers get at least this long to read a window, however large results are. */
-  private static final long MIN_RETENTION_MILLIS = 30_000;
+  static final long MIN_RETENTION_MILLIS = 30_000;
 
   private final ChunkTable chunks;
   private final NavigableMap<Integer, ResultStream> streams = new TreeMap<>();
-  private final Deque<PublishedWindows> entries = new ArrayDeque<>();
-  private long partCount;
-  private long byteCount;
+  private final RetentionBudget budget = new RetentionBudget();
+  private final Version3Retention version3Retention = new Version3Retention();
+  private long deadLetterRecordCount;
 
   ResultIndex(ChunkTable chunks) {
     this.chunks = chunks;
-    streams.put(DEAD_LETTERS, new ResultStream(1));
-    streams.put(WINDOW_RECEIPTS, new ResultStream(1));
+    createStream(DEAD_LETTERS, 1);
+    createStream(WINDOW_RECEIPTS, 1);
+  }
+
+  /** Returns the records that published dead letters stand for. One row can stand for a batch. */
+  public long getDeadLetterCount() {
+    return deadLetterRecordCount;
+  }
+
+  public Collection<ResultStream> getStreams() {
+    return Collections.unmodifiableCollection(streams.values());
   }
 
   /** Finds a stream by a view's id, {@link #DEAD_LETTERS} or {@link #WINDOW_RECEIPTS}. */
@@ -43,11 +49,12 @@ public final class ResultIndex {
   }
 
   void createStream(int viewId, int partitionCount) {
-    streams.put(viewId, new ResultStream(partitionCount));
+    streams.put(viewId, new ResultStream(chunks, viewId, partitionCount));
   }
 
-  /** The view's receipts and chunks stay until they expire. */
+  /** The view's receipts stay until they expire. */
   void dropStream(int viewId) {
+    getStream(viewId).deleteWhile(_ -> true);
     streams.remove(viewId);
   }
 
@@ -84,7 +91,7 @@ public final class ResultIndex {
     while (parts.size() < stream.getPartitionCount()) {
       parts.add(new PublishedWindows.Part(stream.getEndOffset(parts.size()), List.of()));
     }
-    add(
+    PublishedWindows entry =
         new PublishedWindows(
             output.getId(),
             output.getName(),
@@ -95,10 +102,12 @@ public final class ResultIndex {
             deadLetterCount,
             List.copyOf(parts),
             getStream(WINDOW_RECEIPTS).assignOffsets(0, isView ? windowCount : 0),
-            nowMillis));
-    listener.onPublished(streamId, entries.getLast());
+            nowMillis);
+    add(entry);
+    deadLetterRecordCount += isView ? 0 : deadLetterCount;
+    listener.onPublished(streamId, entry);
     if (isView) {
-      listener.onPublished(WINDOW_RECEIPTS, entries.getLast());
+      listener.onPublished(WINDOW_RECEIPTS, entry);
     }
   }
 
@@ -119,35 +128,79 @@ public final class ResultIndex {
     return new PublishedWindows.Part(baseOffset, List.copyOf(chunks));
   }
 
-  /** Deletes windows that are too old at {@code expiryMillis}, or that exceed the size limits. */
-  void expire(ClusterSettings settings, long expiryMillis, long nowMillis) {
-    while (!entries.isEmpty()) {
-      long publishedMillis = entries.getFirst().publishedMillis();
-      boolean isFull = partCount > MAX_PART_COUNT || byteCount > settings.retentionBytes();
-      if (expiryMillis - publishedMillis <= settings.retentionMillis()
-          && !(isFull && nowMillis - publishedMillis > MIN_RETENTION_MILLIS)) {
-        return;
-      }
-      PublishedWindows entry = entries.removeFirst();
-      getStreamsOf(entry).forEach(ResultStream::removeFirst);
-      partCount -= entry.parts().size();
-      byteCount -= getByteCount(entry);
-      entry.listChunks().forEach(chunk -> chunks.release(chunk.chunkId()));
+  /** Returns the size limit of all results, counting one copy of each. */
+  public long computeTotalBytes(ClusterSettings settings, Membership membership) {
+    return budget.computeTotalBytes(settings, membership);
+  }
+
+  /** Returns the size up to which {@code history} can grow if the others keep theirs. */
+  public long computeLimitBytes(long totalBytes, int streamId, ResultHistory history) {
+    return computeFairBytes(
+        totalBytes,
+        streamId == DEAD_LETTERS,
+        other -> other.equals(history) ? Long.MAX_VALUE : other.getByteCount());
+  }
+
+  private long computeFairBytes(
+      long totalBytes, boolean isDeadLetters, ToLongFunction<ResultHistory> size) {
+    long[] sizes =
+        streams.values().stream()
+            .filter(stream -> (stream.getId() == DEAD_LETTERS) == isDeadLetters)
+            .flatMap(stream -> stream.getHistories().values().stream())
+            .mapToLong(size)
+            .toArray();
+    return RetentionBudget.computeFairBytes(
+        RetentionBudget.computePartBytes(totalBytes, isDeadLetters), sizes);
+  }
+
+  void setDiskBytes(int nodeId, long byteCount) {
+    budget.setDiskBytes(nodeId, byteCount);
+  }
+
+  boolean archiveEntries(Command.ArchiveResults command) {
+    ResultStream stream = streams.get(command.streamId());
+    if (stream == null) {
+      return false;
+    }
+    ResultHistory history = stream.getHistories().get(command.historyId());
+    return history != null && history.archiveEntries(command, stream.getPartitionCount());
+  }
+
+  /** Deletes windows that are too old at {@code expiryMillis}, or that exceed their budget. */
+  void expire(ClusterSettings settings, Membership membership, long expiryMillis, long nowMillis) {
+    version3Retention.clear();
+    long totalBytes = computeTotalBytes(settings, membership);
+    long viewBytes = computeFairBytes(totalBytes, false, ResultHistory::getByteCount);
+    long deadLetterBytes = computeFairBytes(totalBytes, true, ResultHistory::getByteCount);
+    for (ResultStream stream : streams.values()) {
+      long maxBytes = stream.getId() == DEAD_LETTERS ? deadLetterBytes : viewBytes;
+      stream.deleteWhile(
+          history -> {
+            long publishedMillis = history.findFirstPublishedMillis().orElseThrow();
+            return expiryMillis - publishedMillis > settings.retentionMillis()
+                || (history.getByteCount() > maxBytes
+                    && nowMillis - publishedMillis > MIN_RETENTION_MILLIS);
+          });
+    }
+  }
+
+  void expireAsVersion3(ClusterSettings settings, long expiryMillis, long nowMillis) {
+    deadLetterRecordCount = getStream(DEAD_LETTERS).getEndOffset(0);
+    for (int outputId : version3Retention.removeExpired(settings, expiryMillis, nowMillis)) {
+      getStreamsOf(outputId).forEach(stream -> stream.deleteFirst(outputId));
     }
   }
 
   private void add(PublishedWindows entry) {
-    entries.add(entry);
-    getStreamsOf(entry).forEach(stream -> stream.add(entry));
-    partCount += entry.parts().size();
-    byteCount += getByteCount(entry);
+    version3Retention.add(entry, chunks);
+    getStreamsOf(entry.outputId()).forEach(stream -> stream.add(entry));
   }
 
-  private List<ResultStream> getStreamsOf(PublishedWindows entry) {
-    if (entry.outputId() < 0) {
+  private List<ResultStream> getStreamsOf(int outputId) {
+    if (outputId < 0) {
       return List.of(getStream(DEAD_LETTERS));
     }
-    ResultStream view = streams.get(entry.outputId());
+    ResultStream view = streams.get(outputId);
     ResultStream receipts = getStream(WINDOW_RECEIPTS);
     return view == null ? List.of(receipts) : List.of(receipts, view);
   }
@@ -156,20 +209,29 @@ public final class ResultIndex {
     return findStream(streamId).orElseThrow();
   }
 
-  private long getByteCount(PublishedWindows entry) {
-    return entry.listChunks().stream().mapToLong(chunk -> chunks.getLength(chunk.chunkId())).sum();
-  }
-
   void restore(WireReader reader) {
     for (int count = reader.readCount(); count > 0; count--) {
-      streams.put(reader.readVarInt(), ResultStream.readFrom(reader));
+      ResultStream stream = ResultStream.readFrom(chunks, reader);
+      streams.put(stream.getId(), stream);
     }
-    reader.readList(PublishedWindows::readFrom).forEach(this::add);
+    if (reader.getVersion() > 3) {
+      budget.restore(reader);
+      version3Retention.restore(reader);
+      deadLetterRecordCount = reader.readVarLong();
+      return;
+    }
+    deadLetterRecordCount = getStream(DEAD_LETTERS).getEndOffset(0);
+    for (PublishedWindows entry : reader.readList(PublishedWindows::readFrom)) {
+      add(entry);
+      if (entry.outputId() > 0 && !streams.containsKey(entry.outputId())) {
+        entry.listChunkIds().forEach(chunks::release);
+      }
+    }
   }
 
   void writeTo(WireWriter writer) {
-    writer.writeVarInt(streams.size());
-    streams.forEach((streamId, stream) -> stream.writeTo(writer.writeVarInt(streamId)));
-    writer.writeList(entries, PublishedWindows::writeTo);
+    budget.writeTo(writer.writeList(streams.values(), ResultStream::writeTo));
+    version3Retention.writeTo(writer);
+    writer.writeVarLong(deadLetterRecordCount);
   }
 }

@@ -2,24 +2,56 @@ package dev.spillway.log.state;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 
-/** The retained windows of one view, or of a system stream, in publication order. */
+/**
+ * The offsets and retained windows of one view, or of a system stream. The dead letters have one
+ * {@link ResultHistory} for each table, and any other stream has one in all.
+ */
 public final class ResultStream {
-  private final List<PublishedWindows> entries = new ArrayList<>();
+  private final ChunkTable chunks;
+  private final int streamId;
   private final long[] endOffsets;
-  private int removedCount;
+  private final NavigableMap<Integer, ResultHistory> histories = new TreeMap<>();
 
-  ResultStream(int partitionCount) {
+  /** The offset past the latest deleted row of partition 0. */
+  private long deletedEndOffset;
+
+  ResultStream(ChunkTable chunks, int streamId, int partitionCount) {
+    this.chunks = chunks;
+    this.streamId = streamId;
     endOffsets = new long[partitionCount];
+  }
+
+  public int getId() {
+    return streamId;
   }
 
   public int getPartitionCount() {
     return endOffsets.length;
+  }
+
+  /** Returns the first retained offset of {@code partition}, or the end offset if there is none. */
+  public long getStartOffset(int partition) {
+    long startOffset = endOffsets[partition];
+    for (ResultHistory history : histories.values()) {
+      startOffset = Math.min(startOffset, history.findStartOffset(partition).orElse(startOffset));
+    }
+    return startOffset;
+  }
+
+  /**
+   * Returns the offset from which no row is deleted. Only dead letters can have a gap before it.
+   */
+  public long getCompleteOffset(int partition) {
+    return streamId == ResultIndex.DEAD_LETTERS ? deletedEndOffset : getStartOffset(partition);
   }
 
   /** Returns the offset that the next row of {@code partition} will get. */
@@ -27,24 +59,28 @@ public final class ResultStream {
     return endOffsets[partition];
   }
 
-  /** Returns a view that is valid until the next entry is applied. */
-  public List<PublishedWindows> getEntries() {
-    return Collections.unmodifiableList(entries.subList(removedCount, entries.size()));
+  /** Returns the histories that are not empty, by output id, or for receipts by the stream's id. */
+  public Map<Integer, ResultHistory> getHistories() {
+    return Collections.unmodifiableMap(histories);
   }
 
-  /** Returns the entries from the first that meets {@code condition}, which all later ones must. */
+  /** Returns the entries that are not archived, in publication order. */
+  public List<PublishedWindows> getEntries() {
+    return getEntriesFrom(_ -> true);
+  }
+
+  /**
+   * Returns those of {@link #getEntries} from the first that meets {@code condition}, which all
+   * later ones must. The list is valid until the next sequencer entry is applied.
+   */
   public List<PublishedWindows> getEntriesFrom(Predicate<PublishedWindows> condition) {
-    int low = removedCount;
-    int high = entries.size();
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (condition.test(entries.get(middle))) {
-        high = middle;
-      } else {
-        low = middle + 1;
-      }
+    if (histories.size() == 1) {
+      return histories.firstEntry().getValue().getEntriesFrom(condition);
     }
-    return Collections.unmodifiableList(entries.subList(low, entries.size()));
+    return histories.values().stream()
+        .flatMap(history -> history.getEntriesFrom(condition).stream())
+        .sorted(Comparator.comparingLong(entry -> entry.parts().getFirst().baseOffset()))
+        .toList();
   }
 
   /** Returns the first of {@code rowCount} new offsets. */
@@ -55,25 +91,47 @@ public final class ResultStream {
   }
 
   void add(PublishedWindows entry) {
-    entries.add(entry);
+    getOrCreateHistory(entry.outputId()).add(entry);
   }
 
-  void removeFirst() {
-    if (++removedCount > entries.size() / 8) {
-      entries.subList(0, removedCount).clear();
-      removedCount = 0;
+  private ResultHistory getOrCreateHistory(int outputId) {
+    boolean isReceipts = streamId == ResultIndex.WINDOW_RECEIPTS;
+    return histories.computeIfAbsent(
+        isReceipts ? streamId : outputId, _ -> new ResultHistory(chunks, isReceipts));
+  }
+
+  /** Deletes from the start of each history while it meets {@code condition}. */
+  void deleteWhile(Predicate<ResultHistory> condition) {
+    for (ResultHistory history : histories.values()) {
+      while (!history.isEmpty() && condition.test(history)) {
+        deletedEndOffset = Math.max(deletedEndOffset, history.deleteFirst());
+      }
     }
+    histories.values().removeIf(ResultHistory::isEmpty);
   }
 
-  /** Reads the offsets. The owner of the entries adds them. */
-  static ResultStream readFrom(WireReader reader) {
-    ResultStream stream = new ResultStream(reader.readCount());
+  /** Deletes the oldest entry of the history that holds the windows of {@code outputId}. */
+  void deleteFirst(int outputId) {
+    deletedEndOffset = Math.max(deletedEndOffset, getOrCreateHistory(outputId).deleteFirst());
+    histories.values().removeIf(ResultHistory::isEmpty);
+  }
+
+  static ResultStream readFrom(ChunkTable chunks, WireReader reader) {
+    ResultStream stream = new ResultStream(chunks, reader.readVarInt(), reader.readCount());
     Arrays.setAll(stream.endOffsets, _ -> reader.readVarLong());
+    if (reader.getVersion() > 3) {
+      stream.deletedEndOffset = reader.readVarLong();
+      for (int count = reader.readCount(); count > 0; count--) {
+        stream.getOrCreateHistory(reader.readVarInt()).restore(reader);
+      }
+    }
     return stream;
   }
 
   void writeTo(WireWriter writer) {
-    writer.writeVarInt(endOffsets.length);
+    writer.writeVarInt(streamId).writeVarInt(endOffsets.length);
     Arrays.stream(endOffsets).forEach(writer::writeVarLong);
+    writer.writeVarLong(deletedEndOffset).writeVarInt(histories.size());
+    histories.forEach((historyId, history) -> history.writeTo(writer.writeVarInt(historyId)));
   }
 }

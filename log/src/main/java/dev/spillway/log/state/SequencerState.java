@@ -153,7 +153,11 @@ public final class SequencerState {
       windows.releaseAbandonedChunks(nodes);
     }
     windows.publishWindows(timeMillis, listener);
-    results.expire(settings, expiryMillis, timeMillis);
+    if (isReplayingVersion3()) {
+      results.expireAsVersion3(settings, expiryMillis, timeMillis);
+    } else {
+      results.expire(settings, getMembership(), expiryMillis, timeMillis);
+    }
     deduplication.expire(expiryMillis);
     Iterator<Slice> slices = windows.getSlices().iterator();
     poisonedRecords.removeBefore(
@@ -182,6 +186,16 @@ public final class SequencerState {
       }
       case Command.PutValues command -> values.putAll(command.values());
       case Command.Barrier() -> true;
+      case Command.ArchiveResults command ->
+          !command.chunk().hasStaleReplica(getMembership()) && results.archiveEntries(command);
+      case Command.SetRetention command -> {
+        settings = settings.withRetention(command);
+        yield true;
+      }
+      case Command.SetDiskSize(int nodeId, long byteCount) -> {
+        results.setDiskBytes(nodeId, byteCount);
+        yield true;
+      }
     };
   }
 

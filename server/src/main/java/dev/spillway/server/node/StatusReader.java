@@ -6,7 +6,6 @@ import dev.spillway.log.state.Incarnation;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.NodeReport;
 import dev.spillway.log.state.PublishedWindows;
-import dev.spillway.log.state.ResultIndex;
 import dev.spillway.log.state.ResultStream;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.server.api.ClusterStatus;
@@ -29,11 +28,7 @@ final class StatusReader {
         state.getNodes().getPlanEpoch(),
         state.getNodes().getReports().stream().mapToInt(NodeReport::workerCount).sum(),
         state.getEventCount(),
-        state
-            .getResults()
-            .findStream(ResultIndex.DEAD_LETTERS)
-            .map(stream -> stream.getEndOffset(0))
-            .orElse(0L),
+        state.getResults().getDeadLetterCount(),
         state.getCatalog().views().stream()
             .mapToLong(view -> getDelayMillis(state, view, nowMillis))
             .max()

@@ -1,0 +1,261 @@
+package dev.spillway.log.state;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * The retained windows of one view, of one table's dead letters, or of the receipts: first the
+ * archives, then the entries that are not archived yet. It is the unit of retention.
+ */
+public final class ResultHistory {
+  /** An archive ends once it has copied this much. A larger window is linked instead. */
+  static final int ARCHIVE_BYTES = 1 << 20;
+
+  /** An archive also ends once it replaces this many entries and chunks. */
+  static final int ARCHIVE_ITEM_COUNT = 1024;
+
+  /** An archive counts with at least this size, so that the size limit also bounds the index. */
+  static final int MIN_ARCHIVE_BYTES = 256 << 10;
+
+  /** An entry counts with this size, in addition to its rows. */
+  private static final int ENTRY_BYTES = 64;
+
+  private final ChunkTable chunks;
+  private final boolean isReceipts;
+  private final SortedQueue<ResultArchive> archives = new SortedQueue<>();
+  private final SortedQueue<PublishedWindows> entries = new SortedQueue<>();
+  private String name = "";
+
+  private long byteCount;
+
+  /** What archiving all entries would replace, and copy. */
+  private long archivableItemCount;
+
+  private long archivableBytes;
+
+  /** The receipts list the entries of all views, but do not retain their rows. */
+  ResultHistory(ChunkTable chunks, boolean isReceipts) {
+    this.chunks = chunks;
+    this.isReceipts = isReceipts;
+  }
+
+  /** Returns the name of the view or table of the latest entry. */
+  public String getName() {
+    return name;
+  }
+
+  /** Returns the size that counts toward the retention limit. */
+  public long getByteCount() {
+    return byteCount;
+  }
+
+  /** Returns a number that no other entry of this history has had. */
+  public long getKey(PublishedWindows entry) {
+    return isReceipts ? entry.receiptOffset() : entry.startMillis();
+  }
+
+  /** Returns a view that is valid until the next sequencer entry, as the other lists are. */
+  public List<ResultArchive> getArchives() {
+    return archives.asList();
+  }
+
+  /**
+   * Returns the archives from the first that meets {@code condition}, which all later ones must.
+   */
+  public List<ResultArchive> getArchivesFrom(Predicate<ResultArchive> condition) {
+    return archives.getFrom(condition);
+  }
+
+  /** Returns the entries that are not archived. */
+  public List<PublishedWindows> getEntries() {
+    return entries.asList();
+  }
+
+  /** As {@link #getArchivesFrom}, for {@link #getEntries}. */
+  public List<PublishedWindows> getEntriesFrom(Predicate<PublishedWindows> condition) {
+    return entries.getFrom(condition);
+  }
+
+  /** Returns the start of the oldest retained window. */
+  public Optional<Long> findStartMillis() {
+    return findFirst(ResultArchive::startMillis, PublishedWindows::startMillis);
+  }
+
+  Optional<Long> findStartOffset(int partition) {
+    return findFirst(
+        archive -> archive.baseOffsets().get(partition),
+        entry -> entry.getBaseOffset(isReceipts, partition));
+  }
+
+  /** Returns the time from which the age of the next deletion counts. */
+  Optional<Long> findFirstPublishedMillis() {
+    return findFirst(ResultArchive::publishedMillis, PublishedWindows::publishedMillis);
+  }
+
+  /** Returns the time from which the age of the first row at or after {@code offset} counts. */
+  public Optional<Long> findPublishedMillis(int partition, long offset) {
+    return getArchivesFrom(archive -> archive.endOffsets().get(partition) > offset).stream()
+        .findFirst()
+        .map(ResultArchive::publishedMillis)
+        .or(
+            () ->
+                getEntriesFrom(entry -> entry.getEndOffset(isReceipts, partition) > offset).stream()
+                    .findFirst()
+                    .map(PublishedWindows::publishedMillis));
+  }
+
+  private Optional<Long> findFirst(
+      Function<ResultArchive, Long> archiveValue, Function<PublishedWindows, Long> entryValue) {
+    ResultArchive archive = archives.peekFirst();
+    return archive == null
+        ? Optional.ofNullable(entries.peekFirst()).map(entryValue)
+        : Optional.of(archiveValue.apply(archive));
+  }
+
+  /**
+   * Returns the entries of the next archive, or none if those that were published before {@code
+   * timeMillis} do not fill one.
+   */
+  public List<PublishedWindows> listArchivableEntries(long timeMillis) {
+    if (!fillsArchive(archivableItemCount, archivableBytes)) {
+      return List.of();
+    }
+    List<PublishedWindows> selected = new ArrayList<>();
+    long itemCount = 0;
+    long copiedBytes = 0;
+    for (PublishedWindows entry : getEntries()) {
+      if (entry.publishedMillis() >= timeMillis) {
+        break;
+      }
+      selected.add(entry);
+      List<Long> copiedIds = listCopiedChunkIds(entry);
+      itemCount += 1 + copiedIds.size();
+      copiedBytes += sumLengths(copiedIds);
+      if (fillsArchive(itemCount, copiedBytes)) {
+        return selected;
+      }
+    }
+    return List.of();
+  }
+
+  private static boolean fillsArchive(long itemCount, long copiedBytes) {
+    return itemCount >= ARCHIVE_ITEM_COUNT || copiedBytes >= ARCHIVE_BYTES;
+  }
+
+  /** Returns the chunks of {@code entry} that its archive must contain. */
+  public List<Long> listCopiedChunkIds(PublishedWindows entry) {
+    List<Long> chunkIds = listChunkIds(entry);
+    return sumLengths(chunkIds) <= ARCHIVE_BYTES ? chunkIds : List.of();
+  }
+
+  void add(PublishedWindows entry) {
+    name = entry.outputName();
+    entries.add(entry);
+    updateCounts(entry, 1);
+  }
+
+  /** Replaces the first entries with an archive, unless those have changed since they were read. */
+  boolean archiveEntries(Command.ArchiveResults command, int partitionCount) {
+    if (command.entryCount() < 1
+        || command.entryCount() > getEntries().size()
+        || command.firstEntryKey() != getKey(getEntries().getFirst())) {
+      return false;
+    }
+    List<PublishedWindows> archived = List.copyOf(getEntries().subList(0, command.entryCount()));
+    List<Long> linkedIds = new ArrayList<>();
+    for (PublishedWindows entry : archived) {
+      List<Long> copiedIds = listCopiedChunkIds(entry);
+      removeFirstEntry();
+      if (copiedIds.isEmpty()) {
+        linkedIds.addAll(listChunkIds(entry));
+      }
+      copiedIds.forEach(chunks::release);
+    }
+    chunks.add(command.chunk(), 1);
+    PublishedWindows first = archived.getFirst();
+    PublishedWindows last = archived.getLast();
+    addArchive(
+        new ResultArchive(
+            command.chunk().chunkId(),
+            List.copyOf(linkedIds),
+            first.startMillis(),
+            archived.stream().mapToLong(PublishedWindows::getEndMillis).max().orElseThrow(),
+            IntStream.range(0, partitionCount)
+                .mapToObj(partition -> first.getBaseOffset(isReceipts, partition))
+                .toList(),
+            IntStream.range(0, partitionCount)
+                .mapToObj(partition -> last.getEndOffset(isReceipts, partition))
+                .toList(),
+            last.publishedMillis()));
+    return true;
+  }
+
+  /** Deletes the oldest archive or entry, and returns the offset past it in partition 0. */
+  long deleteFirst() {
+    if (archives.peekFirst() == null) {
+      PublishedWindows entry = removeFirstEntry();
+      listChunkIds(entry).forEach(chunks::release);
+      return entry.getEndOffset(isReceipts, 0);
+    }
+    ResultArchive archive = archives.removeFirst();
+    byteCount -= computeByteCount(archive);
+    chunks.release(archive.chunkId());
+    archive.linkedChunkIds().forEach(chunks::release);
+    return archive.endOffsets().getFirst();
+  }
+
+  boolean isEmpty() {
+    return archives.peekFirst() == null && entries.peekFirst() == null;
+  }
+
+  private PublishedWindows removeFirstEntry() {
+    PublishedWindows entry = entries.removeFirst();
+
+    updateCounts(entry, -1);
+    return entry;
+  }
+
+  private void updateCounts(PublishedWindows entry, int sign) {
+    List<Long> copiedIds = listCopiedChunkIds(entry);
+    byteCount += sign * (ENTRY_BYTES + sumLengths(listChunkIds(entry)));
+    archivableItemCount += sign * (1L + copiedIds.size());
+    archivableBytes += sign * sumLengths(copiedIds);
+  }
+
+  private void addArchive(ResultArchive archive) {
+    archives.add(archive);
+    byteCount += computeByteCount(archive);
+  }
+
+  private long computeByteCount(ResultArchive archive) {
+    return Math.max(
+        MIN_ARCHIVE_BYTES,
+        chunks.getLength(archive.chunkId()) + sumLengths(archive.linkedChunkIds()));
+  }
+
+  private List<Long> listChunkIds(PublishedWindows entry) {
+    return isReceipts ? List.of() : entry.listChunkIds();
+  }
+
+  private long sumLengths(List<Long> chunkIds) {
+    return chunkIds.stream().mapToLong(chunks::getLength).sum();
+  }
+
+  void restore(WireReader reader) {
+
+    reader.readList(ResultArchive::readFrom).forEach(this::addArchive);
+    reader.readList(PublishedWindows::readFrom).forEach(this::add);
+    name = reader.readString();
+  }
+
+  void writeTo(WireWriter writer) {
+    writer.writeList(getArchives(), ResultArchive::writeTo);
+    writer.writeList(getEntries(), PublishedWindows::writeTo).writeString(name);
+  }
+}

@@ -1,0 +1,196 @@
+package dev.spillway.log.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class RetentionTest {
+  private static final int MEBIBYTE = 1 << 20;
+  private static final long DAY_MILLIS = 86_400_000;
+
+  private final ChunkTable chunks = new ChunkTable();
+  private final ResultIndex index = new ResultIndex(chunks);
+  private final Map<Integer, Output> outputs = new HashMap<>();
+  private ClusterSettings settings = new ClusterSettings(1, 1, DAY_MILLIS, 100 * MEBIBYTE);
+  private long lastChunkId;
+
+  @Test
+  void deadLettersDisplaceNeitherResultsNorThoseOfAnotherTable() {
+    for (int count = 0; count < 80; count++) {
+      publish(5, MEBIBYTE);
+    }
+    long quietChunkId = publish(-1, 100);
+    for (int count = 0; count < 500; count++) {
+      publish(-2, MEBIBYTE);
+    }
+
+    expireAt(60_000);
+
+    assertThat(getStream(5).getEntries()).hasSize(80);
+    assertThat(chunks.contains(quietChunkId)).isTrue();
+    ResultStream deadLetters = getStream(ResultIndex.DEAD_LETTERS);
+    assertThat(deadLetters.getEntries()).hasSize(1 + 9);
+    assertThat(deadLetters.getStartOffset(0)).isZero();
+    assertThat(deadLetters.getCompleteOffset(0)).isEqualTo(501 - 9);
+  }
+
+  @Test
+  void aLargeViewUsesOnlyWhatTheOthersLeave() {
+    for (int count = 0; count < 200; count++) {
+      publish(5, MEBIBYTE / 10);
+      publish(6, MEBIBYTE);
+    }
+
+    expireAt(ResultIndex.MIN_RETENTION_MILLIS);
+    assertThat(getStream(6).getEntries()).hasSize(200);
+    expireAt(ResultIndex.MIN_RETENTION_MILLIS + 1);
+
+    assertThat(getStream(5).getEntries()).hasSize(200);
+    assertThat(getStream(6).getEntries()).hasSize(69);
+    assertThat(getStream(ResultIndex.WINDOW_RECEIPTS).getEntries()).hasSize(400);
+  }
+
+  @Test
+  void archivesKeepADayOfWindowsInAFewIndexEntries() {
+    settings = new ClusterSettings(1, 1, DAY_MILLIS, 1L << 30);
+    for (int count = 0; count < 86_400; count++) {
+      publish(5, 100);
+      archive(5);
+      archive(ResultIndex.WINDOW_RECEIPTS);
+    }
+    expireAt(DAY_MILLIS);
+
+    assertThat(getStream(5).getStartOffset(0)).isZero();
+    assertThat(getStream(ResultIndex.WINDOW_RECEIPTS).getStartOffset(0)).isZero();
+    assertThat(getStream(5).getEntries()).hasSize(86_400 % 512);
+    assertThat(chunks.stream()).hasSize(86_400 % 512 + 86_400 / 512 + 86_400 / 1024);
+
+    expireAt(DAY_MILLIS + 1);
+    assertThat(chunks.stream()).isEmpty();
+    assertThat(getStream(5).getStartOffset(0)).isEqualTo(86_400);
+  }
+
+  @Test
+  void anArchiveLinksLargeWindowsAndIsAcceptedOnce() {
+    long largeChunkId = publish(5, 2 * MEBIBYTE);
+    long smallChunkId = publish(5, MEBIBYTE);
+    Command.ArchiveResults command = archive(5).orElseThrow();
+    publish(5, 1);
+    publish(5, 1);
+
+    assertThat(index.archiveEntries(command)).isFalse();
+    assertThat(chunks.contains(smallChunkId)).isFalse();
+    assertThat(chunks.contains(largeChunkId)).isTrue();
+    assertThat(restoreIndex().findStream(5).orElseThrow().getHistories().get(5))
+        .usingRecursiveComparison()
+        .ignoringFields("entries", "archives")
+        .isEqualTo(getStream(5).getHistories().get(5));
+
+    index.dropStream(5);
+    assertThat(chunks.stream()).isEmpty();
+  }
+
+  @Test
+  void version3EntriesDeleteTheOldestWindowOfAnyStream() {
+    publish(5, 100);
+    for (int count = 0; count < 101; count++) {
+      publish(-2, MEBIBYTE);
+    }
+
+    ResultIndex restored = restoreIndex();
+    restored.expireAsVersion3(settings, 60_000, 60_000);
+
+    assertThat(restored.findStream(5).orElseThrow().getEntries()).isEmpty();
+    assertThat(restored.findStream(ResultIndex.DEAD_LETTERS).orElseThrow().getEntries())
+        .hasSize(100);
+  }
+
+  @Test
+  void theDefaultSizeFollowsTheSmallestDiskUntilItIsSet() {
+    SequencerFixture sequencer = new SequencerFixture();
+    for (int count = 0; count < 5; count++) {
+      sequencer.changeNode();
+    }
+    sequencer.applyAsLeader(
+        new Command.SetRetention(
+            Optional.empty(), Optional.of(ClusterSettings.RETENTION_BYTES_FROM_DISKS)));
+    sequencer.applyAsLeader(new Command.SetDiskSize(0, 3000));
+    sequencer.applyAsLeader(new Command.SetDiskSize(1, 1500));
+    sequencer.applyAsLeader(new Command.Fence(2));
+    SequencerState state = sequencer.state;
+
+    assertThat(state.getResults().computeTotalBytes(state.getSettings(), state.getMembership()))
+        .isEqualTo(600);
+
+    sequencer.applyAsLeader(new Command.SetRetention(Optional.empty(), Optional.of(77L)));
+    assertThat(state.getSettings()).isEqualTo(new ClusterSettings(2, 2, 60_000, 77));
+  }
+
+  /** Publishes a window with one row at time 0, and returns the id of its chunk. */
+  private long publish(int outputId, int byteCount) {
+    if (outputId > 0 && index.findStream(outputId).isEmpty()) {
+      index.createStream(outputId, 1);
+    }
+    Output output =
+        outputs.computeIfAbsent(outputId, _ -> new Output(outputId, "output", 1, 1000, 1, 0));
+    ChunkDescriptor chunk = createChunk(byteCount);
+    chunks.add(chunk, 1);
+    var header = new ResultHeader(outputId, output.getNextWindowStart(), 0, 0, true, 1, 1, 0);
+    index.publish(
+        output,
+        1,
+        List.of(List.of(new Command.CommitResult(header, Optional.of(chunk)))),
+        0,
+        StateListener.NONE);
+    output.advance(1);
+    return chunk.chunkId();
+  }
+
+  private Optional<Command.ArchiveResults> archive(int streamId) {
+    ResultHistory history = getStream(streamId).getHistories().get(streamId);
+    List<PublishedWindows> entries = history.listArchivableEntries(1);
+    if (entries.isEmpty()) {
+      return Optional.empty();
+    }
+    var command =
+        new Command.ArchiveResults(
+            streamId,
+            streamId,
+            history.getKey(entries.getFirst()),
+            entries.size(),
+            createChunk(1000));
+    assertThat(index.archiveEntries(command)).isTrue();
+    return Optional.of(command);
+  }
+
+  private ChunkDescriptor createChunk(int byteCount) {
+    return new ChunkDescriptor(++lastChunkId, byteCount, 0, List.of(0), 1);
+  }
+
+  private void expireAt(long timeMillis) {
+    index.expire(settings, Membership.EMPTY, timeMillis, timeMillis);
+  }
+
+  private ResultIndex restoreIndex() {
+    WireWriter writer = new WireWriter();
+    index.writeTo(writer);
+    return new WireReader(writer.toBuffer())
+        .readWithVersion(
+            SequencerEntry.VERSION,
+            reader -> {
+              ResultIndex restored = new ResultIndex(chunks);
+              restored.restore(reader);
+              return restored;
+            });
+  }
+
+  private ResultStream getStream(int streamId) {
+    return index.findStream(streamId).orElseThrow();
+  }
+}
