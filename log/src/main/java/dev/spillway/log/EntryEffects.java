@@ -3,6 +3,7 @@ package dev.spillway.log;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.BatchDescriptor;
 import dev.spillway.log.state.CoverUnit;
+import dev.spillway.log.state.DiscardedWindows;
 import dev.spillway.log.state.InputChunk;
 import dev.spillway.log.state.ProposalId;
 import dev.spillway.log.state.PublishedWindows;
@@ -56,6 +57,11 @@ final class EntryEffects implements StateListener {
   @Override
   public void onPublished(int streamId, PublishedWindows windows) {
     publications.add(listener -> listener.onPublished(streamId, windows));
+  }
+
+  @Override
+  public void onViewDropped(DiscardedWindows windows) {
+    publications.add(listener -> listener.onViewDropped(windows));
   }
 
   /** Answers this node's producers and other submitters. */

@@ -1,6 +1,7 @@
 package dev.spillway.log;
 
 import dev.spillway.log.state.CoverUnit;
+import dev.spillway.log.state.DiscardedWindows;
 import dev.spillway.log.state.InputChunk;
 import dev.spillway.log.state.PublishedWindows;
 import dev.spillway.log.state.Slice;
@@ -21,6 +22,8 @@ public interface LogListener {
 
   /** A stream of the {@link ResultIndex} has new windows. */
   default void onPublished(int streamId, PublishedWindows windows) {}
+
+  default void onViewDropped(DiscardedWindows windows) {}
 
   /** Called last for each entry. */
   default void onEntryApplied() {}

@@ -4,14 +4,14 @@ import dev.spillway.codec.WireReader;
 import java.util.function.Function;
 
 /** The version of the binary plan format, which catalogs and table plans share. */
-final class PlanEncoding {
-  static final int VERSION = 2;
+public final class PlanEncoding {
+  public static final int VERSION = 2;
   private static final int MIN_VERSION = 1;
 
   private PlanEncoding() {}
 
   /** Reads the version, which {@code decoder} gets from {@link WireReader#getVersion}. */
-  static <T> T readVersioned(WireReader reader, Function<WireReader, T> decoder) {
+  public static <T> T readVersioned(WireReader reader, Function<WireReader, T> decoder) {
     return reader.readWithVersion(reader.readVersion("plan", MIN_VERSION, VERSION), decoder);
   }
 }

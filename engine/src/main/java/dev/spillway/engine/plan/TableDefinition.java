@@ -24,6 +24,12 @@ public record TableDefinition(
     computedColumns = List.copyOf(computedColumns);
   }
 
+  /** Returns whether each column of {@code earlier} has the same index here. */
+  public boolean extendsColumnsOf(TableDefinition earlier) {
+    int columnCount = earlier.columns.size();
+    return columns.size() >= columnCount && columns.subList(0, columnCount).equals(earlier.columns);
+  }
+
   public void writeTo(WireWriter writer) {
     writer.writeVarInt(id);
     writer.writeString(name);

@@ -2,28 +2,67 @@ package dev.spillway.log.state;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.PlanEncoding;
+import dev.spillway.engine.plan.TableDefinition;
+import dev.spillway.engine.plan.ViewDefinition;
+import java.util.Collection;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** The window progress of one view, or of one table's dead letters. */
 final class Output {
+  private static final long DEAD_LETTER_WINDOW_MILLIS = 1_000;
+
   private final int id;
   private final String name;
-  private final int tableId;
-  private final long windowMillis;
-  private final int groupCount;
-  private final long firstWindowStart;
+
+  /**
+   * The versions of the unpublished windows, by start time. Each start is a window boundary of its
+   * own version and of the previous one.
+   */
+  private final NavigableMap<Long, Version> versions = new TreeMap<>();
+
   private final NavigableMap<Long, PendingWindow> pendingWindows = new TreeMap<>();
   private long nextWindowStart;
 
-  Output(
-      int id, String name, int tableId, long windowMillis, int groupCount, long firstWindowStart) {
+  /** One definition of an output. Dead letters have a single one, without a {@code view}. */
+  record Version(int tableId, long windowMillis, int groupCount, Optional<ViewDefinition> view) {
+    static Version forView(ViewDefinition view, ClusterSettings settings) {
+      return new Version(
+          view.tableId(),
+          view.windowMillis(),
+          settings.getResultGroupCount(view),
+          Optional.of(view));
+    }
+
+    static Version forDeadLetters(TableDefinition table, ClusterSettings settings) {
+      return new Version(
+          table.id(), DEAD_LETTER_WINDOW_MILLIS, settings.keyGroupCount(), Optional.empty());
+    }
+
+    private static Version readFrom(WireReader reader) {
+      return new Version(
+          reader.readVarInt(),
+          reader.readVarLong(),
+          reader.readVarInt(),
+          PlanEncoding.readVersioned(
+              reader, input -> input.readOptional(ViewDefinition::readFrom)));
+    }
+
+    private void writeTo(WireWriter writer) {
+      writer.writeVarInt(tableId).writeVarLong(windowMillis).writeVarInt(groupCount);
+      writer.writeByte(PlanEncoding.VERSION).writeOptional(view, ViewDefinition::writeTo);
+    }
+  }
+
+  Output(int id, String name, Version version, long firstWindowStart) {
     this.id = id;
     this.name = name;
-    this.tableId = tableId;
-    this.windowMillis = windowMillis;
-    this.groupCount = groupCount;
-    this.firstWindowStart = firstWindowStart;
+    versions.put(firstWindowStart, version);
     nextWindowStart = firstWindowStart;
   }
 
@@ -35,16 +74,43 @@ final class Output {
     return name;
   }
 
-  int getTableId() {
-    return tableId;
+  /** Returns the version at {@code timeMillis}; for an earlier time than any, the first. */
+  Version getVersion(long timeMillis) {
+    return Objects.requireNonNullElse(versions.floorEntry(timeMillis), versions.firstEntry())
+        .getValue();
   }
 
+  Collection<Version> getVersions() {
+    return versions.values();
+  }
+
+  /** Returns the version that is in the catalog, and its start time. */
+  Map.Entry<Long, Version> getLatestVersion() {
+    return versions.lastEntry();
+  }
+
+  /** Returns whether a version reads the table, now or after a switch. */
+  boolean readsTable(int tableId) {
+    return versions.values().stream().anyMatch(version -> version.tableId == tableId);
+  }
+
+  /** Returns whether an unpublished window takes the input of a table at {@code timeMillis}. */
+  boolean takesInput(int tableId, long timeMillis) {
+    return nextWindowStart <= timeMillis && getVersion(timeMillis).tableId == tableId;
+  }
+
+  /**
+   * Schedules {@code version} from {@code startMillis}, and cancels the versions that would have
+   * started after {@code earliestMillis}.
+   */
+  void switchVersion(long earliestMillis, long startMillis, Version version) {
+    versions.tailMap(earliestMillis, false).clear();
+    versions.put(startMillis, version);
+  }
+
+  /** Returns the length of the first window that is not published. */
   long getWindowMillis() {
-    return windowMillis;
-  }
-
-  long getFirstWindowStart() {
-    return firstWindowStart;
+    return getVersion(nextWindowStart).windowMillis;
   }
 
   /** Returns the start of the first window that is not published. */
@@ -52,41 +118,64 @@ final class Output {
     return nextWindowStart;
   }
 
+  /** Returns the time at which the version of the first unpublished window ends. */
+  long getNextSwitchMillis() {
+    return Objects.requireNonNullElse(versions.higherKey(nextWindowStart), Long.MAX_VALUE);
+  }
+
   NavigableMap<Long, PendingWindow> getPendingWindows() {
     return pendingWindows;
   }
 
   long getWindowStart(long timeMillis) {
-    return timeMillis - Math.floorMod(timeMillis, windowMillis);
+    return timeMillis - Math.floorMod(timeMillis, getVersion(timeMillis).windowMillis);
+  }
+
+  long getWindowEnd(long timeMillis) {
+    return getWindowStart(timeMillis) + getVersion(timeMillis).windowMillis;
   }
 
   PendingWindow getOrCreateWindow(long timeMillis) {
     return pendingWindows.computeIfAbsent(
         getWindowStart(timeMillis),
-        start -> new PendingWindow(id, start, start + windowMillis, groupCount));
+        start -> new PendingWindow(id, start, getWindowEnd(start), getVersion(start).groupCount));
   }
 
   void advance(long windowCount) {
     pendingWindows.remove(nextWindowStart);
-    nextWindowStart += windowCount * windowMillis;
+    nextWindowStart += windowCount * getWindowMillis();
+    versions.headMap(Objects.requireNonNull(versions.floorKey(nextWindowStart))).clear();
   }
 
-  static Output readFrom(WireReader reader) {
-    Output output =
-        new Output(
-            reader.readVarInt(),
-            reader.readString(),
-            reader.readVarInt(),
-            reader.readVarLong(),
-            reader.readVarInt(),
-            reader.readVarLong());
+  static Output readFrom(WireReader reader, Catalog catalog) {
+    int id = reader.readVarInt();
+    String name = reader.readString();
+    Output output;
+    if (reader.getVersion() == 3) {
+      Version version =
+          new Version(
+              reader.readVarInt(), reader.readVarLong(), reader.readVarInt(), catalog.findView(id));
+      output = new Output(id, name, version, reader.readVarLong());
+    } else {
+      int versionCount = reader.readCount();
+      output = new Output(id, name, Version.readFrom(reader), reader.readVarLong());
+      for (int index = 1; index < versionCount; index++) {
+        Version version = Version.readFrom(reader);
+        output.versions.put(reader.readVarLong(), version);
+      }
+    }
     output.nextWindowStart = reader.readVarLong();
     return output;
   }
 
   /** Writes all but the pending windows, which follow from the slices. */
   void writeTo(WireWriter writer) {
-    writer.writeVarInt(id).writeString(name).writeVarInt(tableId).writeVarLong(windowMillis);
-    writer.writeVarInt(groupCount).writeVarLong(firstWindowStart).writeVarLong(nextWindowStart);
+    writer.writeVarInt(id).writeString(name).writeVarInt(versions.size());
+    versions.forEach(
+        (startMillis, version) -> {
+          version.writeTo(writer);
+          writer.writeVarLong(startMillis);
+        });
+    writer.writeVarLong(nextWindowStart);
   }
 }

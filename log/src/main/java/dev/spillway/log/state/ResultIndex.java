@@ -72,7 +72,8 @@ public final class ResultIndex {
     int streamId = isView ? output.getId() : DEAD_LETTERS;
     ResultStream stream = getStream(streamId);
     List<PublishedWindows.Part> parts = new ArrayList<>();
-    if (isView) {
+    // A replacement can have more result groups than its view has partitions.
+    if (isView && results.size() <= stream.getPartitionCount()) {
       results.forEach(result -> parts.add(assignOffsets(stream, parts.size(), result)));
     } else {
       parts.add(assignOffsets(stream, 0, results.stream().flatMap(List::stream).toList()));

@@ -179,7 +179,7 @@ public final class SequencerState {
               && windows.addResultChunk(command, nodes, timeMillis);
       case Command.AddReplica(long chunkId, int nodeId) ->
           chunks.addReplica(chunkId, nodeId, getMembership());
-      case Command.UpdateCatalog command -> updateCatalog(command);
+      case Command.UpdateCatalog command -> updateCatalog(command, listener);
       case Command.Condemn command -> {
         poisonedRecords.add(command, timeMillis);
         yield true;
@@ -230,13 +230,20 @@ public final class SequencerState {
     return member.isPresent();
   }
 
-  private boolean updateCatalog(Command.UpdateCatalog command) {
-    if (command.expectedVersion() != catalogVersion) {
+  /** Returns why {@code next} cannot replace the catalog. */
+  public Optional<String> findCatalogRefusalReason(Catalog next) {
+    return windows.planSwitch(catalog, next, settings, timeMillis).findRefusalReason();
+  }
+
+  private boolean updateCatalog(Command.UpdateCatalog command, StateListener listener) {
+    if (command.expectedVersion() != catalogVersion
+        || findCatalogRefusalReason(command.catalog()).isPresent()) {
       return false;
     }
+    windows.planSwitch(catalog, command.catalog(), settings, timeMillis).apply();
     catalogVersion++;
     catalog = command.catalog();
-    windows.applyCatalog(catalog, settings, timeMillis);
+    windows.applyCatalog(catalog, settings, timeMillis, listener);
     return true;
   }
 
@@ -338,7 +345,7 @@ public final class SequencerState {
     state.nodes.restore(reader);
     state.chunks.restore(reader);
     state.results.restore(reader);
-    state.windows.restore(reader, state.timeMillis);
+    state.windows.restore(reader, state.catalog, state.timeMillis);
     state.deduplication.restore(reader);
     state.poisonedRecords.restore(reader);
     state.values.putAll(KeyValueStore.readEntries(reader));

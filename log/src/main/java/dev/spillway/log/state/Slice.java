@@ -32,7 +32,10 @@ public final class Slice {
     return plan.table().id();
   }
 
-  /** Returns the views that were active when the slice began. One may have been dropped since. */
+  /**
+   * Returns the views that were active when the slice began. One may have been dropped since. All
+   * slices of a window have the same definition of that window's view.
+   */
   public TablePlan plan() {
     return plan;
   }

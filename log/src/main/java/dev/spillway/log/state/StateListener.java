@@ -16,4 +16,6 @@ public interface StateListener {
   default void onProposalApplied(long proposalId, boolean isAccepted) {}
 
   default void onPublished(int streamId, PublishedWindows windows) {}
+
+  default void onViewDropped(DiscardedWindows windows) {}
 }

@@ -2,12 +2,23 @@ package dev.spillway.log.state;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.plan.TableDefinition;
+import dev.spillway.engine.plan.TablePlan;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The offsets and the latest slice of one table. */
 final class TableInput {
   private final long[] endOffsets;
+
+  /** Replaced definitions with other columns, by the time until which slices use them. */
+  private final NavigableMap<Long, TableDefinition> replacedDefinitions = new TreeMap<>();
+
   private long lastSliceEnd;
   private @Nullable Slice openSlice;
 
@@ -32,6 +43,22 @@ final class TableInput {
     return lastSliceEnd;
   }
 
+  /** Returns the first time at which a view of the table's latest definition can start. */
+  long getEarliestSwitchMillis() {
+    return Math.max(
+        lastSliceEnd, replacedDefinitions.isEmpty() ? 0 : replacedDefinitions.lastKey());
+  }
+
+  /** Keeps a replaced definition for the slices before {@code endMillis}. */
+  void retainDefinition(TableDefinition definition, long endMillis) {
+    replacedDefinitions.putIfAbsent(endMillis, definition);
+  }
+
+  Optional<TableDefinition> findReplacedDefinition(long timeMillis) {
+    return Optional.ofNullable(replacedDefinitions.higherEntry(timeMillis))
+        .map(Map.Entry::getValue);
+  }
+
   @Nullable Slice findOpenSlice() {
     return openSlice == null || openSlice.isClosed() ? null : openSlice;
   }
@@ -39,18 +66,25 @@ final class TableInput {
   void setOpenSlice(Slice slice) {
     openSlice = slice;
     lastSliceEnd = Math.max(lastSliceEnd, slice.endMillis());
+    replacedDefinitions.headMap(slice.startMillis(), true).clear();
   }
 
   static TableInput readFrom(WireReader reader) {
     TableInput input = new TableInput(reader.readCount());
     Arrays.setAll(input.endOffsets, _ -> reader.readVarLong());
     input.lastSliceEnd = reader.readVarLong();
+    for (int count = reader.getVersion() == 3 ? 0 : reader.readCount(); count > 0; count--) {
+      input.replacedDefinitions.put(reader.readVarLong(), TablePlan.readFrom(reader).table());
+    }
     return input;
   }
 
   void writeTo(WireWriter writer) {
     writer.writeVarInt(endOffsets.length);
     Arrays.stream(endOffsets).forEach(writer::writeVarLong);
-    writer.writeVarLong(lastSliceEnd);
+    writer.writeVarLong(lastSliceEnd).writeVarInt(replacedDefinitions.size());
+    replacedDefinitions.forEach(
+        (endMillis, table) ->
+            new TablePlan(table, List.of()).writeTo(writer.writeVarLong(endMillis)));
   }
 }

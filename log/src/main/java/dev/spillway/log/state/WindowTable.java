@@ -17,11 +17,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Assigns committed input to slices and windows, and publishes windows in order. */
 public final class WindowTable {
-  private static final long DEAD_LETTER_WINDOW_MILLIS = 1_000;
 
   /**
    * Slices also end this long before a view's window does. Most of the window is then merged before
@@ -35,6 +35,7 @@ public final class WindowTable {
   private final NavigableMap<Integer, Output> outputs = new TreeMap<>();
   private final Set<Slice> slices = new LinkedHashSet<>();
   private final List<Slice> openSlices = new ArrayList<>();
+  private Map<Integer, Integer> partitionCounts = Map.of();
 
   WindowTable(ChunkTable chunks, ResultIndex results) {
     this.chunks = chunks;
@@ -62,16 +63,29 @@ public final class WindowTable {
     return findOutput(outputId).map(Output::getNextWindowStart);
   }
 
-  /** Returns the time from which an output counts events. */
-  public Optional<Long> findFirstWindowStart(int outputId) {
-    return findOutput(outputId).map(Output::getFirstWindowStart);
+  /** Returns the end of an output's first window that is not published. */
+  public Optional<Long> findNextWindowEnd(int outputId) {
+    return findOutput(outputId).map(output -> output.getWindowEnd(output.getNextWindowStart()));
+  }
+
+  /** Returns the time from which a view counts events by its definition in the catalog. */
+  public Optional<Long> findDefinitionStart(int viewId) {
+    return findOutput(viewId).map(output -> output.getLatestVersion().getKey());
+  }
+
+  /**
+   * Returns the Kafka partition count of each view, by id. It is that of the view's first version,
+   * because a consumer would notice an added partition late, and skip its first rows.
+   */
+  public Map<Integer, Integer> getPartitionCounts() {
+    return partitionCounts;
   }
 
   /** Returns the first time after {@code timeMillis} at which a window ends. */
   public long getNextBoundary(long timeMillis) {
     long boundary = Long.MAX_VALUE;
     for (Output output : outputs.values()) {
-      boundary = Math.min(boundary, output.getWindowStart(timeMillis) + output.getWindowMillis());
+      boundary = Math.min(boundary, output.getWindowEnd(timeMillis));
     }
     return boundary;
   }
@@ -84,50 +98,66 @@ public final class WindowTable {
     return tables.get(tableId);
   }
 
+  CatalogSwitch planSwitch(
+      Catalog current, Catalog next, ClusterSettings settings, long nowMillis) {
+    return new CatalogSwitch(current, next, tables, outputs, settings, nowMillis);
+  }
+
   /** Starts the outputs that {@code catalog} adds, and stops those that it drops. */
-  void applyCatalog(Catalog catalog, ClusterSettings settings, long nowMillis) {
+  void applyCatalog(
+      Catalog catalog, ClusterSettings settings, long nowMillis, StateListener listener) {
     for (TableDefinition table : catalog.tables()) {
       if (tables.putIfAbsent(table.id(), new TableInput(settings.partitionCount())) == null) {
         addOutput(
-            -table.id(),
-            table.name(),
-            table.id(),
-            DEAD_LETTER_WINDOW_MILLIS,
-            settings.keyGroupCount(),
-            nowMillis);
+            -table.id(), table.name(), Output.Version.forDeadLetters(table, settings), nowMillis);
       }
     }
     for (ViewDefinition view : catalog.views()) {
       if (!outputs.containsKey(view.id())) {
-        int groupCount = settings.getResultGroupCount(view);
-        addOutput(
-            view.id(), view.name(), view.tableId(), view.windowMillis(), groupCount, nowMillis);
-        results.createStream(view.id(), groupCount);
+        Output.Version version = Output.Version.forView(view, settings);
+        addOutput(view.id(), view.name(), version, nowMillis);
+        results.createStream(view.id(), version.groupCount());
       }
     }
     tables.keySet().retainAll(catalog.tables().stream().map(TableDefinition::id).toList());
     List<Integer> viewIds = catalog.views().stream().map(ViewDefinition::id).toList();
     for (Output output : List.copyOf(outputs.tailMap(1).values())) {
       if (!viewIds.contains(output.getId())) {
-        dropView(output);
+        dropView(output, listener);
       }
     }
+    updatePartitionCounts();
+  }
+
+  private void updatePartitionCounts() {
+    partitionCounts =
+        outputs.tailMap(1).keySet().stream()
+            .collect(
+                Collectors.toUnmodifiableMap(
+                    id -> id, id -> results.findStream(id).orElseThrow().getPartitionCount()));
   }
 
   /** The first window is the earliest that has not ended and that no existing slice overlaps. */
-  private void addOutput(
-      int id, String name, int tableId, long windowMillis, int groupCount, long nowMillis) {
-    long lastSliceEnd = Objects.requireNonNull(tables.get(tableId)).getLastSliceEnd();
+  private void addOutput(int id, String name, Output.Version version, long nowMillis) {
+    long windowMillis = version.windowMillis();
+    long earliestStart =
+        Objects.requireNonNull(tables.get(version.tableId())).getEarliestSwitchMillis();
     long firstWindow =
-        Math.max(Math.floorDiv(nowMillis, windowMillis), Math.ceilDiv(lastSliceEnd, windowMillis));
-    outputs.put(
-        id, new Output(id, name, tableId, windowMillis, groupCount, firstWindow * windowMillis));
+        Math.max(Math.floorDiv(nowMillis, windowMillis), Math.ceilDiv(earliestStart, windowMillis));
+    outputs.put(id, new Output(id, name, version, firstWindow * windowMillis));
   }
 
-  private void dropView(Output output) {
+  private void dropView(Output output, StateListener listener) {
     outputs.remove(output.getId());
     results.dropStream(output.getId());
-    for (PendingWindow window : output.getPendingWindows().values()) {
+    Collection<PendingWindow> windows = output.getPendingWindows().values();
+    listener.onViewDropped(
+        new DiscardedWindows(
+            output.getId(),
+            output.getNextWindowStart(),
+            windows.size(),
+            windows.stream().mapToLong(window -> window.getRecordCount(0)).sum()));
+    for (PendingWindow window : windows) {
       releaseSlices(window);
       releaseChunks(window.listResultChunks());
     }
@@ -147,37 +177,36 @@ public final class WindowTable {
     TableInput table = Objects.requireNonNull(tables.get(tableId));
     Slice slice = table.findOpenSlice();
     if (slice == null) {
-      slice = createSlice(tableId, table.getLastSliceEnd(), catalog, chunk.arrivalMillis());
+      slice = createSlice(tableId, table, catalog, chunk.arrivalMillis());
       addSlice(slice);
     }
     listener.onInputCommitted(slice, slice.add(chunk), chunk);
   }
 
-  private Slice createSlice(int tableId, long earliestStart, Catalog catalog, long nowMillis) {
-    long start = earliestStart;
+  private Slice createSlice(int tableId, TableInput input, Catalog catalog, long nowMillis) {
+    long start = input.getLastSliceEnd();
     long end = Long.MAX_VALUE;
+    List<ViewDefinition> activeViews = new ArrayList<>();
     for (Output output : outputs.values()) {
-      if (output.getTableId() == tableId) {
+      if (output.readsTable(tableId)) {
         start = Math.max(start, output.getWindowStart(nowMillis));
         end = Math.min(end, getSliceEnd(output, nowMillis));
       }
+      if (output.takesInput(tableId, nowMillis)) {
+        output.getVersion(nowMillis).view().ifPresent(activeViews::add);
+      }
     }
     TableDefinition table =
-        catalog.tables().stream().filter(other -> other.id() == tableId).findFirst().orElseThrow();
-    List<ViewDefinition> activeViews =
-        catalog.views().stream()
-            .filter(view -> view.tableId() == tableId)
-            .filter(view -> findFirstWindowStart(view.id()).orElseThrow() <= nowMillis)
-            .toList();
+        input.findReplacedDefinition(nowMillis).or(() -> catalog.findTable(tableId)).orElseThrow();
     return new Slice(new TablePlan(table, activeViews), start, end);
   }
 
   private static long getSliceEnd(Output output, long nowMillis) {
-    long windowEnd = output.getWindowStart(nowMillis) + output.getWindowMillis();
+    long windowEnd = output.getWindowEnd(nowMillis);
     boolean isView = output.getId() > 0;
     for (long leadMillis : EARLY_SLICE_LEAD_MILLIS) {
       if (isView
-          && 3 * leadMillis <= 2 * output.getWindowMillis()
+          && 3 * leadMillis <= 2 * output.getVersion(nowMillis).windowMillis()
           && nowMillis < windowEnd - leadMillis) {
         return windowEnd - leadMillis;
       }
@@ -194,8 +223,7 @@ public final class WindowTable {
       table.setOpenSlice(slice);
     }
     for (Output output : outputs.values()) {
-      if (output.getTableId() == slice.tableId()
-          && output.getNextWindowStart() <= slice.startMillis()) {
+      if (output.takesInput(slice.tableId(), slice.startMillis())) {
         output.getOrCreateWindow(slice.startMillis()).addSlice(slice);
       }
     }
@@ -238,8 +266,7 @@ public final class WindowTable {
         .headMap(0)
         .values()
         .removeIf(
-            output ->
-                !tables.containsKey(output.getTableId()) && output.getPendingWindows().isEmpty());
+            output -> !tables.containsKey(-output.getId()) && output.getPendingWindows().isEmpty());
   }
 
   private void publishWindows(Output output, long nowMillis, StateListener listener) {
@@ -247,7 +274,8 @@ public final class WindowTable {
     while (output.getNextWindowStart() < openStart) {
       Map.Entry<Long, PendingWindow> first = output.getPendingWindows().firstEntry();
       if (first == null || first.getKey() > output.getNextWindowStart()) {
-        long emptyEnd = first == null ? openStart : first.getKey();
+        long emptyEnd =
+            Math.min(first == null ? openStart : first.getKey(), output.getNextSwitchMillis());
         long windowCount = (emptyEnd - output.getNextWindowStart()) / output.getWindowMillis();
         results.publish(output, windowCount, List.of(), nowMillis, listener);
         output.advance(windowCount);
@@ -272,11 +300,14 @@ public final class WindowTable {
     }
   }
 
-  void restore(WireReader reader, long nowMillis) {
+  void restore(WireReader reader, Catalog catalog, long nowMillis) {
     for (int count = reader.readCount(); count > 0; count--) {
       tables.put(reader.readVarInt(), TableInput.readFrom(reader));
     }
-    reader.readList(Output::readFrom).forEach(output -> outputs.put(output.getId(), output));
+    reader
+        .readList(input -> Output.readFrom(input, catalog))
+        .forEach(output -> outputs.put(output.getId(), output));
+    updatePartitionCounts();
     List<TablePlan> plans = reader.readList(TablePlan::readFrom);
     for (int count = reader.readCount(); count > 0; count--) {
       Slice slice =

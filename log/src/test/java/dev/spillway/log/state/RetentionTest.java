@@ -138,7 +138,11 @@ class RetentionTest {
       index.createStream(outputId, 1);
     }
     Output output =
-        outputs.computeIfAbsent(outputId, _ -> new Output(outputId, "output", 1, 1000, 1, 0));
+        outputs.computeIfAbsent(
+            outputId,
+            _ ->
+                new Output(
+                    outputId, "output", new Output.Version(1, 1000, 1, Optional.empty()), 0));
     ChunkDescriptor chunk = createChunk(byteCount);
     chunks.add(chunk, 1);
     var header = new ResultHeader(outputId, output.getNextWindowStart(), 0, 0, true, 1, 1, 0);

@@ -3,12 +3,14 @@ package dev.spillway.server.api;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.log.state.ClusterSettings;
 import dev.spillway.log.state.Membership;
+import java.util.Map;
 
 /**
  * An immutable view of the cluster from one node.
  *
  * @param isServing whether this node is registered and in contact with the sequencer. When false,
  *     the other members may be stale, or empty before the first contact
+ * @param partitionCounts the partition count of each view, by id
  */
 public record ClusterView(
     int nodeId,
@@ -16,4 +18,5 @@ public record ClusterView(
     boolean isServing,
     ClusterSettings settings,
     Membership membership,
-    Catalog catalog) {}
+    Catalog catalog,
+    Map<Integer, Integer> partitionCounts) {}

@@ -54,7 +54,7 @@ public interface ResultStreams {
   /** Returns at once what is published: at least one batch, and no more past {@code maxBytes}. */
   CompletableFuture<FetchResult> fetch(int streamId, int partition, long offset, int maxBytes);
 
-  /** Returns up to {@code limit} retained windows that start at or after {@code fromMillis}. */
+  /** Returns up to {@code limit} retained windows that end after {@code fromMillis}. */
   CompletableFuture<WindowPage> listWindows(int viewId, long fromMillis, int limit);
 
   /**

@@ -72,7 +72,7 @@ final class CatalogService {
 
   private static long getEffectiveMillis(SequencerState state, Catalog catalog) {
     return catalog.views().stream()
-        .map(view -> state.getWindows().findFirstWindowStart(view.id()))
+        .map(view -> state.getWindows().findDefinitionStart(view.id()))
         .flatMap(Optional::stream)
         .reduce(state.getTimeMillis(), Math::max);
   }

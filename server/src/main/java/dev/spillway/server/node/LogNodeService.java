@@ -142,6 +142,7 @@ final class LogNodeService implements NodeService, LogListener {
         log.isServing() && !isStopping,
         state.getSettings(),
         state.getMembership(),
-        state.getCatalog());
+        state.getCatalog(),
+        state.getWindows().getPartitionCounts());
   }
 }

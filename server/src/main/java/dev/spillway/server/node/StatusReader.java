@@ -53,8 +53,7 @@ final class StatusReader {
         published.isEmpty()
             ? 0
             : published.getLast().publishedMillis() - published.getLast().getEndMillis();
-    long nextEnd =
-        state.getWindows().findNextWindowStart(view.id()).orElse(nowMillis) + view.windowMillis();
+    long nextEnd = state.getWindows().findNextWindowEnd(view.id()).orElse(nowMillis);
     return Math.max(0, Math.max(latestDelay, nowMillis - nextEnd));
   }
 }

@@ -196,7 +196,7 @@ public final class LogResultStreams implements ResultStreams {
   }
 
   private static Stream<Window> expand(PublishedWindows entry, long fromMillis) {
-    long first = Math.ceilDiv(fromMillis - entry.startMillis(), entry.windowMillis());
+    long first = Math.floorDiv(fromMillis - entry.startMillis(), entry.windowMillis());
     return java.util.stream.LongStream.range(first, entry.windowCount())
         .map(index -> entry.startMillis() + index * entry.windowMillis())
         .mapToObj(

@@ -59,7 +59,8 @@ final class FakeNode implements NodeService {
         isServing,
         ClusterSettings.forNodeCount(1),
         new Membership(1, List.of(MEMBER)),
-        catalog);
+        catalog,
+        Map.of());
   }
 
   @Override

@@ -102,9 +102,10 @@ final class FakeResults implements ResultStreams {
       return CompletableFuture.failedFuture(new NoSuchElementException());
     }
     List<Window> page =
-        windows.tailMap(fromMillis).values().stream()
-            .limit(limit)
+        windows.values().stream()
             .map(StoredWindow::window)
+            .filter(window -> window.endMillis() > fromMillis)
+            .limit(limit)
             .toList();
     return completedFuture(new WindowPage(range, page));
   }

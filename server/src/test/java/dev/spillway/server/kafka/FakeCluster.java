@@ -3,6 +3,7 @@ package dev.spillway.server.kafka;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.ClusterSettings;
@@ -175,7 +176,10 @@ final class FakeCluster implements AutoCloseable {
     public ClusterView getCluster() {
       var settings = new ClusterSettings(PARTITION_COUNT, PARTITION_COUNT, 60_000, 1 << 20);
       boolean isServing = !isolatedNodeIds.contains(nodeId);
-      return new ClusterView(nodeId, 42, isServing, settings, membership, CATALOG);
+      Map<Integer, Integer> partitionCounts =
+          CATALOG.views().stream()
+              .collect(Collectors.toMap(ViewDefinition::id, settings::getResultGroupCount));
+      return new ClusterView(nodeId, 42, isServing, settings, membership, CATALOG, partitionCounts);
     }
 
     @Override

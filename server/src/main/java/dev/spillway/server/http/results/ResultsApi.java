@@ -68,7 +68,7 @@ public final class ResultsApi {
   public Response getLatestWindow(Request request) {
     ViewDefinition view = getView(request);
     WindowWriter writer = new WindowWriter(cache, view, RowQuery.parse(request, view));
-    WindowPage page = listWindows(view, getRange(view).endMillis() - view.windowMillis(), 1);
+    WindowPage page = listWindows(view, getRange(view).endMillis() - 1, 1);
     if (page.windows().isEmpty()) {
       throw new ApiException(
           404, "no_window", "view " + view.name() + " has no complete window yet");
@@ -95,7 +95,7 @@ public final class ResultsApi {
         request
             .findIntParameter("max_windows", 1, MAX_WINDOWS_PER_PAGE)
             .orElse(MAX_WINDOWS_PER_PAGE);
-    WindowPage page = listWindows(view, alignToWindow(view, fromMillis), maxWindowCount + 1);
+    WindowPage page = listWindows(view, fromMillis, maxWindowCount + 1);
     List<Window> windows =
         page.windows().stream().filter(window -> window.startMillis() < toMillis).toList();
     boolean hasMore = windows.size() > maxWindowCount;
@@ -151,8 +151,7 @@ public final class ResultsApi {
               ? Optional.of(range.startMillis())
               : request.findTimeParameter("from");
     }
-    return new WindowCursor(
-        view.id(), writer, alignToWindow(view, position.orElse(range.endMillis())), range);
+    return new WindowCursor(view.id(), writer, position.orElse(range.endMillis()), range);
   }
 
   private RowCursor openRowCursor(Request request, int streamId) {
@@ -198,9 +197,5 @@ public final class ResultsApi {
     } catch (NoSuchElementException e) {
       throw new ApiException(404, "unknown_view", "view " + view.name() + " was dropped");
     }
-  }
-
-  private static long alignToWindow(ViewDefinition view, long timeMillis) {
-    return timeMillis - Math.floorMod(timeMillis, view.windowMillis());
   }
 }

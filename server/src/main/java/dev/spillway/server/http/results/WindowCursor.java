@@ -12,6 +12,8 @@ import java.io.IOException;
 final class WindowCursor implements Subscription.Cursor {
   private final int viewId;
   private final WindowWriter writer;
+
+  /** A time in the next window. */
   private long nextStartMillis;
 
   WindowCursor(int viewId, WindowWriter writer, long nextStartMillis, WindowRange retained) {

@@ -6,6 +6,7 @@ import dev.spillway.server.api.ClusterView;
 import dev.spillway.server.api.ResultStreams;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * A table, view or system stream as Kafka clients see it.
@@ -36,7 +37,7 @@ public record Topic(String name, int id, Kind kind, int partitionCount, int firs
           .addTo(topics);
     }
     for (ViewDefinition view : cluster.catalog().views()) {
-      int partitionCount = cluster.settings().getResultGroupCount(view);
+      int partitionCount = Objects.requireNonNull(cluster.partitionCounts().get(view.id()));
       int ownerIndex = cluster.settings().getFirstResultOwnerIndex(view);
       new Topic(view.name(), view.id(), Kind.STREAM, partitionCount, ownerIndex).addTo(topics);
     }

@@ -1,0 +1,225 @@
+package dev.spillway.log.state;
+
+import static dev.spillway.log.state.ProducerKey.ANONYMOUS;
+import static dev.spillway.log.state.SequencerFixture.TABLE_ID;
+import static dev.spillway.log.state.SequencerFixture.createView;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.Column;
+import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.TableDefinition;
+import dev.spillway.engine.plan.ViewDefinition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class CatalogSwitchTest {
+  private static final long START = 1_000_000;
+  private static final int VIEW_ID = 3;
+  private static final int OTHER_TABLE_ID = 2;
+
+  private final SequencerFixture sequencer = new SequencerFixture(createView(VIEW_ID, 1_000));
+  private final WindowTable windows = sequencer.state.getWindows();
+
+  @Test
+  void openWindowKeepsItsVersion() {
+    sequencer.append(ANONYMOUS, 5, 0);
+    ViewDefinition replacement = defineView(VIEW_ID, TABLE_ID, 1_000, "new", false);
+    sequencer.setViews(replacement);
+    sequencer.timeMillis = START + 900;
+    sequencer.append(ANONYMOUS, 6, 0);
+    sequencer.timeMillis = START + 1_000;
+    sequencer.append(ANONYMOUS, 7, 0);
+
+    assertThat(windows.findDefinitionStart(VIEW_ID)).contains(START + 1_000);
+    assertThat(windows.getSlices())
+        .extracting(slice -> slice.plan().views().getFirst().sql())
+        .containsExactly("", "", "new");
+  }
+
+  @Test
+  void otherLengthStartsAtCommonBoundary() {
+    sequencer.append(ANONYMOUS, 5, 0);
+    sequencer.setViews(createView(VIEW_ID, 1_500));
+    sequencer.advanceTo(START + 5_000);
+    commitClosedWindows();
+
+    assertThat(sequencer.getPublished(VIEW_ID))
+        .extracting(
+            entry -> entry.startMillis() - START,
+            PublishedWindows::windowMillis,
+            PublishedWindows::windowCount)
+        .containsExactly(
+            tuple(0L, 1_000L, 1L), tuple(1_000L, 1_000L, 1L), tuple(2_000L, 1_500L, 2L));
+  }
+
+  @Test
+  void secondReplacementCancelsOneThatHasNotStarted() {
+    sequencer.append(ANONYMOUS, 5, 0);
+    sequencer.setViews(createView(VIEW_ID, 60_000));
+    sequencer.setViews(createView(VIEW_ID, 500));
+
+    assertThat(windows.findDefinitionStart(VIEW_ID)).contains(START + 1_000);
+  }
+
+  @Test
+  void refusesLengthsThatRarelyShareABoundary() {
+    sequencer.setViews(createView(VIEW_ID, 1_000), createView(4, 59_999));
+    Catalog before = sequencer.state.getCatalog();
+    sequencer.setViews(createView(VIEW_ID, 1_000), createView(4, 60_000));
+
+    assertThat(sequencer.state.getCatalog()).isEqualTo(before);
+  }
+
+  @Test
+  void keyedReplacementContinuesTheOnlyPartition() {
+    sequencer.append(ANONYMOUS, 5, 0);
+    sequencer.setViews(defineView(VIEW_ID, TABLE_ID, 1_000, "keyed", true));
+    sequencer.timeMillis = START + 1_000;
+    sequencer.append(ANONYMOUS, 7, 0);
+    sequencer.advanceTo(START + 2_000);
+    commitClosedWindows();
+
+    assertThat(windows.getPartitionCounts()).containsEntry(VIEW_ID, 1);
+    assertThat(sequencer.getPublished(VIEW_ID))
+        .flatExtracting(PublishedWindows::parts)
+        .extracting(PublishedWindows.Part::baseOffset, PublishedWindows.Part::getRowCount)
+        .containsExactly(tuple(0L, 1L), tuple(1L, 2L));
+  }
+
+  @Test
+  void dropReportsUnpublishedWindows() {
+    sequencer.append(ANONYMOUS, 5, 0);
+    sequencer.timeMillis = START + 2_000;
+    sequencer.append(ANONYMOUS, 7, 0);
+    List<DiscardedWindows> reports = new ArrayList<>();
+    Catalog withoutView = new Catalog(99, List.of(SequencerFixture.TABLE), List.of(), List.of());
+    Command drop = new Command.UpdateCatalog(sequencer.state.getCatalogVersion(), withoutView);
+
+    sequencer.state.apply(
+        new SequencerEntry(START + 2_000, List.of(Proposal.create(ProposalId.LEADER, drop))),
+        new StateListener() {
+          @Override
+          public void onViewDropped(DiscardedWindows discarded) {
+            reports.add(discarded);
+          }
+        });
+
+    assertThat(reports).containsExactly(new DiscardedWindows(VIEW_ID, START, 2, 12));
+  }
+
+  static LongStream listSeeds() {
+    return LongStream.range(0, 40);
+  }
+
+  /** Both tables get the same input, so a view's counts do not depend on which one it reads. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void randomReplacementsCountEachRecordOnce(long seed) {
+    Random random = new Random(seed);
+    long[] lengths = {100, 250, 300, 1_000, 2_000};
+    String[] layouts = {"a", "b"};
+    List<Long> arrivals = new ArrayList<>();
+    for (int step = 0; step < 150; step++) {
+      if (step == 0 || random.nextInt(8) == 0) {
+        if (random.nextInt(3) == 0) {
+          layouts[random.nextInt(2)] = "layout" + step;
+        }
+        List<ViewDefinition> views = new ArrayList<>();
+        for (int viewId = VIEW_ID; viewId < VIEW_ID + 2; viewId++) {
+          int tableIndex = random.nextInt(2);
+          long windowMillis = step == 0 ? 1_000 : lengths[random.nextInt(lengths.length)];
+          views.add(
+              defineView(
+                  viewId, 1 + tableIndex, windowMillis, layouts[tableIndex], random.nextBoolean()));
+        }
+        List<TableDefinition> tables =
+            List.of(defineTable(TABLE_ID, layouts[0]), defineTable(OTHER_TABLE_ID, layouts[1]));
+        sequencer.applyAsLeader(
+            new Command.UpdateCatalog(
+                sequencer.state.getCatalogVersion(), new Catalog(99, tables, views, List.of())));
+      }
+      sequencer.timeMillis += random.nextInt(random.nextInt(10) == 0 ? 1_500 : 200);
+      arrivals.add(sequencer.timeMillis);
+      sequencer.append(ANONYMOUS, 1, 0);
+      sequencer.append(new BatchDescriptor(OTHER_TABLE_ID, 0, ANONYMOUS, 1, 0, 100));
+      if (random.nextInt(4) == 0) {
+        commitClosedWindows();
+      }
+    }
+    sequencer.advanceTo(sequencer.timeMillis + 2_000);
+    commitClosedWindows();
+
+    for (int viewId = VIEW_ID; viewId < VIEW_ID + 2; viewId++) {
+      long endMillis = START;
+      for (PublishedWindows entry : sequencer.getPublished(viewId)) {
+        assertThat(entry.startMillis()).isEqualTo(endMillis);
+        assertThat(entry.startMillis() % entry.windowMillis()).isZero();
+        assertThat(arrivals)
+            .filteredOn(time -> time >= entry.startMillis() && time < entry.getEndMillis())
+            .hasSize((int) entry.acknowledgedCount());
+        endMillis = entry.getEndMillis();
+      }
+      assertThat(endMillis).isGreaterThan(arrivals.getLast());
+    }
+  }
+
+  /** Checks that each window has one version, which matches the columns of its slices' table. */
+  private void commitClosedWindows() {
+    for (PendingWindow window : windows.getPendingWindows()) {
+      if (window.outputId() < 0 || window.endMillis() > sequencer.timeMillis) {
+        continue;
+      }
+      ViewDefinition view = getView(window.getSlices().getFirst(), window.outputId());
+      assertThat(view.windowMillis()).isEqualTo(window.endMillis() - window.startMillis());
+      for (Slice slice : window.getSlices()) {
+        assertThat(getView(slice, window.outputId())).isEqualTo(view);
+        assertThat(slice.plan().table().columns())
+            .allMatch(column -> column.getName().equals(view.sql()));
+      }
+      for (int group = 0; group < window.getResultGroupCount(); group++) {
+        long recordCount = window.getRecordCount(group);
+        sequencer.commitChunk(
+            new ResultHeader(view.id(), window.startMillis(), group, 0, true, 1, recordCount, 0),
+            0);
+      }
+    }
+  }
+
+  private static ViewDefinition getView(Slice slice, int viewId) {
+    return slice.plan().views().stream()
+        .filter(view -> view.id() == viewId)
+        .findAny()
+        .orElseThrow();
+  }
+
+  private static TableDefinition defineTable(int id, String columnName) {
+    List<Column> columns = List.of(new Column(List.of(columnName), DataType.INT));
+    return new TableDefinition(id, "table" + id, "", false, columns, List.of());
+  }
+
+  private static ViewDefinition defineView(
+      int id, int tableId, long windowMillis, String sql, boolean isKeyed) {
+    Expression always = Expression.Literal.TRUE;
+    return new ViewDefinition(
+        id,
+        "view" + id,
+        sql,
+        tableId,
+        windowMillis,
+        always,
+        isKeyed ? List.of(always) : List.of(),
+        List.of(),
+        always,
+        Optional.empty(),
+        List.of());
+  }
+}
