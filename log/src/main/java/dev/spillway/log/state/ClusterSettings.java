@@ -51,11 +51,6 @@ public record ClusterSettings(
     return Math.abs(outputId) * (keyGroupCount + 1) + group - (isRanking ? 1 : 0);
   }
 
-  /** Returns the owner index of the node that commits partition 0 of {@code view}. */
-  public int getFirstResultOwnerIndex(ViewDefinition view) {
-    return getMergeOwnerIndex(view.id(), 0, view.getDistribution().isRanked());
-  }
-
   static ClusterSettings readFrom(WireReader reader) {
     int keyGroupCount = reader.readVarInt();
     int partitionCount = reader.readVarInt();

@@ -1,6 +1,7 @@
 package dev.spillway.server.api;
 
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.log.Leadership;
 import dev.spillway.log.state.ClusterSettings;
 import dev.spillway.log.state.Membership;
 import java.util.Map;
@@ -16,6 +17,7 @@ public record ClusterView(
     int nodeId,
     long clusterId,
     boolean isServing,
+    Leadership leadership,
     ClusterSettings settings,
     Membership membership,
     Catalog catalog,

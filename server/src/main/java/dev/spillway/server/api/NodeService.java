@@ -21,6 +21,9 @@ public interface NodeService {
   /** Returns the current view. The call is cheap enough for every request. */
   ClusterView getCluster();
 
+  /** Calls {@code listener} after each change of {@link #getCluster}. */
+  void addClusterListener(Runnable listener);
+
   /** Returns why {@code /readyz} should fail, or nothing when the node is ready. */
   Optional<String> getUnreadyReason();
 

@@ -13,10 +13,12 @@ import dev.spillway.server.api.ResultStreams;
 import dev.spillway.server.streams.LogResultStreams;
 import dev.spillway.transport.Scheduler;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Serves the endpoints from the node's log. Construct it before the log starts. */
@@ -29,6 +31,7 @@ final class LogNodeService implements NodeService, LogListener {
   private final CatalogService catalogs;
   private final ResultStreams results;
   private final AtomicInteger pendingAppendCount = new AtomicInteger();
+  private final List<Runnable> clusterListeners = new CopyOnWriteArrayList<>();
   private volatile ClusterView view;
   private volatile Optional<String> nodeUnreadyReason = Optional.of("the node is starting");
   private volatile boolean isStopping;
@@ -71,6 +74,11 @@ final class LogNodeService implements NodeService, LogListener {
   @Override
   public ClusterView getCluster() {
     return view;
+  }
+
+  @Override
+  public void addClusterListener(Runnable listener) {
+    clusterListeners.add(listener);
   }
 
   @Override
@@ -131,6 +139,7 @@ final class LogNodeService implements NodeService, LogListener {
     ClusterView latest = createView();
     if (!latest.equals(view)) {
       view = latest;
+      clusterListeners.forEach(Runnable::run);
     }
   }
 
@@ -140,6 +149,7 @@ final class LogNodeService implements NodeService, LogListener {
         log.getNodeId(),
         state.getClusterId(),
         log.isServing() && !isStopping,
+        log.getLeadership(),
         state.getSettings(),
         state.getMembership(),
         state.getCatalog(),

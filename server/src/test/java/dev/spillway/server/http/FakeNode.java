@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.log.Leadership;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.ClusterSettings;
@@ -57,10 +58,16 @@ final class FakeNode implements NodeService {
         4,
         1,
         isServing,
+        new Leadership(4, 1),
         ClusterSettings.forNodeCount(1),
         new Membership(1, List.of(MEMBER)),
         catalog,
         Map.of());
+  }
+
+  @Override
+  public void addClusterListener(Runnable listener) {
+    throw new UnsupportedOperationException();
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.log.Leadership;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.ClusterSettings;
@@ -81,6 +82,8 @@ final class FakeCluster implements AutoCloseable {
   private final Map<Integer, KafkaServer> servers = new ConcurrentHashMap<>();
   private final Map<Integer, Member> members = new HashMap<>();
   private final AtomicLong nextProducerId = new AtomicLong();
+  private final List<Runnable> clusterListeners = new CopyOnWriteArrayList<>();
+  private volatile Leadership leadership = new Leadership(0, 0);
   private volatile Membership membership = Membership.EMPTY;
 
   static AppendResult commitAt(long baseOffset) {
@@ -135,6 +138,11 @@ final class FakeCluster implements AutoCloseable {
     membership = new Membership(membership.getEpoch() + 1, List.copyOf(members.values()));
   }
 
+  void electLeader(int nodeId) {
+    leadership = new Leadership(nodeId, leadership.term() + 1);
+    clusterListeners.forEach(Runnable::run);
+  }
+
   int getPort(int nodeId) {
     return servers.get(nodeId).getPort();
   }
@@ -179,7 +187,13 @@ final class FakeCluster implements AutoCloseable {
       Map<Integer, Integer> partitionCounts =
           CATALOG.views().stream()
               .collect(Collectors.toMap(ViewDefinition::id, settings::getResultGroupCount));
-      return new ClusterView(nodeId, 42, isServing, settings, membership, CATALOG, partitionCounts);
+      return new ClusterView(
+          nodeId, 42, isServing, leadership, settings, membership, CATALOG, partitionCounts);
+    }
+
+    @Override
+    public void addClusterListener(Runnable listener) {
+      clusterListeners.add(listener);
     }
 
     @Override

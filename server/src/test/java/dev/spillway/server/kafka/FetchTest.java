@@ -8,11 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -131,6 +133,52 @@ class FetchTest {
     assertValues(client.receiveFetch(), "c");
     client.send(createFetch(3, 0), 12);
     assertThat(client.receiveFetch().errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12, 1", "11, -1"})
+  void deposedLeaderRedirectsAPendingFetch(int version, int expectedLeaderId) throws Exception {
+    cluster.startNode(1);
+    client.send(createFetch(3, LONG_WAIT_MILLIS), version);
+    waitUntil(() -> cluster.streams.fetchCount.get() == 1);
+
+    cluster.electLeader(1);
+
+    PartitionData response = client.receiveFetch();
+    assertThat(response.errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+    assertThat(response.currentLeader().leaderId()).isEqualTo(expectedLeaderId);
+    assertThat(cluster.streams.fetchCount).as("the election woke the fetch").hasValue(2);
+  }
+
+  @Test
+  void laggingNodeDoesNotRedirectAConsumerWithANewerEpoch() throws Exception {
+    cluster.startNode(1);
+    cluster.electLeader(1);
+    FetchRequestData request = createFetch(3, 10);
+    request.topics().getFirst().partitions().getFirst().setCurrentLeaderEpoch(100);
+
+    client.send(request, 12);
+
+    assertValues(client.receiveFetch());
+  }
+
+  @Test
+  void consumerFollowsTheSequencersLeader() throws Exception {
+    cluster.startNode(1);
+    try (var consumer = cluster.createConsumer(Map.of("auto.offset.reset", "earliest"))) {
+      consumer.assign(List.of(PARTITION));
+      assertThat(consumer.poll(TIMEOUT)).hasSize(3);
+      assertThat(consumer.partitionsFor(VIEW)).map(info -> info.leader().id()).containsOnly(0);
+
+      cluster.electLeader(1);
+
+      waitUntil(
+          () ->
+              consumer.poll(Duration.ofMillis(10)).isEmpty()
+                  && consumer.partitionsFor(VIEW).getFirst().leader().id() == 1);
+      cluster.streams.publishRows(0, 2999, "d");
+      assertThat(consumer.poll(TIMEOUT)).map(ConsumerRecord::value).containsExactly("d");
+    }
   }
 
   private static void assertValues(PartitionData response, String... expected) {

@@ -127,10 +127,9 @@ class GroupTest {
     try (var admin = Admin.create(cluster.createConfig(Map.of()))) {
       assertThat(admin.describeCluster().nodes().get()).hasSize(2);
       var topic = admin.describeTopics(List.of(VIEW)).allTopicNames().get().get(VIEW);
-      // The merge of view 3 starts at owner index 3 * (2 key groups + 1), which is node 1.
       assertThat(topic.partitions())
           .map(partition -> partition.leader().id())
-          .containsExactly(1, 0);
+          .containsExactly(0, 0);
       var byId = admin.describeTopics(TopicCollection.ofTopicIds(List.of(topic.topicId())));
       assertThat(byId.allTopicIds().get().get(topic.topicId()).name()).isEqualTo(VIEW);
       var resource = new ConfigResource(ConfigResource.Type.TOPIC, VIEW);

@@ -1,6 +1,6 @@
 package dev.spillway.simulator.workload;
 
-import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.log.Leadership;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.state.ClusterSettings;
 import dev.spillway.log.state.Member;
@@ -38,17 +38,18 @@ final class KafkaClientModel {
   private Metadata metadata;
 
   /** The leaders of partitions, as the Kafka endpoint's {@code ClusterMetadata} gives them. */
-  record Metadata(Membership membership, ClusterSettings settings) {
+  record Metadata(Membership membership, ClusterSettings settings, Leadership leadership) {
     static Metadata of(ReplicatedLog log) {
-      return new Metadata(log.getState().getMembership(), log.getState().getSettings());
+      return new Metadata(
+          log.getState().getMembership(), log.getState().getSettings(), log.getLeadership());
     }
 
     int getTableLeaderId(int partition) {
       return membership.getPartitionLeader(partition).nodeId();
     }
 
-    int getViewLeaderId(ViewDefinition view, int partition) {
-      return membership.getOwner(settings.getFirstResultOwnerIndex(view) + partition).nodeId();
+    int getViewLeaderId() {
+      return leadership.getStreamLeader(membership).nodeId();
     }
   }
 

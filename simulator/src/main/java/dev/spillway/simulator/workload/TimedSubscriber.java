@@ -74,7 +74,7 @@ public final class TimedSubscriber implements Client {
     }
 
     void followLeader() {
-      if (client.getMetadata().getViewLeaderId(view, index) != leaderId) {
+      if (client.getMetadata().getViewLeaderId() != leaderId) {
         fetch(lastFetchId);
       }
     }
@@ -86,7 +86,7 @@ public final class TimedSubscriber implements Client {
       int fetchId = ++lastFetchId;
       long fromMillis = positionMillis;
       int backoffMillis = KafkaClientModel.RETRY_BACKOFF_MILLIS;
-      leaderId = client.getMetadata().getViewLeaderId(view, index);
+      leaderId = client.getMetadata().getViewLeaderId();
       client.send(
           leaderId,
           node -> handleFetch(node, fromMillis),

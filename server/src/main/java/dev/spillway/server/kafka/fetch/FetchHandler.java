@@ -14,7 +14,8 @@ import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 
 /**
- * Answers Fetch for any partition, whoever leads it. Every fetch is full: there are no sessions.
+ * Answers Fetch with the rows of any partition, whoever leads it, and redirects a consumer that
+ * would wait at a former leader. Every fetch is full: there are no sessions.
  */
 public final class FetchHandler implements ApiHandler {
   private final PublicationWaiters waiters = new PublicationWaiters();
@@ -25,6 +26,7 @@ public final class FetchHandler implements ApiHandler {
     this.node = node;
     this.cache = cache;
     node.getResults().addPublishListener(waiters::notifyWaiters);
+    node.addClusterListener(waiters::notifyAllWaiters);
   }
 
   @Override
@@ -45,10 +47,12 @@ public final class FetchHandler implements ApiHandler {
                 topic.topic(),
                 index,
                 StreamAccess.resolve(metadata, request.getSession(), topic.topic(), index),
+                partition.currentLeaderEpoch(),
                 partition.fetchOffset(),
                 Math.clamp(partition.partitionMaxBytes(), 1, bytesPerPartition)));
       }
     }
-    return new FetchOperation(node, request, body, List.copyOf(reads.values())).start(waiters);
+    return new FetchOperation(node, cache, request, body, List.copyOf(reads.values()))
+        .start(waiters);
   }
 }

@@ -1,6 +1,8 @@
 package dev.spillway.server.kafka.fetch;
 
 import dev.spillway.server.api.NodeService;
+import dev.spillway.server.kafka.metadata.ClusterMetadata;
+import dev.spillway.server.kafka.metadata.MetadataCache;
 import dev.spillway.server.kafka.wire.ClientSession;
 import dev.spillway.server.kafka.wire.Request;
 import io.netty.channel.EventLoop;
@@ -11,7 +13,6 @@ import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
-import org.apache.kafka.common.protocol.Errors;
 
 /**
  * One long poll: reads its partitions at the start and after each publication, until there are
@@ -21,26 +22,35 @@ final class FetchOperation {
   static final int MAX_RESPONSE_BYTES = 8 << 20;
   private static final int MAX_WAIT_MILLIS = 30_000;
   private static final int FIRST_VERSION_WITH_ZSTD = 10;
+  private static final int FIRST_VERSION_WITH_LEADER = 12;
 
   private final CompletableFuture<FetchResponseData> response = new CompletableFuture<>();
   private final NodeService node;
+  private final MetadataCache cache;
   private final FetchRequestData body;
   private final List<PartitionRead> partitions;
   private final EventLoop eventLoop;
   private final ClientSession session;
   private final boolean decompress;
+  private final boolean canNameLeader;
   private boolean reading;
   private boolean publishedDuringRead;
   private boolean timedOut;
   private boolean resultsDiscarded;
 
   FetchOperation(
-      NodeService node, Request request, FetchRequestData body, List<PartitionRead> partitions) {
+      NodeService node,
+      MetadataCache cache,
+      Request request,
+      FetchRequestData body,
+      List<PartitionRead> partitions) {
     this.node = node;
+    this.cache = cache;
     this.body = body;
     this.partitions = partitions;
     this.eventLoop = request.getEventLoop();
     this.session = request.getSession();
+    this.canNameLeader = request.getVersion() >= FIRST_VERSION_WITH_LEADER;
     this.decompress =
         request.getVersion() < FIRST_VERSION_WITH_ZSTD || !request.getSession().isModernClient();
   }
@@ -87,10 +97,11 @@ final class FetchOperation {
   private void onReadsComplete(boolean isReduced) {
     reading = false;
     long byteCount = partitions.stream().mapToLong(PartitionRead::getByteCount).sum();
+    ClusterMetadata metadata = cache.getMetadata();
     if (timedOut
         || byteCount >= body.minBytes()
         || (isReduced && byteCount > 0)
-        || partitions.stream().anyMatch(PartitionRead::hasError)) {
+        || partitions.stream().anyMatch(partition -> partition.needsAnswer(metadata))) {
       sendResponse();
     } else if (publishedDuringRead) {
       readPartitions();
@@ -119,9 +130,7 @@ final class FetchOperation {
   }
 
   private FetchResponseData createResponse() {
-    // A node without contact to the sequencer publishes nothing, so its consumers must move.
-    Errors errorIfEmpty =
-        node.getCluster().isServing() ? Errors.NONE : Errors.NOT_LEADER_OR_FOLLOWER;
+    ClusterMetadata metadata = cache.getMetadata();
     int remainingBytes = Math.clamp(body.maxBytes(), 1, MAX_RESPONSE_BYTES);
     var data = new FetchResponseData();
     List<FetchableTopicResponse> topics = data.responses();
@@ -129,7 +138,8 @@ final class FetchOperation {
       if (topics.isEmpty() || !topics.getLast().topic().equals(partition.topicName)) {
         topics.add(new FetchableTopicResponse().setTopic(partition.topicName));
       }
-      var partitionData = partition.createResponse(remainingBytes > 0, decompress, errorIfEmpty);
+      var partitionData =
+          partition.createResponse(remainingBytes > 0, decompress, canNameLeader, metadata);
       remainingBytes -= partitionData.records().sizeInBytes();
       topics.getLast().partitions().add(partitionData);
     }

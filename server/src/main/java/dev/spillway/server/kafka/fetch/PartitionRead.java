@@ -3,6 +3,7 @@ package dev.spillway.server.kafka.fetch;
 import dev.spillway.server.api.NodeService;
 import dev.spillway.server.api.ResultStreams.FetchResult;
 import dev.spillway.server.api.ResultStreams.OffsetRange;
+import dev.spillway.server.kafka.metadata.ClusterMetadata;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
@@ -22,6 +23,7 @@ final class PartitionRead {
   final String topicName;
   final StreamAccess access;
   private final int partition;
+  private final int leaderEpoch;
   private final long offset;
   private final int requestedBytes;
 
@@ -31,11 +33,18 @@ final class PartitionRead {
   private FetchResult result = NO_RESULT;
   private Errors error;
 
+  /** {@code leaderEpoch} is the one that the consumer knows, or -1. */
   PartitionRead(
-      String topicName, int partition, StreamAccess access, long offset, int requestedBytes) {
+      String topicName,
+      int partition,
+      StreamAccess access,
+      int leaderEpoch,
+      long offset,
+      int requestedBytes) {
     this.topicName = topicName;
     this.partition = partition;
     this.access = access;
+    this.leaderEpoch = leaderEpoch;
     this.offset = offset;
     this.requestedBytes = requestedBytes;
     this.error = access.error();
@@ -65,19 +74,25 @@ final class PartitionRead {
     result = NO_RESULT;
   }
 
-  boolean hasError() {
-    return error != Errors.NONE;
+  /** Returns whether the consumer must learn of an error without waiting for rows. */
+  boolean needsAnswer(ClusterMetadata metadata) {
+    return error != Errors.NONE || isLeaderOutdated(metadata);
+  }
+
+  /** A consumer with a newer epoch may know that this node leads before the node does. */
+  private boolean isLeaderOutdated(ClusterMetadata metadata) {
+    return !metadata.isServing()
+        || (!metadata.isLocal(metadata.getStreamLeader())
+            && leaderEpoch < metadata.getLeaderEpoch());
   }
 
   int getByteCount() {
     return result.batches().remaining();
   }
 
-  /**
-   * @param includeRecords false once the response has reached its size limit
-   * @param errorIfEmpty the code for a partition that has neither records nor an error of its own
-   */
-  PartitionData createResponse(boolean includeRecords, boolean decompress, Errors errorIfEmpty) {
+  /** {@code includeRecords} is false once the response has reached its size limit. */
+  PartitionData createResponse(
+      boolean includeRecords, boolean decompress, boolean canNameLeader, ClusterMetadata metadata) {
     MemoryRecords records = MemoryRecords.EMPTY;
     if (includeRecords && getByteCount() > 0) {
       ByteBuffer batches = result.batches();
@@ -85,9 +100,17 @@ final class PartitionRead {
           MemoryRecords.readableRecords(
               decompress ? BatchDecompressor.decompress(batches, maxBytes) : batches.slice());
     }
-    return new PartitionData()
-        .setPartitionIndex(partition)
-        .setErrorCode((hasError() || getByteCount() > 0 ? error : errorIfEmpty).code())
+    var response = new PartitionData().setPartitionIndex(partition).setErrorCode(error.code());
+    if (error == Errors.NONE && getByteCount() == 0 && isLeaderOutdated(metadata)) {
+      response.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
+      if (metadata.isServing() && canNameLeader) {
+        response
+            .currentLeader()
+            .setLeaderId(metadata.getStreamLeader().nodeId())
+            .setLeaderEpoch(metadata.getLeaderEpoch());
+      }
+    }
+    return response
         .setLogStartOffset(result.range().startOffset())
         .setHighWatermark(result.range().endOffset())
         .setLastStableOffset(result.range().endOffset())

@@ -19,6 +19,10 @@ final class PublicationWaiters {
     }
   }
 
+  void notifyAllWaiters() {
+    waitersByStream.keySet().forEach(this::notifyWaiters);
+  }
+
   void notifyWaiters(int streamId) {
     waitersByStream.getOrDefault(streamId, Set.of()).forEach(Runnable::run);
   }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * A {@link ClusterView} in Kafka's terms. Any node can serve any partition: leaders only spread the
  * clients.
  *
- * @param epochSinceNanos the {@link System#nanoTime} at which this leader epoch was first seen
+ * @param epochSinceNanos the {@link System#nanoTime} at which this membership was first seen
  */
 public record ClusterMetadata(ClusterView view, Map<String, Topic> topics, long epochSinceNanos) {
   public @Nullable Topic findTopic(String name) {
@@ -22,11 +22,13 @@ public record ClusterMetadata(ClusterView view, Map<String, Topic> topics, long 
     return view.isServing() && !view.membership().getLiveMembers().isEmpty();
   }
 
-  /** A view's partition is led by the node that merges it, which has its latest rows in memory. */
   public Member getLeader(Topic topic, int partition) {
-    return topic.kind() == Topic.Kind.STREAM
-        ? view.membership().getOwner(topic.firstOwnerIndex() + partition)
-        : getTableLeader(partition);
+    return topic.kind() == Topic.Kind.STREAM ? getStreamLeader() : getTableLeader(partition);
+  }
+
+  /** Returns the leader of every partition of every stream. */
+  public Member getStreamLeader() {
+    return view.leadership().getStreamLeader(view.membership());
   }
 
   /** Returns the leader of {@code partition} of any table. */
@@ -34,8 +36,9 @@ public record ClusterMetadata(ClusterView view, Map<String, Topic> topics, long 
     return view.membership().getPartitionLeader(partition);
   }
 
+  /** Returns a number that rises whenever a partition gets another leader. */
   public int getLeaderEpoch() {
-    return view.membership().getEpoch();
+    return view.membership().getEpoch() + view.leadership().term();
   }
 
   public Member getCoordinator(String groupId) {

@@ -19,7 +19,7 @@ public final class MetadataCache {
     ClusterView view = node.getCluster();
     ClusterMetadata metadata = cached;
     if (!Objects.equals(metadata.view(), view)) {
-      boolean sameEpoch = metadata.getLeaderEpoch() == view.membership().getEpoch();
+      boolean sameEpoch = metadata.view().membership().getEpoch() == view.membership().getEpoch();
       long epochSinceNanos = sameEpoch ? metadata.epochSinceNanos() : System.nanoTime();
       metadata = new ClusterMetadata(view, Topic.indexByName(view), epochSinceNanos);
       cached = metadata;

@@ -12,9 +12,8 @@ import java.util.Objects;
  * A table, view or system stream as Kafka clients see it.
  *
  * @param id the table id or stream id
- * @param firstOwnerIndex the owner index of the leader of partition 0; the others follow it
  */
-public record Topic(String name, int id, Kind kind, int partitionCount, int firstOwnerIndex) {
+public record Topic(String name, int id, Kind kind, int partitionCount) {
   /** What clients may do with a topic. */
   public enum Kind {
     /** Idempotent producers may write. */
@@ -33,16 +32,14 @@ public record Topic(String name, int id, Kind kind, int partitionCount, int firs
     Map<String, Topic> topics = new LinkedHashMap<>();
     for (TableDefinition table : cluster.catalog().tables()) {
       Kind kind = table.atLeastOnce() ? Kind.AT_LEAST_ONCE_TABLE : Kind.TABLE;
-      new Topic(table.name(), table.id(), kind, cluster.settings().partitionCount(), 0)
-          .addTo(topics);
+      new Topic(table.name(), table.id(), kind, cluster.settings().partitionCount()).addTo(topics);
     }
     for (ViewDefinition view : cluster.catalog().views()) {
       int partitionCount = Objects.requireNonNull(cluster.partitionCounts().get(view.id()));
-      int ownerIndex = cluster.settings().getFirstResultOwnerIndex(view);
-      new Topic(view.name(), view.id(), Kind.STREAM, partitionCount, ownerIndex).addTo(topics);
+      new Topic(view.name(), view.id(), Kind.STREAM, partitionCount).addTo(topics);
     }
-    new Topic("dead_letters", ResultStreams.DEAD_LETTERS, Kind.STREAM, 1, 0).addTo(topics);
-    new Topic("window_receipts", ResultStreams.WINDOW_RECEIPTS, Kind.STREAM, 1, 0).addTo(topics);
+    new Topic("dead_letters", ResultStreams.DEAD_LETTERS, Kind.STREAM, 1).addTo(topics);
+    new Topic("window_receipts", ResultStreams.WINDOW_RECEIPTS, Kind.STREAM, 1).addTo(topics);
     return topics;
   }
 
