@@ -2,13 +2,16 @@ package dev.spillway.log;
 
 import dev.spillway.log.StageMetrics.Stage;
 import dev.spillway.log.state.PublishedWindows;
+import dev.spillway.transport.Clock;
 import java.util.concurrent.TimeUnit;
 
 /** Records the time from the end of each view's window to its publication. */
 final class PublicationTimer implements LogListener {
+  private final Clock clock;
   private final StageMetrics stages;
 
-  PublicationTimer(StageMetrics stages) {
+  PublicationTimer(Clock clock, StageMetrics stages) {
+    this.clock = clock;
     this.stages = stages;
   }
 
@@ -18,6 +21,9 @@ final class PublicationTimer implements LogListener {
       stages.record(
           Stage.PUBLICATION,
           TimeUnit.MILLISECONDS.toNanos(windows.publishedMillis() - windows.getEndMillis()));
+      stages.record(
+          Stage.PUBLISHING_ENTRY,
+          TimeUnit.MILLISECONDS.toNanos(clock.getWallMillis() - windows.publishedMillis()));
     }
   }
 }

@@ -101,7 +101,7 @@ public final class ReplicatedLog {
   public void start() throws IOException {
     config.seeds().forEach(peers::put);
     peers.put(config.nodeId(), config.addresses().internal());
-    addListener(new PublicationTimer(stages));
+    addListener(new PublicationTimer(environment.clock(), stages));
     store.start();
     follower.setDiskClusterId(consensus.start());
     Scheduler mainLoop = environment.mainLoop();

@@ -36,6 +36,8 @@ public final class StageMetrics {
     RESULT_COMMIT,
     /** From a window's end until the timestamp of the entry that publishes it. */
     PUBLICATION,
+    /** From that timestamp until this node applies the entry, by the node's own clock. */
+    PUBLISHING_ENTRY,
     /** Reading published rows for a subscriber. */
     FETCH
   }

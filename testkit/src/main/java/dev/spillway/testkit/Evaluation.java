@@ -9,6 +9,7 @@ import dev.spillway.testkit.generator.Shard;
 import dev.spillway.testkit.generator.WindowTiming;
 import dev.spillway.testkit.oracle.WindowTotals;
 import dev.spillway.testkit.report.ClockOffsets;
+import dev.spillway.testkit.report.LoadReport.ViewDelay;
 import dev.spillway.testkit.report.LoadReport.WindowFigures;
 import dev.spillway.testkit.workload.View;
 import java.io.IOException;
@@ -91,13 +92,24 @@ final class Evaluation {
             computeEndMicros(window.windowStart()),
             window.lastRowMicros().getAsLong());
     timings.add(timing);
+    Map<String, ViewDelay> views = new TreeMap<>();
+    window
+        .deliveries()
+        .forEach(
+            (topic, delivery) ->
+                views.put(
+                    topic,
+                    new ViewDelay(
+                        (delivery.firstRowMicros() - timing.endMicros()) / 1e3,
+                        (delivery.lastRowMicros() - timing.endMicros()) / 1e3)));
     windowFigures.add(
         new WindowFigures(
             Instant.ofEpochMilli(window.windowStart()).toString(),
             timing.endMicros() / 1e6,
             acks.eventCount(),
             window.rowCount(),
-            timing.computeResultDelayMicros() / 1e3));
+            timing.computeResultDelayMicros() / 1e3,
+            views));
   }
 
   /** Returns the delays by the second of the scheduled send. The shards compute concurrently. */

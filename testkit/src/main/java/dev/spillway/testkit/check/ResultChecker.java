@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -29,8 +30,16 @@ public final class ResultChecker {
    * A compared window of one second, together with the longer windows that have the same end.
    *
    * @param lastRowMicros when the last row of any view was received; empty for no row
+   * @param deliveries for each view with rows, by topic
    */
-  public record CheckedWindow(long windowStart, long rowCount, OptionalLong lastRowMicros) {}
+  public record CheckedWindow(
+      long windowStart,
+      long rowCount,
+      OptionalLong lastRowMicros,
+      Map<String, Delivery> deliveries) {}
+
+  /** When the first and the last row of one view's window were received. */
+  public record Delivery(long firstRowMicros, long lastRowMicros) {}
 
   private record ExpectedWindow(ViewLog log, long windowStart, List<Row> rows, Receipt receipt) {}
 
@@ -116,14 +125,23 @@ public final class ResultChecker {
         views.parallelStream()
             .flatMap(log -> addSecond(log, windowStart + View.WINDOW_MILLIS, totals).stream())
             .toList();
+    Map<String, Delivery> deliveries = new TreeMap<>();
     for (ExpectedWindow expected : expectedWindows) {
-      awaitRows(expected.log(), expected.windowStart(), expected.rows().size());
+      ViewLog log = expected.log();
+      long start = expected.windowStart();
+      awaitRows(log, start, expected.rows().size());
+      if (log.countRows(start) > 0) {
+        deliveries.put(
+            log.getTopic(),
+            new Delivery(log.getFirstRowMicros(start), log.getLastRowMicros(start)));
+      }
     }
     CheckedWindow checked =
         new CheckedWindow(
             windowStart,
             expectedWindows.stream().mapToLong(expected -> expected.rows().size()).sum(),
-            findLastRowMicros(windowStart));
+            findLastRowMicros(windowStart),
+            deliveries);
     for (ExpectedWindow expected : expectedWindows) {
       expected.log().compareWindow(expected.windowStart(), expected.rows());
       if (!isPeer) {

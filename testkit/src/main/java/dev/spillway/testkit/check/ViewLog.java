@@ -70,6 +70,12 @@ final class ViewLog extends TopicLog {
     return rows == null ? 0 : rows.getRowCount();
   }
 
+  /** Returns when the window's first row was received, or the maximum for no row. */
+  synchronized long getFirstRowMicros(long windowStart) {
+    WindowRows rows = windows.get(windowStart);
+    return rows == null ? Long.MAX_VALUE : rows.getFirstRowMicros();
+  }
+
   /** Returns when the window's last row so far was received, or the minimum for no row. */
   synchronized long getLastRowMicros(long windowStart) {
     WindowRows rows = windows.get(windowStart);

@@ -16,6 +16,7 @@ final class WindowRows {
 
   private final List<ByteBuffer> blocks = new ArrayList<>(List.of(ByteBuffer.allocate(256)));
   private long rowCount;
+  private long firstRowMicros = Long.MAX_VALUE;
   private long lastRowMicros = Long.MIN_VALUE;
 
   void addRow(Row row, long receivedMicros) {
@@ -29,6 +30,7 @@ final class WindowRows {
     writeValue(block, row.second());
     writeValue(block, row.third());
     rowCount++;
+    firstRowMicros = Math.min(firstRowMicros, receivedMicros);
     lastRowMicros = Math.max(lastRowMicros, receivedMicros);
   }
 
@@ -44,6 +46,10 @@ final class WindowRows {
 
   long getRowCount() {
     return rowCount;
+  }
+
+  long getFirstRowMicros() {
+    return firstRowMicros;
   }
 
   long getLastRowMicros() {

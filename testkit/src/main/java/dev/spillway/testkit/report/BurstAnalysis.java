@@ -3,6 +3,7 @@ package dev.spillway.testkit.report;
 import dev.spillway.testkit.report.ClusterMonitor.ScrapeInterval;
 import dev.spillway.testkit.report.LoadReport.BurstFigures;
 import dev.spillway.testkit.report.LoadReport.LateWindow;
+import dev.spillway.testkit.report.LoadReport.ViewDelay;
 import dev.spillway.testkit.report.LoadReport.WindowFigures;
 import dev.spillway.testkit.workload.RateProfile;
 import java.util.HashMap;
@@ -12,6 +13,7 @@ import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +56,23 @@ public final class BurstAnalysis {
         computeRate(rates, windows, WindowFigures::endSeconds),
         computeRate(rates, windows, BurstAnalysis::getLastRowSeconds),
         computeStageMeans(increases),
-        nodeSeconds == 0 ? 0 : increases.getOrDefault(CONTRIBUTION_SERIES, 0.0) / nodeSeconds);
+        nodeSeconds == 0 ? 0 : increases.getOrDefault(CONTRIBUTION_SERIES, 0.0) / nodeSeconds,
+        computeViewMeans(rates, windows));
+  }
+
+  private static Map<String, ViewDelay> computeViewMeans(
+      RateProfile rates, List<WindowFigures> windows) {
+    return windows.stream()
+        .filter(window -> isMeasured(rates, window.endSeconds()))
+        .flatMap(window -> window.views().entrySet().stream())
+        .collect(
+            Collectors.groupingBy(
+                Map.Entry::getKey,
+                TreeMap::new,
+                Collectors.teeing(
+                    Collectors.averagingDouble(entry -> entry.getValue().firstRowMillis()),
+                    Collectors.averagingDouble(entry -> entry.getValue().lastRowMillis()),
+                    ViewDelay::new)));
   }
 
   /** Returns the late windows after the warm-up. */

@@ -112,7 +112,8 @@ public record LoadReport(
       double acceptedRate,
       double deliveredRate,
       Map<String, Double> stageMeanMillis,
-      double contributionsPerOwner) {}
+      double contributionsPerOwner,
+      Map<String, ViewDelay> viewMeans) {}
 
   /**
    * A window whose last row was late.
@@ -133,7 +134,18 @@ public record LoadReport(
 
   /** One window with rows. {@code delayMillis} is the time from its end to its last row. */
   public record WindowFigures(
-      String windowStart, double endSeconds, long eventCount, long rowCount, double delayMillis) {}
+      String windowStart,
+      double endSeconds,
+      long eventCount,
+      long rowCount,
+      double delayMillis,
+      Map<String, ViewDelay> views) {}
+
+  /**
+   * The times from a window's end to the receipt of one view's rows. Their difference is the
+   * consumer's decoding, and any further fetches.
+   */
+  public record ViewDelay(double firstRowMillis, double lastRowMillis) {}
 
   public void writeTo(Path file) throws IOException {
     JSON.writeValue(file.toFile(), this);

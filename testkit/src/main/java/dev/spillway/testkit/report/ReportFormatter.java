@@ -103,6 +103,18 @@ final class ReportFormatter {
     addLine(
         "%npeak:      %,.0f events/s offered, %,.0f accepted, %,.0f delivered",
         report.spec().rates().burstRate(), burst.acceptedRate(), burst.deliveredRate());
+    StringJoiner views = new StringJoiner(", ");
+    burst
+        .viewMeans()
+        .forEach(
+            (topic, delay) ->
+                views.add(
+                    topic
+                        + " "
+                        + Math.round(delay.firstRowMillis())
+                        + " to "
+                        + Math.round(delay.lastRowMillis())));
+    addLine("           mean first and last row (ms) %s", views);
     if (!burst.stageMeanMillis().isEmpty()) {
       addLine("           mean stages (ms) %s", formatStages(burst.stageMeanMillis()));
       addLine(

@@ -85,9 +85,9 @@ class LoadReportTest {
   void separatesAcceptedFromDeliveredEventsAndAveragesTheMetricsOfTheHold() {
     List<WindowFigures> windows =
         List.of(
-            new WindowFigures("", 7.5, 1000, 1, 100),
-            new WindowFigures("", 10.5, 120, 1, 100),
-            new WindowFigures("", 19.5, 240, 1, 900));
+            new WindowFigures("", 7.5, 1000, 1, 100, Map.of()),
+            new WindowFigures("", 10.5, 120, 1, 100, Map.of()),
+            new WindowFigures("", 19.5, 240, 1, 900, Map.of()));
     Map<String, Double> increases =
         Map.of(
             "spillway_stage_seconds_sum{stage=\"publication\"}", 0.5,
@@ -100,16 +100,16 @@ class LoadReportTest {
             new ScrapeInterval(10, 12, 3, increases));
 
     assertThat(BurstAnalysis.computeFigures(RATES, windows, intervals))
-        .isEqualTo(new LoadReport.BurstFigures(30, 10, Map.of("publication", 125.0), 3));
+        .isEqualTo(new LoadReport.BurstFigures(30, 10, Map.of("publication", 125.0), 3, Map.of()));
   }
 
   @Test
   void namesTheStageThatMostOwnersBlamedForALateWindow() {
     List<WindowFigures> windows =
         List.of(
-            new WindowFigures("", 9, 1, 1, 100),
-            new WindowFigures("", 10, 1, 1, 1400),
-            new WindowFigures("", 12, 1, 1, 310));
+            new WindowFigures("", 9, 1, 1, 100, Map.of()),
+            new WindowFigures("", 10, 1, 1, 1400, Map.of()),
+            new WindowFigures("", 12, 1, 1, 310, Map.of()));
     String series = "spillway_late_windows_total{stage=\"%s\"}";
     List<ScrapeInterval> intervals =
         List.of(
@@ -176,7 +176,7 @@ class LoadReportTest {
           .get(second)
           .recordEvent(
               micros, micros, new WindowTiming(0, endMicros, endMicros + second * 10_000L));
-      windows.add(new WindowFigures("", second + 1, 1, 1, second * 10.0));
+      windows.add(new WindowFigures("", second + 1, 1, 1, second * 10.0, Map.of()));
       boolean hasWorkers = second >= 6 && second < 23;
       samples.add(new StatusSample(micros, hasWorkers ? 4 : 0, hasWorkers));
     }
