@@ -9,6 +9,7 @@ import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.LengthBound;
 import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.engine.plan.UdfLoader;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.DataException;
 import dev.spillway.engine.vector.RowFailures;
@@ -59,7 +60,7 @@ public final class TaskExecutor {
 
   /** Throws {@link IllegalStateException} if {@code udfs} lacks a function that a view calls. */
   public TaskExecutor(TablePlan plan, ClassLoader udfs) {
-    this(plan, udfs, null);
+    this(plan, _ -> udfs, null);
   }
 
   /**
@@ -67,7 +68,7 @@ public final class TaskExecutor {
    * input's JSON shape. Compiling that takes as much CPU time as it saves in about 6 million
    * records.
    */
-  public TaskExecutor(TablePlan plan, ClassLoader udfs, @Nullable Executor compilerThread) {
+  public TaskExecutor(TablePlan plan, UdfLoader udfs, @Nullable Executor compilerThread) {
     this.plan = plan;
     callsUdf = plan.callsUdf();
     decoder = new JsonDecoder(arena, callsUdf ? null : compilerThread);

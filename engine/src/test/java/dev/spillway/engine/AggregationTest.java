@@ -268,7 +268,7 @@ class AggregationTest {
         createCall(DataType.BOOLEAN, ScalarFunction.NOT_EQUAL, NAME, createLiteral("purchase"));
     TablePlan plan =
         createPlan(new ViewBuilder(List.of(ID, NAME), ALL_AGGREGATES).setFilter(isOther));
-    TaskExecutor executor = new TaskExecutor(plan, Pipeline.UDFS, Runnable::run);
+    TaskExecutor executor = new TaskExecutor(plan, _ -> Pipeline.UDFS, Runnable::run);
     ByteBuffer expectedPartial = executor.execute(ranges);
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long bytesBefore = threads.getCurrentThreadAllocatedBytes();

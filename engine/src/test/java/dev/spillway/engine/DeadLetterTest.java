@@ -110,7 +110,8 @@ class DeadLetterTest {
 
   @Test
   void aUdfRunsOncePerRecordAndItsExceptionIsADeadLetterPerView() {
-    var function = new FunctionDefinition("add_length", Functions.class.getName(), "addLength");
+    var function =
+        new FunctionDefinition("add_length", Functions.class.getName(), "addLength", List.of());
     var view =
         new ViewBuilder(
             List.of(new Expression.UdfCall(DataType.BIGINT, function, List.of(ID, NAME))));

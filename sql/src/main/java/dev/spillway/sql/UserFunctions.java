@@ -62,7 +62,7 @@ final class UserFunctions {
     }
     FunctionDefinition function =
         new FunctionDefinition(
-            name, target.substring(0, separator), target.substring(separator + 1));
+            name, target.substring(0, separator), target.substring(separator + 1), List.of());
     resolveSignature(source, function);
     return function;
   }

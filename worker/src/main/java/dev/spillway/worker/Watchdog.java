@@ -43,7 +43,7 @@ final class Watchdog {
         new WorkerSession(
             workerId,
             isResident,
-            ClassLoader.getSystemClassLoader(),
+            _ -> ClassLoader.getSystemClassLoader(),
             // The first class that a JVM generates takes tens of milliseconds.
             task -> Thread.ofPlatform().daemon().name("shape-compiler").start(task),
             this::getCpuNanos,

@@ -4,6 +4,7 @@ import dev.spillway.codec.FormatException;
 import dev.spillway.engine.BatchRange;
 import dev.spillway.engine.SyntheticInput;
 import dev.spillway.engine.TaskExecutor;
+import dev.spillway.engine.plan.UdfLoader;
 import dev.spillway.transport.Connection;
 import dev.spillway.transport.ConnectionListener;
 import dev.spillway.worker.protocol.RouterMessage;
@@ -40,7 +41,7 @@ public final class WorkerSession implements ConnectionListener {
 
   private final long workerId;
   private final boolean isResident;
-  private final ClassLoader udfs;
+  private final UdfLoader udfs;
   private final Executor compilerThread;
   private final LongSupplier cpuNanos;
   private final Connection router;
@@ -52,7 +53,7 @@ public final class WorkerSession implements ConnectionListener {
   public WorkerSession(
       long workerId,
       boolean isResident,
-      ClassLoader udfs,
+      UdfLoader udfs,
       Executor compilerThread,
       LongSupplier cpuNanos,
       Connection router) {

@@ -43,7 +43,8 @@ public class ExecutorBenchmark {
 
   @Setup
   public void createInput() {
-    executor = new TaskExecutor(scenario.createPlan(), getClass().getClassLoader(), Runnable::run);
+    executor =
+        new TaskExecutor(scenario.createPlan(), _ -> getClass().getClassLoader(), Runnable::run);
     tasks = scenario.createTasks(EVENT_COUNT, eventsPerTask);
   }
 

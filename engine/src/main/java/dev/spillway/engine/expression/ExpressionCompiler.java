@@ -5,6 +5,7 @@ import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.LengthBound;
 import dev.spillway.engine.plan.ScalarFunction;
+import dev.spillway.engine.plan.UdfLoader;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.Selection;
 import dev.spillway.engine.vector.ValueVector;
@@ -23,7 +24,7 @@ import java.util.function.Function;
 public final class ExpressionCompiler {
   private final ByteArena arena;
   private final int capacity;
-  private final ClassLoader udfs;
+  private final UdfLoader udfs;
   private final EvaluationProgress progress = new EvaluationProgress();
   private final Function<Expression, ValueVector> inputs;
 
@@ -38,7 +39,7 @@ public final class ExpressionCompiler {
    * @param inputs returns the vector of a reference or a variable
    */
   public ExpressionCompiler(
-      ByteArena arena, int capacity, ClassLoader udfs, Function<Expression, ValueVector> inputs) {
+      ByteArena arena, int capacity, UdfLoader udfs, Function<Expression, ValueVector> inputs) {
     this.arena = arena;
     this.capacity = capacity;
     this.udfs = udfs;

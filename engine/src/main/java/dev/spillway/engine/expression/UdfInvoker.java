@@ -1,6 +1,7 @@
 package dev.spillway.engine.expression;
 
 import dev.spillway.engine.plan.FunctionDefinition;
+import dev.spillway.engine.plan.UdfLoader;
 import dev.spillway.engine.vector.DataException;
 import dev.spillway.engine.vector.ValueVector;
 import java.lang.reflect.InvocationTargetException;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * depends on the process, not on the record, so it ends the task.
  */
 final class UdfInvoker implements RowFunction {
+  private final FunctionDefinition function;
+  private final UdfLoader udfs;
+  private final ClassLoader classLoader;
   private final String name;
   private final Method method;
   private final Class<?>[] parameterTypes;
@@ -22,11 +26,14 @@ final class UdfInvoker implements RowFunction {
   private final ValueVector result;
 
   UdfInvoker(
-      FunctionDefinition function, ClassLoader udfs, ValueVector[] arguments, ValueVector result) {
+      FunctionDefinition function, UdfLoader udfs, ValueVector[] arguments, ValueVector result) {
+    this.function = function;
+    this.udfs = udfs;
     this.arguments = arguments;
     this.result = result;
     name = function.name();
-    method = findMethod(function, udfs, arguments.length);
+    classLoader = udfs.getClassLoader(function);
+    method = findMethod(function, classLoader, arguments.length);
     parameterTypes = method.getParameterTypes();
     argumentValues = new Object[arguments.length];
   }
@@ -67,6 +74,7 @@ final class UdfInvoker implements RowFunction {
   }
 
   private @Nullable Object invokeMethod() {
+    udfs.prepareCall(classLoader);
     try {
       return method.invoke(null, argumentValues);
     } catch (InvocationTargetException | LinkageError e) {
@@ -74,6 +82,7 @@ final class UdfInvoker implements RowFunction {
       if (cause instanceof OutOfMemoryError error) {
         throw error;
       }
+      udfs.reportFailure(function, cause);
       throw new DataException("function " + name + " threw " + cause);
     } catch (IllegalAccessException e) {
       throw new IllegalStateException("function " + name + " is not public", e);

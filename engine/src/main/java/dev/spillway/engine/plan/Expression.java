@@ -4,6 +4,7 @@ import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,13 @@ public sealed interface Expression {
   default boolean containsMatch(Predicate<Expression> predicate) {
     return predicate.test(this)
         || arguments().stream().anyMatch(argument -> argument.containsMatch(predicate));
+  }
+
+  /** Returns the function of each {@link UdfCall} at or below this expression. */
+  default Stream<FunctionDefinition> listFunctions() {
+    return Stream.concat(
+        this instanceof UdfCall call ? Stream.of(call.function()) : Stream.empty(),
+        arguments().stream().flatMap(Expression::listFunctions));
   }
 
   default void writeTo(WireWriter writer) {

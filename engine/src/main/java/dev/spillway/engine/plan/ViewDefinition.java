@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A result stream: filter, group and aggregate per tumbling window, then HAVING, top-k and output.
@@ -75,6 +77,44 @@ public record ViewDefinition(
       topK.get().sortKeys().forEach(key -> expressions.add(key.expression()));
     }
     return expressions;
+  }
+
+  /** Returns the function of each UDF call. */
+  public Stream<FunctionDefinition> listFunctions() {
+    return listRecordExpressions().stream().flatMap(Expression::listFunctions);
+  }
+
+  /** Returns a copy with {@code mapper} applied to each of {@link #listRecordExpressions}. */
+  public ViewDefinition mapRecordExpressions(UnaryOperator<Expression> mapper) {
+    return copy(id, sql, mapper);
+  }
+
+  /** Returns a copy with another id and statement, and the same plan. */
+  public ViewDefinition withIdentity(int otherId, String otherSql) {
+    return copy(otherId, otherSql, UnaryOperator.identity());
+  }
+
+  private ViewDefinition copy(int copyId, String copySql, UnaryOperator<Expression> mapper) {
+    return new ViewDefinition(
+        copyId,
+        name,
+        copySql,
+        tableId,
+        windowMillis,
+        mapper.apply(filter),
+        groupKeys.stream().map(mapper).toList(),
+        aggregates.stream()
+            .map(
+                entry ->
+                    new Aggregate(
+                        entry.function(),
+                        mapper.apply(entry.argument()),
+                        mapper.apply(entry.filter()),
+                        entry.type()))
+            .toList(),
+        having,
+        topK,
+        outputs);
   }
 
   public void writeTo(WireWriter writer) {

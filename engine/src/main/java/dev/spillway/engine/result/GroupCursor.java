@@ -5,6 +5,7 @@ import dev.spillway.engine.expression.ExpressionCompiler;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.LengthBound;
+import dev.spillway.engine.plan.UdfLoader;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.Selection;
@@ -16,7 +17,7 @@ final class GroupCursor {
   private static final int MAX_BATCH_BYTES = 8 << 20;
 
   /** The planner refuses user-defined functions in group expressions. */
-  private static final ClassLoader NO_UDFS = ClassLoader.getPlatformClassLoader();
+  private static final UdfLoader NO_UDFS = _ -> ClassLoader.getPlatformClassLoader();
 
   final int capacity;
   final ExpressionCompiler compiler;

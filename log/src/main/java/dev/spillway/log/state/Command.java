@@ -48,6 +48,10 @@ public sealed interface Command {
   /** Writes to the key-value store; an empty value deletes. Rejected if the store is full. */
   record PutValues(Map<String, String> values) implements Command {}
 
+  /** Appends a chunk to the jar with {@code hash}. Rejected unless it is the jar's next one. */
+  record StoreJarChunk(String hash, int chunkIndex, int chunkCount, ChunkDescriptor chunk)
+      implements Command {}
+
   /** Changes nothing. Once it is applied, so is everything that committed before it was sent. */
   record Barrier() implements Command {}
 

@@ -44,6 +44,9 @@ final class CommandCodec {
         writer.writeByte(11).writeVarInt(tableId).writeVarInt(partition);
         writer.writeVarLong(offset).writeString(reason);
       }
+      case Command.StoreJarChunk(String hash, int index, int count, ChunkDescriptor chunk) ->
+          chunk.writeTo(
+              writer.writeByte(30).writeString(hash).writeVarInt(index).writeVarInt(count));
       case Command.PutValues(Map<String, String> values) ->
           KeyValueStore.writeEntries(values, writer.writeByte(12));
       case Command.Barrier() -> writer.writeByte(13);
@@ -95,6 +98,12 @@ final class CommandCodec {
       case 11 ->
           new Command.Condemn(
               reader.readVarInt(), reader.readVarInt(), reader.readVarLong(), reader.readString());
+      case 30 ->
+          new Command.StoreJarChunk(
+              reader.readString(),
+              reader.readVarInt(),
+              reader.readVarInt(),
+              ChunkDescriptor.readFrom(reader));
       case 12 -> new Command.PutValues(KeyValueStore.readEntries(reader));
       case 13 -> new Command.Barrier();
       case 20 ->

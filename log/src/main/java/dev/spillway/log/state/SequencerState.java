@@ -3,6 +3,8 @@ package dev.spillway.log.state;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.FunctionDefinition;
+import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.state.AppendResult.Status;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The replicated state machine: order, time, deduplication, windows, membership and catalog. Every
@@ -32,6 +35,7 @@ public final class SequencerState {
   private final ChunkTable chunks = new ChunkTable();
   private final ResultIndex results = new ResultIndex(chunks);
   private final WindowTable windows = new WindowTable(chunks, results);
+  private final JarTable jars = new JarTable(chunks);
   private final Deduplication deduplication = new Deduplication();
   private final PoisonedRecords poisonedRecords = new PoisonedRecords();
   private final KeyValueStore values = new KeyValueStore();
@@ -104,6 +108,10 @@ public final class SequencerState {
     return results;
   }
 
+  public JarTable getJars() {
+    return jars;
+  }
+
   public PoisonedRecords getPoisonedRecords() {
     return poisonedRecords;
   }
@@ -153,6 +161,7 @@ public final class SequencerState {
       windows.releaseAbandonedChunks(nodes);
     }
     windows.publishWindows(timeMillis, listener);
+    jars.deleteUnused(timeMillis, this::listUsedFunctions);
     if (isReplayingVersion3()) {
       results.expireAsVersion3(settings, expiryMillis, timeMillis);
     } else {
@@ -184,6 +193,8 @@ public final class SequencerState {
         poisonedRecords.add(command, timeMillis);
         yield true;
       }
+      case Command.StoreJarChunk command ->
+          !command.chunk().hasStaleReplica(getMembership()) && jars.addChunk(command, timeMillis);
       case Command.PutValues command -> values.putAll(command.values());
       case Command.Barrier() -> true;
       case Command.ArchiveResults command ->
@@ -230,6 +241,12 @@ public final class SequencerState {
     return member.isPresent();
   }
 
+  private Stream<FunctionDefinition> listUsedFunctions() {
+    return Stream.concat(
+        catalog.functions().stream(),
+        windows.listUnfinishedViews().flatMap(ViewDefinition::listFunctions));
+  }
+
   /** Returns why {@code next} cannot replace the catalog. */
   public Optional<String> findCatalogRefusalReason(Catalog next) {
     return windows.planSwitch(catalog, next, settings, timeMillis).findRefusalReason();
@@ -237,6 +254,7 @@ public final class SequencerState {
 
   private boolean updateCatalog(Command.UpdateCatalog command, StateListener listener) {
     if (command.expectedVersion() != catalogVersion
+        || !command.catalog().functions().stream().allMatch(jars::containsJarsOf)
         || findCatalogRefusalReason(command.catalog()).isPresent()) {
       return false;
     }
@@ -314,6 +332,7 @@ public final class SequencerState {
     catalog.writeTo(writer);
     nodes.writeTo(writer);
     chunks.writeTo(writer);
+    jars.writeTo(writer);
     results.writeTo(writer);
     windows.writeTo(writer);
     deduplication.writeTo(writer);
@@ -344,6 +363,7 @@ public final class SequencerState {
     state.catalog = Catalog.readFrom(reader);
     state.nodes.restore(reader);
     state.chunks.restore(reader);
+    state.jars.restore(reader);
     state.results.restore(reader);
     state.windows.restore(reader, state.catalog, state.timeMillis);
     state.deduplication.restore(reader);

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Assigns committed input to slices and windows, and publishes windows in order. */
@@ -79,6 +80,15 @@ public final class WindowTable {
    */
   public Map<Integer, Integer> getPartitionCounts() {
     return partitionCounts;
+  }
+
+  /** Returns each version of a view that a present or a future slice computes. */
+  Stream<ViewDefinition> listUnfinishedViews() {
+    return Stream.concat(
+        outputs.values().stream()
+            .flatMap(output -> output.getVersions().stream())
+            .flatMap(version -> version.view().stream()),
+        slices.stream().flatMap(slice -> slice.plan().views().stream()));
   }
 
   /** Returns the first time after {@code timeMillis} at which a window ends. */

@@ -1,6 +1,7 @@
 package dev.spillway.simulator.cluster;
 
 import dev.spillway.engine.BatchRange;
+import dev.spillway.engine.plan.UdfLoader;
 import dev.spillway.simulator.environment.Host;
 import dev.spillway.simulator.environment.SimulatedConnection;
 import dev.spillway.simulator.environment.SimulatedConnection.Side;
@@ -93,7 +94,7 @@ final class WorkerHosts {
         boolean isResident) {
       this.process = process;
       this.thread = thread;
-      ClassLoader udfs = WorkerHosts.class.getClassLoader();
+      UdfLoader udfs = _ -> WorkerHosts.class.getClassLoader();
       // The session reads the CPU clock before and after each task.
       session =
           new WorkerSession(
