@@ -51,7 +51,7 @@ class PoisonRecordIT {
     "throw, requested failure",
     "exit, System.exit",
     "halt, without a report",
-    "hang, longer than 2000 ms"
+    "hang, longer than 8000 ms"
   })
   void deadLettersOnlyTheRecordThatFails(String command, String expectedReason) throws Exception {
     long nodePid = cluster.getNode(1).getProcess().pid();

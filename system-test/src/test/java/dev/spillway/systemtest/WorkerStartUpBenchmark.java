@@ -117,7 +117,7 @@ public final class WorkerStartUpBenchmark {
       for (int index = 0; index < TASK_COUNT; index++) {
         startMillis[index] = getMillisSince(spawnNanos);
         worker.send(new RouterMessage.RunTask(1, 1, 10_000, false, tasks.get(index)).encode());
-        cpuNanos[index] = (double) ((WorkerMessage.TaskCompleted) awaitMessage()).cpuNanos();
+        cpuNanos[index] = (double) ((WorkerMessage.TaskCompleted) awaitMessage()).costNanos();
       }
       double finalNanos = getMedian(Arrays.stream(cpuNanos).skip(TASK_COUNT * 3 / 4));
       int usefulIndex = 0;

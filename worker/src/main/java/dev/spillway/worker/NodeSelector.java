@@ -1,11 +1,12 @@
 package dev.spillway.worker;
 
+import dev.spillway.worker.protocol.ExecutorRole;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the node that a worker serves, and ends the connection to a fenced one. Thread-safe.
+ * Chooses a worker's owner and borrowers, and ends the connection to a fenced owner. Thread-safe.
  * Addresses are strings, because the first call of a record's {@code equals} takes about 50 ms.
  */
 final class NodeSelector {
@@ -15,6 +16,7 @@ final class NodeSelector {
   private final long workerId;
   private final String firstNode;
   private final List<String> failedNodes = new ArrayList<>();
+  private final List<String> borrowers = new ArrayList<>();
   private List<String> liveNodes;
   private @Nullable String currentNode;
   private @Nullable SocketConnection connection;
@@ -26,8 +28,8 @@ final class NodeSelector {
     liveNodes = nodes;
   }
 
-  /** Returns the next node to dial, or null if the worker should exit. */
-  synchronized @Nullable String selectNode() {
+  /** Returns the next owner to dial, or null if the worker should exit. */
+  synchronized @Nullable String selectOwner() {
     connection = null;
     if (currentNode != null) {
       failedNodes.add(currentNode);
@@ -44,7 +46,26 @@ final class NodeSelector {
     return currentNode;
   }
 
-  synchronized void setConnection(SocketConnection connection) {
+  /** Returns a live node without a connection from this worker, or null if there is none. */
+  synchronized @Nullable String claimBorrower() {
+    // The stride spreads the consecutive workers of one owner over the whole cluster.
+    long firstIndex =
+        (workerId + (workerId >> Integer.SIZE)) * (ExecutorRole.MAX_ROUTERS_PER_WORKER - 1);
+    for (int offset = 0; offset < liveNodes.size(); offset++) {
+      String node = liveNodes.get(Math.floorMod(firstIndex + offset, liveNodes.size()));
+      if (!node.equals(currentNode) && !borrowers.contains(node)) {
+        borrowers.add(node);
+        return node;
+      }
+    }
+    return null;
+  }
+
+  synchronized void releaseBorrower(String node) {
+    borrowers.remove(node);
+  }
+
+  synchronized void setOwnerConnection(SocketConnection connection) {
     this.connection = connection;
     closeIfFenced();
   }

@@ -6,7 +6,13 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 
 /** Sends on a blocking socket. A failed send closes it, which the receiving thread notices. */
-public record SocketConnection(BlockingConnection socket) implements Connection {
+public final class SocketConnection implements Connection {
+  private final BlockingConnection socket;
+
+  public SocketConnection(BlockingConnection socket) {
+    this.socket = socket;
+  }
+
   @Override
   public void send(ByteBuffer... parts) {
     try {

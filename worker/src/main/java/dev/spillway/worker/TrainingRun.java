@@ -4,8 +4,10 @@ import dev.spillway.codec.WireReader;
 import dev.spillway.engine.SyntheticInput;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.transport.Connection;
+import dev.spillway.worker.protocol.ExecutorRole;
 import dev.spillway.worker.protocol.MessageParts;
 import dev.spillway.worker.protocol.RouterMessage;
+import dev.spillway.worker.protocol.WorkerMessage.Hello;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -27,21 +29,29 @@ final class TrainingRun implements Connection {
   static void run(Path planFile, Watchdog watchdog) throws IOException {
     List<TablePlan> plans =
         new WireReader(Files.readAllBytes(planFile)).readList(TablePlan::readFrom);
-    WorkerSession session = watchdog.createSession(0, false, new TrainingRun());
+    WorkerSession session =
+        watchdog.createSession(new Hello(0, ExecutorRole.OWNED), new TrainingRun());
     session.start();
     for (TablePlan plan : plans) {
-      deliver(session, new RouterMessage.LoadPlan(0, TOTAL_WARM_UP_MILLIS / plans.size(), plan));
+      deliver(
+          watchdog,
+          session,
+          new RouterMessage.LoadPlan(0, TOTAL_WARM_UP_MILLIS / plans.size(), plan));
       for (int taskId = 0; taskId < TASK_COUNT; taskId++) {
         var ranges = SyntheticInput.generate(plan, TASK_RECORD_COUNT, taskId);
-        deliver(session, new RouterMessage.RunTask(taskId, 0, TASK_TIMEOUT_MILLIS, false, ranges));
+        deliver(
+            watchdog,
+            session,
+            new RouterMessage.RunTask(taskId, 0, TASK_TIMEOUT_MILLIS, false, ranges));
       }
     }
-    deliver(session, new RouterMessage.Heartbeat());
-    deliver(session, new RouterMessage.Retire());
+    deliver(watchdog, session, new RouterMessage.Heartbeat());
+    deliver(watchdog, session, new RouterMessage.Retire());
   }
 
-  private static void deliver(WorkerSession session, RouterMessage message) {
-    session.onMessage(MessageParts.concatenate(message.encode()));
+  private static void deliver(Watchdog watchdog, WorkerSession session, RouterMessage message) {
+    watchdog.deliverMessage(
+        session, RouterMessage.decode(MessageParts.concatenate(message.encode())));
   }
 
   @Override

@@ -1,30 +1,43 @@
 package dev.spillway.worker;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.spillway.transport.Connection;
+import dev.spillway.worker.WorkerSession.Evaluation;
 import dev.spillway.worker.protocol.RouterMessage;
+import dev.spillway.worker.protocol.WorkerMessage;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
 import java.lang.management.ThreadMXBean;
 import java.util.Arrays;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells the router when user code hangs or calls {@code System.exit}, and ends the process.
+ * Watches the task thread. It reports that a long task is alive, and aborts one that is too large.
+ * If a UDF call hangs or calls {@code System.exit}, it reports that and ends the process.
  *
  * <p>A report is evidence against a record, so a paused or starved process must not produce one.
  * The watchdog therefore counts CPU time and its own checks, never elapsed time.
  */
 final class Watchdog {
-  private static final int CHECK_INTERVAL_MILLIS = 250;
+  private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
-  /** A thread in a blocking system call looks like a starved one, so it gets a longer timeout. */
+  /** Counted from the first step, because smaller tasks would repeat the decompression. */
+  private static final long MAX_TASK_NANOS = MILLISECONDS.toNanos(300);
+
+  /** A deadlock of class initializers looks like starvation, so it gets a longer timeout. */
   private static final int RUNNABLE_TIMEOUT_FACTOR = 4;
 
   private static final int HANG_EXIT_CODE = 3;
 
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final Thread taskThread = Thread.currentThread();
+
+  /** Time in blocking system calls, which the JVM does not count as waiting. */
+  private final AtomicLong nativeWaitNanos = new AtomicLong();
+
   private volatile @Nullable WorkerSession session;
 
   Watchdog() {
@@ -33,85 +46,92 @@ final class Watchdog {
 
   /** Starts to watch the thread that created this object. */
   void start() {
-    Thread.ofPlatform().daemon().name("watchdog").start(this::detectHang);
+    Thread.ofPlatform().daemon().name("watchdog").start(this::watchEvaluations);
     Runtime.getRuntime().addShutdownHook(new Thread(this::reportExit, "exit-reporter"));
   }
 
-  /** Creates the session that this watchdog watches from now on. */
-  WorkerSession createSession(long workerId, boolean isResident, Connection router) {
-    WorkerSession created =
-        new WorkerSession(
-            workerId,
-            isResident,
-            _ -> ClassLoader.getSystemClassLoader(),
-            // The first class that a JVM generates takes tens of milliseconds.
-            task -> Thread.ofPlatform().daemon().name("shape-compiler").start(task),
-            this::getCpuNanos,
-            router);
-    session = created;
-    return created;
+  /** Creates a session whose messages the watched thread handles. Thread-safe. */
+  WorkerSession createSession(WorkerMessage.Hello hello, Connection router) {
+    return new WorkerSession(
+        hello,
+        _ -> ClassLoader.getSystemClassLoader(),
+        // The first class that a JVM generates takes tens of milliseconds.
+        task -> Thread.ofPlatform().daemon().name("shape-compiler").start(task),
+        threads::getCurrentThreadCpuTime,
+        this::getWaitNanos,
+        router);
   }
 
-  /**
-   * Returns the task thread's CPU time plus the time for which it has slept or waited. Without the
-   * latter, a UDF that waits would look cheap, and get tasks that exceed their timeout.
-   */
-  private long getCpuNanos() {
+  /** Passes {@code message} to {@code receiver} on the watched thread. */
+  void deliverMessage(WorkerSession receiver, RouterMessage message) {
+    session = receiver;
+    receiver.handleMessage(message);
+  }
+
+  private long getWaitNanos() {
     long waitedMillis = threads.getThreadInfo(taskThread.threadId()).getWaitedTime();
-    return threads.getCurrentThreadCpuTime() + TimeUnit.MILLISECONDS.toNanos(waitedMillis);
+    return MILLISECONDS.toNanos(waitedMillis) + nativeWaitNanos.get();
   }
 
-  private void detectHang() {
+  private void watchEvaluations() {
     while (true) {
-      waitForNextCheck();
+      LockSupport.parkNanos(CHECK_INTERVAL_NANOS);
       WorkerSession current = session;
-      RouterMessage message = current == null ? null : current.getRunningMessage();
-      if (current != null && message != null && isHung(current, message)) {
-        int timeoutMillis = WorkerSession.getTimeoutMillis(message);
-        current.reportFailure(message, "the evaluation ran longer than " + timeoutMillis + " ms");
+      Evaluation evaluation = current == null ? null : current.getEvaluation();
+      if (current != null && evaluation != null && isHung(current, evaluation)) {
+        String reason = "the evaluation ran longer than " + evaluation.getTimeoutMillis() + " ms";
+        current.reportFailure(evaluation, reason);
         Runtime.getRuntime().halt(HANG_EXIT_CODE);
       }
     }
   }
 
-  /** Blocks until {@code message} is done or has exceeded its timeout. */
-  @SuppressWarnings("ReferenceEquality") // The same message object, not an equal one.
-  private boolean isHung(WorkerSession current, RouterMessage message) {
-    long timeoutMillis = WorkerSession.getTimeoutMillis(message);
-    long startCpuNanos = threads.getThreadCpuTime(taskThread.threadId());
-    long observedMillis = 0;
-    long waitingMillis = 0;
-    while (true) {
-      waitForNextCheck();
-      long cpuNanos = threads.getThreadCpuTime(taskThread.threadId()) - startCpuNanos;
-      observedMillis += CHECK_INTERVAL_MILLIS;
-      waitingMillis += taskThread.getState() == Thread.State.RUNNABLE ? 0 : CHECK_INTERVAL_MILLIS;
-      if (current.getRunningMessage() != message) {
+  /** Blocks until {@code evaluation} is done, or one of its steps has exceeded the timeout. */
+  private boolean isHung(WorkerSession current, Evaluation evaluation) {
+    long timeoutNanos = MILLISECONDS.toNanos(evaluation.getTimeoutMillis());
+    long cpuNanos = threads.getThreadCpuTime(taskThread.threadId());
+    long stepCount = evaluation.getStepCount();
+    long taskNanos = 0;
+    long stepNanos = 0;
+    long observedStepNanos = 0;
+    while (stepNanos < timeoutNanos && observedStepNanos < RUNNABLE_TIMEOUT_FACTOR * timeoutNanos) {
+      LockSupport.parkNanos(CHECK_INTERVAL_NANOS);
+      long usedCpuNanos = threads.getThreadCpuTime(taskThread.threadId()) - cpuNanos;
+      ThreadInfo thread = threads.getThreadInfo(taskThread.threadId());
+      if (!evaluation.equals(current.getEvaluation())) {
         return false;
       }
-      if (TimeUnit.NANOSECONDS.toMillis(cpuNanos) + waitingMillis >= timeoutMillis
-          || observedMillis >= RUNNABLE_TIMEOUT_FACTOR * timeoutMillis) {
-        return true;
+      cpuNanos += usedCpuNanos;
+      if (thread.isInNative() && stepCount > 0) {
+        nativeWaitNanos.addAndGet(Math.max(0, CHECK_INTERVAL_NANOS - usedCpuNanos));
+      }
+      boolean isWaiting = thread.isInNative() || thread.getThreadState() != Thread.State.RUNNABLE;
+      long usedNanos = isWaiting ? CHECK_INTERVAL_NANOS : usedCpuNanos;
+      taskNanos += stepCount > 0 ? usedNanos : 0;
+      boolean isSameStep = stepCount == evaluation.getStepCount();
+      stepNanos = isSameStep ? stepNanos + usedNanos : 0;
+      observedStepNanos = isSameStep ? observedStepNanos + CHECK_INTERVAL_NANOS : 0;
+      stepCount = evaluation.getStepCount();
+      current.reportProgress(evaluation, stepCount > 0 && stepNanos >= CHECK_INTERVAL_NANOS);
+      if (taskNanos >= MAX_TASK_NANOS) {
+        current.abort(evaluation);
       }
     }
+    return true;
   }
 
   /** Signals run shutdown hooks too, so only an exit from the task thread is reported. */
   private void reportExit() {
     WorkerSession current = session;
-    RouterMessage message = current == null ? null : current.getRunningMessage();
+    Evaluation evaluation = current == null ? null : current.getEvaluation();
     if (current != null
-        && message != null
+        && evaluation != null
         && Arrays.stream(taskThread.getStackTrace()).anyMatch(Watchdog::isExitCall)) {
-      current.reportFailure(message, "the evaluation called System.exit");
+      current.reportFailure(evaluation, "the evaluation called System.exit");
     }
   }
 
   private static boolean isExitCall(StackTraceElement frame) {
     return frame.getClassName().equals("java.lang.Runtime") && frame.getMethodName().equals("exit");
-  }
-
-  private static void waitForNextCheck() {
-    LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(CHECK_INTERVAL_MILLIS));
   }
 }

@@ -3,6 +3,9 @@ package dev.spillway.worker;
 import dev.spillway.transport.Address;
 import dev.spillway.transport.blocking.BlockingConnection;
 import dev.spillway.transport.security.Credential;
+import dev.spillway.worker.protocol.ExecutorRole;
+import dev.spillway.worker.protocol.RouterMessage;
+import dev.spillway.worker.protocol.WorkerMessage.Hello;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -18,7 +21,7 @@ import java.util.List;
  * the reaction to a burst. Arguments:
  *
  * <pre>
- * worker   WORKER_ID ADDRESS...   serves the first node, then another if the connection breaks
+ * worker   WORKER_ID ADDRESS...   belongs to the first node, and to another if the connection breaks
  * resident WORKER_ID ADDRESS      serves one node, and exits at the end of standard input
  * training PLAN_FILE ADDRESS      exercises a worker's code for the AOT cache
  * </pre>
@@ -29,14 +32,11 @@ public final class WorkerMain {
   public static final String CREDENTIAL_VARIABLE = "SPILLWAY_WORKER_CREDENTIAL";
   public static final String TLS_CA_FILE_VARIABLE = "SPILLWAY_WORKER_TLS_CA_FILE";
 
-  /** Routers send a heartbeat every second. */
-  private static final int ROUTER_TIMEOUT_MILLIS = 3_000;
-
   private final Watchdog watchdog = new Watchdog();
 
   private WorkerMain() {}
 
-  public static void main(String[] arguments) throws IOException {
+  public static void main(String[] arguments) throws IOException, InterruptedException {
     if (arguments.length < 3) {
       throw new IllegalArgumentException("expected a mode, an id or file, and a node address");
     }
@@ -53,49 +53,39 @@ public final class WorkerMain {
     System.exit(0);
   }
 
-  private void runWorker(long workerId, List<String> nodes) {
+  private void runWorker(long workerId, List<String> nodes) throws InterruptedException {
     NodeSelector selector = new NodeSelector(workerId, nodes);
     followLiveNodes(selector);
-    String node;
-    do {
-      node = selector.selectNode();
-    } while (node != null && !serveNode(node, selector, workerId, false));
+    new SharedWorker(workerId, selector, watchdog).run();
   }
 
   private void runResident(long workerId, String node) {
     Thread.ofPlatform().daemon().name("parent-monitor").start(WorkerMain::haltAtEndOfInput);
-    NodeSelector selector = new NodeSelector(workerId, List.of(node));
-    selector.selectNode();
-    serveNode(node, selector, workerId, true);
-  }
-
-  private void runTraining(Path planFile, String node) throws IOException {
-    followLiveNodes(new NodeSelector(0, List.of(node)));
     try (BlockingConnection socket = connect(node)) {
-      socket.setReceiveTimeout(ROUTER_TIMEOUT_MILLIS);
-      new SocketConnection(socket).close();
-    }
-    TrainingRun.run(planFile, watchdog);
-  }
-
-  /** Returns true if the process must exit, and false if the connection broke. */
-  private boolean serveNode(String node, NodeSelector selector, long workerId, boolean isResident) {
-    try (BlockingConnection socket = connect(node)) {
-      socket.setReceiveTimeout(isResident ? 0 : ROUTER_TIMEOUT_MILLIS);
-      SocketConnection connection = new SocketConnection(socket);
-      selector.setConnection(connection);
-      WorkerSession session = watchdog.createSession(workerId, isResident, connection);
+      WorkerSession session =
+          watchdog.createSession(
+              new Hello(workerId, ExecutorRole.RESIDENT), new SocketConnection(socket));
       session.start();
       ByteBuffer message;
       while (!session.isFinished() && (message = socket.receive()) != null) {
-        selector.forgetFailures();
-        session.onMessage(message);
+        watchdog.deliverMessage(session, RouterMessage.decode(message));
       }
-      return session.isFinished();
     } catch (IOException e) {
       System.err.println("Executor " + workerId + " has no connection to " + node + ": " + e);
-      return false;
     }
+  }
+
+  private void runTraining(Path planFile, String node) throws IOException, InterruptedException {
+    // With no node to dial, a worker loads its classes and returns.
+    NodeSelector selector = new NodeSelector(0, List.of(node));
+    selector.setLiveNodes(List.of());
+    followLiveNodes(selector);
+    new SharedWorker(0, selector, watchdog).run();
+    try (BlockingConnection socket = connect(node)) {
+      socket.setReceiveTimeout(SharedWorker.ROUTER_TIMEOUT_MILLIS);
+      new SocketConnection(socket).close();
+    }
+    TrainingRun.run(planFile, watchdog);
   }
 
   private static void followLiveNodes(NodeSelector selector) {
@@ -115,7 +105,7 @@ public final class WorkerMain {
     }
   }
 
-  private static BlockingConnection connect(String node) throws IOException {
+  static BlockingConnection connect(String node) throws IOException {
     String credential = System.getenv(CREDENTIAL_VARIABLE);
     if (credential == null) {
       throw new IllegalStateException(CREDENTIAL_VARIABLE + " is not set");

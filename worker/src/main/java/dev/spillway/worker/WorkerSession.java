@@ -4,9 +4,11 @@ import dev.spillway.codec.FormatException;
 import dev.spillway.engine.BatchRange;
 import dev.spillway.engine.SyntheticInput;
 import dev.spillway.engine.TaskExecutor;
+import dev.spillway.engine.expression.EvaluationProgress;
 import dev.spillway.engine.plan.UdfLoader;
 import dev.spillway.transport.Connection;
 import dev.spillway.transport.ConnectionListener;
+import dev.spillway.worker.protocol.ExecutorRole;
 import dev.spillway.worker.protocol.RouterMessage;
 import dev.spillway.worker.protocol.RouterMessage.DropPlan;
 import dev.spillway.worker.protocol.RouterMessage.LoadPlan;
@@ -18,6 +20,7 @@ import dev.spillway.worker.protocol.WorkerMessage.PlanFailed;
 import dev.spillway.worker.protocol.WorkerMessage.PlanReady;
 import dev.spillway.worker.protocol.WorkerMessage.TaskCompleted;
 import dev.spillway.worker.protocol.WorkerMessage.TaskFailed;
+import dev.spillway.worker.protocol.WorkerMessage.TaskRunning;
 import dev.spillway.worker.protocol.WorkerMessage.TaskStarted;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -39,34 +42,60 @@ public final class WorkerSession implements ConnectionListener {
   private static final int WARM_UP_RECORD_COUNT = 128;
   private static final int MAX_WARM_UP_ITERATION_COUNT = 2_000;
 
-  private final long workerId;
-  private final boolean isResident;
+  private final Hello hello;
   private final UdfLoader udfs;
   private final Executor compilerThread;
   private final LongSupplier cpuNanos;
+  private final LongSupplier waitNanos;
   private final Connection router;
   private final Map<Integer, TaskExecutor> executorsByPlanId = new HashMap<>();
-  private volatile @Nullable RouterMessage runningMessage;
+  private volatile @Nullable Evaluation evaluation;
   private boolean isFinished;
+  private boolean isClosed;
 
-  /** Creates a session; {@code cpuNanos} returns the CPU time of the calling thread. */
+  /** One run of user code, compared by identity. */
+  static final class Evaluation {
+    private final RouterMessage message;
+    private final EvaluationProgress progress;
+
+    private Evaluation(RouterMessage message, EvaluationProgress progress) {
+      this.message = message;
+      this.progress = progress;
+    }
+
+    int getTimeoutMillis() {
+      return message instanceof RunTask task ? task.timeoutMillis() : PLAN_TIMEOUT_MILLIS;
+    }
+
+    long getStepCount() {
+      return progress.getStepCount();
+    }
+
+    private boolean isSingleRecord() {
+      return message instanceof RunTask task
+          && task.ranges().size() == 1
+          && task.ranges().getFirst().recordCount() == 1;
+    }
+  }
+
+  /** {@code cpuNanos} and {@code waitNanos} return the cumulative times of the task thread. */
   public WorkerSession(
-      long workerId,
-      boolean isResident,
+      Hello hello,
       UdfLoader udfs,
       Executor compilerThread,
       LongSupplier cpuNanos,
+      LongSupplier waitNanos,
       Connection router) {
-    this.workerId = workerId;
-    this.isResident = isResident;
+    this.hello = hello;
     this.udfs = udfs;
     this.compilerThread = compilerThread;
     this.cpuNanos = cpuNanos;
+    this.waitNanos = waitNanos;
     this.router = router;
   }
 
   public void start() {
-    send(new Hello(workerId, isResident));
+    send(hello);
   }
 
   /** Returns whether the process must exit: it was retired, or user code has failed in it. */
@@ -76,11 +105,19 @@ public final class WorkerSession implements ConnectionListener {
 
   @Override
   public void onMessage(ByteBuffer bytes) {
-    if (isFinished) {
+    handleMessage(RouterMessage.decode(bytes));
+  }
+
+  boolean hasPlan() {
+    return !executorsByPlanId.isEmpty();
+  }
+
+  void handleMessage(RouterMessage message) {
+    if (isFinished || isClosed) {
       return;
     }
     // A pattern switch would bootstrap method handles, which delays the first task.
-    RouterMessage message = RouterMessage.decode(bytes);
+
     if (message instanceof RunTask task) {
       runTask(task);
     } else if (message instanceof LoadPlan request) {
@@ -94,20 +131,35 @@ public final class WorkerSession implements ConnectionListener {
 
   @Override
   public void onClose() {
+    isClosed = true;
     executorsByPlanId.clear();
   }
 
-  /** Returns the message whose user code is running, if any. Thread-safe. */
-  @Nullable RouterMessage getRunningMessage() {
-    return runningMessage;
+  /** Returns the running evaluation, if any. Thread-safe. */
+  @Nullable Evaluation getEvaluation() {
+    return evaluation;
   }
 
-  static int getTimeoutMillis(RouterMessage message) {
-    return message instanceof RunTask task ? task.timeoutMillis() : PLAN_TIMEOUT_MILLIS;
+  /** Tells the router that {@code running} is alive, unless it has ended. Thread-safe. */
+  synchronized void reportProgress(Evaluation running, boolean isCallSlow) {
+    if (running.equals(evaluation) && running.message instanceof RunTask task) {
+      send(new TaskRunning(task.taskId(), isCallSlow));
+    }
   }
 
-  /** Tells the router that the user code of {@code message} ends this process. Thread-safe. */
-  void reportFailure(RouterMessage message, String reason) {
+  /** Ends {@code running} after its current UDF call, if it can be split. Thread-safe. */
+  synchronized void abort(Evaluation running) {
+    if (running.equals(evaluation) && !running.isSingleRecord()) {
+      running.progress.abort();
+    }
+  }
+
+  /** Tells the router that {@code failed} ends this process. Thread-safe. */
+  void reportFailure(Evaluation failed, String reason) {
+    reportFailure(failed.message, reason);
+  }
+
+  private void reportFailure(RouterMessage message, String reason) {
     if (message instanceof RunTask task) {
       send(new TaskFailed(task.taskId(), reason));
     } else if (message instanceof LoadPlan request) {
@@ -115,13 +167,31 @@ public final class WorkerSession implements ConnectionListener {
     }
   }
 
+  private synchronized void setEvaluation(@Nullable Evaluation running) {
+    evaluation = running;
+  }
+
+  private ByteBuffer evaluate(
+      TaskExecutor executor, RouterMessage message, List<BatchRange> ranges) {
+    executor.getProgress().reset();
+    setEvaluation(new Evaluation(message, executor.getProgress()));
+    ByteBuffer partial = executor.tryExecute(ranges);
+    setEvaluation(null);
+    return partial;
+  }
+
+  private long getCostNanos() {
+    return cpuNanos.getAsLong() + waitNanos.getAsLong();
+  }
+
   private void loadPlan(LoadPlan request) {
-    runningMessage = request;
+    setEvaluation(new Evaluation(request, new EvaluationProgress()));
+    boolean isResident = hello.role() == ExecutorRole.RESIDENT;
     TaskExecutor executor;
     try {
       executor = new TaskExecutor(request.plan(), udfs, isResident ? compilerThread : null);
     } catch (RuntimeException | LinkageError e) {
-      runningMessage = null;
+      setEvaluation(null);
       send(new PlanFailed(request.planId(), false, e.toString()));
       return;
     }
@@ -132,7 +202,7 @@ public final class WorkerSession implements ConnectionListener {
       fail(request, e);
       return;
     }
-    runningMessage = null;
+    setEvaluation(null);
     executorsByPlanId.put(request.planId(), executor);
     send(new PlanReady(request.planId(), cpuNanosPerRecord));
   }
@@ -141,17 +211,19 @@ public final class WorkerSession implements ConnectionListener {
   private long warmUp(TaskExecutor executor, LoadPlan request) {
     List<BatchRange> input = SyntheticInput.generate(request.plan(), WARM_UP_RECORD_COUNT, 1);
     // The first run initializes classes, and its duration says nothing about the cost per record.
-    executor.tryExecute(input);
-    long nowNanos = cpuNanos.getAsLong();
+    evaluate(executor, request, input);
+    long nowNanos = getCostNanos();
     long deadlineNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(request.warmUpMillis());
     long lowestNanos = Long.MAX_VALUE;
     for (int count = 0; count < MAX_WARM_UP_ITERATION_COUNT && nowNanos < deadlineNanos; count++) {
       long startNanos = nowNanos;
-      executor.tryExecute(input);
-      nowNanos = cpuNanos.getAsLong();
-      lowestNanos = Math.min(lowestNanos, nowNanos - startNanos);
+      evaluate(executor, request, input);
+      nowNanos = getCostNanos();
+      EvaluationProgress progress = executor.getProgress();
+      long recordCount = progress.isAborted() ? progress.getStepCount() : WARM_UP_RECORD_COUNT;
+      lowestNanos = Math.min(lowestNanos, (nowNanos - startNanos) / recordCount);
     }
-    return lowestNanos / WARM_UP_RECORD_COUNT;
+    return lowestNanos;
   }
 
   private void runTask(RunTask task) {
@@ -162,11 +234,11 @@ public final class WorkerSession implements ConnectionListener {
     if (task.isIsolated()) {
       send(new TaskStarted(task.taskId()));
     }
-    long startNanos = cpuNanos.getAsLong();
-    runningMessage = task;
+    long startCpuNanos = cpuNanos.getAsLong();
+    long startWaitNanos = waitNanos.getAsLong();
     ByteBuffer partial;
     try {
-      partial = executor.tryExecute(task.ranges());
+      partial = evaluate(executor, task, task.ranges());
     } catch (LinkageError e) {
       // A library is missing on this host, which is no evidence against the records.
       send(new PlanFailed(task.planId(), false, e.toString()));
@@ -176,8 +248,12 @@ public final class WorkerSession implements ConnectionListener {
       fail(task, e);
       return;
     }
-    runningMessage = null;
-    send(new TaskCompleted(task.taskId(), cpuNanos.getAsLong() - startNanos, partial));
+    long taskWaitNanos = waitNanos.getAsLong() - startWaitNanos;
+    long costNanos = cpuNanos.getAsLong() - startCpuNanos + taskWaitNanos;
+    EvaluationProgress progress = executor.getProgress();
+    long abortedStepCount =
+        progress.isAborted() && !partial.hasRemaining() ? progress.getStepCount() : 0;
+    send(new TaskCompleted(task.taskId(), costNanos, taskWaitNanos, abortedStepCount, partial));
   }
 
   private void fail(RouterMessage message, Throwable cause) {
@@ -186,7 +262,7 @@ public final class WorkerSession implements ConnectionListener {
   }
 
   private void finish() {
-    runningMessage = null;
+    setEvaluation(null);
     isFinished = true;
     router.close();
   }

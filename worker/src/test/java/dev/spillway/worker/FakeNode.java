@@ -83,8 +83,10 @@ final class FakeNode implements AutoCloseable {
       return take(messages);
     }
 
+    /** Skips the reports of a running task, whose number depends on the machine's speed. */
     WorkerMessage receiveWorkerMessage() throws InterruptedException {
-      return WorkerMessage.decode(receive());
+      WorkerMessage message = WorkerMessage.decode(receive());
+      return message instanceof WorkerMessage.TaskRunning ? receiveWorkerMessage() : message;
     }
 
     /** Waits for the close, and returns the messages that were not received. */

@@ -6,6 +6,7 @@ import dev.spillway.worker.FakeNode.Peer;
 import dev.spillway.worker.launcher.FaultPlan;
 import dev.spillway.worker.launcher.Launcher;
 import dev.spillway.worker.launcher.LauncherConfig;
+import dev.spillway.worker.protocol.ExecutorRole;
 import dev.spillway.worker.protocol.LauncherReport;
 import dev.spillway.worker.protocol.LauncherRequest;
 import dev.spillway.worker.protocol.RouterMessage;
@@ -39,7 +40,7 @@ class LauncherTest {
     link.connection.send(new LauncherRequest.Launch(List.of(1L, 2L)).encode());
     assertThat(awaitEndedWorkers(link)).isEqualTo(new LauncherReport(1, 0, List.of(2L)));
     Peer worker = node.awaitWorker();
-    assertThat(worker.receiveWorkerMessage()).isEqualTo(new Hello(1, false));
+    assertThat(worker.receiveWorkerMessage()).isEqualTo(new Hello(1, ExecutorRole.OWNED));
     link.connection.send(new LauncherRequest.Kill(1).encode());
     assertThat(awaitEndedWorkers(link)).isEqualTo(new LauncherReport(1, 1, List.of(1L)));
     worker.awaitClose();
@@ -62,7 +63,8 @@ class LauncherTest {
       link.connection.send(new LauncherRequest.Launch(List.of(9L)).encode());
       otherNode.awaitLauncher();
       node.awaitWorker().connection.close();
-      assertThat(otherNode.awaitWorker().receiveWorkerMessage()).isEqualTo(new Hello(9, false));
+      assertThat(otherNode.awaitWorker().receiveWorkerMessage())
+          .isEqualTo(new Hello(9, ExecutorRole.OWNED));
     }
   }
 
@@ -86,7 +88,8 @@ class LauncherTest {
         var newNodes = List.of(survivor.address);
         survivorLink.connection.send(
             new LauncherRequest.Configure(2, newNodes, List.of()).encode());
-        assertThat(survivor.awaitWorker().receiveWorkerMessage()).isEqualTo(new Hello(9, false));
+        assertThat(survivor.awaitWorker().receiveWorkerMessage())
+            .isEqualTo(new Hello(9, ExecutorRole.OWNED));
       }
       link.connection.send(new LauncherRequest.Kill(9).encode());
       link.connection.send(new LauncherRequest.Launch(List.of(10L)).encode());

@@ -6,6 +6,7 @@ import dev.spillway.codec.FormatException;
 import dev.spillway.engine.SyntheticInput;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.transport.Address;
+import dev.spillway.worker.protocol.ExecutorRole;
 import dev.spillway.worker.protocol.LauncherReport;
 import dev.spillway.worker.protocol.LauncherRequest;
 import dev.spillway.worker.protocol.RouterMessage;
@@ -34,9 +35,9 @@ public final class ProtocolFuzzTest {
         List.of(
             join(new RouterMessage.LoadPlan(1, 10, plan).encode()),
             join(new RouterMessage.RunTask(1, 1, 100, false, ranges).encode()),
-            join(new WorkerMessage.Hello(7, true).encode()),
+            join(new WorkerMessage.Hello(7, ExecutorRole.RESIDENT).encode()),
             join(new WorkerMessage.PlanFailed(1, true, "reason").encode()),
-            join(new WorkerMessage.TaskCompleted(1, 2, ByteBuffer.allocate(4)).encode()),
+            join(new WorkerMessage.TaskCompleted(1, 2, 1, 0, ByteBuffer.allocate(4)).encode()),
             join(
                 new LauncherRequest.Configure(1, List.of(new Address("a", 1)), List.of(plan))
                     .encode()),

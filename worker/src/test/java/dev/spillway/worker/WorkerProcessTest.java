@@ -15,13 +15,16 @@ import dev.spillway.transport.security.ClusterSecret;
 import dev.spillway.worker.FakeNode.Peer;
 import dev.spillway.worker.process.ResidentExecutors;
 import dev.spillway.worker.process.WorkerCommand;
+import dev.spillway.worker.protocol.ExecutorRole;
 import dev.spillway.worker.protocol.RouterMessage;
 import dev.spillway.worker.protocol.WorkerMessage;
 import dev.spillway.worker.protocol.WorkerMessage.Hello;
+import dev.spillway.worker.protocol.WorkerMessage.LeaseChanged;
 import dev.spillway.worker.protocol.WorkerMessage.TaskCompleted;
 import dev.spillway.worker.protocol.WorkerMessage.TaskFailed;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -80,12 +83,49 @@ class WorkerProcessTest {
   }
 
   @Test
+  void abortsALongTaskBetweenCallsAndFinishesASingleRecord() throws Exception {
+    Peer worker = startReadyWorker();
+    sendTask(worker, 1, 1_000, false, Collections.nCopies(100, "sleep").toArray(String[]::new));
+    sendTask(worker, 2, 1_000, false, "sleep");
+
+    assertThat(WorkerMessage.decode(worker.receive()))
+        .isInstanceOf(WorkerMessage.TaskRunning.class);
+    TaskCompleted aborted = (TaskCompleted) worker.receiveWorkerMessage();
+    assertThat(aborted.partial().remaining()).isZero();
+    assertThat(aborted.abortedStepCount()).isBetween(1L, 99L);
+    assertThat(aborted.waitNanos()).isGreaterThan(500_000_000);
+    assertThat(Partials.readRecordCount(((TaskCompleted) worker.receiveWorkerMessage()).partial()))
+        .isOne();
+  }
+
+  @Test
+  void lendsItselfToAnotherNodeAndReturnsWhenThatSendsNothing() throws Exception {
+    try (FakeNode otherNode = new FakeNode()) {
+      process = command.startWorker(5, List.of(node.address, otherNode.address), null);
+      Peer owner = node.awaitWorker();
+      owner.receiveWorkerMessage();
+      owner.connection.send(new RouterMessage.LoadPlan(1, 0, PLAN).encode());
+      owner.receiveWorkerMessage();
+      Peer borrower = otherNode.awaitWorker();
+      assertThat(borrower.receiveWorkerMessage()).isEqualTo(new Hello(5, ExecutorRole.BORROWED));
+      borrower.connection.send(new RouterMessage.RequestLease().encode());
+
+      assertThat(owner.receiveWorkerMessage()).isEqualTo(new LeaseChanged(false));
+      assertThat(borrower.receiveWorkerMessage()).isEqualTo(new LeaseChanged(true));
+      assertThat(borrower.receiveWorkerMessage()).isEqualTo(new LeaseChanged(false));
+      assertThat(owner.receiveWorkerMessage()).isEqualTo(new LeaseChanged(true));
+    }
+  }
+
+  @Test
   void doesNotBlameARecordForATerminationSignal() throws Exception {
     Peer worker = startReadyWorker();
     sendTask(worker, 1, UNREACHABLE_TIMEOUT_MILLIS, true, "block");
     worker.receiveWorkerMessage();
     process.destroy();
-    assertThat(worker.awaitClose()).isEmpty();
+    assertThat(worker.awaitClose())
+        .map(WorkerMessage::decode)
+        .noneMatch(TaskFailed.class::isInstance);
   }
 
   @Test
@@ -116,7 +156,8 @@ class WorkerProcessTest {
     try (FakeNode otherNode = new FakeNode()) {
       process = command.startWorker(5, List.of(node.address, otherNode.address), null);
       node.awaitWorker().connection.close();
-      assertThat(otherNode.awaitWorker().receiveWorkerMessage()).isEqualTo(new Hello(5, false));
+      assertThat(otherNode.awaitWorker().receiveWorkerMessage())
+          .isEqualTo(new Hello(5, ExecutorRole.OWNED));
       assertExited();
     }
   }
@@ -138,7 +179,7 @@ class WorkerProcessTest {
       residents.kill(first.workerId());
       replacement = node.awaitWorker();
       assertThat(replacement.receiveWorkerMessage())
-          .isEqualTo(new Hello(first.workerId() + 1, true));
+          .isEqualTo(new Hello(first.workerId() + 1, ExecutorRole.RESIDENT));
     }
     replacement.awaitClose();
   }
@@ -148,7 +189,7 @@ class WorkerProcessTest {
     command.prepareWorkers(List.of(PLAN), node.address, null);
     process = command.startWorker(1, List.of(node.address), null);
     Peer worker = node.awaitWorker();
-    assertThat(worker.receiveWorkerMessage()).isEqualTo(new Hello(1, false));
+    assertThat(worker.receiveWorkerMessage()).isEqualTo(new Hello(1, ExecutorRole.OWNED));
     worker.connection.send(new RouterMessage.LoadPlan(1, 10, PLAN).encode());
     assertThat(((WorkerMessage.PlanReady) worker.receiveWorkerMessage()).cpuNanosPerRecord())
         .isPositive();

@@ -52,11 +52,7 @@ final class ArrivalRate {
    *
    * @param slope in records per second squared, never negative
    */
-  record Rise(double baseline, double rate, double slope) {
-    Rise scale(double factor) {
-      return new Rise(baseline * factor, rate * factor, slope * factor);
-    }
-  }
+  record Rise(double baseline, double rate, double slope) {}
 
   ArrivalRate(long nowNanos, long recordCount) {
     sampleNanos = nowNanos;

@@ -9,11 +9,14 @@ final class Attempt {
   /** The estimated CPU time when the attempt was sent. */
   final long expectedNanos;
 
-  /** The run time after which the executor reports a hang. */
+  /** The duration of one UDF call after which the executor reports a hang. */
   final int timeoutMillis;
 
   /** Whether the executor has confirmed the start, which only isolated attempts ask for. */
   boolean isStarted;
+
+  /** Whether a UDF call of this attempt has been reported as slow. A copy would be as slow. */
+  boolean isSlow;
 
   /** Whether another attempt has been queued because this one is late. */
   boolean isReplaced;

@@ -2,10 +2,12 @@ package dev.spillway.dataflow.routing;
 
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.log.state.Command;
+import dev.spillway.log.state.InputChunk;
 import dev.spillway.log.state.Membership;
 import java.nio.ByteBuffer;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 
 /** What a router uses of the log and the engine. Futures complete on the main loop. */
 interface ClusterView {
@@ -19,17 +21,14 @@ interface ClusterView {
 
   Membership getMembership();
 
-  /** Returns the mean number of workers of the nodes that have all their work. */
-  int getTypicalWorkerCount();
-
   /** Returns the sum of the worker counts that the other live nodes last reported. */
   int getPeerWorkerCount();
 
   /** Returns the cumulative count of records that have arrived here, committed or not. */
   long getQueuedRecordCount();
 
-  /** Returns the cumulative count of records that all nodes have committed. */
-  long getCommittedRecordCount();
+  /** Passes the table id and each chunk that any node commits from now on to {@code listener}. */
+  void followInput(BiConsumer<Integer, InputChunk> listener);
 
   CompletableFuture<ByteBuffer> readChunk(long chunkId);
 

@@ -7,6 +7,7 @@ import dev.spillway.codec.FormatException;
 import dev.spillway.engine.BatchRange;
 import dev.spillway.transport.Clock;
 import dev.spillway.transport.Scheduler;
+import dev.spillway.worker.protocol.ExecutorRole;
 import dev.spillway.worker.protocol.RouterMessage.RunTask;
 import dev.spillway.worker.protocol.WorkerMessage.TaskCompleted;
 import java.util.ArrayList;
@@ -88,16 +89,17 @@ final class Dispatcher {
   /** Throws {@link FormatException} unless {@code result} matches the executor's current task. */
   void validateResult(RemoteExecutor executor, TaskCompleted result) {
     Task task = executor.getCurrentAttempt(result.taskId()).task;
-    if (result.cpuNanos() < 0) {
+    if (result.waitNanos() < 0 || result.costNanos() < result.waitNanos()) {
       throw new FormatException(
-          "task " + task.id + " took " + result.cpuNanos() + " ns of CPU time");
+          "task %d took %d ns, of which it waited %d"
+              .formatted(task.id, result.costNanos(), result.waitNanos()));
     }
     if (!isSplitRequest(task, result)) {
       cluster.validatePartial(task.ledger.plan, result.partial(), task.recordCount);
     }
   }
 
-  /** An executor sends no partial for a task whose output is too large. */
+  /** An executor sends no partial for a task whose output or duration is too large. */
   private static boolean isSplitRequest(Task task, TaskCompleted result) {
     return !result.partial().hasRemaining() && task.recordCount > 1;
   }
@@ -108,18 +110,18 @@ final class Dispatcher {
     Attempt attempt = executor.getCurrentAttempt(result.taskId());
     Task task = attempt.task;
     long busyNanos = executor.getBusyNanos(nowNanos);
-    // A cold worker would inflate the estimate, and with it the number of launches.
-    if ((executor.isWarm() || executor.isResident) && !attempt.isIsolated) {
-      task.ledger.plan.recordTaskCost(result.cpuNanos(), task.recordCount);
-    }
+    recordCost(executor, attempt, result);
     pool.recordAttempt(
-        executor, executor.finishAttempt(result.cpuNanos(), nowNanos), result.cpuNanos());
+        executor,
+        executor.finishAttempt(result.costNanos(), nowNanos),
+        result.costNanos(),
+        result.waitNanos());
     task.runningAttemptCount--;
     if (isSplitRequest(task, result) && task.isOpen()) {
-      task.ledger.splitTask(task, OVERSIZED_PIECE_COUNT).forEach(piece -> enqueue(piece, false));
+      split(task);
     }
     boolean isAccepted = task.ledger.cover(task);
-    metrics.recordAttempt(executor, attempt, isAccepted, result.cpuNanos(), busyNanos);
+    metrics.recordAttempt(executor, attempt, isAccepted, result.costNanos(), busyNanos);
     scheduleDispatch();
     if (isAccepted) {
       hedges.recordCompletedWork(attempt.expectedNanos);
@@ -156,18 +158,37 @@ final class Dispatcher {
     scheduleDispatch();
   }
 
+  private static void recordCost(RemoteExecutor executor, Attempt attempt, TaskCompleted result) {
+    RoutedPlan plan = attempt.task.ledger.plan;
+    // A cold worker would inflate the estimate, and with it the number of launches.
+    if (result.costNanos() == 0 || !(executor.isWarm() || executor.isResident || plan.isSlow())) {
+      return;
+    }
+    if (result.abortedStepCount() > 0) {
+      plan.recordAbortedTask(result.costNanos(), result.abortedStepCount());
+    } else if (attempt.isSlow && attempt.task.recordCount == 1) {
+      plan.recordSlowRecord(result.costNanos());
+    } else {
+      plan.recordTaskCost(result.costNanos(), attempt.task.recordCount);
+    }
+  }
+
   private void checkDeadline(
       RemoteExecutor executor, Attempt attempt, boolean isHedgingAllowed, long nowNanos) {
-    if (executor.getOverrunNanos(nowNanos) > RETRY_OVERRUN_NANOS) {
+    Attempt current = executor.attempts.getFirst();
+    if (executor.getOverrunNanos(nowNanos) > RETRY_OVERRUN_NANOS
+        || (current.isSlow && !attempt.equals(current))) {
       attempt.isReplaced = true;
       metrics.retries.inc();
       enqueue(attempt.task, false);
     } else if (isHedgingAllowed
+        && !attempt.isSlow
+        && !attempt.task.ledger.plan.isSlow()
         && !attempt.task.isQueued
         && hedges.tryHedge(
             attempt.task,
             executor.getBusyNanos(nowNanos),
-            executor.attempts.getFirst().expectedNanos * pool.getTypicalSlowdown(),
+            current.expectedNanos * pool.getTypicalSlowdown(),
             cluster.getTimeMillis())) {
       attempt.isReplaced = true;
       enqueue(attempt.task, true);
@@ -178,7 +199,18 @@ final class Dispatcher {
     task.isHedge = isHedge;
     if (task.isOpen() && !task.isQueued) {
       task.isQueued = true;
-      task.ledger.queuedTasks.add(task);
+      if (task.totalAttemptCount > 0) {
+        task.ledger.queuedTasks.addFirst(task);
+      } else {
+        task.ledger.queuedTasks.addLast(task);
+      }
+    }
+  }
+
+  private void split(Task task) {
+    for (Task piece : task.ledger.splitTask(task, OVERSIZED_PIECE_COUNT).reversed()) {
+      piece.isQueued = true;
+      task.ledger.queuedTasks.addFirst(piece);
     }
   }
 
@@ -188,7 +220,7 @@ final class Dispatcher {
     long nowNanos = clock.getMonotonicNanos();
     int reservedCount = 0;
     int readAheadCount = pool.getExecutors().size();
-    for (Ledger ledger : jobs.getLedgers()) {
+    for (Ledger ledger : jobs.listInDispatchOrder()) {
       if (reservedCount == 0 || pool.getAvailableCount(ledger.plan, nowNanos) > reservedCount) {
         sendQueuedTasks(ledger, nowNanos);
         cutTasks(ledger, reservedCount, nowNanos);
@@ -200,6 +232,25 @@ final class Dispatcher {
       if (nowNanos - ledger.lastLoadNanos < READ_RESERVATION_NANOS) {
         reservedCount += ledger.loadingTaskCount;
       }
+    }
+    requestLeases(nowNanos);
+  }
+
+  /** Asks for more executors if tasks remain that none could take. */
+  private void requestLeases(long nowNanos) {
+    long waitingCount = 0;
+    long borrowingCount = 0;
+    for (Ledger ledger : jobs.getLedgers()) {
+      long taskCount = ledger.queuedTasks.size();
+      if (canCutTask(ledger) && getNextRecordCount(ledger) > 0) {
+        taskCount += TaskSizing.estimateTaskCount(ledger);
+      }
+      waitingCount += taskCount;
+      borrowingCount += ledger.plan.isSlow() ? 0 : taskCount;
+    }
+    if (waitingCount > 0) {
+      pool.recallWorkers(nowNanos);
+      pool.borrowWorkers(borrowingCount, nowNanos);
     }
   }
 
@@ -234,14 +285,18 @@ final class Dispatcher {
 
   /** Returns false if the input should wait until it fills a task. */
   private boolean cutTask(Ledger ledger, long nowNanos) {
-    long recordCount =
-        TaskSizing.getNextRecordCount(ledger, cluster.getTimeMillis(), pool.getExecutors().size());
+    long recordCount = getNextRecordCount(ledger);
     if (recordCount > 0) {
       ledger.loadingTaskCount++;
       ledger.lastLoadNanos = nowNanos;
       loadInput(ledger.cutTask(recordCount));
     }
     return recordCount > 0;
+  }
+
+  private long getNextRecordCount(Ledger ledger) {
+    return TaskSizing.getNextRecordCount(
+        ledger, cluster.getTimeMillis(), Math.max(1, pool.getExecutors().size()));
   }
 
   private void loadInput(Task task) {
@@ -271,32 +326,45 @@ final class Dispatcher {
   }
 
   private void sendQueuedTasks(Ledger ledger, long nowNanos) {
-    for (var iterator = ledger.queuedTasks.iterator(); iterator.hasNext(); ) {
-      Task task = iterator.next();
-      if (task.isOpen()) {
+    List<Task> skippedTasks = new ArrayList<>();
+    while (!ledger.queuedTasks.isEmpty()) {
+      Task task = ledger.queuedTasks.removeFirst();
+      task.isQueued = false;
+      if (task.isOpen() && TaskSizing.isOversized(task)) {
+        split(task);
+      } else if (task.isOpen()) {
         RemoteExecutor executor = pool.pickExecutor(task, nowNanos);
-        if (executor == null) {
+        if (executor != null) {
+          sendAttempt(executor, task, nowNanos);
           continue;
         }
-        sendAttempt(executor, task, nowNanos);
+        task.isQueued = true;
+        skippedTasks.add(task);
+        if (task.totalAttemptCount == 0) {
+          // No executor is free for a first attempt. Repeated ones have more choice, and come
+          // first.
+          break;
+        }
       }
-      task.isQueued = false;
-      iterator.remove();
     }
+    skippedTasks.reversed().forEach(ledger.queuedTasks::addFirst);
   }
 
   private void sendAttempt(RemoteExecutor executor, Task task, long nowNanos) {
     RoutedPlan plan = task.ledger.plan;
     List<BatchRange> ranges = new ArrayList<>(task.ranges.size());
     for (RecordRange range : task.ranges) {
-      range.resolve(
-          cluster.getPoisonReasons(plan.plan.table().id(), range.batch().partition()), ranges);
+      range.resolve(cluster.getPoisonReasons(plan.getTableId(), range.batch().partition()), ranges);
     }
     Attempt attempt = new Attempt(task, task.isHedge);
     task.runningAttemptCount++;
     task.totalAttemptCount++;
+    plan.recentServiceNanos += (double) attempt.expectedNanos;
     if (attempt.isHedge) {
       metrics.hedges.inc();
+    }
+    if (executor.role != ExecutorRole.OWNED || !executor.isIdle()) {
+      pool.recallWorkers(nowNanos);
     }
     RunTask message =
         new RunTask(task.id, plan.id, attempt.timeoutMillis, attempt.isIsolated, ranges);

@@ -1,5 +1,8 @@
 package dev.spillway.dataflow.routing;
 
+import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
+
+import dev.spillway.worker.protocol.ExecutorRole;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -13,8 +16,18 @@ final class ExecutorPool {
   private static final double SLOWDOWN_SAMPLE_WEIGHT = 0.03;
   private static final double UTILIZATION_MEMORY_SECONDS = 0.5;
 
+  /** An idle worker has answered a lease request by then, so another is asked. */
+  private static final long LEASE_ANSWER_NANOS = 5 * MILLISECOND;
+
+  /** Bounds the workers per core of a plan whose UDFs mostly wait. */
+  private static final double MIN_CPU_SHARE = 0.25;
+
   private final List<RemoteExecutor> executors = new ArrayList<>();
   private boolean areResidentsReserved;
+  private boolean isFastResidentNeeded;
+  private int leaseRequestIndex;
+  private double recentCostNanos;
+  private double recentWaitNanos;
   private long taskSequence;
   private double typicalSlowdown = 1;
   private double recentWorkerCpuNanos;
@@ -33,21 +46,27 @@ final class ExecutorPool {
     return executors.remove(executor);
   }
 
+  /** Returns the number of workers that this router owns. */
   int getWorkerCount() {
     int count = 0;
     for (RemoteExecutor executor : executors) {
-      count += executor.isResident ? 0 : 1;
+      count += executor.role == ExecutorRole.OWNED ? 1 : 0;
     }
     return count;
   }
 
-  /** Returns the workers that have a plan and answer in time. */
-  int getReadyWorkerCount(long nowNanos) {
+  /** Returns the number of executors in {@code role} that have a plan and answer in time. */
+  int getReadyCount(ExecutorRole role, long nowNanos) {
     int count = 0;
-    for (RemoteExecutor worker : getUsableExecutors(false, nowNanos)) {
-      count += worker.hasReadyPlan() ? 1 : 0;
+    for (RemoteExecutor executor : getUsableExecutors(role, nowNanos)) {
+      count += executor.hasReadyPlan() ? 1 : 0;
     }
     return count;
+  }
+
+  /** While needed, one resident executor gets no task of a slow plan. */
+  void setFastResidentNeeded(boolean isNeeded) {
+    isFastResidentNeeded = isNeeded;
   }
 
   /** While reserved, resident executors get only repeated attempts, and plans without a worker. */
@@ -56,12 +75,10 @@ final class ExecutorPool {
   }
 
   /** Returns the executors of one kind that count as capacity. */
-  List<RemoteExecutor> getUsableExecutors(boolean isResident, long nowNanos) {
+  List<RemoteExecutor> getUsableExecutors(ExecutorRole role, long nowNanos) {
     List<RemoteExecutor> usable = new ArrayList<>();
     for (RemoteExecutor executor : executors) {
-      if (executor.isResident == isResident
-          && !executor.isRetiring
-          && !executor.isStalled(nowNanos)) {
+      if (executor.role == role && !executor.isRetiring && !executor.isStalled(nowNanos)) {
         usable.add(executor);
       }
     }
@@ -73,16 +90,34 @@ final class ExecutorPool {
     return Math.max(1, typicalSlowdown);
   }
 
-  void recordAttempt(RemoteExecutor executor, double slowdown, long cpuNanos) {
-    typicalSlowdown += SLOWDOWN_SAMPLE_WEIGHT * (slowdown - typicalSlowdown);
-    recentWorkerCpuNanos += executor.isResident ? 0 : (double) cpuNanos;
+  /** Returns how many workers keep one core busy. */
+  double getWorkersPerCore() {
+    return recentCostNanos == 0
+        ? 1
+        : 1 / Math.max(MIN_CPU_SHARE, 1 - recentWaitNanos / recentCostNanos);
   }
 
-  /** Ages the measurement of {@link #getWorkerUtilization}. */
+  void recordAttempt(RemoteExecutor executor, double slowdown, long costNanos, long waitNanos) {
+    typicalSlowdown += SLOWDOWN_SAMPLE_WEIGHT * (slowdown - typicalSlowdown);
+    recentWorkerCpuNanos += executor.role == ExecutorRole.OWNED ? (double) costNanos : 0;
+    recentCostNanos += (double) costNanos;
+    recentWaitNanos += (double) waitNanos;
+  }
+
+  /** Ages the measurements of the recent attempts. */
   void advance(long elapsedNanos) {
+    for (RemoteExecutor executor : executors) {
+      if (executor.role == ExecutorRole.OWNED && executor.hasLease()) {
+        recentWorkerNanos += (double) elapsedNanos;
+        // A long call reports its cost only at its end.
+        recentWorkerCpuNanos += executor.isBlocked() ? (double) elapsedNanos : 0;
+      }
+    }
     double decay = Nanos.getDecay(elapsedNanos, UTILIZATION_MEMORY_SECONDS);
     recentWorkerCpuNanos *= decay;
-    recentWorkerNanos = (recentWorkerNanos + (double) elapsedNanos * getWorkerCount()) * decay;
+    recentWorkerNanos *= decay;
+    recentCostNanos *= decay;
+    recentWaitNanos *= decay;
   }
 
   /** Returns the share of their recent time that workers spent on tasks, or 1 without workers. */
@@ -96,9 +131,10 @@ final class ExecutorPool {
   int getAvailableCount(RoutedPlan plan, long nowNanos) {
     int count = 0;
     boolean canUseResidents = canUseResidents(plan);
+    RemoteExecutor excluded = findExcludedResident(plan);
     for (RemoteExecutor executor : executors) {
-      boolean isEligible = canUseResidents || !executor.isResident;
-      count += isEligible && executor.getFreeCreditCount(plan, nowNanos) > 0 ? 1 : 0;
+      boolean isEligible = !executor.isResident || (canUseResidents && !executor.equals(excluded));
+      count += isEligible && executor.canAcceptTask(plan, nowNanos) ? 1 : 0;
     }
     return count;
   }
@@ -110,9 +146,10 @@ final class ExecutorPool {
   @Nullable RemoteExecutor pickExecutor(Task task, long nowNanos) {
     RemoteExecutor best = null;
     boolean canUseResidents = task.totalAttemptCount > 0 || canUseResidents(task.ledger.plan);
+    RemoteExecutor excluded = findExcludedResident(task.ledger.plan);
     for (RemoteExecutor executor : executors) {
-      if ((canUseResidents || !executor.isResident)
-          && executor.getFreeCreditCount(task.ledger.plan, nowNanos) > 0
+      if ((!executor.isResident || (canUseResidents && !executor.equals(excluded)))
+          && executor.canAcceptTask(task.ledger.plan, nowNanos)
           && executor.getReadyNanos(nowNanos) >= task.minExecutorAgeNanos
           && !isRunning(executor, task)
           && (best == null || isPreferred(executor, best))) {
@@ -125,10 +162,55 @@ final class ExecutorPool {
     return best;
   }
 
+  /** Asks for the leases of this router's own workers that are lent. */
+  void recallWorkers(long nowNanos) {
+    for (RemoteExecutor executor : executors) {
+      if (executor.role == ExecutorRole.OWNED) {
+        executor.requestLease(nowNanos);
+      }
+    }
+  }
+
+  /**
+   * Asks other routers' workers in turn, until {@code taskCount} of them may be about to answer.
+   */
+  void borrowWorkers(long taskCount, long nowNanos) {
+    long missingCount = taskCount;
+    for (RemoteExecutor executor : executors) {
+      long waitNanos = executor.getLeaseWaitNanos(nowNanos);
+      boolean isAnswerDue = waitNanos >= 0 && waitNanos < LEASE_ANSWER_NANOS;
+      missingCount -= executor.role == ExecutorRole.BORROWED && isAnswerDue ? 1 : 0;
+    }
+    for (int count = 0; count < executors.size() && missingCount > 0; count++) {
+      leaseRequestIndex = (leaseRequestIndex + 1) % executors.size();
+      RemoteExecutor executor = executors.get(leaseRequestIndex);
+      if (executor.role == ExecutorRole.BORROWED
+          && executor.hasReadyPlan()
+          && executor.requestLease(nowNanos)) {
+        missingCount--;
+      }
+    }
+  }
+
+  /** Returns the resident executor that is kept free of {@code plan}, if any. */
+  private @Nullable RemoteExecutor findExcludedResident(RoutedPlan plan) {
+    if (isFastResidentNeeded && plan.isSlow()) {
+      for (RemoteExecutor executor : executors) {
+        if (executor.isResident && !executor.isBlocked()) {
+          return executor;
+        }
+      }
+    }
+    return null;
+  }
+
   private boolean canUseResidents(RoutedPlan plan) {
     if (areResidentsReserved) {
       for (RemoteExecutor executor : executors) {
-        if (!executor.isResident && executor.isReady(plan)) {
+        if (executor.role == ExecutorRole.OWNED
+            && executor.hasLease()
+            && executor.isReady(plan)
+            && !executor.isBlocked()) {
           return false;
         }
       }

@@ -7,12 +7,15 @@ import dev.spillway.transport.Clock;
 import dev.spillway.transport.Connection;
 import dev.spillway.transport.ConnectionListener;
 import dev.spillway.transport.WorkerIdentity;
+import dev.spillway.worker.protocol.ExecutorRole;
 import dev.spillway.worker.protocol.WorkerMessage;
 import dev.spillway.worker.protocol.WorkerMessage.Hello;
+import dev.spillway.worker.protocol.WorkerMessage.LeaseChanged;
 import dev.spillway.worker.protocol.WorkerMessage.PlanFailed;
 import dev.spillway.worker.protocol.WorkerMessage.PlanReady;
 import dev.spillway.worker.protocol.WorkerMessage.TaskCompleted;
 import dev.spillway.worker.protocol.WorkerMessage.TaskFailed;
+import dev.spillway.worker.protocol.WorkerMessage.TaskRunning;
 import dev.spillway.worker.protocol.WorkerMessage.TaskStarted;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -80,12 +83,18 @@ final class ExecutorSupervisor {
         executor.discountPause(elapsedNanos - ArrivalRate.SAMPLE_NANOS, nowNanos);
       }
       executor.isRetiring |= executor.isPlanRetryDue(nowNanos);
-      if (executor.isRetiring && executor.isIdle()) {
+      if (executor.isRetiring) {
+        executor.requestLease(nowNanos);
+      }
+      if (executor.isRetiring && executor.isIdle() && executor.hasLease()) {
         pool.remove(executor);
         endProcess(executor);
       } else if (executor.isUnresponsive(nowNanos)) {
         LOG.warn(
             "No answer from {} for {} ms", executor, executor.getBusyNanos(nowNanos) / MILLISECOND);
+        evict(executor, null);
+      } else if (executor.isStuckInCancelledJob(nowNanos)) {
+        LOG.info("Replacing {}, whose UDF call belongs to a cancelled job", executor);
         evict(executor, null);
       } else {
         if (executor.isResident && executor.isIdle()) {
@@ -101,17 +110,21 @@ final class ExecutorSupervisor {
   void releaseWorkers() {
     for (RemoteExecutor executor : List.copyOf(pool.getExecutors())) {
       if (!executor.isResident) {
-        pool.remove(executor);
-        executor.closeConnection();
-        dispatcher.abandonAttempts(executor, null);
+        release(executor);
       }
     }
+  }
+
+  private void release(RemoteExecutor worker) {
+    pool.remove(worker);
+    worker.closeConnection();
+    dispatcher.abandonAttempts(worker, null);
   }
 
   /** A worker gets only the plans that have input, because each costs a warm-up. */
   private void sendMissingPlans(RemoteExecutor executor, long nowNanos) {
     for (RoutedPlan plan : plans.getPlans()) {
-      if (!executor.hasPlan(plan) && (executor.isResident || plan.hasInput())) {
+      if (!executor.hasPlan(plan) && (executor.isResident || plans.isInUse(plan))) {
         executor.sendPlan(plan, getWarmUpMillis(executor, plan), nowNanos);
       }
     }
@@ -119,11 +132,15 @@ final class ExecutorSupervisor {
 
   private int getWarmUpMillis(RemoteExecutor executor, RoutedPlan plan) {
     boolean isNeededNow = !executor.isResident && plans.getBacklogNanos() > URGENT_BACKLOG_NANOS;
-    if (!plan.isWarmUpSafe() || executor.isWarm() || isNeededNow) {
+    // A resident executor measures each new plan, for the scaler and the first tasks.
+    boolean isWarm =
+        (executor.isWarm() || executor.role == ExecutorRole.BORROWED)
+            && (plan.isMeasured() || !executor.isResident);
+    if (!plan.isWarmUpSafe() || plan.isSlow() || isWarm || isNeededNow) {
       return 0;
     }
     return config.warmUpMillis()
-        * (plans.getPlans().stream().anyMatch(RoutedPlan::hasInput)
+        * (plans.getPlans().stream().anyMatch(plans::isInUse)
             ? 1
             : Math.ceilDiv(IDLE_WARM_UP_FACTOR, plans.getPlans().size()));
   }
@@ -143,7 +160,7 @@ final class ExecutorSupervisor {
     if (!pool.remove(executor)) {
       return false;
     }
-    metrics.lostExecutors.inc();
+    metrics.lostExecutors.inc(executor.role == ExecutorRole.BORROWED ? 0 : 1);
     // Workers are often killed in groups, so only a resident executor's silent exit counts.
     if (executor.isResident && executor.attempts.isEmpty() && !executor.loadingPlans.isEmpty()) {
       executor.loadingPlans.getFirst().recordWarmUpFailure(false);
@@ -164,6 +181,19 @@ final class ExecutorSupervisor {
       case TaskStarted(long taskId) -> {
         Attempt attempt = recordAnswer(executor, taskId);
         attempt.isStarted = attempt.isIsolated;
+      }
+      case TaskRunning(long taskId, boolean isCallSlow) -> {
+        Attempt attempt = recordAnswer(executor, taskId);
+        executor.recordProgress(nowNanos);
+        attempt.isSlow |= isCallSlow;
+        // A worker's first call may initialize the UDF's classes.
+        if (isCallSlow && (executor.isResident || executor.hasRunTask())) {
+          attempt.task.ledger.plan.markSlow();
+        }
+      }
+      case LeaseChanged(boolean isGranted) -> {
+        executor.setLease(isGranted);
+        dispatcher.scheduleDispatch();
       }
       case TaskFailed(long taskId, String reason) -> {
         recordAnswer(executor, taskId);
@@ -248,20 +278,26 @@ final class ExecutorSupervisor {
     }
 
     private RemoteExecutor join(WorkerMessage message) {
-      if (!(message instanceof Hello(long workerId, boolean isResident))) {
+      if (!(message instanceof Hello(long workerId, ExecutorRole role))) {
         throw new FormatException("the first message is not a hello");
       }
+      boolean isResident = role == ExecutorRole.RESIDENT;
       // An eviction kills the process with this id, and each connection counts as capacity.
       WorkerIdentity claimed = new WorkerIdentity(workerId, isResident);
       if (!claimed.equals(identity)) {
         throw new FormatException("its hello claims to come from " + claimed);
       }
-      if (pool.getExecutors().stream()
-          .anyMatch(other -> other.workerId == workerId && other.isResident == isResident)) {
-        throw new FormatException("it is already connected");
+      for (RemoteExecutor other : List.copyOf(pool.getExecutors())) {
+        if (other.workerId == workerId && other.isResident == isResident) {
+          if (other.role != ExecutorRole.BORROWED) {
+            throw new FormatException("it is already connected");
+          }
+          // Its owner has failed and it has chosen this router, or it has dialed again.
+          release(other);
+        }
       }
       long nowNanos = clock.getMonotonicNanos();
-      RemoteExecutor joined = new RemoteExecutor(workerId, isResident, connection, nowNanos);
+      RemoteExecutor joined = new RemoteExecutor(workerId, role, connection, nowNanos);
       pool.add(joined);
       listener.onJoined(joined);
       sendMissingPlans(joined, nowNanos);

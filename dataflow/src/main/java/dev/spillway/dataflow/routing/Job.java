@@ -17,6 +17,9 @@ public interface Job {
   /** Declares that no more input follows. Idempotent. */
   void close();
 
-  /** Drops the remaining work. The listener is not called afterwards. Idempotent. */
+  /**
+   * Drops the remaining work, and kills an executor that is still busy with it after a second. The
+   * listener is not called afterwards. Idempotent.
+   */
   void cancel();
 }

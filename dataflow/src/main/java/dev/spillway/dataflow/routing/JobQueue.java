@@ -5,6 +5,7 @@ import dev.spillway.transport.Clock;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
 /** The unfinished jobs, oldest slice first. */
@@ -22,6 +23,13 @@ final class JobQueue {
 
   List<Ledger> getLedgers() {
     return Collections.unmodifiableList(ledgers);
+  }
+
+  /** Returns the jobs of the least served plan first, so that plans share the executors equally. */
+  List<Ledger> listInDispatchOrder() {
+    List<Ledger> ordered = new ArrayList<>(ledgers);
+    ordered.sort(Comparator.comparingDouble((Ledger ledger) -> ledger.plan.recentServiceNanos));
+    return ordered;
   }
 
   Job openJob(RoutedPlan plan, long endMillis, JobListener listener) {
@@ -54,7 +62,6 @@ final class JobQueue {
 
   private final class QueuedJob implements Job {
     private final Ledger ledger;
-    private boolean isCancelled;
 
     QueuedJob(Ledger ledger) {
       this.ledger = ledger;
@@ -70,7 +77,7 @@ final class JobQueue {
         throw new IllegalStateException(
             "chunk " + content.chunk.chunkId() + " was added after close");
       }
-      if (!isCancelled) {
+      if (!ledger.isCancelled) {
         ledger.addChunk(content);
         changeListener.run();
       }
@@ -95,7 +102,7 @@ final class JobQueue {
 
     @Override
     public void cancel() {
-      isCancelled = true;
+      ledger.isCancelled = true;
       remove(ledger);
     }
   }

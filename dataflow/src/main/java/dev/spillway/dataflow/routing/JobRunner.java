@@ -8,7 +8,8 @@ public interface JobRunner {
    * Opens a job without input. The listener runs on the main loop, never inside a call to this
    * interface or to {@link Job}.
    *
-   * @param endMillis the end of the job's slice; the job with the lowest value runs first
+   * @param endMillis the end of the job's slice; among the jobs of one plan, the lowest runs first.
+   *     Plans share the executors equally
    */
   Job openJob(TablePlan plan, long endMillis, JobListener listener);
 

@@ -31,6 +31,7 @@ final class Ledger {
 
   int loadingTaskCount;
   long lastLoadNanos;
+  boolean isCancelled;
 
   private final LongSupplier taskIds;
   private final Deque<ChunkContent> uncutChunks = new ArrayDeque<>();
@@ -57,15 +58,20 @@ final class Ledger {
     plan.openJobCount++;
   }
 
+  static long getPlausibleRecordCount(InputChunk chunk) {
+    long count = 0;
+    for (InputBatch batch : chunk.getBatches()) {
+      count += batch.getPlausibleRecordCount();
+    }
+    return count;
+  }
+
   void addChunk(ChunkContent content) {
     InputChunk chunk = content.chunk;
     if (chunk.recordCount() > 0) {
       uncutChunks.add(content);
       uncutRecordCount += chunk.recordCount();
-      long plausibleCount = 0;
-      for (InputBatch batch : chunk.getBatches()) {
-        plausibleCount += batch.getPlausibleRecordCount();
-      }
+      long plausibleCount = getPlausibleRecordCount(chunk);
       addUncovered(chunk.recordCount(), plausibleCount);
       plan.recentRecordCount += (double) plausibleCount;
     }
@@ -161,11 +167,7 @@ final class Ledger {
     if (!openTasks.remove(task)) {
       return false;
     }
-    long plausibleCount = 0;
-    for (RecordRange range : task.ranges) {
-      plausibleCount += range.getPlausibleRecordCount();
-    }
-    addUncovered(-task.recordCount, -plausibleCount);
+    addUncovered(-task.recordCount, -task.getPlausibleRecordCount());
     return true;
   }
 

@@ -1,15 +1,17 @@
 package dev.spillway.dataflow.routing;
 
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.log.LogListener;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.state.Command;
-import dev.spillway.log.state.Member;
+import dev.spillway.log.state.CoverUnit;
+import dev.spillway.log.state.InputChunk;
 import dev.spillway.log.state.Membership;
+import dev.spillway.log.state.Slice;
 import java.nio.ByteBuffer;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.function.BiConsumer;
 
 /** The production {@link ClusterView}. */
 record LogClusterView(ReplicatedLog log) implements ClusterView {
@@ -34,22 +36,12 @@ record LogClusterView(ReplicatedLog log) implements ClusterView {
   }
 
   @Override
-  public int getTypicalWorkerCount() {
-    return (int) getWorkerCounts(getMembership().getWarmMembers().stream()).average().orElse(0);
-  }
-
-  @Override
   public int getPeerWorkerCount() {
-    Stream<Member> peers =
-        getMembership().getLiveMembers().stream()
-            .filter(member -> member.incarnation() != getIncarnation());
-    return getWorkerCounts(peers).sum();
-  }
-
-  private IntStream getWorkerCounts(Stream<Member> members) {
-    return members
+    return getMembership().getLiveMembers().stream()
+        .filter(member -> member.incarnation() != getIncarnation())
         .flatMap(member -> log.getState().getNodes().findLive(member.incarnation()).stream())
-        .mapToInt(incarnation -> incarnation.getReport().workerCount());
+        .mapToInt(incarnation -> incarnation.getReport().workerCount())
+        .sum();
   }
 
   @Override
@@ -58,8 +50,17 @@ record LogClusterView(ReplicatedLog log) implements ClusterView {
   }
 
   @Override
-  public long getCommittedRecordCount() {
-    return log.getState().getEventCount();
+  public void followInput(BiConsumer<Integer, InputChunk> listener) {
+    log.addListener(
+        new LogListener() {
+          @Override
+          public void onInputCommitted(Slice slice, CoverUnit unit, InputChunk chunk) {
+            // A starting node replays old entries much faster than they arrived.
+            if (log.isServing()) {
+              listener.accept(slice.tableId(), chunk);
+            }
+          }
+        });
   }
 
   @Override

@@ -14,6 +14,7 @@ final class PlanRegistry {
   private static final double INPUT_MEMORY_SECONDS = 0.5;
 
   private final Map<TablePlan, RoutedPlan> plans = new LinkedHashMap<>();
+  final ClusterDemand clusterDemand = new ClusterDemand();
   private int lastPlanId;
 
   static List<TablePlan> getTablePlans(Catalog catalog) {
@@ -21,7 +22,31 @@ final class PlanRegistry {
   }
 
   RoutedPlan register(TablePlan plan) {
-    return plans.computeIfAbsent(plan, _ -> new RoutedPlan(++lastPlanId, plan));
+    RoutedPlan routed = plans.get(plan);
+    if (routed == null) {
+      routed = new RoutedPlan(++lastPlanId, plan);
+      // UDFs dominate the cost, so another subset of the table's views is the best first estimate.
+      for (RoutedPlan other : plans.values()) {
+        if (other.getTableId() == routed.getTableId()
+            && other.isMeasured()
+            && other.plan.callsUdf() == plan.callsUdf()) {
+          routed.recordWarmUp((long) other.getNanosPerRecord());
+        }
+      }
+      plans.put(plan, routed);
+    }
+    return routed;
+  }
+
+  /** Returns whether a worker should load {@code plan}: it has input here or may get some soon. */
+  boolean isInUse(RoutedPlan plan) {
+    return plan.hasInput() || (plan.isDeployed && clusterDemand.hasInput(plan.getTableId()));
+  }
+
+  /** Returns whether some plans can block an executor for seconds while others cannot. */
+  boolean hasSlowAndFastPlans() {
+    long slowCount = plans.values().stream().filter(RoutedPlan::isSlow).count();
+    return slowCount > 0 && slowCount < plans.size();
   }
 
   Collection<RoutedPlan> getPlans() {
@@ -37,9 +62,10 @@ final class PlanRegistry {
   /** Ages the input counts, and passes each plan that is no longer needed to the listener. */
   void advance(long elapsedNanos, Consumer<RoutedPlan> removalListener) {
     double decay = Nanos.getDecay(elapsedNanos, INPUT_MEMORY_SECONDS);
+    clusterDemand.decay(decay);
     for (var iterator = plans.values().iterator(); iterator.hasNext(); ) {
       RoutedPlan plan = iterator.next();
-      plan.recentRecordCount *= decay;
+      plan.advance(elapsedNanos, decay);
       if (!plan.isDeployed && plan.openJobCount == 0 && !plan.hasInput()) {
         iterator.remove();
         removalListener.accept(plan);
@@ -47,26 +73,29 @@ final class PlanRegistry {
     }
   }
 
-  /** Returns the cost of a record in the current mix of tables, or 0 without input. */
+  /** Returns the cost of a record in the cluster's mix of tables, or 0 without input. */
   double getMeanNanosPerRecord() {
-    double nanos = 0;
-    double recordCount = 0;
-    for (RoutedPlan plan : plans.values()) {
-      if (plan.hasInput()) {
-        nanos += plan.recentRecordCount * plan.getNanosPerRecord();
-        recordCount += plan.recentRecordCount;
-      }
-    }
-    return recordCount > 0 ? nanos / recordCount : 0;
+    Map<Integer, Double> nanosByTableId = getNanosPerRecordByTableId();
+    return clusterDemand.computeMean(tableId -> nanosByTableId.getOrDefault(tableId, 0.0));
+  }
+
+  /** Takes the costliest plan in use, because a table's plans may each cover some of its views. */
+  private Map<Integer, Double> getNanosPerRecordByTableId() {
+    Map<Integer, Double> nanosByTableId = new HashMap<>();
+    plans.values().stream()
+        .filter(RoutedPlan::hasInput)
+        .forEach(
+            plan -> nanosByTableId.merge(plan.getTableId(), plan.getNanosPerRecord(), Math::max));
+    plans.values().stream()
+        .filter(plan -> plan.isDeployed)
+        .forEach(plan -> nanosByTableId.putIfAbsent(plan.getTableId(), plan.getNanosPerRecord()));
+    return nanosByTableId;
   }
 
   /** Returns, by table id, the time that one more record takes on {@code coreCount} cores. */
   Map<Integer, Double> estimateMillisPerRecord(double coreCount) {
-    Map<Integer, Double> millisByTableId = new HashMap<>();
-    for (RoutedPlan plan : plans.values()) {
-      millisByTableId.put(
-          plan.plan.table().id(), plan.getNanosPerRecord() / coreCount / Nanos.MILLISECOND);
-    }
+    Map<Integer, Double> millisByTableId = getNanosPerRecordByTableId();
+    millisByTableId.replaceAll((_, nanos) -> nanos / coreCount / Nanos.MILLISECOND);
     return millisByTableId;
   }
 
@@ -84,7 +113,7 @@ final class PlanRegistry {
     Map<Integer, Long> nanosByTableId = new HashMap<>();
     for (RoutedPlan plan : plans.values()) {
       nanosByTableId.merge(
-          plan.plan.table().id(), plan.estimateNanos(plan.backlogRecordCount), Long::sum);
+          plan.getTableId(), plan.estimateNanos(plan.backlogRecordCount), Long::sum);
     }
     Map<Integer, Long> millisByTableId = new HashMap<>();
     nanosByTableId.forEach(

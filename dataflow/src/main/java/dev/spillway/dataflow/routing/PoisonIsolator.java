@@ -27,9 +27,7 @@ final class PoisonIsolator {
 
   private static final int REPORTED_FAILURE_WEIGHT = 2;
   private static final int VERDICT_WEIGHT = 6;
-  private static final int TASK_TIMEOUT_MILLIS = 1_000;
-  private static final int RECORD_TIMEOUT_MILLIS = 2_000;
-  private static final int MAX_TASK_TIMEOUT_MILLIS = 10_000;
+  private static final int CALL_TIMEOUT_MILLIS = 2_000;
   private static final int MIN_AGE_MILLIS = 200;
   private static final int MAX_REASON_LENGTH = 300;
 
@@ -48,12 +46,16 @@ final class PoisonIsolator {
     this.taskQueue = taskQueue;
   }
 
-  /** Only the timeout of a single record can lead to a verdict; the other leads to a split. */
+  /**
+   * Returns the timeout of one UDF call. It doubles with each failure of a record, so that a slow
+   * UDF gets measured, and then follows the measurement.
+   */
   static int getHangTimeoutMillis(Task task) {
-    return task.recordCount == 1
-        ? RECORD_TIMEOUT_MILLIS
-        : Math.clamp(
-            5 * (task.estimateNanos() / MILLISECOND), TASK_TIMEOUT_MILLIS, MAX_TASK_TIMEOUT_MILLIS);
+    long measuredMillis = 2 * task.ledger.plan.getLongestRecordNanos() / MILLISECOND;
+    return Math.clamp(
+        measuredMillis,
+        CALL_TIMEOUT_MILLIS << Math.min(2, task.reportedFailureCount),
+        Integer.MAX_VALUE);
   }
 
   /**
@@ -64,9 +66,13 @@ final class PoisonIsolator {
   void handleFailure(Attempt attempt, @Nullable String reason, long nowNanos) {
     Task task = attempt.task;
     task.failureCount++;
+    task.reportedFailureCount += reason == null ? 0 : 1;
     if (reason == null && !attempt.isStarted && task.failureCount < 2) {
       taskQueue.accept(task);
-    } else if (task.recordCount > 1) {
+      return;
+    }
+    task.ledger.plan.markSlow();
+    if (task.recordCount > 1) {
       for (Task piece : task.ledger.splitTask(task, PIECE_COUNT)) {
         piece.isIsolated = true;
         taskQueue.accept(piece);

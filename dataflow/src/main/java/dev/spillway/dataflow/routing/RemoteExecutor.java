@@ -6,6 +6,7 @@ import static dev.spillway.dataflow.routing.Nanos.SECOND;
 import dev.spillway.codec.FormatException;
 import dev.spillway.transport.Connection;
 import dev.spillway.transport.WorkerIdentity;
+import dev.spillway.worker.protocol.ExecutorRole;
 import dev.spillway.worker.protocol.RouterMessage;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -26,11 +27,13 @@ final class RemoteExecutor {
   private static final double SLOWDOWN_SAMPLE_WEIGHT = 0.1;
   private static final double MAX_SLOWDOWN_SAMPLE = 8;
   private static final long STALL_NANOS = 250 * MILLISECOND;
+  private static final long EVICTION_NANOS = 3 * SECOND;
   private static final long PLAN_STALL_NANOS = 1_500 * MILLISECOND;
   private static final long PLAN_EVICTION_NANOS = 12 * SECOND;
   private static final long PLAN_RETRY_NANOS = 10 * SECOND;
 
   final long workerId;
+  final ExecutorRole role;
   final boolean isResident;
 
   /** In order of execution. */
@@ -47,21 +50,67 @@ final class RemoteExecutor {
   private final Set<RoutedPlan> sentPlans = new HashSet<>();
   private final Set<RoutedPlan> readyPlans = new HashSet<>();
   private long busySinceNanos;
+
+  /** The start of the current task, or its latest sign of life. */
+  private long lastProgressNanos;
+
+  private boolean hasLease;
+  private boolean isLeaseRequested;
+  private long leaseRequestNanos;
   private long readySinceNanos;
   private long planFailureNanos;
   private long lastSendNanos;
   private long taskCpuNanos;
   private double slowdown = 1;
 
-  RemoteExecutor(long workerId, boolean isResident, Connection connection, long nowNanos) {
+  RemoteExecutor(long workerId, ExecutorRole role, Connection connection, long nowNanos) {
     this.workerId = workerId;
-    this.isResident = isResident;
+    this.role = role;
+    isResident = role == ExecutorRole.RESIDENT;
+    hasLease = role != ExecutorRole.BORROWED;
     this.connection = connection;
     lastSendNanos = nowNanos;
   }
 
   boolean isIdle() {
     return attempts.isEmpty() && loadingPlans.isEmpty();
+  }
+
+  /** Returns whether the executor takes this router's tasks now, rather than another's. */
+  boolean hasLease() {
+    return hasLease;
+  }
+
+  void setLease(boolean isGranted) {
+    hasLease = isGranted;
+    isLeaseRequested &= !isGranted;
+  }
+
+  /** Returns whether a request was sent. None is needed if one is pending or the lease is held. */
+  boolean requestLease(long nowNanos) {
+    if (hasLease || isLeaseRequested) {
+      return false;
+    }
+    isLeaseRequested = true;
+    leaseRequestNanos = nowNanos;
+    send(new RouterMessage.RequestLease(), nowNanos);
+    return true;
+  }
+
+  /** Returns the age of the pending lease request, or -1 without one. */
+  long getLeaseWaitNanos(long nowNanos) {
+    return isLeaseRequested ? nowNanos - leaseRequestNanos : -1;
+  }
+
+  /** Returns whether the current task could take seconds. */
+  boolean isBlocked() {
+    Attempt current = attempts.peekFirst();
+    return current != null
+        && (current.isIsolated || current.isSlow || current.task.ledger.plan.isSlow());
+  }
+
+  void recordProgress(long nowNanos) {
+    lastProgressNanos = nowNanos;
   }
 
   boolean isWarm() {
@@ -78,16 +127,23 @@ final class RemoteExecutor {
     return slowdown;
   }
 
-  int getFreeCreditCount(RoutedPlan plan, long nowNanos) {
-    if (isRetiring || !loadingPlans.isEmpty() || !readyPlans.contains(plan)) {
-      return 0;
+  boolean canAcceptTask(RoutedPlan plan, long nowNanos) {
+    if (!hasLease || isRetiring || !loadingPlans.isEmpty() || !readyPlans.contains(plan)) {
+      return false;
     }
+    // An owner that asks for its worker must not wait for more than one short task.
+    boolean isBorrowed = role == ExecutorRole.BORROWED;
     Attempt current = attempts.peekFirst();
     if (current == null) {
-      return hasRunTask() ? CREDIT_COUNT : 1;
+      return !(isBorrowed && plan.isSlow());
     }
     boolean isOnTime = getBusyNanos(nowNanos) <= 2 * current.expectedNanos + TASK_OVERHEAD_NANOS;
-    return hasRunTask() && isOnTime && !current.isIsolated ? CREDIT_COUNT - attempts.size() : 0;
+    return attempts.size() < CREDIT_COUNT
+        && hasRunTask()
+        && isOnTime
+        && !isBlocked()
+        && !isBorrowed
+        && !plan.isSlow();
   }
 
   long getReadyNanos(long nowNanos) {
@@ -99,33 +155,50 @@ final class RemoteExecutor {
     return isIdle() ? 0 : nowNanos - busySinceNanos;
   }
 
-  /** Returns the time beyond any plausible duration of the current task, or a negative number. */
+  /**
+   * Returns how long an answer to a task or to an owner's lease request is overdue, if positive.
+   */
   long getOverrunNanos(long nowNanos) {
     Attempt current = attempts.peekFirst();
-    return current == null ? -1 : getBusyNanos(nowNanos) - 4 * current.expectedNanos;
+    if (current == null) {
+      return role == ExecutorRole.OWNED ? getLeaseWaitNanos(nowNanos) : -1;
+    }
+    return nowNanos - lastProgressNanos - Math.min(4 * current.expectedNanos, SECOND);
   }
 
   /** Returns whether this executor cannot be counted as capacity for now. */
   boolean isStalled(long nowNanos) {
-    return attempts.isEmpty()
+    return isLoadingPlan()
         ? getBusyNanos(nowNanos) > PLAN_STALL_NANOS
         : getOverrunNanos(nowNanos) > STALL_NANOS;
   }
 
   /** Returns whether even the executor's watchdog should have answered by now. */
   boolean isUnresponsive(long nowNanos) {
+    // A resident executor may be starved.
+    return isLoadingPlan()
+        ? getBusyNanos(nowNanos) > PLAN_EVICTION_NANOS
+        : getOverrunNanos(nowNanos) > (isResident ? 2 : 1) * EVICTION_NANOS;
+  }
+
+  /** Returns whether only the end of its process can free the executor from a cancelled job. */
+  boolean isStuckInCancelledJob(long nowNanos) {
     Attempt current = attempts.peekFirst();
-    if (current == null) {
-      return getBusyNanos(nowNanos) > PLAN_EVICTION_NANOS;
-    }
-    // A resident executor may be starved, and an isolated attempt's report is worth waiting for.
-    long factor = isResident || current.isIsolated ? 4 : 1;
-    return getBusyNanos(nowNanos) > factor * current.timeoutMillis * MILLISECOND + 2 * SECOND;
+    return current != null
+        && current.task.ledger.isCancelled
+        && current.isSlow
+        && getBusyNanos(nowNanos) > SECOND;
+  }
+
+  private boolean isLoadingPlan() {
+    return attempts.isEmpty() && !loadingPlans.isEmpty();
   }
 
   /** Takes a pause of the router itself out of this executor's running time. */
   void discountPause(long pauseNanos, long nowNanos) {
     busySinceNanos = Math.min(nowNanos, busySinceNanos + pauseNanos);
+    lastProgressNanos = Math.min(nowNanos, lastProgressNanos + pauseNanos);
+    leaseRequestNanos = Math.min(nowNanos, leaseRequestNanos + pauseNanos);
   }
 
   /** Forgets an old slowdown of an idle executor, which would otherwise never be tried again. */
@@ -147,7 +220,8 @@ final class RemoteExecutor {
 
   /** Returns whether a plan failed to load so long ago that a new process should try it. */
   boolean isPlanRetryDue(long nowNanos) {
-    return sentPlans.size() > readyPlans.size()
+    return role != ExecutorRole.BORROWED
+        && sentPlans.size() > readyPlans.size()
         && loadingPlans.isEmpty()
         && nowNanos - planFailureNanos > PLAN_RETRY_NANOS;
   }
@@ -165,7 +239,7 @@ final class RemoteExecutor {
       throw new FormatException("plan " + planId + " is not the one being loaded");
     }
     loadingPlans.removeFirst();
-    busySinceNanos = nowNanos;
+    restartTimers(nowNanos);
     if (isReady && sentPlans.contains(plan)) {
       readyPlans.add(plan);
       readySinceNanos = nowNanos;
@@ -205,7 +279,7 @@ final class RemoteExecutor {
       slowdown += SLOWDOWN_SAMPLE_WEIGHT * (sample - slowdown);
     }
     taskCpuNanos += cpuNanos;
-    busySinceNanos = nowNanos;
+    restartTimers(nowNanos);
     return sample;
   }
 
@@ -225,13 +299,18 @@ final class RemoteExecutor {
     connection.close();
   }
 
-  private boolean hasRunTask() {
+  private void restartTimers(long nowNanos) {
+    busySinceNanos = nowNanos;
+    lastProgressNanos = nowNanos;
+  }
+
+  boolean hasRunTask() {
     return taskCpuNanos > 0;
   }
 
   private void startWork(RouterMessage message, long nowNanos) {
     if (isIdle()) {
-      busySinceNanos = nowNanos;
+      restartTimers(nowNanos);
     }
     send(message, nowNanos);
   }

@@ -1,6 +1,7 @@
 package dev.spillway.dataflow.routing;
 
 import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
+import static dev.spillway.dataflow.routing.Nanos.SECOND;
 
 import dev.spillway.engine.PartialValidator;
 import dev.spillway.engine.plan.TablePlan;
@@ -20,6 +21,9 @@ final class RoutedPlan {
 
   private static final int MAX_WARM_UP_FAILURE_COUNT = 3;
 
+  /** Exceeds the gaps between the attempts at a record that ends executors. */
+  private static final long SLOW_MEMORY_NANOS = 10 * SECOND;
+
   final int id;
   final TablePlan plan;
   final PartialValidator validator;
@@ -33,6 +37,9 @@ final class RoutedPlan {
 
   /** Committed records, decaying over a few seconds. */
   double recentRecordCount;
+
+  /** The estimated cost of the attempts sent, with the same decay. The lowest plan runs first. */
+  double recentServiceNanos;
 
   /** How long the backlog has had no well-formed result, start or failure report of a task. */
   long unansweredNanos;
@@ -51,12 +58,60 @@ final class RoutedPlan {
   private double warmUpNanosPerRecord = INITIAL_NANOS_PER_RECORD;
   private double cpuNanos;
   private double recordCount;
+  private double abortedNanosPerStep;
+  private long longestRecordNanos;
+  private long remainingSlowNanos;
   private int warmUpFailureCount;
 
   RoutedPlan(int id, TablePlan plan) {
     this.id = id;
     this.plan = plan;
     validator = new PartialValidator(plan);
+  }
+
+  int getTableId() {
+    return plan.table().id();
+  }
+
+  void advance(long elapsedNanos, double decay) {
+    recentRecordCount *= decay;
+    recentServiceNanos *= decay;
+    remainingSlowNanos = Math.max(0, remainingSlowNanos - elapsedNanos);
+  }
+
+  /** Returns whether one record has recently blocked an executor for long, or ended it. */
+  boolean isSlow() {
+    return remainingSlowNanos > 0;
+  }
+
+  void markSlow() {
+    remainingSlowNanos = SLOW_MEMORY_NANOS;
+  }
+
+  /**
+   * Returns the part of the cost of {@code records} that smaller tasks are known to divide. Each
+   * piece of a batch repeats its decompression, so the measured cost alone does not show that.
+   */
+  long estimateDivisibleNanos(long records) {
+    return (long) (records * Math.min(abortedNanosPerStep, getNanosPerRecord()));
+  }
+
+  long getLongestRecordNanos() {
+    return longestRecordNanos;
+  }
+
+  /** Notes a task of one record whose UDF call was slow. */
+  void recordSlowRecord(long costNanos) {
+    longestRecordNanos = Math.max(longestRecordNanos, costNanos);
+    recordAbortedTask(costNanos, 1);
+  }
+
+  /** Replaces the estimate, with so little weight that a single slow record is soon forgotten. */
+  void recordAbortedTask(long costNanos, long stepCount) {
+    abortedNanosPerStep = (double) costNanos / stepCount;
+    warmUpWeightNanos = 0;
+    cpuNanos = MAX_SAMPLE_NANOS;
+    recordCount = MAX_SAMPLE_NANOS / abortedNanosPerStep;
   }
 
   double getNanosPerRecord() {
@@ -78,9 +133,7 @@ final class RoutedPlan {
   }
 
   void recordTaskCost(long taskCpuNanos, long taskRecordCount) {
-    if (taskCpuNanos <= 0) {
-      return;
-    }
+
     double records =
         Math.min(
             (double) taskRecordCount,

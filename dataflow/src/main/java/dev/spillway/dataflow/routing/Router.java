@@ -11,11 +11,12 @@ import dev.spillway.transport.Connection;
 import dev.spillway.transport.ConnectionListener;
 import dev.spillway.transport.Scheduler;
 import dev.spillway.transport.WorkerIdentity;
+import dev.spillway.worker.protocol.ExecutorRole;
 import dev.spillway.worker.protocol.LauncherRequest;
+import dev.spillway.worker.protocol.ResidentControl;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,7 +44,7 @@ public final class Router implements JobRunner {
   private final ClusterView cluster;
   private final Clock clock;
   private final Scheduler mainLoop;
-  private final LongConsumer residentKiller;
+  private final ResidentControl residents;
   private final RouterMetrics metrics;
   private final ExecutorPool pool = new ExecutorPool();
   private final PlanRegistry plans = new PlanRegistry();
@@ -62,15 +63,14 @@ public final class Router implements JobRunner {
   private long lastTickNanos;
   private boolean wasReshaped;
 
-  /** Creates a router; {@code residentKiller} kills the resident executor with a given id. */
   public Router(
       RouterConfig config,
       ReplicatedLog log,
       Clock clock,
       Scheduler mainLoop,
       PrometheusRegistry registry,
-      LongConsumer residentKiller) {
-    this(config, new LogClusterView(log), clock, mainLoop, registry, residentKiller);
+      ResidentControl residents) {
+    this(config, new LogClusterView(log), clock, mainLoop, registry, residents);
   }
 
   Router(
@@ -79,12 +79,12 @@ public final class Router implements JobRunner {
       Clock clock,
       Scheduler mainLoop,
       PrometheusRegistry registry,
-      LongConsumer residentKiller) {
+      ResidentControl residents) {
     this.config = config;
     this.cluster = cluster;
     this.clock = clock;
     this.mainLoop = mainLoop;
-    this.residentKiller = residentKiller;
+    this.residents = residents;
     lastTickNanos = clock.getMonotonicNanos();
     metrics = new RouterMetrics(registry);
     dispatcher = new Dispatcher(cluster, clock, mainLoop, pool, metrics);
@@ -99,6 +99,9 @@ public final class Router implements JobRunner {
   }
 
   public void start() {
+    cluster.followInput(
+        (tableId, chunk) ->
+            plans.clusterDemand.addInput(tableId, Ledger.getPlausibleRecordCount(chunk)));
     tick();
   }
 
@@ -140,7 +143,7 @@ public final class Router implements JobRunner {
         plans.getBacklogRecordCount(),
         plans.estimateMillisPerRecord(estimateCores(clock.getMonotonicNanos())),
         (int) readyResidentCount,
-        scaler.getDemandCores(),
+        scaler.getOwnCores(),
         monitor.getHealth());
   }
 
@@ -163,10 +166,13 @@ public final class Router implements JobRunner {
     }
     supervisor.checkExecutors(elapsedNanos);
     monitor.update(elapsedNanos, nowNanos);
+    boolean hasSlowAndFastPlans = plans.hasSlowAndFastPlans();
+    pool.setFastResidentNeeded(hasSlowAndFastPlans);
+    residents.setSpareEnabled(hasSlowAndFastPlans);
     long backlogMillis = estimateBacklogMillis(nowNanos);
     boolean canHedge = config.isHedgingEnabled() && pool.getExecutors().size() > 1;
     dispatcher.checkDeadlines(canHedge && !HedgePolicy.isOverloaded(backlogMillis));
-    clusterArrivals.update(nowNanos, cluster.getCommittedRecordCount());
+    clusterArrivals.update(nowNanos, plans.clusterDemand.getRecordCount());
     if (arrivals.update(nowNanos, cluster.getQueuedRecordCount())) {
       scale(nowNanos);
     }
@@ -205,28 +211,28 @@ public final class Router implements JobRunner {
   }
 
   private void scale(long nowNanos) {
-    int readyWorkerCount = pool.getReadyWorkerCount(nowNanos);
+    int readyWorkerCount = pool.getReadyCount(ExecutorRole.OWNED, nowNanos);
     Scaler.Load load =
         new Scaler.Load(
+            Math.max(1, membership.getLiveMembers().size()),
             plans.getMeanNanosPerRecord(),
             plans.getBacklogNanos(),
             measureLocalCores(nowNanos),
-            readyWorkerCount,
+            readyWorkerCount + pool.getReadyCount(ExecutorRole.BORROWED, nowNanos),
             pool.getWorkerUtilization(),
             fleet.isReshaped());
-    int target = scaler.computeTarget(load, nowNanos);
+    Scaler.Target target = scaler.computeTarget(load, nowNanos);
     fleet.recordDemand(scaler.getDemandCores(), load.localCores(), nowNanos);
-    fleet.resize(target, scaler.getNeededCores(), nowNanos);
+    fleet.resize(target, nowNanos);
     pool.setResidentsReserved(canSpareResidents(readyWorkerCount, nowNanos));
-    metrics.targetWorkers.set(target);
-    metrics.demandCores.set(scaler.getDemandCores());
+    metrics.demandCores.set(scaler.getOwnCores());
     if (wasReshaped != fleet.isReshaped()) {
       wasReshaped = !wasReshaped;
       LOG.info(
-          "{} plan: {} workers for {} records/s at {} ns each, {} ms of backlog, {}% local core",
+          "{} plan: {} workers for {} records/s in the cluster at {} ns each, {} ms of backlog, {}% local core",
           wasReshaped ? "Burst" : "Steady",
           launches.getPendingCount() + pool.getWorkerCount(),
-          Math.round(arrivals.getMeanRate(100)),
+          Math.round(clusterArrivals.getMeanRate(100)),
           Math.round(load.nanosPerRecord()),
           load.backlogNanos() / MILLISECOND,
           Math.round(100 * load.localCores()));
@@ -253,7 +259,7 @@ public final class Router implements JobRunner {
   /** Returns the configured capacity, reduced while the resident executors get less than that. */
   private double measureLocalCores(long nowNanos) {
     double cores = 0;
-    for (RemoteExecutor resident : pool.getUsableExecutors(true, nowNanos)) {
+    for (RemoteExecutor resident : pool.getUsableExecutors(ExecutorRole.RESIDENT, nowNanos)) {
       cores += 1 / resident.getSlowdown();
     }
     return monitor.areResidentsUnusable()
@@ -269,21 +275,24 @@ public final class Router implements JobRunner {
   private double estimateCores(long nowNanos) {
     double cores = launches.getTimelyCount(nowNanos);
     double residentCores = 0;
+    double borrowedCores = 0;
     for (RemoteExecutor executor : pool.getExecutors()) {
       double speed = executor.isStalled(nowNanos) ? 0 : 1 / Math.max(1, executor.getSlowdown());
       residentCores += executor.isResident ? speed : 0;
-      cores += executor.isResident ? 0 : speed;
+      cores += executor.role == ExecutorRole.OWNED ? speed : 0;
+      borrowedCores += executor.role == ExecutorRole.BORROWED && executor.hasLease() ? speed : 0;
     }
     // Workers cannot outrun their hosts, whose cores are unknown without a launcher.
     double hostCores = fleet.getHostCores();
     return (hostCores > 0 ? Math.min(cores, hostCores) : cores)
+        + borrowedCores
         + Math.max(residentCores, config.localCores() / 2);
   }
 
   private final class ProcessListener implements ExecutorSupervisor.Listener {
     @Override
     public void onJoined(RemoteExecutor executor) {
-      if (!executor.isResident) {
+      if (executor.role == ExecutorRole.OWNED) {
         fleet.admitWorker(executor, clock.getMonotonicNanos());
       }
     }
@@ -291,7 +300,7 @@ public final class Router implements JobRunner {
     @Override
     public void onEvicted(RemoteExecutor executor) {
       if (executor.isResident) {
-        residentKiller.accept(executor.workerId);
+        residents.kill(executor.workerId);
       } else {
         launches.killWorker(executor.workerId);
       }

@@ -2,9 +2,14 @@ package dev.spillway.dataflow.routing;
 
 import static dev.spillway.dataflow.routing.Nanos.SECOND;
 
+import dev.spillway.worker.protocol.ExecutorRole;
 import org.jspecify.annotations.Nullable;
 
-/** Computes how many workers the current load needs. See journal/scaler.md for the constants. */
+/**
+ * Computes how many workers the load needs. Routers lend each other their workers, so the demand of
+ * the cluster decides, and a node's own only if that is the only one above its capacity. See
+ * journal/scaler.md for the constants.
+ */
 final class Scaler {
   /** From a launch until the worker is useful. A rise is extrapolated this far to trigger. */
   private static final double LEAD_SECONDS = 0.6;
@@ -18,31 +23,10 @@ final class Scaler {
   /** A rise that uses less of the local capacity than this leaves time to watch it for longer. */
   private static final double MIN_RISE_SHARE = 0.45;
 
-  /**
-   * Producers move between partitions, so a node's own rate is noisy. Unless the whole cluster's
-   * rate rises, a rise must use this share of the local and the workers' capacity.
-   */
-  private static final double MIN_UNCONFIRMED_RISE_SHARE = 0.8;
-
-  /** A node follows the cluster's rise only if it gets this much of its usual share of it. */
-  private static final double MIN_FOLLOWED_SHARE = 0.7;
-
   /** The rest absorbs surges, and keeps a worker's time below twice that of its tasks. */
-  private static final double TARGET_UTILIZATION = 0.6;
+  private static final double TARGET_UTILIZATION = 0.65;
 
-  /** Counts are rounded down after this, because one more of very few workers is mostly idle. */
-  private static final double ROUNDING_MARGIN = 0.2;
-
-  private static final double DRAIN_SECONDS = 1;
-
-  /** A backlog that needs no more than this does not justify another worker. */
-  private static final double NORMAL_BACKLOG_CORES = 0.3;
-
-  /** The drain time of a backlog that the arrival rate does not explain, as after a failover. */
-  private static final double RECOVERY_DRAIN_SECONDS = 2;
-
-  /** The drain time of a backlog without any arrivals, for which producers are probably waiting. */
-  private static final double REFUSAL_DRAIN_SECONDS = 0.5;
+  private static final double DRAIN_SECONDS = 0.5;
 
   /** Below this utilization a backlog is due to the node or the hosts, and launches cannot help. */
   private static final double BUSY_UTILIZATION = 0.7;
@@ -56,123 +40,136 @@ final class Scaler {
   /** Below this cost, sending a record and merging its row costs the node as much as the work. */
   private static final double MIN_OFFLOAD_NANOS_PER_RECORD = 100;
 
-  private final ArrivalRate arrivals;
+  private final ArrivalRate ownArrivals;
   private final ArrivalRate clusterArrivals;
   private long idleUntilNanos;
-  private double demandCores;
-  private double peakCores;
+  private double ownCores;
+  private double meanCores;
 
-  /** The baseline before the current burst. */
+  /** The cluster's baseline before the current burst. */
   private double normalRate;
 
   /**
    * What the router has measured.
    *
-   * @param backlogNanos the CPU time of committed input that has no partial yet
+   * @param nanosPerRecord the cost of a record in the cluster's mix of tables
+   * @param backlogNanos the CPU time of this node's committed input that has no partial yet
    * @param localCores the capacity of the resident executors, or 0 if they cannot run the input
-   * @param readyWorkerCount the workers that take tasks now
-   * @param workerUtilization the share of their time that workers spend on tasks
-   * @param isReshaped whether workers are connected or starting
+   * @param reachableWorkerCount the ready workers that this router owns or can borrow
+   * @param workerUtilization the share of their time that its own workers spend on tasks
+   * @param isReshaped whether its own workers are connected or starting
    */
   record Load(
+      int nodeCount,
       double nanosPerRecord,
       long backlogNanos,
       double localCores,
-      int readyWorkerCount,
+      int reachableWorkerCount,
       double workerUtilization,
       boolean isReshaped) {}
 
-  Scaler(ArrivalRate arrivals, ArrivalRate clusterArrivals, long nowNanos) {
+  /**
+   * The workers to have now. The fleet delays any decrease.
+   *
+   * @param clusterCount the workers of all nodes, of which this router owns an equal share
+   * @param ownCount the workers that this router needs in any case
+   */
+  record Target(int clusterCount, int ownCount) {}
+
+  Scaler(ArrivalRate ownArrivals, ArrivalRate clusterArrivals, long nowNanos) {
+    this.ownArrivals = ownArrivals;
     this.clusterArrivals = clusterArrivals;
-    this.arrivals = arrivals;
     idleUntilNanos = nowNanos;
   }
 
-  /** Returns the cores that the arrival rate needed at the last {@link #computeTarget}. */
+  /** Returns the cores that this node's arrivals needed at the last {@link #computeTarget}. */
+  double getOwnCores() {
+    return ownCores;
+  }
+
+  /** Returns the higher of this node's demand and the mean demand of all nodes. */
   double getDemandCores() {
-    return demandCores;
+    return Math.max(ownCores, meanCores);
   }
 
-  /** Returns the demand, or the predicted peak of a rise if that is higher. */
-  double getNeededCores() {
-    return Math.max(demandCores, peakCores);
-  }
-
-  /** Returns the number of workers to have now. The caller delays any decrease. */
-  int computeTarget(Load load, long nowNanos) {
-    double secondsPerRecord = Nanos.toSeconds(load.nanosPerRecord());
-    double backlogSeconds = Nanos.toSeconds((double) load.backlogNanos());
-    double meanRate = arrivals.getMeanRate(2_000);
-    if (meanRate == 0 && load.backlogNanos() == 0) {
+  Target computeTarget(Load load, long nowNanos) {
+    if (clusterArrivals.getMeanRate(2_000) == 0 && load.backlogNanos() == 0) {
       idleUntilNanos = nowNanos;
     }
+    double secondsPerRecord = Nanos.toSeconds(load.nanosPerRecord());
     // The fleet holds the highest recent target, so during a burst any noise costs workers.
-    double rate =
+    double clusterRate =
         load.isReshaped()
-            ? arrivals.getMeanRate(1_000)
-            : Math.max(arrivals.getSustainedRate(), meanRate);
-    demandCores = rate * secondsPerRecord;
+            ? clusterArrivals.getMeanRate(1_000)
+            : Math.max(clusterArrivals.getSustainedRate(), clusterArrivals.getMeanRate(2_000));
+    meanCores = clusterRate * secondsPerRecord / load.nodeCount();
+    // Producers move between partitions, so a node's own rate counts only if it has lasted.
+    ownCores =
+        Math.min(ownArrivals.getMeanRate(2_000), ownArrivals.getMeanRate(500)) * secondsPerRecord;
+    if (load.nanosPerRecord() < MIN_OFFLOAD_NANOS_PER_RECORD && load.nanosPerRecord() > 0) {
+      return new Target(0, load.localCores() == 0 ? 1 : 0);
+    }
+
     boolean isStartingUp = nowNanos - idleUntilNanos < START_UP_NANOS && !load.isReshaped();
     double limitCores =
         load.localCores() * (isStartingUp ? 2 : load.isReshaped() ? COLLAPSE_SHARE : 1);
-    peakCores = isStartingUp ? 0 : predictPeakCores(secondsPerRecord, load);
-    boolean isOverloaded =
-        peakCores > 0
-            || demandCores > limitCores
-            || backlogSeconds > Math.max(load.localCores(), limitCores) * LEAD_SECONDS;
-    if (!isOverloaded || load.nanosPerRecord() < MIN_OFFLOAD_NANOS_PER_RECORD) {
-      return load.localCores() == 0 ? 1 : 0;
+    ArrivalRate.Rise rise = isStartingUp ? null : detectRise(load);
+    double meanPeakCores = predictCores(rise, 1.0 / load.nodeCount(), load);
+    double drainCores = computeDrainCores(load, limitCores);
+    if (meanPeakCores > 0 || (meanCores > limitCores && load.localCores() > 0)) {
+      double cores = Math.max(meanCores, meanPeakCores);
+      // The part of the cluster's workers that this router cannot borrow.
+      double unreachableShare =
+          Math.max(0, 1 - (double) ExecutorRole.MAX_ROUTERS_PER_WORKER / load.nodeCount());
+      double excessCores = Math.max(0, ownCores - cores) * unreachableShare;
+      // A backlog at most doubles the workers.
+      double ownCount =
+          cores + excessCores / TARGET_UTILIZATION + Math.min(drainCores, Math.max(cores, 2));
+      return new Target(getWorkerCount(cores * load.nodeCount()), Math.max(1, (int) ownCount));
     }
-    boolean areWorkersBusy = load.workerUtilization() >= BUSY_UTILIZATION;
-    double drainableSeconds = areWorkersBusy ? backlogSeconds : 0;
-    // Input that no executor can take now is a backlog by the time that a new worker is useful.
-    double missingCores =
-        Math.min(getNeededCores(), arrivals.getMeanRate(100) * secondsPerRecord)
-            - load.localCores()
-            - load.readyWorkerCount();
-    double drainCores =
-        areWorkersBusy ? Math.max(backlogSeconds, missingCores * LEAD_SECONDS) / DRAIN_SECONDS : 0;
-    int workerCount = getWorkerCount(getNeededCores(), drainCores - NORMAL_BACKLOG_CORES);
-    if (arrivals.getMeanRate(500) == 0) {
-      return Math.max(workerCount, (int) (backlogSeconds / REFUSAL_DRAIN_SECONDS));
-    }
-    return demandCores < load.localCores()
-        ? Math.max(workerCount, (int) (drainableSeconds / RECOVERY_DRAIN_SECONDS))
-        : workerCount;
+
+    double cores = Math.max(ownCores, predictCores(rise, getOwnShare(rise), load));
+    return cores > limitCores || drainCores > 0 || load.localCores() == 0
+        ? new Target(0, Math.max(getWorkerCount(cores), (int) (cores + drainCores)))
+        : new Target(0, 0);
   }
 
-  /** Returns 0 unless a rise will exceed the local capacity before a worker could be useful. */
-  private double predictPeakCores(double secondsPerRecord, Load load) {
-    double localCores = load.localCores();
-    ArrivalRate.Rise rise = detectRise(secondsPerRecord, localCores + load.readyWorkerCount());
+  /** Returns the cores for the backlog that will remain when a new worker is useful. */
+  private static double computeDrainCores(Load load, double limitCores) {
+    double spareCores =
+        Math.max(load.localCores(), limitCores)
+            + load.reachableWorkerCount() * Math.max(0, 1 - load.workerUtilization());
+    double remainingSeconds =
+        Nanos.toSeconds((double) load.backlogNanos()) - spareCores * LEAD_SECONDS;
+    return load.workerUtilization() < BUSY_UTILIZATION
+        ? 0
+        : Math.max(0, remainingSeconds) / DRAIN_SECONDS;
+  }
+
+  private ArrivalRate.@Nullable Rise detectRise(Load load) {
+    ArrivalRate.Rise rise = clusterArrivals.detectRise();
     if (rise != null && !load.isReshaped()) {
       normalRate = rise.baseline();
     }
-    if (rise == null
-        || rise.rate() * secondsPerRecord < MIN_RISE_SHARE * localCores
-        || extrapolate(rise, LEAD_SECONDS) * secondsPerRecord <= localCores) {
-      return 0;
-    }
-    return extrapolate(rise, PEAK_SECONDS) * secondsPerRecord;
+    return rise;
   }
 
-  /** Returns this node's share of the cluster's rise, or its own rise if that is much higher. */
-  private ArrivalRate.@Nullable Rise detectRise(double secondsPerRecord, double capacityCores) {
-    ArrivalRate.Rise ownRise = arrivals.detectRise();
-    if (ownRise != null
-        && ownRise.rate() * secondsPerRecord < MIN_UNCONFIRMED_RISE_SHARE * capacityCores) {
-      ownRise = null;
+  private double getOwnShare(ArrivalRate.@Nullable Rise rise) {
+    return rise == null ? 0 : Math.min(1, ownArrivals.getSustainedRate() / rise.rate());
+  }
+
+  /**
+   * Returns the peak demand of {@code share} of the cluster's rise, or 0 unless that will exceed
+   * the local capacity before a worker could be useful.
+   */
+  private double predictCores(ArrivalRate.@Nullable Rise rise, double share, Load load) {
+    double coresPerRate = share * Nanos.toSeconds(load.nanosPerRecord());
+    if (rise == null
+        || rise.rate() * coresPerRate < MIN_RISE_SHARE * load.localCores()
+        || extrapolate(rise, LEAD_SECONDS) * coresPerRate <= load.localCores()) {
+      return 0;
     }
-    ArrivalRate.Rise clusterRise = clusterArrivals.detectRise();
-    if (clusterRise == null) {
-      return ownRise;
-    }
-    ArrivalRate.Rise share =
-        clusterRise.scale(arrivals.getMeanRate(2_000) / clusterArrivals.getMeanRate(2_000));
-    boolean isFollowed = arrivals.getMeanRate(100) >= MIN_FOLLOWED_SHARE * share.rate();
-    return isFollowed && (ownRise == null || share.rate() > MIN_FOLLOWED_SHARE * ownRise.rate())
-        ? share
-        : ownRise;
+    return extrapolate(rise, PEAK_SECONDS) * coresPerRate;
   }
 
   private double extrapolate(ArrivalRate.Rise rise, double seconds) {
@@ -180,10 +177,7 @@ final class Scaler {
     return Math.min(limit, rise.rate() + rise.slope() * seconds);
   }
 
-  private static int getWorkerCount(double cores, double drainCores) {
-    double withHeadroom = Math.floor(cores / TARGET_UTILIZATION - ROUNDING_MARGIN);
-    // A long backlog at most doubles the workers.
-    double withDrain = Math.ceil(cores + Math.clamp(drainCores, 0, Math.max(cores, 2)));
-    return Math.max(1, (int) Math.max(withHeadroom, withDrain));
+  private static int getWorkerCount(double cores) {
+    return (int) Math.max(1, Math.max(Math.ceil(cores), cores / TARGET_UTILIZATION));
   }
 }

@@ -23,6 +23,9 @@ final class Task {
   /** Attempts that ended with their executor. */
   int failureCount;
 
+  /** Those of them whose executor reported a hang, an exit or a crash. */
+  int reportedFailureCount;
+
   /** Evidence that this task's only record is poison. */
   int evidenceWeight;
 
@@ -43,6 +46,14 @@ final class Task {
   /** Returns whether the job still needs this task's partial. */
   boolean isOpen() {
     return ledger.isOpen(this);
+  }
+
+  long getPlausibleRecordCount() {
+    long count = 0;
+    for (RecordRange range : ranges) {
+      count += range.getPlausibleRecordCount();
+    }
+    return count;
   }
 
   long estimateNanos() {

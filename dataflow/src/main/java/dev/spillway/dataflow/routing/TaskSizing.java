@@ -19,6 +19,19 @@ final class TaskSizing {
 
   private TaskSizing() {}
 
+  /** Returns whether {@code task} was cut with an estimate that an abort has since disproved. */
+  static boolean isOversized(Task task) {
+    return task.recordCount > 1
+        && task.runningAttemptCount == 0
+        && task.ledger.plan.estimateDivisibleNanos(task.getPlausibleRecordCount())
+            > 2 * FULL_TASK_NANOS;
+  }
+
+  /** Returns how many full tasks the uncut input of {@code ledger} would make. */
+  static long estimateTaskCount(Ledger ledger) {
+    return Math.ceilDiv(ledger.plan.estimateNanos(ledger.getUncutRecordCount()), FULL_TASK_NANOS);
+  }
+
   /**
    * Returns the record count of the next task of {@code ledger}, or 0 to wait for more input.
    *

@@ -3,14 +3,12 @@ package dev.spillway.dataflow.routing;
 import static dev.spillway.dataflow.routing.Nanos.SECOND;
 
 import dev.spillway.log.state.Member;
+import dev.spillway.worker.protocol.ExecutorRole;
 import java.util.Comparator;
 import java.util.List;
 
 /** Brings the number of workers to the scaler's target: up at once, down after a hold time. */
 final class WorkerFleet {
-  /** This many workers per core of demand are launched even if the hosts lack the cores. */
-  private static final double MIN_WORKERS_PER_CORE = 1.1;
-
   private static final double SLOW_WORKER_FACTOR = 2.5;
 
   private final RouterConfig config;
@@ -51,9 +49,10 @@ final class WorkerFleet {
     }
   }
 
-  /** Returns this node's part of the cores of all worker hosts. */
+  /** Returns this node's part of the workers that all hosts can run at full speed. */
   double getHostCores() {
-    return (double) launches.getCoreCount()
+    return launches.getCoreCount()
+        * pool.getWorkersPerCore()
         / Math.max(1, cluster.getMembership().getLiveMembers().size());
   }
 
@@ -67,13 +66,10 @@ final class WorkerFleet {
     hold.recordDemand(demandCores, localCores, nowNanos);
   }
 
-  /**
-   * Launches workers, or marks some as retiring.
-   *
-   * @param neededCores the measured or predicted demand, without headroom and backlog
-   */
-  void resize(int measuredTarget, double neededCores, long nowNanos) {
-    int scalerTarget = Math.max(measuredTarget, getRejoinTarget());
+  /** Launches workers, or marks some as retiring. */
+  void resize(Scaler.Target demand, long nowNanos) {
+    int scalerTarget = Math.max(getShare(demand.clusterCount()), demand.ownCount());
+    metrics.targetWorkers.set(scalerTarget);
     if (scalerTarget == 0 && !isReshaped()) {
       return;
     }
@@ -82,15 +78,9 @@ final class WorkerFleet {
     int target = Math.min(limit, isForced ? getShare(config.forcedWorkers()) : scalerTarget);
     hold.recordTarget(target, nowNanos);
     launches.checkTimeouts(nowNanos);
-    List<RemoteExecutor> workers = pool.getUsableExecutors(false, nowNanos);
-    // On hosts without a free core, a further start only takes time from the running workers.
-    int usefulCount =
-        (int)
-            Math.max(
-                1,
-                Math.max(Math.rint(getHostCores()), Math.ceil(MIN_WORKERS_PER_CORE * neededCores)));
+    List<RemoteExecutor> workers = pool.getUsableExecutors(ExecutorRole.OWNED, nowNanos);
     int missingCount =
-        (isForced ? target : Math.min(target, usefulCount))
+        (isForced ? target : Math.min(target, getUsefulCount(demand)))
             - workers.size()
             - launches.getTimelyCount(nowNanos);
     // When many workers seem stalled at once, the cause is the node or the network, so only a few
@@ -114,12 +104,16 @@ final class WorkerFleet {
     retireWorkers(workers, keptCount, nowNanos);
   }
 
-  /** A node that returns during a burst gets its input in steps, and needs workers before each. */
-  private int getRejoinTarget() {
-    Member own = cluster.getMembership().findByIncarnation(cluster.getIncarnation()).orElse(null);
-    return own == null || own.isWarm()
-        ? 0
-        : Math.ceilDiv(cluster.getTypicalWorkerCount() * (own.rampStep() + 1), Member.WARM_STEP);
+  /** On hosts without a free core, a further start only takes time from the running workers. */
+  private int getUsefulCount(Scaler.Target demand) {
+    int clusterCount = (int) Math.round(launches.getCoreCount() * pool.getWorkersPerCore());
+    // Nodes that launch at once see each other's workers too late, so each takes only twice its
+    // share.
+    int freeCount =
+        demand.clusterCount() > 0
+            ? 0
+            : Math.min(2 * getShare(clusterCount), clusterCount - cluster.getPeerWorkerCount());
+    return Math.max(1, Math.max(getShare(clusterCount), freeCount));
   }
 
   private void retireWorkers(List<RemoteExecutor> workers, int keptCount, long nowNanos) {

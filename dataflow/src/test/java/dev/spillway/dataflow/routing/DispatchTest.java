@@ -7,6 +7,7 @@ import dev.spillway.log.state.InputBatch;
 import dev.spillway.log.state.InputChunk;
 import dev.spillway.transport.Connection;
 import dev.spillway.transport.WorkerIdentity;
+import dev.spillway.worker.protocol.ExecutorRole;
 import dev.spillway.worker.protocol.WorkerMessage.Hello;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -73,16 +74,19 @@ class DispatchTest {
   void closesAConnectionThatClaimsTheIdentityOfAnotherExecutor() {
     List<FakeExecutor> residents = fixture.getExecutors();
     long residentId = residents.getFirst().workerId;
-    assertHelloIsRefused(new WorkerIdentity(77, false), new Hello(78, false));
-    assertHelloIsRefused(new WorkerIdentity(77, false), new Hello(residentId, true));
-    assertHelloIsRefused(new WorkerIdentity(residentId, false), new Hello(residentId, true));
+    assertHelloIsRefused(new WorkerIdentity(77, false), new Hello(78, ExecutorRole.OWNED));
+    assertHelloIsRefused(
+        new WorkerIdentity(77, false), new Hello(residentId, ExecutorRole.RESIDENT));
+    assertHelloIsRefused(
+        new WorkerIdentity(residentId, false), new Hello(residentId, ExecutorRole.RESIDENT));
     assertThat(fixture.getExecutors()).isEqualTo(residents);
   }
 
   @Test
   void acceptsOneConnectionPerCredential() {
     long residentId = fixture.getExecutors().getFirst().workerId;
-    assertHelloIsRefused(new WorkerIdentity(residentId, true), new Hello(residentId, true));
+    assertHelloIsRefused(
+        new WorkerIdentity(residentId, true), new Hello(residentId, ExecutorRole.RESIDENT));
   }
 
   private void assertHelloIsRefused(WorkerIdentity identity, Hello hello) {

@@ -40,7 +40,7 @@ class FailoverTest {
     RouterFixture restarted = new RouterFixture(CONFIG, 2);
     restarted.launcher.coreCount = 2 * FakeCluster.NODE_COUNT;
 
-    restarted.submitJob(IntStream.generate(() -> 2_000).limit(100).toArray());
+    restarted.submitJob(IntStream.generate(() -> 2_000).limit(200).toArray());
     restarted.runLoad(0, 500);
     long residentNanosAtLaunch = restarted.residentCpuNanos;
     restarted.runLoad(0, 300);

@@ -6,6 +6,7 @@ import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.log.state.Command;
+import dev.spillway.log.state.InputChunk;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.Membership;
 import dev.spillway.log.state.NodeAddresses;
@@ -18,11 +19,12 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
 /** The log as the first of eight nodes sees it, with one table of one partition. */
 final class FakeCluster implements ClusterView {
-  int typicalWorkerCount;
+  BiConsumer<Integer, InputChunk> inputListener;
   int peerWorkerCount;
 
   private static final byte[] CHUNK = new byte[RouterFixture.MAX_BATCH_BYTES];
@@ -31,11 +33,14 @@ final class FakeCluster implements ClusterView {
   static final TablePlan PLAN =
       new TablePlan(new TableDefinition(1, "events", "", false, List.of(), List.of()), List.of());
 
+  static final TablePlan OTHER_PLAN =
+      new TablePlan(new TableDefinition(2, "lookups", "", false, List.of(), List.of()), List.of());
+
   final NavigableMap<Long, String> poisonReasons = new TreeMap<>();
   final List<Command.Condemn> proposedVerdicts = new ArrayList<>();
   boolean isCommittingVerdicts = true;
   long queuedRecordCount;
-  double peerRecordCount;
+
   int incarnation = 1;
   int readCount;
 
@@ -105,11 +110,6 @@ final class FakeCluster implements ClusterView {
   }
 
   @Override
-  public int getTypicalWorkerCount() {
-    return typicalWorkerCount;
-  }
-
-  @Override
   public int getPeerWorkerCount() {
     return peerWorkerCount;
   }
@@ -120,8 +120,8 @@ final class FakeCluster implements ClusterView {
   }
 
   @Override
-  public long getCommittedRecordCount() {
-    return queuedRecordCount + (long) peerRecordCount;
+  public void followInput(BiConsumer<Integer, InputChunk> listener) {
+    inputListener = listener;
   }
 
   /** Every other read is asynchronous. */

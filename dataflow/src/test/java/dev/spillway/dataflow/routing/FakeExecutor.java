@@ -7,6 +7,8 @@ import dev.spillway.engine.BatchRange;
 import dev.spillway.transport.Connection;
 import dev.spillway.transport.ConnectionListener;
 import dev.spillway.transport.WorkerIdentity;
+import dev.spillway.worker.WorkerLease;
+import dev.spillway.worker.protocol.ExecutorRole;
 import dev.spillway.worker.protocol.MessageParts;
 import dev.spillway.worker.protocol.RouterMessage;
 import dev.spillway.worker.protocol.RouterMessage.LoadPlan;
@@ -15,6 +17,9 @@ import dev.spillway.worker.protocol.WorkerMessage;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** An executor that takes virtual time. Its partial lists the offsets that it was given. */
 final class FakeExecutor implements Connection {
@@ -25,8 +30,13 @@ final class FakeExecutor implements Connection {
     SILENT_CRASH
   }
 
+  private static final long ABORT_NANOS = 400 * MILLISECOND;
+  private static final long REPORT_NANOS = 100 * MILLISECOND;
+
   final long workerId;
+  final ExecutorRole role;
   final boolean isResident;
+  boolean hasLease;
   double slowdown = 1;
   int recordCountError;
   boolean isRetired;
@@ -34,16 +44,32 @@ final class FakeExecutor implements Connection {
   private final RouterFixture fixture;
   private final ConnectionListener router;
   private final Deque<RouterMessage> inbox = new ArrayDeque<>();
+  private final WorkerLease lease = new WorkerLease();
+  private final Connection thisRouter = new LeaseConnection(true);
+  private final Set<Integer> otherPlanIds = new HashSet<>();
+  private @Nullable RunTask runningTask;
   private boolean isAlive = true;
   private boolean isPaused;
   private boolean isBusy;
 
-  FakeExecutor(RouterFixture fixture, long workerId, boolean isResident) {
+  FakeExecutor(RouterFixture fixture, long workerId, ExecutorRole role) {
     this.fixture = fixture;
     this.workerId = workerId;
-    this.isResident = isResident;
+    this.role = role;
+    isResident = role == ExecutorRole.RESIDENT;
+    hasLease = role != ExecutorRole.BORROWED;
+    lease.setOwner(hasLease ? thisRouter : new LeaseConnection(false));
     router = fixture.router.acceptWorker(this, new WorkerIdentity(workerId, isResident));
-    reply(new WorkerMessage.Hello(workerId, isResident));
+    reply(new WorkerMessage.Hello(workerId, role));
+  }
+
+  boolean isBusyWithOtherPlan() {
+    return runningTask != null && otherPlanIds.contains(runningTask.planId());
+  }
+
+  void requestLeaseForStalledRouter() {
+    lease.request(new LeaseConnection(false));
+    startNextMessage();
   }
 
   void setPaused(boolean isPaused) {
@@ -55,6 +81,9 @@ final class FakeExecutor implements Connection {
   public void send(ByteBuffer... parts) {
     inbox.add(RouterMessage.decode(MessageParts.concatenate(parts)));
     isRetired |= inbox.getLast() instanceof RouterMessage.Retire;
+    if (inbox.getLast() instanceof RouterMessage.RequestLease && !isPaused) {
+      lease.request(thisRouter);
+    }
     fixture.time.schedule(MILLISECOND / 2, this::startNextMessage);
   }
 
@@ -77,9 +106,18 @@ final class FakeExecutor implements Connection {
         loadPlan(request);
       }
     }
+    if (isAlive && !isPaused && !isBusy) {
+      long timeoutNanos = lease.reassign(fixture.time.getMonotonicNanos());
+      if (timeoutNanos > 0) {
+        fixture.time.schedule(timeoutNanos, this::startNextMessage);
+      }
+    }
   }
 
   private void loadPlan(LoadPlan request) {
+    if (request.plan().equals(FakeCluster.OTHER_PLAN)) {
+      otherPlanIds.add(request.planId());
+    }
     boolean isWarmingUp = request.warmUpMillis() > 0;
     replyAfter(
         (50 + request.warmUpMillis()) * MILLISECOND,
@@ -91,6 +129,7 @@ final class FakeExecutor implements Connection {
 
   private void runTask(RunTask task) {
     fixture.attemptCount++;
+    runningTask = task;
     if (task.isIsolated()) {
       reply(new WorkerMessage.TaskStarted(task.taskId()));
     }
@@ -106,16 +145,44 @@ final class FakeExecutor implements Connection {
       partial.writeVarInt((int) offset).writeVarInt(range.recordCount());
       partial.writeBoolean(range.poisonReason() != null);
     }
-    long cpuNanos = recordCount * fixture.nanosPerRecord;
+    long callNanos = isBusyWithOtherPlan() ? fixture.otherNanosPerRecord : fixture.nanosPerRecord;
+    if (callNanos > task.timeoutMillis() * MILLISECOND) {
+      fail(task, Poison.HANG);
+      return;
+    }
+    boolean isAborted = recordCount > 1 && (recordCount - 1) * callNanos > ABORT_NANOS;
+    long stepCount = isAborted ? ABORT_NANOS / callNanos + 1 : recordCount;
+    long cpuNanos = stepCount * callNanos;
+    scheduleProgress(task, callNanos > 2 * REPORT_NANOS, 2 * REPORT_NANOS);
     fixture.longestTaskNanos = Math.max(fixture.longestTaskNanos, cpuNanos);
     fixture.workerCpuNanos += isResident ? 0 : cpuNanos;
     fixture.residentCpuNanos += isResident ? cpuNanos : 0;
     replyAfter(
         (long) (cpuNanos * slowdown),
-        new WorkerMessage.TaskCompleted(task.taskId(), cpuNanos, partial.toBuffer()));
+        new WorkerMessage.TaskCompleted(
+            task.taskId(),
+            cpuNanos,
+            0,
+            isAborted ? stepCount : 0,
+            isAborted ? ByteBuffer.allocate(0) : partial.toBuffer()));
+  }
+
+  private void scheduleProgress(RunTask task, boolean isCallSlow, long delayNanos) {
+    fixture.time.schedule(
+        delayNanos,
+        () -> {
+          if (isAlive && runningTask != null && runningTask.taskId() == task.taskId()) {
+            if (!isPaused) {
+              reply(new WorkerMessage.TaskRunning(task.taskId(), isCallSlow));
+            }
+            scheduleProgress(task, isCallSlow, REPORT_NANOS);
+          }
+        });
   }
 
   private void fail(RunTask task, Poison poison) {
+    fixture.failedTaskCount++;
+    scheduleProgress(task, true, 2 * REPORT_NANOS);
     switch (poison) {
       case EXIT -> replyAfter(0, new WorkerMessage.TaskFailed(task.taskId(), "exit"));
       case HANG ->
@@ -135,6 +202,8 @@ final class FakeExecutor implements Connection {
             replyAfter(10 * MILLISECOND, message);
           } else if (isAlive) {
             isBusy = false;
+            runningTask = null;
+            lease.recordUse(fixture.time.getMonotonicNanos());
             reply(message);
             startNextMessage();
           }
@@ -144,5 +213,27 @@ final class FakeExecutor implements Connection {
   private void reply(WorkerMessage message) {
     ByteBuffer bytes = MessageParts.concatenate(message.encode());
     fixture.time.schedule(MILLISECOND / 2, () -> router.onMessage(bytes));
+  }
+
+  /** Carries the lease's messages to the router under test, or to one that never answers. */
+  private final class LeaseConnection implements Connection {
+    private final boolean isUnderTest;
+
+    LeaseConnection(boolean isUnderTest) {
+      this.isUnderTest = isUnderTest;
+    }
+
+    @Override
+    public void send(ByteBuffer... parts) {
+      if (isUnderTest
+          && WorkerMessage.decode(MessageParts.concatenate(parts))
+              instanceof WorkerMessage.LeaseChanged change) {
+        hasLease = change.isGranted();
+        reply(change);
+      }
+    }
+
+    @Override
+    public void close() {}
   }
 }

@@ -1,5 +1,6 @@
 package dev.spillway.dataflow.routing;
 
+import dev.spillway.worker.protocol.ExecutorRole;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -44,7 +45,7 @@ final class FakeLauncher implements WorkerLauncher {
           (fixture.random.nextLong(200, 400) + extraDelayMillis) * Nanos.MILLISECOND,
           () -> {
             if (workerIds.contains(workerId)) {
-              fixture.connectExecutor(workerId, false);
+              fixture.connectExecutor(workerId, ExecutorRole.OWNED);
             }
           });
     }

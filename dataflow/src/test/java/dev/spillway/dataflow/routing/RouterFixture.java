@@ -4,8 +4,11 @@ import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.codec.WireReader;
+import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.log.state.InputBatch;
 import dev.spillway.log.state.InputChunk;
+import dev.spillway.worker.protocol.ExecutorRole;
+import dev.spillway.worker.protocol.ResidentControl;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -15,9 +18,10 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.LongToDoubleFunction;
+import java.util.stream.IntStream;
 
 /** A router in virtual time, with input in 1 s slices and an independent record of coverage. */
-final class RouterFixture {
+final class RouterFixture implements ResidentControl {
   /** One node's share of the reference workload. */
   static final int NORMAL_RATE = 25_000;
 
@@ -42,6 +46,7 @@ final class RouterFixture {
   final List<Long> delaysMillis = new ArrayList<>();
 
   long nanosPerRecord = 18_000;
+  long otherNanosPerRecord;
 
   /** The rate of each other node, or 0 for the same rate as here. */
   double fixedPeerRate;
@@ -50,6 +55,7 @@ final class RouterFixture {
   boolean isDryRun;
   long residentCpuNanos;
   int attemptCount;
+  int failedTaskCount;
   long longestTaskNanos;
   long workerCpuNanos;
   long workerMillis;
@@ -59,23 +65,29 @@ final class RouterFixture {
   private final BitSet coveredOffsets = new BitSet();
   private int nextOffset;
   private int openJobCount;
+  private final int configuredResidentCount;
+  private int targetResidentCount;
+  private int residentCount;
   private long lastResidentId;
   private Job sliceJob;
   private long sliceEndMillis;
 
   RouterFixture(RouterConfig config, long seed) {
     random = new Random(seed);
-    router = new Router(config, cluster, time, time, new PrometheusRegistry(), _ -> {});
+    configuredResidentCount = config.residentCount();
+    targetResidentCount = configuredResidentCount;
+    residentCount = configuredResidentCount;
+    router = new Router(config, cluster, time, time, new PrometheusRegistry(), this);
     router.addLauncher(launcher);
     router.start();
     for (int index = 0; index < config.residentCount(); index++) {
-      connectExecutor(++lastResidentId, true);
+      connectExecutor(++lastResidentId, ExecutorRole.RESIDENT);
     }
     time.runFor(1_000);
   }
 
-  FakeExecutor connectExecutor(long workerId, boolean isResident) {
-    FakeExecutor executor = new FakeExecutor(this, workerId, isResident);
+  FakeExecutor connectExecutor(long workerId, ExecutorRole role) {
+    FakeExecutor executor = new FakeExecutor(this, workerId, role);
     executors.add(executor);
     return executor;
   }
@@ -84,7 +96,32 @@ final class RouterFixture {
     executors.remove(executor);
     launcher.killWorker(executor.workerId);
     if (executor.isResident) {
-      time.schedule(300 * MILLISECOND, () -> connectExecutor(++lastResidentId, true));
+      residentCount--;
+      startMissingResident();
+    }
+  }
+
+  /** An evicted executor ends when its connection closes. */
+  @Override
+  public void kill(long workerId) {}
+
+  @Override
+  public void setSpareEnabled(boolean isEnabled) {
+    targetResidentCount = configuredResidentCount + (isEnabled ? 1 : 0);
+    startMissingResident();
+    if (residentCount > targetResidentCount) {
+      executors.reversed().stream()
+          .filter(executor -> executor.isResident)
+          .findFirst()
+          .ifPresent(FakeExecutor::close);
+    }
+  }
+
+  private void startMissingResident() {
+    if (residentCount < targetResidentCount) {
+      residentCount++;
+      time.schedule(
+          300 * MILLISECOND, () -> connectExecutor(++lastResidentId, ExecutorRole.RESIDENT));
     }
   }
 
@@ -93,7 +130,7 @@ final class RouterFixture {
   }
 
   List<FakeExecutor> getWorkers() {
-    return executors.stream().filter(executor -> !executor.isResident).toList();
+    return executors.stream().filter(executor -> executor.role == ExecutorRole.OWNED).toList();
   }
 
   /** Returns a chunk with batches of the given sizes, at the next offsets. */
@@ -108,9 +145,13 @@ final class RouterFixture {
   }
 
   Job openJob(long endMillis) {
+    return openJob(FakeCluster.PLAN, endMillis);
+  }
+
+  private Job openJob(TablePlan plan, long endMillis) {
     openJobCount++;
     return router.openJob(
-        FakeCluster.PLAN,
+        plan,
         endMillis,
         new JobListener() {
           @Override
@@ -126,7 +167,9 @@ final class RouterFixture {
           @Override
           public void onCovered() {
             openJobCount--;
-            delaysMillis.add(time.getWallMillis() - endMillis);
+            if (plan.equals(FakeCluster.PLAN)) {
+              delaysMillis.add(time.getWallMillis() - endMillis);
+            }
           }
         });
   }
@@ -136,6 +179,18 @@ final class RouterFixture {
     Job job = openJob(time.getWallMillis());
     job.addChunk(createChunk(recordCounts));
     job.close();
+  }
+
+  /** Adds a closed job of the second table. */
+  Job submitOtherJob(int recordCount) {
+    Job job = openJob(FakeCluster.OTHER_PLAN, time.getWallMillis());
+    job.addChunk(
+        createChunk(
+            IntStream.range(0, Math.ceilDiv(recordCount, MAX_BATCH_BYTES))
+                .map(index -> Math.min(MAX_BATCH_BYTES, recordCount - index * MAX_BATCH_BYTES))
+                .toArray()));
+    job.close();
+    return job;
   }
 
   void runLoad(double rate, long durationMillis) {
@@ -158,7 +213,15 @@ final class RouterFixture {
       InputChunk chunk = createChunk(random.ints(batchCount, 1, 2 * BATCH_RECORD_COUNT).toArray());
       cluster.queuedRecordCount += chunk.recordCount();
       double peerRate = fixedPeerRate > 0 ? fixedPeerRate : rates.applyAsDouble(millis);
-      cluster.peerRecordCount += (FakeCluster.NODE_COUNT - 1) * peerRate * STEP_MILLIS / 1e3;
+      int peerCount =
+          (int)
+              ((cluster.getMembership().getLiveMembers().size() - 1)
+                  * peerRate
+                  * STEP_MILLIS
+                  / 1e3);
+      cluster.inputListener.accept(
+          1, InputChunk.create(0, 0, List.of(new InputBatch(0, peerCount, 0, 0, peerCount))));
+      cluster.inputListener.accept(1, chunk);
       sliceJob.addChunk(chunk);
       time.runFor(STEP_MILLIS);
       workerMillis += (long) STEP_MILLIS * launcher.getWorkerCount();

@@ -6,6 +6,7 @@ import static dev.spillway.dataflow.routing.RouterFixture.PEAK_RATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.log.state.Member;
+import dev.spillway.worker.protocol.ExecutorRole;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,16 +75,28 @@ class ScalerTest {
 
   @Test
   void hasWorkersReadyWhenItJoinsDuringABurst() {
-    fixture.cluster.typicalWorkerCount = 10;
     fixture.cluster.setRampStep(0);
+    fixture.fixedPeerRate = PEAK_RATE * 8 / 7.0;
     fixture.runLoad(0, 2_000);
-    assertThat(fixture.launcher.getWorkerCount()).isEqualTo(2);
-    fixture.cluster.setRampStep(4);
-    fixture.runLoad(0, 2_000);
-    assertThat(fixture.launcher.getWorkerCount()).isEqualTo(10);
+    assertThat(fixture.launcher.getWorkerCount()).isGreaterThanOrEqualTo(10);
+
     fixture.cluster.setRampStep(Member.WARM_STEP);
+    fixture.fixedPeerRate = NORMAL_RATE;
     fixture.runLoad(NORMAL_RATE, 8_000);
     assertThat(fixture.launcher.getWorkerCount()).isZero();
+  }
+
+  @Test
+  void launchesNothingWhileProducersMoveBetweenNodes() {
+    fixture.runLoad(NORMAL_RATE, 6_000);
+    for (int round = 0; round < 100; round++) {
+      // Each of four producers picks a node every 400 ms.
+      long producerCount =
+          fixture.random.ints(4, 0, FakeCluster.NODE_COUNT).filter(node -> node == 0).count();
+      fixture.fixedPeerRate = (4 - producerCount) * 2.0 * NORMAL_RATE / 7;
+      fixture.runLoad(producerCount * 2.0 * NORMAL_RATE, 400);
+    }
+    assertThat(launchMillis).isEmpty();
   }
 
   @Test
@@ -267,7 +280,7 @@ class ScalerTest {
   @Test
   void retiresAWorkerFromAnotherNodeThatItDoesNotNeed() {
     fixture.runLoad(NORMAL_RATE, 5_000);
-    fixture.connectExecutor(-7, false);
+    fixture.connectExecutor(-7, ExecutorRole.OWNED);
     fixture.runLoad(NORMAL_RATE, 1_000);
     assertThat(fixture.getWorkers()).hasSize(1);
     fixture.runLoad(NORMAL_RATE, 3_000);

@@ -93,8 +93,7 @@ public final class Node implements AutoCloseable {
     LogAccess access = new LogAccess(log, mainLoop);
     CatalogService catalogs = new CatalogService(access, createUdfLoader());
     LogNodeService service = new LogNodeService(log, mainLoop, access, catalogs);
-    Router router =
-        new Router(config.router(), log, Clock.SYSTEM, mainLoop, registry, residents::kill);
+    Router router = new Router(config.router(), log, Clock.SYSTEM, mainLoop, registry, residents);
     Dataflow dataflow =
         new Dataflow(
             config.dataflow(),

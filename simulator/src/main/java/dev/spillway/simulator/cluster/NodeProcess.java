@@ -47,8 +47,7 @@ public final class NodeProcess {
   private final Dataflow dataflow;
   private final PrometheusRegistry registry = new PrometheusRegistry();
   private CompletableFuture<Void> nextPublication = new CompletableFuture<>();
-  private long residentId;
-  private @Nullable SimulatedProcess resident;
+  private final SimulatedResidents residents;
   private @Nullable SimulatedProcess launcher;
 
   NodeProcess(World world, Machine machine, LogConfig config, WorkerHosts workerHosts) {
@@ -65,8 +64,8 @@ public final class NodeProcess {
             .withWarmUpMillis(1)
             .withMaxWorkers(MAX_WORKER_COUNT)
             .withForcedWorkers(world.scenario().workers().forcedCount());
-    router =
-        new Router(routerConfig, log, machine.getClock(), mainLoop, registry, this::killResident);
+    residents = new SimulatedResidents(this, workerHosts, this::restartOnExit);
+    router = new Router(routerConfig, log, machine.getClock(), mainLoop, registry, residents);
     Dataflow.Environment environment =
         new Dataflow.Environment(
             log,
@@ -126,7 +125,8 @@ public final class NodeProcess {
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
-          startResident();
+          workerHosts.addNode(this);
+          residents.startMissingExecutors();
           startLauncher();
         });
   }
@@ -176,17 +176,6 @@ public final class NodeProcess {
         machine.getDisk().mount(process, "consensus"),
         machine.getDisk().mount(process, "chunks"),
         registry);
-  }
-
-  private void startResident() {
-    resident = workerHosts.startWorker(this, --residentId, true);
-    restartOnExit(resident, this::startResident);
-  }
-
-  private void killResident(long workerId) {
-    if (resident != null && workerId == residentId) {
-      resident.kill();
-    }
   }
 
   private void startLauncher() {

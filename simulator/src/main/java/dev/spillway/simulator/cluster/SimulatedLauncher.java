@@ -24,6 +24,10 @@ final class SimulatedLauncher implements ConnectionListener {
   private final SimulatedProcess process;
   private final Connection router;
   private final int slotCount;
+
+  /** Of the whole cluster, because each router sees only its own launcher. */
+  private final int coreCount;
+
   private final Map<Long, SimulatedProcess> workers = new TreeMap<>();
   private final List<Long> endedWorkerIds = new ArrayList<>();
 
@@ -39,6 +43,7 @@ final class SimulatedLauncher implements ConnectionListener {
     this.process = process;
     this.router = router;
     slotCount = world.scenario().workers().slotsPerNode();
+    coreCount = slotCount * world.scenario().nodeCount();
     thread.execute(this::sendReport);
     thread.repeat(REPORT_INTERVAL_MILLIS, this::sendReport);
   }
@@ -94,7 +99,7 @@ final class SimulatedLauncher implements ConnectionListener {
   }
 
   private void sendReport() {
-    router.send(new LauncherReport(slotCount, slotCount - workers.size(), endedWorkerIds).encode());
+    router.send(new LauncherReport(coreCount, slotCount - workers.size(), endedWorkerIds).encode());
     endedWorkerIds.clear();
   }
 }

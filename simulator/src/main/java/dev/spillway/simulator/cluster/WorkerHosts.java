@@ -10,10 +10,14 @@ import dev.spillway.transport.Connection;
 import dev.spillway.transport.ConnectionListener;
 import dev.spillway.transport.Scheduler;
 import dev.spillway.transport.WorkerIdentity;
+import dev.spillway.worker.WorkerLease;
 import dev.spillway.worker.WorkerSession;
+import dev.spillway.worker.protocol.ExecutorRole;
 import dev.spillway.worker.protocol.RouterMessage;
+import dev.spillway.worker.protocol.WorkerMessage.Hello;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -23,10 +27,17 @@ final class WorkerHosts {
 
   private final World world;
   private final List<SimulatedProcess> processes = new ArrayList<>();
+  private final List<NodeProcess> nodes = new ArrayList<>();
   private int startedCount;
 
   WorkerHosts(World world) {
     this.world = world;
+  }
+
+  /** Lets later workers offer themselves to {@code node}. */
+  void addNode(NodeProcess node) {
+    nodes.add(node);
+    node.getProcess().addExitListener(_ -> nodes.remove(node));
   }
 
   /** Returns a process that dials {@code node} after its start delay, unless it has exited. */
@@ -40,17 +51,7 @@ final class WorkerHosts {
     Scheduler thread = process.createScheduler(world.scenario().workers().messageDelay());
     Supplier<ExecutorDefect> defect =
         isResident ? node::getExecutorDefect : () -> ExecutorDefect.NONE;
-    Side side =
-        new Side(
-            process,
-            thread,
-            router ->
-                new Worker(
-                    process,
-                    thread,
-                    new DefectiveConnection(router, defect),
-                    workerId,
-                    isResident));
+    Worker worker = new Worker(process, thread, workerId, defect);
     world.runAfter(
         100,
         300,
@@ -58,11 +59,10 @@ final class WorkerHosts {
           if (defect.get() == ExecutorDefect.EXIT_AT_START) {
             process.kill();
           } else if (process.isAlive()) {
-            SimulatedConnection.connect(
-                world.time(),
-                world.network(),
-                side,
-                node.getWorkerSide(new WorkerIdentity(workerId, isResident)));
+            worker.dial(node, isResident ? ExecutorRole.RESIDENT : ExecutorRole.OWNED);
+            if (!isResident) {
+              world.runAfter(50, 100, () -> worker.dialBorrowers(node));
+            }
           }
         });
     return process;
@@ -77,11 +77,14 @@ final class WorkerHosts {
     return startedCount;
   }
 
-  /** Takes the scenario's time for each record, and exits when its connection closes. */
-  private final class Worker implements ConnectionListener {
+  /** Takes the scenario's time for each record, and exits when its owner's connection closes. */
+  private final class Worker {
     private final SimulatedProcess process;
     private final Scheduler thread;
-    private final WorkerSession session;
+    private final long workerId;
+    private final Supplier<ExecutorDefect> defect;
+    private final WorkerLease lease = new WorkerLease();
+    private int pendingMessageCount;
     private long busyUntilNanos;
     private long taskNanos;
     private long cpuNanos;
@@ -89,45 +92,104 @@ final class WorkerHosts {
     Worker(
         SimulatedProcess process,
         Scheduler thread,
-        Connection router,
         long workerId,
-        boolean isResident) {
+        Supplier<ExecutorDefect> defect) {
       this.process = process;
       this.thread = thread;
-      UdfLoader udfs = _ -> WorkerHosts.class.getClassLoader();
-      // The session reads the CPU clock before and after each task.
-      session =
-          new WorkerSession(
-              workerId, isResident, udfs, Runnable::run, () -> cpuNanos += taskNanos, router);
-      session.start();
+      this.workerId = workerId;
+      this.defect = defect;
     }
 
-    @Override
-    public void onMessage(ByteBuffer message) {
-      long nanosPerRecord = world.scenario().workers().nanosPerRecord();
-      long nowNanos = world.time().getNowNanos();
-      busyUntilNanos = Math.max(busyUntilNanos, nowNanos);
-      long durationNanos;
-      if (RouterMessage.decode(message) instanceof RouterMessage.RunTask task) {
-        durationNanos =
-            nanosPerRecord * task.ranges().stream().mapToLong(BatchRange::recordCount).sum();
-        busyUntilNanos += durationNanos;
-      } else {
-        // A warm-up reports the true cost per record, but its time is part of the start delay.
-        durationNanos = nanosPerRecord * WARM_UP_RECORD_COUNT;
+    void dial(NodeProcess node, ExecutorRole role) {
+      SimulatedConnection.connect(
+          world.time(),
+          world.network(),
+          new Side(
+              process,
+              thread,
+              router -> new RouterLink(new DefectiveConnection(router, defect), role)),
+          node.getWorkerSide(new WorkerIdentity(workerId, role == ExecutorRole.RESIDENT)));
+    }
+
+    void dialBorrowers(NodeProcess owner) {
+      List<NodeProcess> borrowers = new ArrayList<>(nodes);
+      borrowers.remove(owner);
+      Collections.rotate(borrowers, world.random().nextInt(borrowers.size() + 1));
+      if (process.isAlive()) {
+        borrowers.stream()
+            .limit(ExecutorRole.MAX_ROUTERS_PER_WORKER - 1)
+            .forEach(node -> dial(node, ExecutorRole.BORROWED));
       }
-      thread.schedule(
-          busyUntilNanos - nowNanos,
-          () -> {
-            taskNanos = durationNanos;
-            session.onMessage(message);
-          });
     }
 
-    @Override
-    public void onClose() {
-      session.onClose();
-      process.kill();
+    private void reassignLease() {
+      long timeoutNanos = pendingMessageCount > 0 ? 0 : lease.reassign(world.time().getNowNanos());
+      if (timeoutNanos > 0) {
+        thread.schedule(timeoutNanos, this::reassignLease);
+      }
+    }
+
+    private final class RouterLink implements ConnectionListener {
+      private final Connection router;
+      private final ExecutorRole role;
+      private final WorkerSession session;
+
+      RouterLink(Connection router, ExecutorRole role) {
+        this.router = router;
+        this.role = role;
+        UdfLoader udfs = _ -> WorkerHosts.class.getClassLoader();
+        // The session reads the CPU clock before and after each task.
+        session =
+            new WorkerSession(
+                new Hello(workerId, role),
+                udfs,
+                Runnable::run,
+                () -> cpuNanos += taskNanos,
+                () -> 0,
+                router);
+        session.start();
+        if (role != ExecutorRole.BORROWED) {
+          lease.setOwner(router);
+        }
+      }
+
+      @Override
+      public void onMessage(ByteBuffer bytes) {
+        long nanosPerRecord = world.scenario().workers().nanosPerRecord();
+        long nowNanos = world.time().getNowNanos();
+        busyUntilNanos = Math.max(busyUntilNanos, nowNanos);
+        RouterMessage message = RouterMessage.decode(bytes);
+        long durationNanos;
+        if (message instanceof RouterMessage.RunTask task) {
+          durationNanos =
+              nanosPerRecord * task.ranges().stream().mapToLong(BatchRange::recordCount).sum();
+          busyUntilNanos += durationNanos;
+          lease.recordUse(busyUntilNanos);
+        } else {
+          // A warm-up reports the true cost per record, but its time is part of the start delay.
+          durationNanos = nanosPerRecord * WARM_UP_RECORD_COUNT;
+        }
+        if (message instanceof RouterMessage.RequestLease) {
+          lease.request(router);
+        }
+        pendingMessageCount++;
+        thread.schedule(
+            busyUntilNanos - nowNanos,
+            () -> {
+              taskNanos = durationNanos;
+              session.onMessage(bytes);
+              pendingMessageCount--;
+              reassignLease();
+            });
+      }
+
+      @Override
+      public void onClose() {
+        session.onClose();
+        if (role != ExecutorRole.BORROWED || session.isFinished()) {
+          process.kill();
+        }
+      }
     }
   }
 }

@@ -97,11 +97,11 @@ final class WorkerProcesses {
     scheduler.schedule(() -> spawn(workerId), delayMillis, TimeUnit.MILLISECONDS);
   }
 
-  /** Moves the workers of each node that is not among the non-empty {@code nodes} to those. */
+  /** Tells the workers the non-empty {@code nodes}, so that those of a missing node move. */
   synchronized void setLiveNodes(List<Address> nodes) {
-    boolean hasLostNode = !nodes.containsAll(liveNodes);
+    boolean hasChanged = !nodes.equals(liveNodes);
     liveNodes = nodes;
-    if (hasLostNode && !scheduler.isShutdown()) {
+    if (hasChanged && !scheduler.isShutdown()) {
       for (Slot slot : slotsByWorkerId.values()) {
         slot.isMoved |= !nodes.contains(slot.requester);
         announceLiveNodes(slot);

@@ -1,6 +1,7 @@
 package dev.spillway.worker.process;
 
 import dev.spillway.transport.Address;
+import dev.spillway.worker.protocol.ResidentControl;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,11 +9,12 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Keeps a node's resident executors running. Thread-safe. */
-public final class ResidentExecutors implements AutoCloseable {
+public final class ResidentExecutors implements ResidentControl, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ResidentExecutors.class);
 
   /** Limits the CPU that an executor costs if it exits at every start. */
@@ -23,6 +25,7 @@ public final class ResidentExecutors implements AutoCloseable {
   private final WorkerCommand command;
   private final Address node;
   private final List<Thread> supervisors = new ArrayList<>();
+  private @Nullable Thread spareSupervisor;
   private final Map<Long, Process> processesByWorkerId = new ConcurrentHashMap<>();
 
   /** Random, so that the credential of another node's resident executor names none of these. */
@@ -49,7 +52,17 @@ public final class ResidentExecutors implements AutoCloseable {
     return workerId > baseWorkerId && workerId <= lastWorkerId.get();
   }
 
-  /** Kills the executor with {@code workerId}, if it is running. A new one replaces it. */
+  @Override
+  public synchronized void setSpareEnabled(boolean isEnabled) {
+    if (isEnabled && spareSupervisor == null) {
+      spareSupervisor = Thread.ofPlatform().daemon().name("resident-spare").start(this::supervise);
+    } else if (!isEnabled && spareSupervisor != null) {
+      spareSupervisor.interrupt();
+      spareSupervisor = null;
+    }
+  }
+
+  @Override
   public void kill(long workerId) {
     Process process = processesByWorkerId.get(workerId);
     if (process != null) {
@@ -59,6 +72,7 @@ public final class ResidentExecutors implements AutoCloseable {
 
   @Override
   public void close() {
+    setSpareEnabled(false);
     supervisors.forEach(Thread::interrupt);
     processesByWorkerId.values().forEach(Process::destroyForcibly);
   }

@@ -24,6 +24,7 @@ public sealed interface RouterMessage {
       case RunTask.TAG -> RunTask.readFrom(reader);
       case Heartbeat.TAG -> new Heartbeat();
       case Retire.TAG -> new Retire();
+      case RequestLease.TAG -> new RequestLease();
       default -> throw new FormatException("unknown router message tag " + tag);
     };
   }
@@ -53,7 +54,8 @@ public sealed interface RouterMessage {
   /**
    * Asks for the partial aggregate of {@code ranges}.
    *
-   * @param timeoutMillis the run time after which the executor reports a hang and exits
+   * @param timeoutMillis the duration of one UDF call after which the executor reports a hang and
+   *     exits
    * @param isIsolated whether the task is suspected of ending executors; its start is confirmed
    */
   record RunTask(
@@ -133,6 +135,16 @@ public sealed interface RouterMessage {
   /** Tells a worker to exit instead of dialing another router. */
   record Retire() implements RouterMessage {
     private static final int TAG = 5;
+
+    @Override
+    public ByteBuffer[] encode() {
+      return MessageParts.of(new WireWriter().writeByte(TAG));
+    }
+  }
+
+  /** Asks a worker for its lease. The request stands until the worker grants it. */
+  record RequestLease() implements RouterMessage {
+    private static final int TAG = 12;
 
     @Override
     public ByteBuffer[] encode() {

@@ -8,7 +8,7 @@ import java.nio.ByteBuffer;
 /** A message from an executor to its router. */
 public sealed interface WorkerMessage {
   /** The version of this protocol in both directions. {@link Hello} carries it. */
-  int VERSION = 1;
+  int VERSION = 2;
 
   /** Returns the parts whose concatenation is the message. */
   ByteBuffer[] encode();
@@ -19,7 +19,7 @@ public sealed interface WorkerMessage {
     return switch (tag) {
       case Hello.TAG -> {
         reader.readVersion("worker protocol", VERSION);
-        yield new Hello(reader.readLong(), reader.readBoolean());
+        yield new Hello(reader.readLong(), reader.readEnum(ExecutorRole.values()));
       }
       case PlanReady.TAG -> new PlanReady(reader.readVarInt(), reader.readVarLong());
       case PlanFailed.TAG ->
@@ -27,20 +27,26 @@ public sealed interface WorkerMessage {
       case TaskStarted.TAG -> new TaskStarted(reader.readVarLong());
       case TaskCompleted.TAG ->
           new TaskCompleted(
-              reader.readVarLong(), reader.readVarLong(), reader.readRaw(reader.remaining()));
+              reader.readVarLong(),
+              reader.readVarLong(),
+              reader.readVarLong(),
+              reader.readVarLong(),
+              reader.readRaw(reader.remaining()));
       case TaskFailed.TAG -> new TaskFailed(reader.readVarLong(), reader.readString());
+      case TaskRunning.TAG -> new TaskRunning(reader.readVarLong(), reader.readBoolean());
+      case LeaseChanged.TAG -> new LeaseChanged(reader.readBoolean());
       default -> throw new FormatException("unknown worker message tag " + tag);
     };
   }
 
   /** The first message of a connection. */
-  record Hello(long workerId, boolean isResident) implements WorkerMessage {
+  record Hello(long workerId, ExecutorRole role) implements WorkerMessage {
     private static final int TAG = 1;
 
     @Override
     public ByteBuffer[] encode() {
       WireWriter writer = new WireWriter().writeByte(TAG).writeByte(VERSION);
-      return MessageParts.of(writer.writeLong(workerId).writeBoolean(isResident));
+      return MessageParts.of(writer.writeLong(workerId).writeEnum(role));
     }
   }
 
@@ -87,14 +93,21 @@ public sealed interface WorkerMessage {
   /**
    * Returns a task's partial aggregate, and with it one credit. An empty one asks for smaller
    * tasks.
+   *
+   * @param costNanos the task's CPU time plus {@code waitNanos}
+   * @param waitNanos the time for which UDFs slept or were blocked
+   * @param abortedStepCount the steps done before the task was aborted for its duration, or 0
    */
-  record TaskCompleted(long taskId, long cpuNanos, ByteBuffer partial) implements WorkerMessage {
+  record TaskCompleted(
+      long taskId, long costNanos, long waitNanos, long abortedStepCount, ByteBuffer partial)
+      implements WorkerMessage {
     private static final int TAG = 5;
 
     @Override
     public ByteBuffer[] encode() {
       WireWriter header = new WireWriter().writeByte(TAG);
-      header.writeVarLong(taskId).writeVarLong(cpuNanos);
+      header.writeVarLong(taskId).writeVarLong(costNanos);
+      header.writeVarLong(waitNanos).writeVarLong(abortedStepCount);
       return new ByteBuffer[] {header.toBuffer(), partial.slice()};
     }
   }
@@ -107,6 +120,31 @@ public sealed interface WorkerMessage {
     public ByteBuffer[] encode() {
       return MessageParts.of(
           new WireWriter().writeByte(TAG).writeVarLong(taskId).writeString(reason));
+    }
+  }
+
+  /**
+   * Shows every 100 ms that the executor of a long task is alive.
+   *
+   * @param isCallSlow whether one UDF call has lasted since the previous report
+   */
+  record TaskRunning(long taskId, boolean isCallSlow) implements WorkerMessage {
+    private static final int TAG = 7;
+
+    @Override
+    public ByteBuffer[] encode() {
+      return MessageParts.of(
+          new WireWriter().writeByte(TAG).writeVarLong(taskId).writeBoolean(isCallSlow));
+    }
+  }
+
+  /** Tells a router whether it may send tasks to this worker from now on. */
+  record LeaseChanged(boolean isGranted) implements WorkerMessage {
+    private static final int TAG = 8;
+
+    @Override
+    public ByteBuffer[] encode() {
+      return MessageParts.of(new WireWriter().writeByte(TAG).writeBoolean(isGranted));
     }
   }
 }

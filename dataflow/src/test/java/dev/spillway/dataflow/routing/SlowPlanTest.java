@@ -1,0 +1,87 @@
+package dev.spillway.dataflow.routing;
+
+import static dev.spillway.dataflow.routing.FakeCluster.OTHER_PLAN;
+import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
+import static dev.spillway.dataflow.routing.RouterFixture.CONFIG;
+import static dev.spillway.dataflow.routing.RouterFixture.NORMAL_RATE;
+import static dev.spillway.dataflow.routing.RouterFixture.PEAK_RATE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A plan whose UDF is slow or hangs, beside one that is cheap. All times are virtual. */
+class SlowPlanTest {
+  private static final RouterConfig ONE_RESIDENT = RouterConfig.forNodeCores(2);
+
+  @ParameterizedTest
+  @CsvSource({"1, 10000", "50, 10000", "1500, 100", "7000, 20"})
+  void finishesASlowUdfWithoutDeadLetters(long callMillis, int recordCount) {
+    RouterFixture node = new RouterFixture(ONE_RESIDENT, 1);
+    node.otherNanosPerRecord = callMillis * MILLISECOND;
+    node.submitOtherJob(recordCount);
+    node.assertExactCoverage();
+
+    assertThat(node.deadLetterOffsets.isEmpty()).isTrue();
+    assertThat(node.launcher.launchMillis).isNotEmpty();
+    assertThat(node.workerCpuNanos + node.residentCpuNanos)
+        .isLessThan(recordCount * node.otherNanosPerRecord * 5 / 4);
+    assertThat(node.failedTaskCount).isLessThanOrEqualTo(callMillis < 2_000 ? 0 : 4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "0, 50", "0, 1500", "400, 1", "400, 50", "400, 1500"})
+  void keepsACheapPlanOnTimeBesideASlowBacklog(int maxWorkers, long callMillis) {
+    RouterFixture node = new RouterFixture(ONE_RESIDENT.withMaxWorkers(maxWorkers), 1);
+    node.runLoad(NORMAL_RATE / 2.0, 5_000);
+    node.otherNanosPerRecord = callMillis * MILLISECOND;
+    node.submitOtherJob(50_000);
+    node.runLoad(NORMAL_RATE / 2.0, 20_000);
+
+    // The first slow task is cut with the old estimate, and holds the only resident executor.
+    assertThat(node.getWorstDelayMillis()).isLessThan(500);
+    assertThat(node.delaysMillis.subList(7, 24)).allMatch(delay -> delay < 200);
+    RouterStatus status = node.router.getStatus();
+    assertThat(status.backlogMillisByTableId().get(1)).isLessThan(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 400})
+  void keepsACheapPlanOnTimeBesideAHangAndFreesTheExecutorsOfACancelledJob(int maxWorkers) {
+    RouterFixture node = new RouterFixture(ONE_RESIDENT.withMaxWorkers(maxWorkers), 1);
+    node.runLoad(NORMAL_RATE / 2.0, 5_000);
+    node.otherNanosPerRecord = 3_600_000 * MILLISECOND;
+    Job job = node.submitOtherJob(200);
+    node.runLoad(NORMAL_RATE / 2.0, 30_000);
+    assertThat(node.getWorstDelayMillis()).isLessThan(200);
+
+    List<FakeExecutor> hungExecutors =
+        node.getExecutors().stream().filter(FakeExecutor::isBusyWithOtherPlan).toList();
+    job.cancel();
+    node.runLoad(NORMAL_RATE / 2.0, 1_100);
+    assertThat(hungExecutors).isNotEmpty();
+    assertThat(node.getExecutors()).doesNotContainAnyElementsOf(hungExecutors);
+
+    node.runLoad(NORMAL_RATE / 2.0, 12_000);
+    assertThat(node.getExecutors()).hasSize(1);
+  }
+
+  @Test
+  void keepsACheapPlanOnTimeWhileAnotherNeedsTenTimesAllWorkers() {
+    RouterFixture node = new RouterFixture(CONFIG.withMaxWorkers(80), 1);
+    node.nanosPerRecord = 2_000;
+    node.otherNanosPerRecord = 180_000;
+    node.runLoad(NORMAL_RATE, 5_000);
+    for (int second = 0; second < 10; second++) {
+      node.submitOtherJob(PEAK_RATE);
+      node.runLoad(PEAK_RATE, 1_000);
+    }
+
+    assertThat(node.router.getNanosPerRecord(OTHER_PLAN)).isBetween(170_000.0, 190_000.0);
+    assertThat(node.router.getStatus().backlogMillisByTableId().get(2)).isGreaterThan(10_000);
+    assertThat(node.delaysMillis.subList(7, 14)).allMatch(delay -> delay < 200);
+  }
+}

@@ -1,0 +1,54 @@
+package dev.spillway.simulator.cluster;
+
+import dev.spillway.simulator.environment.SimulatedProcess;
+import dev.spillway.worker.protocol.ResidentControl;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+
+/** Keeps a node's resident executor running, and a spare one on request. */
+final class SimulatedResidents implements ResidentControl {
+  private final NodeProcess node;
+  private final WorkerHosts hosts;
+  private final BiConsumer<SimulatedProcess, Runnable> restartOnExit;
+  private final Map<Long, SimulatedProcess> processesByWorkerId = new TreeMap<>();
+  private long lastWorkerId;
+  private boolean isSpareEnabled;
+
+  SimulatedResidents(
+      NodeProcess node, WorkerHosts hosts, BiConsumer<SimulatedProcess, Runnable> restartOnExit) {
+    this.node = node;
+    this.hosts = hosts;
+    this.restartOnExit = restartOnExit;
+  }
+
+  void startMissingExecutors() {
+    while (processesByWorkerId.size() < (isSpareEnabled ? 2 : 1)) {
+      long workerId = --lastWorkerId;
+      SimulatedProcess process = hosts.startWorker(node, workerId, true);
+      processesByWorkerId.put(workerId, process);
+      process.addExitListener(_ -> processesByWorkerId.remove(workerId));
+      restartOnExit.accept(process, this::startMissingExecutors);
+    }
+  }
+
+  @Override
+  public void kill(long workerId) {
+    SimulatedProcess process = processesByWorkerId.get(workerId);
+    if (process != null) {
+      process.kill();
+    }
+  }
+
+  @Override
+  public void setSpareEnabled(boolean isEnabled) {
+    if (isEnabled != isSpareEnabled) {
+      isSpareEnabled = isEnabled;
+      if (isEnabled) {
+        startMissingExecutors();
+      } else if (processesByWorkerId.size() > 1) {
+        kill(lastWorkerId);
+      }
+    }
+  }
+}
