@@ -117,6 +117,9 @@ final class Dispatcher {
         result.costNanos(),
         result.waitNanos());
     task.runningAttemptCount--;
+    if (task.isOpen() && (result.abortedStepCount() > 0 || attempt.isSlow)) {
+      task.ledger.confirmCounts();
+    }
     if (isSplitRequest(task, result) && task.isOpen()) {
       split(task);
     }

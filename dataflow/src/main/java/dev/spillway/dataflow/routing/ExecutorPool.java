@@ -23,7 +23,7 @@ final class ExecutorPool {
   private static final double MIN_CPU_SHARE = 0.25;
 
   private final List<RemoteExecutor> executors = new ArrayList<>();
-  private boolean areResidentsReserved;
+  private double residentLimitCores = Double.POSITIVE_INFINITY;
   private boolean isFastResidentNeeded;
   private int leaseRequestIndex;
   private double recentCostNanos;
@@ -69,9 +69,12 @@ final class ExecutorPool {
     isFastResidentNeeded = isNeeded;
   }
 
-  /** While reserved, resident executors get only repeated attempts, and plans without a worker. */
-  void setResidentsReserved(boolean isReserved) {
-    areResidentsReserved = isReserved;
+  /**
+   * Of a plan that uses more than {@code cores}, resident executors get only repeated attempts
+   * while a worker has it.
+   */
+  void setResidentLimit(double cores) {
+    residentLimitCores = cores;
   }
 
   /** Returns the executors of one kind that count as capacity. */
@@ -205,7 +208,7 @@ final class ExecutorPool {
   }
 
   private boolean canUseResidents(RoutedPlan plan) {
-    if (areResidentsReserved) {
+    if (plan.getServiceCores() > residentLimitCores) {
       for (RemoteExecutor executor : executors) {
         if (executor.role == ExecutorRole.OWNED
             && executor.hasLease()

@@ -46,6 +46,7 @@ final class Ledger {
   /** The uncovered records, without those that a batch declares and is too short to hold. */
   private long backlogRecordCount;
 
+  private boolean areCountsConfirmed;
   private boolean isFlushRequested;
   private boolean isClosed;
   private long closeNanos;
@@ -71,10 +72,25 @@ final class Ledger {
     if (chunk.recordCount() > 0) {
       uncutChunks.add(content);
       uncutRecordCount += chunk.recordCount();
-      long plausibleCount = getPlausibleRecordCount(chunk);
+      long plausibleCount =
+          areCountsConfirmed ? chunk.recordCount() : getPlausibleRecordCount(chunk);
       addUncovered(chunk.recordCount(), plausibleCount);
       plan.recentRecordCount += (double) plausibleCount;
     }
+  }
+
+  long getPlausibleRecordCount(Task task) {
+    long count = 0;
+    for (RecordRange range : task.ranges) {
+      count += range.getPlausibleRecordCount();
+    }
+    return areCountsConfirmed ? task.recordCount : count;
+  }
+
+  /** Believes the declared counts from now on, because slow UDF calls have shown real records. */
+  void confirmCounts() {
+    areCountsConfirmed = true;
+    addUncovered(0, uncoveredRecordCount - backlogRecordCount);
   }
 
   void requestFlush() {
@@ -167,7 +183,7 @@ final class Ledger {
     if (!openTasks.remove(task)) {
       return false;
     }
-    addUncovered(-task.recordCount, -task.getPlausibleRecordCount());
+    addUncovered(-task.recordCount, -getPlausibleRecordCount(task));
     return true;
   }
 

@@ -11,7 +11,6 @@ import java.util.function.Consumer;
 
 /** The plans that are deployed or still have jobs on this node. */
 final class PlanRegistry {
-  private static final double INPUT_MEMORY_SECONDS = 0.5;
 
   private final Map<TablePlan, RoutedPlan> plans = new LinkedHashMap<>();
   final ClusterDemand clusterDemand = new ClusterDemand();
@@ -61,7 +60,7 @@ final class PlanRegistry {
 
   /** Ages the input counts, and passes each plan that is no longer needed to the listener. */
   void advance(long elapsedNanos, Consumer<RoutedPlan> removalListener) {
-    double decay = Nanos.getDecay(elapsedNanos, INPUT_MEMORY_SECONDS);
+    double decay = Nanos.getDecay(elapsedNanos, RoutedPlan.INPUT_MEMORY_SECONDS);
     clusterDemand.decay(decay);
     for (var iterator = plans.values().iterator(); iterator.hasNext(); ) {
       RoutedPlan plan = iterator.next();

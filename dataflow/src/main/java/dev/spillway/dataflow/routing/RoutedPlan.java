@@ -8,6 +8,9 @@ import dev.spillway.engine.plan.TablePlan;
 
 /** A plan with its measured cost and its current use on this node. */
 final class RoutedPlan {
+  /** The time constant of the recent input and service. */
+  static final double INPUT_MEMORY_SECONDS = 0.5;
+
   private static final double INITIAL_NANOS_PER_RECORD = 10_000;
 
   /** The estimate follows about this much of the latest CPU time. */
@@ -67,6 +70,11 @@ final class RoutedPlan {
     this.id = id;
     this.plan = plan;
     validator = new PartialValidator(plan);
+  }
+
+  /** Returns the cores that the recent attempts have used. */
+  double getServiceCores() {
+    return Nanos.toSeconds(recentServiceNanos) / INPUT_MEMORY_SECONDS;
   }
 
   int getTableId() {

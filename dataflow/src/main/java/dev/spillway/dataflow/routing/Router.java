@@ -224,7 +224,10 @@ public final class Router implements JobRunner {
     Scaler.Target target = scaler.computeTarget(load, nowNanos);
     fleet.recordDemand(scaler.getDemandCores(), load.localCores(), nowNanos);
     fleet.resize(target, nowNanos);
-    pool.setResidentsReserved(canSpareResidents(readyWorkerCount, nowNanos));
+    pool.setResidentLimit(
+        canSpareResidents(readyWorkerCount, nowNanos)
+            ? config.localCores()
+            : Double.POSITIVE_INFINITY);
     metrics.demandCores.set(scaler.getOwnCores());
     if (wasReshaped != fleet.isReshaped()) {
       wasReshaped = !wasReshaped;

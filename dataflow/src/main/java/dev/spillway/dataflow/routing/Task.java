@@ -48,14 +48,6 @@ final class Task {
     return ledger.isOpen(this);
   }
 
-  long getPlausibleRecordCount() {
-    long count = 0;
-    for (RecordRange range : ranges) {
-      count += range.getPlausibleRecordCount();
-    }
-    return count;
-  }
-
   long estimateNanos() {
     return ledger.plan.estimateNanos(recordCount);
   }

@@ -23,7 +23,7 @@ final class TaskSizing {
   static boolean isOversized(Task task) {
     return task.recordCount > 1
         && task.runningAttemptCount == 0
-        && task.ledger.plan.estimateDivisibleNanos(task.getPlausibleRecordCount())
+        && task.ledger.plan.estimateDivisibleNanos(task.ledger.getPlausibleRecordCount(task))
             > 2 * FULL_TASK_NANOS;
   }
 

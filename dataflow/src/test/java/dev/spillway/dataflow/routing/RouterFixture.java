@@ -47,6 +47,7 @@ final class RouterFixture implements ResidentControl {
 
   long nanosPerRecord = 18_000;
   long otherNanosPerRecord;
+  int maxBatchBytes = MAX_BATCH_BYTES;
 
   /** The rate of each other node, or 0 for the same rate as here. */
   double fixedPeerRate;
@@ -138,7 +139,7 @@ final class RouterFixture implements ResidentControl {
     List<InputBatch> batches = new ArrayList<>();
     for (int recordCount : recordCounts) {
       batches.add(
-          new InputBatch(0, Math.min(recordCount, MAX_BATCH_BYTES), 0, nextOffset, recordCount));
+          new InputBatch(0, Math.min(recordCount, maxBatchBytes), 0, nextOffset, recordCount));
       nextOffset += recordCount;
     }
     return InputChunk.create(nextOffset, time.getWallMillis(), batches);

@@ -22,6 +22,8 @@ class SlowPlanTest {
   void finishesASlowUdfWithoutDeadLetters(long callMillis, int recordCount) {
     RouterFixture node = new RouterFixture(ONE_RESIDENT, 1);
     node.otherNanosPerRecord = callMillis * MILLISECOND;
+    // Equal records in an HTTP body compress to far less than a byte each.
+    node.maxBatchBytes = callMillis > 1 ? 100 : recordCount;
     node.submitOtherJob(recordCount);
     node.assertExactCoverage();
 
