@@ -15,6 +15,17 @@ from .systems import SQL_FILES, SpillwayCluster
 SYSTEM_SHARE = 26 / 32
 NODE_SHARE_OF_SYSTEM = 8 / 26
 
+STICKY_ARGUMENTS = ["--producers", "4", "--linger-ms", "10"]
+STICKY_PROPERTIES = """producer.batch.size=262144
+producer.request.timeout.ms=300
+producer.partitioner.availability.timeout.ms=0
+"""
+
+
+def add_sticky_option(parser):
+    description = "4 producers with 256 KiB batches, whose input jumps from node to node"
+    parser.add_argument("--sticky-producers", action="store_true", help=description)
+
 
 def create_parser(description, default_workload):
     parser = argparse.ArgumentParser(

@@ -2,11 +2,11 @@
 
 import json
 import os
-import random
 import re
 import shutil
 import signal
 import subprocess
+import sys
 import time
 import urllib.request
 from dataclasses import dataclass, field
@@ -37,6 +37,14 @@ def create_load_java_options():
 def build_peer():
     script = 'source "$0/bin/find-jdk.sh"; export_jdk; mvn --batch-mode --quiet --file "$1" package'
     subprocess.run(["bash", "-c", script, HOME, PEER_DIRECTORY / "pom.xml"], check=True)
+
+
+def is_answering(request):
+    try:
+        urllib.request.urlopen(request, timeout=2).close()
+        return True
+    except OSError:
+        return False
 
 
 def read_pid(path):
@@ -129,35 +137,22 @@ class SpillwayCluster:
         texts = (path.read_text() for path in (self.directory / "data").glob(pattern))
         return [int(text) for text in texts if text.strip()]
 
-    def kill_workers(self, share):
-        pids = ProcessTable().find_children(read_pid(self.directory / "data/launcher/pid"))
-        victims = random.sample(pids, round(share * len(pids)))
-        for pid in victims:
-            try:
-                os.kill(pid, signal.SIGKILL)
-            except ProcessLookupError:
-                pass
-        return f"killed {len(victims)} of {len(pids)} workers"
+    def list_node_pids(self, index):
+        return self._read_pids(f"node-{index}/pid")
 
-    def kill_node(self, node="leader"):
-        index = self._resolve_node(node)
-        os.kill(read_pid(self.directory / f"data/node-{index}/pid"), signal.SIGKILL)
-        return f"killed node {index}"
+    def list_worker_pids(self):
+        return ProcessTable().find_children(read_pid(self.directory / "data/launcher/pid"))
 
-    def pause_node(self, node, seconds):
-        index = self._resolve_node(node)
-        pid = read_pid(self.directory / f"data/node-{index}/pid")
-        os.kill(pid, signal.SIGSTOP)
-        time.sleep(seconds)
-        os.kill(pid, signal.SIGCONT)
-        return f"paused node {index} for {seconds} s"
+    def get_leader(self):
+        return json.loads(self._send_request("/v1/status"))["sequencer_leader"]
 
-    def _resolve_node(self, node):
-        """`node` is an index, `leader`, or `follower` for the node after the leader."""
-        if node not in ("leader", "follower"):
-            return int(node)
-        leader = json.loads(self._send_request("/v1/status"))["sequencer_leader"]
-        return leader if node == "leader" else (leader + 1) % self.node_count
+    def is_ready(self, index):
+        return is_answering(f"http://127.0.0.1:{self.port_base + 100 + index}/readyz")
+
+    def kill_node(self):
+        index = self.get_leader()
+        os.kill(self.list_node_pids(index)[0], signal.SIGKILL)
+        print(f"killed node {index}", file=sys.stderr)
 
     def execute_sql(self, script):
         self._send_request("/v1/sql", script.encode())
@@ -229,4 +224,4 @@ class FlinkCluster:
 
     def kill_node(self):
         os.kill(read_pid(self.directory / "pid/taskmanager0"), signal.SIGKILL)
-        return "killed TaskManager 0"
+        print("killed TaskManager 0", file=sys.stderr)

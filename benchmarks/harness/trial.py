@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import subprocess
 import sys
 import threading
@@ -42,6 +43,7 @@ class Trial:
     load_cpu_cost: float
     burst_cores: dict
     peak_resident_bytes: int
+    fault_table: str = ""
 
     def is_exact(self):
         return self.report["check"]["exact"]
@@ -57,11 +59,22 @@ class Trial:
         if self.cpu_cost:
             roles = ", ".join(f"{role} {cost:.2f}" for role, cost in self.cpu_cost.items())
             lines.append(f"CPU-seconds per million events: {roles} (load {self.load_cpu_cost:.2f})")
+        if self.fault_table:
+            lines += ["", self.fault_table]
         return "\n".join([*lines, self.format_summary()])
 
+    def write_report(self, directory):
+        (directory / "report.txt").write_text(self.format_report() + "\n")
 
-def run_trial(system, load_cpus, load_arguments, faults=(), show_progress=False):
-    """Runs the load. `faults` holds pairs of a second of the run and a function to call then."""
+
+def parse_start_line(line):
+    """Returns the Unix time of second 0 and the duration in seconds, or None for another line."""
+    match = re.match(r"started: \w+ for (\d+) s, .* at Unix time (\S+)", line)
+    return match and (float(match[2]), int(match[1]))
+
+
+def run_trial(system, load_cpus, load_arguments, timeline=None, show_progress=False):
+    """Runs the load. `timeline` maps its start to pairs of a Unix time and a function to call then."""
     report_file = system.directory / "report.json"
     text_file = system.directory / "report.txt"
     report_file.unlink(missing_ok=True)
@@ -77,7 +90,7 @@ def run_trial(system, load_cpus, load_arguments, faults=(), show_progress=False)
             text=True,
         )
     try:
-        samples = _supervise_load(load, system, faults, show_progress)
+        samples = _supervise_load(load, system, timeline, show_progress)
     finally:
         load.terminate()
         load.wait()
@@ -89,17 +102,21 @@ def run_trial(system, load_cpus, load_arguments, faults=(), show_progress=False)
     peak_bytes = max((sample.resident_bytes for sample in samples), default=0)
     burst_cores = _compute_burst_cores(report["spec"]["rates"], samples)
     trial = Trial(text_file.read_text(), report, cpu_cost, load_cpu_cost, burst_cores, peak_bytes)
-    text_file.write_text(trial.format_report() + "\n")
+    trial.write_report(system.directory)
     return trial
 
 
-def _supervise_load(load, system, faults, show_progress):
+def _supervise_load(load, system, timeline, show_progress):
     """Injects the faults, and returns the samples until the exit."""
     for line in load.stderr:
         if show_progress or not line.startswith("started"):
             sys.stderr.write(line)
-        if line.startswith("started"):
+        if schedule := parse_start_line(line):
             break
+    else:
+        load.wait()
+        return []
+    faults = timeline(schedule[0]) if timeline else []
     start = time.monotonic()
     has_exited = threading.Event()
 
@@ -110,14 +127,14 @@ def _supervise_load(load, system, faults, show_progress):
             if line.startswith("checking") and not has_exited.wait(UNPIN_DELAY_SECONDS):
                 _add_cpus(load.pid, system.get_spare_cpus())
 
-    def inject_fault(second, fault):
-        if not has_exited.wait(start + second - time.monotonic()):
-            print(f"at {second} s: {fault()}", file=sys.stderr)
+    def inject_fault(epoch_seconds, fault):
+        if not has_exited.wait(epoch_seconds - time.time()):
+            fault()
 
     threading.Thread(target=forward_progress, daemon=True).start()
     samples = []
     with ThreadPoolExecutor(len(faults) + 1) as pool:
-        injections = [pool.submit(inject_fault, second, fault) for second, fault in faults]
+        injections = [pool.submit(inject_fault, *fault) for fault in faults]
         try:
             while load.poll() is None:
                 table = ProcessTable()
@@ -146,7 +163,11 @@ def _compute_cpu_cost(report, samples, table_count):
     end = max(window["end_seconds"] + window["delay_millis"] / 1000 for window in report["windows"])
     first, last = (_find_sample(samples, second).cpu_seconds for second in (start, end))
     # The report counts the events of one table.
-    event_count = table_count * (report["phases"]["ALL"]["event_count"] - report.get("unsent_count", 0))
+    event_count = table_count * sum(
+        second["event_count"] - second["unsent_count"] for second in report["seconds"] if second["second"] >= start
+    )
+    if event_count == 0:
+        return {}
     return {role: (last[role] - first[role]) * 1e6 / event_count for role in last}
 
 

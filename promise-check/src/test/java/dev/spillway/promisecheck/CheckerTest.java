@@ -248,7 +248,31 @@ class CheckerTest {
         new Defect(
             Promise.RECOVERY,
             "a long stall",
-            entries -> entries.set(entries.size() - 1, new Entry.End(HORIZON, START + 31_000))));
+            entries -> entries.set(entries.size() - 1, new Entry.End(HORIZON, START + 31_000))),
+        new Defect(
+            Promise.WINDOW_LATENESS,
+            "a consumer is late",
+            entries ->
+                entries.replaceAll(
+                    entry ->
+                        entry instanceof Entry.Fetch fetch
+                            ? new Entry.Fetch(
+                                fetch.reader(),
+                                fetch.topic(),
+                                fetch.partition(),
+                                fetch.rows(),
+                                START + 31_000)
+                            : entry)),
+        new Defect(
+            Promise.WINDOW_LATENESS,
+            "an event stream is late",
+            entries ->
+                entries.replaceAll(
+                    entry ->
+                        entry instanceof Entry.Window window
+                            ? new Entry.Window(
+                                window.reader(), window.view(), window.json(), START + 31_000)
+                            : entry)));
   }
 
   @Test

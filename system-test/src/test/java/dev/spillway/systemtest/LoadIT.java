@@ -25,7 +25,7 @@ class LoadIT {
   @TempDir Path directory;
 
   @Test
-  void checksEveryEventOfTwoGeneratorProcessesAndOfHttpProducers() throws IOException {
+  void checksEveryEventOfTwoGeneratorProcessesAndOfHttpAndPreEncodedProducers() throws IOException {
     try (LocalCluster cluster = LocalCluster.builder(directory).withFraud().start()) {
       String address = "127.0.0.1:" + PortPlan.findFreeRange(1);
       String options = SHORT_BURST + "--workload fraud --bad-record-interval 100 ";
@@ -36,6 +36,7 @@ class LoadIT {
         assertThat(second.awaitResult().exitCode()).isZero();
       }
       assertExactRun(cluster, options + "--protocol http --consumers-per-view 2");
+      assertExactRun(cluster, SHORT_BURST + "--workload fraud --protocol pre_encoded");
     }
     assertThat(CommandProcess.run(directory, "load", "plot", "HTTP=report.json").exitCode())
         .isZero();

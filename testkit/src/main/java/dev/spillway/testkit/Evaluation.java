@@ -4,10 +4,11 @@ import dev.spillway.testkit.check.ResultChecker;
 import dev.spillway.testkit.check.ResultChecker.CheckedWindow;
 import dev.spillway.testkit.context.RunClock;
 import dev.spillway.testkit.generator.DelayHistograms;
+import dev.spillway.testkit.generator.EventRange;
+import dev.spillway.testkit.generator.OraclePool;
 import dev.spillway.testkit.generator.SendSummary.WindowAcks;
 import dev.spillway.testkit.generator.Shard;
 import dev.spillway.testkit.generator.WindowTiming;
-import dev.spillway.testkit.oracle.WindowTotals;
 import dev.spillway.testkit.report.ClockOffsets;
 import dev.spillway.testkit.report.LoadReport.ViewDelay;
 import dev.spillway.testkit.report.LoadReport.WindowFigures;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** The part of a run after the last acknowledgement: checks each window, then computes delays. */
@@ -53,7 +55,7 @@ final class Evaluation {
   }
 
   /** Checks every window from the first to the last acknowledgement, the empty ones included. */
-  void checkWindows() throws IOException, InterruptedException {
+  void checkWindows(OraclePool oracle) throws IOException, InterruptedException {
     List<Long> windowStarts =
         acksByWindow.isEmpty()
             ? List.of()
@@ -63,15 +65,16 @@ final class Evaluation {
                     start -> start + View.WINDOW_MILLIS)
                 .boxed()
                 .toList();
+    List<List<List<EventRange>>> rangesByShard = new ArrayList<>();
     for (Shard shard : shards) {
-      shard.startOracle(windowStarts);
+      rangesByShard.add(shard.listRanges(windowStarts));
     }
+    IntStream.range(0, windowStarts.size())
+        .mapToObj(
+            index -> rangesByShard.stream().flatMap(ranges -> ranges.get(index).stream()).toList())
+        .forEachOrdered(oracle::addWindow);
     for (long windowStart : windowStarts) {
-      WindowTotals totals = checker.createTotals();
-      for (Shard shard : shards) {
-        shard.addNextTotals(totals);
-      }
-      recordWindow(checker.checkWindow(windowStart, totals));
+      recordWindow(checker.checkWindow(windowStart, oracle.takeNextTotals()));
     }
     if (!windowStarts.isEmpty()) {
       long startMillis = (clock.startEpochMicros() + offsets.computeTypicalMicros()) / 1000;

@@ -9,6 +9,7 @@ import dev.spillway.testkit.check.Violations;
 import dev.spillway.testkit.context.RunClock;
 import dev.spillway.testkit.context.Target;
 import dev.spillway.testkit.generator.LocalShard;
+import dev.spillway.testkit.generator.OraclePool;
 import dev.spillway.testkit.generator.RemoteShard;
 import dev.spillway.testkit.generator.SendSummary;
 import dev.spillway.testkit.generator.Shard;
@@ -222,7 +223,12 @@ public final class LoadRun implements Closeable {
     Map<String, Double> counters = monitor.readCounterIncreases();
     boolean isLate =
         !sent.windows().isEmpty() && findLastRowMicros(sent.windows().lastKey()).isEmpty();
-    evaluation.checkWindows();
+    try (OraclePool oracle = new OraclePool(spec, options.scorer(), options.stallTimeout())) {
+      if (options.remoteGenerators() != null) {
+        oracle.acceptWorkers(options.remoteGenerators().listener());
+      }
+      evaluation.checkWindows(oracle);
+    }
     return createReport(sent, evaluation, isLate ? monitor.readCounterIncreases() : counters);
   }
 

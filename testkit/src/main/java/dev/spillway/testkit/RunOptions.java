@@ -26,7 +26,7 @@ public record RunOptions(
 
   /**
    * Generator processes that join through {@code listener}. The process of the run then sends
-   * nothing itself, which leaves its cores to the subscribers.
+   * nothing itself, which leaves its cores to the subscribers. Oracle workers connect there later.
    */
   public record RemoteGenerators(ServerSocket listener, int count) {}
 

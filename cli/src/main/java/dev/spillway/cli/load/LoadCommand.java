@@ -2,6 +2,7 @@ package dev.spillway.cli.load;
 
 import dev.spillway.testkit.RunOptions;
 import dev.spillway.testkit.generator.GeneratorProcess;
+import dev.spillway.testkit.generator.OracleWorker;
 import dev.spillway.testkit.oracle.FraudScorer;
 import dev.spillway.testkit.report.LoadReport;
 import dev.spillway.transport.Address;
@@ -10,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,9 @@ import picocli.CommandLine.Spec;
     description = "The exit code is 0 only if every row is right. See docs/benchmarking.md.%n",
     subcommands = PlotCommand.class)
 public final class LoadCommand implements Callable<Integer> {
+  /** Each core of each machine connects to the oracle. */
+  private static final int LISTEN_BACKLOG = 4096;
+
   @Spec
   @SuppressWarnings("NullAway.Init")
   private CommandSpec command;
@@ -86,6 +91,13 @@ public final class LoadCommand implements Callable<Integer> {
       description = "Acts as a generator of the run at that address, which defines the workload.")
   private @Nullable String coordinatorAddress;
 
+  @Option(
+      names = "--oracle",
+      paramLabel = "HOST:PORT",
+      description =
+          "Helps the run at that --listen address to compute its expected rows, if it still needs help.")
+  private @Nullable String oracleAddress;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     try {
@@ -102,6 +114,14 @@ public final class LoadCommand implements Callable<Integer> {
     }
     Duration stallTimeout = Duration.ofSeconds(stallTimeoutSeconds);
     FraudScorer scorer = udfJar == null ? null : FraudScorer.load(udfJar);
+    if (oracleAddress != null) {
+      long eventCount = OracleWorker.run(resolveAddress(oracleAddress), scorer);
+      command
+          .commandLine()
+          .getErr()
+          .printf(Locale.ROOT, "computed the totals of %,d events%n", eventCount);
+      return 0;
+    }
     if (coordinatorAddress != null) {
       GeneratorProcess.runShard(
           resolveAddress(coordinatorAddress), stallTimeout, targetOptions.toTarget(), scorer);
@@ -113,7 +133,7 @@ public final class LoadCommand implements Callable<Integer> {
         new RunOptions(scorer, stallTimeout, null, consumersPerView, "spillway " + arguments);
     try (ServerSocket listener = new ServerSocket()) {
       if (generatorCount > 0) {
-        listener.bind(resolveAddress(listenAddress), generatorCount);
+        listener.bind(resolveAddress(listenAddress), LISTEN_BACKLOG);
         options =
             options.withRemoteGenerators(new RunOptions.RemoteGenerators(listener, generatorCount));
       }

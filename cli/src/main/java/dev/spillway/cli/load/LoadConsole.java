@@ -37,10 +37,11 @@ final class LoadConsole {
       LoadRun run = runs.getFirst();
       progress.printf(
           Locale.ROOT,
-          "started: %s for %.0f s, seed %d%n%6s %11s %-30s %7s %17s%n",
+          "started: %s for %.0f s, seed %d, at Unix time %.6f%n%6s %11s %-30s %7s %17s%n",
           spec.workload().name().toLowerCase(Locale.ROOT),
           spec.rates().computeDurationSeconds(),
           spec.seed(),
+          run.getClock().startEpochMicros() / 1e6,
           "second",
           "events/s",
           "",

@@ -114,7 +114,11 @@ final class SpecOptions {
       description = "Number of producers over all generators (default: ${DEFAULT-VALUE}).")
   private int producerCount = 50;
 
-  @Option(names = "--protocol", paramLabel = "NAME", description = "kafka (the default) or http.")
+  @Option(
+      names = "--protocol",
+      paramLabel = "NAME",
+      description =
+          "kafka (the default), http, or pre_encoded (Kafka batches that are compressed once and sent repeatedly, for high rates).")
   private ProducerSettings.Protocol protocol = ProducerSettings.Protocol.KAFKA;
 
   @Option(

@@ -19,6 +19,7 @@ public final class Checker {
     ExpectedResults expected = new EventCheck(history, topics, ledger, report).run();
     new ResultCheck(history, topics, expected, report).run();
     new RecoveryCheck(history, ledger, report).run();
+    new LatenessCheck(history, report).run();
     return report;
   }
 }

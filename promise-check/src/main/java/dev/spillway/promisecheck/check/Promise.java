@@ -39,5 +39,7 @@ public enum Promise {
   /** Exactly the bad events are dead letters, with their payload, offset and arrival time. */
   DEAD_LETTERS,
   /** Service resumes by itself, and clients get only documented answers. */
-  RECOVERY
+  RECOVERY,
+  /** A subscriber has each window with input within 30 s of its end. */
+  WINDOW_LATENESS
 }

@@ -30,7 +30,7 @@ final class IsolatedRefusal implements Checker {
       boolean isNamed = words.contains(table.name());
       boolean isValid =
           table.id() == batch.getTableId()
-              ? isNamed || words.contains("disk")
+              ? isNamed || answer.message().contains("disk")
               : !isNamed && listViewNames(table).noneMatch(words::contains);
       if (!isValid || (batch.getTableId() != Schema.TABLE_ID && words.contains("keys"))) {
         throw new InvariantViolation(

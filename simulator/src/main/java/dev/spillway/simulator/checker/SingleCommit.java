@@ -5,6 +5,7 @@ import dev.spillway.log.state.AppendResult.Status;
 import dev.spillway.simulator.workload.Batch;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -16,7 +17,9 @@ import java.util.TreeMap;
 final class SingleCommit implements Checker {
   private final Map<Integer, AppendResult> firstAnswers = new HashMap<>();
   private final Set<Integer> committedIds = new HashSet<>();
-  private final Map<Integer, TreeMap<Long, Batch>> batchesByPartition = new TreeMap<>();
+  private final Map<Partition, TreeMap<Long, Batch>> batchesByPartition = new LinkedHashMap<>();
+
+  private record Partition(int tableId, int index) {}
 
   @Override
   public void onAnswer(Batch batch, AppendResult answer, boolean isRetryOfCommitted) {
@@ -63,7 +66,9 @@ final class SingleCommit implements Checker {
     }
     Batch holder =
         batchesByPartition
-            .computeIfAbsent(batch.request().partition(), _ -> new TreeMap<>())
+            .computeIfAbsent(
+                new Partition(batch.getTableId(), batch.request().partition()),
+                _ -> new TreeMap<>())
             .computeIfAbsent(answer.baseOffset(), _ -> batch);
     if (holder.id() != batch.id()) {
       throw new InvariantViolation(

@@ -14,8 +14,14 @@ final class AckLog {
    * is the number of producers.
    *
    * @param arrivalMillis the arrival time that the server reported, on its clock
+   * @param contentIndex differs from {@code firstIndex} if a pre-encoded batch was sent in their
+   *     time
    */
-  record Range(long firstIndex, int count, long arrivalMillis, long ackMicros) {}
+  record Range(long firstIndex, int count, long arrivalMillis, long ackMicros, long contentIndex) {
+    Range(long firstIndex, int count, long arrivalMillis, long ackMicros) {
+      this(firstIndex, count, arrivalMillis, ackMicros, firstIndex);
+    }
+  }
 
   private final int stride;
   private final List<Range> ranges = new ArrayList<>();
@@ -42,6 +48,11 @@ final class AckLog {
     }
     openCount += count;
     completedCount += count;
+  }
+
+  synchronized void recordRange(Range range) {
+    ranges.add(range);
+    completedCount += range.count();
   }
 
   synchronized void recordFailure(int count, String cause) {

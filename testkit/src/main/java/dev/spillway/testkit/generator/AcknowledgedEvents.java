@@ -5,8 +5,6 @@ import static java.util.stream.Collectors.groupingBy;
 import dev.spillway.testkit.context.RunClock;
 import dev.spillway.testkit.generator.AckLog.Range;
 import dev.spillway.testkit.generator.SendSummary.WindowAcks;
-import dev.spillway.testkit.oracle.FraudScorer;
-import dev.spillway.testkit.oracle.WindowTotals;
 import dev.spillway.testkit.workload.EventGenerator;
 import dev.spillway.testkit.workload.View;
 import java.util.HashMap;
@@ -15,7 +13,6 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The acknowledged events of one shard by window, and what follows from them. Immutable. */
 final class AcknowledgedEvents {
@@ -50,14 +47,11 @@ final class AcknowledgedEvents {
     return windows;
   }
 
-  WindowTotals computeTotals(long windowStart, @Nullable FraudScorer scorer) {
-    WindowTotals totals = new WindowTotals(generator.getSpec().createExtraViews());
-    for (Range range : rangesByWindow.getOrDefault(windowStart, List.of())) {
-      for (int offset = 0; offset < range.count(); offset++) {
-        totals.addEvent(generator.generateEvent(range.firstIndex() + offset * stride), scorer);
-      }
-    }
-    return totals;
+  /** Returns the events that the window's acknowledged batches contained. */
+  List<EventRange> listRanges(long windowStart) {
+    return rangesByWindow.getOrDefault(windowStart, List.of()).stream()
+        .map(range -> new EventRange(range.contentIndex(), range.count()))
+        .toList();
   }
 
   Map<Integer, DelayHistograms> computeDelays(List<WindowTiming> windows) {

@@ -41,11 +41,11 @@ public final class GeneratorProcess {
       channel.sendJson(shard.awaitAcknowledgements());
 
       List<Long> windowStarts = List.of(channel.receiveJson(Long[].class));
-      shard.startOracle(windowStarts);
-      for (int index = 0; index < windowStarts.size(); index++) {
-        shard.takeNextTotals().writeTo(channel.output);
-        channel.output.flush();
+      for (List<EventRange> ranges : shard.listRanges(windowStarts)) {
+        EventRange.writeList(ranges, channel.output);
       }
+      channel.output.flush();
+      OracleWorker.run(coordinator, scorer);
 
       Map<Integer, DelayHistograms> delays =
           shard.computeDelays(List.of(channel.receiveJson(WindowTiming[].class)));

@@ -5,19 +5,12 @@ import static java.util.Objects.requireNonNull;
 import dev.spillway.testkit.context.RunClock;
 import dev.spillway.testkit.context.Target;
 import dev.spillway.testkit.oracle.FraudScorer;
-import dev.spillway.testkit.oracle.WindowTotals;
 import dev.spillway.testkit.workload.EventEncoder;
 import dev.spillway.testkit.workload.EventGenerator;
-import dev.spillway.testkit.workload.Workload;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /** A shard that runs in this process. */
@@ -25,30 +18,21 @@ public final class LocalShard implements Shard {
   private static final int WARM_UP_EVENT_COUNT = 200_000;
 
   private final EventGenerator generator;
-  private final @Nullable FraudScorer scorer;
   private final Duration stallTimeout;
   private final int maxPacerCount;
   private final ProducerGroup producers;
-  private final ExecutorService oracleThreads =
-      Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().name("oracle-", 0).factory());
-  private final Queue<Long> unstartedWindows = new ArrayDeque<>();
-  private final Queue<CompletableFuture<WindowTotals>> startedWindows = new ArrayDeque<>();
   private @Nullable RunClock clock;
   private @Nullable AcknowledgedEvents events;
 
   /**
    * Creates a shard.
    *
-   * @param scorer required for the fraud workload
+   * @param scorer this process's part of the oracle needs it for the fraud workload
    * @param maxPacerCount the most threads that generate and send events
    */
   public LocalShard(
       ShardAssignment assignment, Target target, @Nullable FraudScorer scorer, int maxPacerCount) {
-    boolean isFraud = assignment.spec().workload() == Workload.FRAUD;
-    if (isFraud && scorer == null) {
-      throw new IllegalArgumentException("the fraud workload needs the UDF jar (--udf-jar)");
-    }
-    this.scorer = isFraud ? scorer : null;
+    OracleWorker.checkScorer(assignment.spec(), scorer);
     this.maxPacerCount = maxPacerCount;
     generator = new EventGenerator(assignment.spec());
     stallTimeout = Duration.ofMillis(assignment.stallTimeoutMillis());
@@ -91,33 +75,8 @@ public final class LocalShard implements Shard {
   }
 
   @Override
-  public void startOracle(List<Long> windowStarts) {
-    unstartedWindows.addAll(windowStarts);
-    startWindows();
-  }
-
-  @Override
-  public void addNextTotals(WindowTotals totals) {
-    totals.addAll(takeNextTotals());
-  }
-
-  WindowTotals takeNextTotals() {
-    WindowTotals totals = startedWindows.remove().join();
-    startWindows();
-    return totals;
-  }
-
-  /** Computes a bounded number of windows ahead, so that memory does not grow with the run. */
-  private void startWindows() {
-    AcknowledgedEvents acknowledged = requireNonNull(events);
-    // The processor count grows if the process is unpinned after sending.
-    int threadCount = Runtime.getRuntime().availableProcessors();
-    while (!unstartedWindows.isEmpty() && startedWindows.size() <= threadCount) {
-      long windowStart = unstartedWindows.remove();
-      startedWindows.add(
-          CompletableFuture.supplyAsync(
-              () -> acknowledged.computeTotals(windowStart, scorer), oracleThreads));
-    }
+  public List<List<EventRange>> listRanges(List<Long> windowStarts) {
+    return windowStarts.stream().map(requireNonNull(events)::listRanges).toList();
   }
 
   @Override
@@ -128,6 +87,5 @@ public final class LocalShard implements Shard {
   @Override
   public void close() {
     producers.close();
-    oracleThreads.shutdownNow();
   }
 }

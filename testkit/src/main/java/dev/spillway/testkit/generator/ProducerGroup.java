@@ -44,8 +44,14 @@ final class ProducerGroup implements AutoCloseable {
     if (settings.protocol() == ProducerSettings.Protocol.HTTP && target.httpAddresses().isEmpty()) {
       throw new IllegalArgumentException("the HTTP protocol needs at least one HTTP address");
     }
-    if (settings.protocol() == ProducerSettings.Protocol.HTTP && settings.stopsAtEnd()) {
-      throw new IllegalArgumentException("--stop-at-end needs the Kafka protocol");
+    if (settings.protocol() != ProducerSettings.Protocol.KAFKA && settings.stopsAtEnd()) {
+      throw new IllegalArgumentException("--stop-at-end needs --protocol kafka");
+    }
+    if (settings.protocol() == ProducerSettings.Protocol.PRE_ENCODED
+        && (generator.getSpec().events().badRecordInterval() > 0
+            || settings.partitioning() == ProducerSettings.Partitioning.KEYED)) {
+      throw new IllegalArgumentException(
+          "--protocol pre_encoded supports neither --bad-record-interval nor --partitioning keyed");
     }
     for (int index = shardIndex; index < settings.count(); index += shardCount) {
       ackLogs.put(index, new AckLog(settings.count()));
@@ -73,9 +79,12 @@ final class ProducerGroup implements AutoCloseable {
     int index = entry.getKey();
     producers.put(
         index,
-        settings.protocol() == ProducerSettings.Protocol.HTTP
-            ? new HttpEventProducer(target, httpClient, generator, index, entry.getValue())
-            : new KafkaEventProducer(target, generator, index, entry.getValue()));
+        switch (settings.protocol()) {
+          case KAFKA -> new KafkaEventProducer(target, generator, index, entry.getValue());
+          case HTTP ->
+              new HttpEventProducer(target, httpClient, generator, index, entry.getValue());
+          case PRE_ENCODED -> new PreEncodedProducer(target, generator, index, entry.getValue());
+        });
   }
 
   void start(RunClock clock, int maxPacerCount) {

@@ -1,9 +1,9 @@
 package dev.spillway.testkit.generator;
 
 import dev.spillway.testkit.context.RunClock;
-import dev.spillway.testkit.oracle.WindowTotals;
 import java.io.IOException;
 import java.net.Socket;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,13 +48,13 @@ public final class RemoteShard implements Shard {
   }
 
   @Override
-  public void startOracle(List<Long> windowStarts) throws IOException {
+  public List<List<EventRange>> listRanges(List<Long> windowStarts) throws IOException {
     channel.sendJson(windowStarts);
-  }
-
-  @Override
-  public void addNextTotals(WindowTotals totals) throws IOException {
-    totals.addFrom(channel.input);
+    List<List<EventRange>> ranges = new ArrayList<>();
+    while (ranges.size() < windowStarts.size()) {
+      ranges.add(EventRange.readList(channel.input));
+    }
+    return ranges;
   }
 
   @Override

@@ -1,7 +1,6 @@
 package dev.spillway.testkit.generator;
 
 import dev.spillway.testkit.context.RunClock;
-import dev.spillway.testkit.oracle.WindowTotals;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -21,11 +20,8 @@ public interface Shard extends Closeable {
   /** Blocks until every event has an outcome, or none has had one for the stall timeout. */
   SendSummary awaitAcknowledgements() throws IOException, InterruptedException;
 
-  /** Starts to compute the oracle for these windows. Does not block. */
-  void startOracle(List<Long> windowStarts) throws IOException;
-
-  /** Adds this shard's part of the next window of {@link #startOracle} to {@code totals}. */
-  void addNextTotals(WindowTotals totals) throws IOException, InterruptedException;
+  /** Returns the acknowledged events of each of these windows. */
+  List<List<EventRange>> listRanges(List<Long> windowStarts) throws IOException;
 
   /** Returns the delays of the events in these windows, by the second of their scheduled send. */
   Map<Integer, DelayHistograms> computeDelays(List<WindowTiming> windows) throws IOException;

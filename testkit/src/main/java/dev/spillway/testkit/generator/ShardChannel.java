@@ -13,12 +13,13 @@ import java.io.IOException;
 import java.net.Socket;
 
 /**
- * The connection between the coordinator and a generator process: a version number, then one zstd
- * stream in each direction. It carries the arguments and results of the {@link Shard} methods in
- * their fixed order, and no addresses, credentials, paths or code.
+ * The connection between the coordinator and a generator process or an oracle worker: a version
+ * number, then one zstd stream in each direction. It carries the arguments and results of the
+ * {@link Shard} methods in their fixed order, or the tasks of an {@link OraclePool}, and no
+ * addresses, credentials, paths or code.
  */
 final class ShardChannel implements Closeable {
-  private static final int MAGIC_AND_VERSION = 0x53504c03;
+  private static final int MAGIC_AND_VERSION = 0x53504c04;
   private static final int HANDSHAKE_TIMEOUT_MILLIS = 60_000;
   private static final int MAX_MESSAGE_BYTES = 64 << 20;
   private static final int BUFFER_BYTES = 1 << 17;

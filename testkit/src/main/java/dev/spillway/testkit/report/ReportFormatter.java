@@ -6,6 +6,7 @@ import dev.spillway.testkit.report.LoadReport.LateWindow;
 import dev.spillway.testkit.report.LoadReport.Phase;
 import dev.spillway.testkit.report.LoadReport.PhaseFigures;
 import dev.spillway.testkit.report.LoadReport.WindowFigures;
+import dev.spillway.testkit.workload.ProducerSettings;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -45,6 +46,9 @@ final class ReportFormatter {
     addLine("command:  %s", report.command());
     addLine("hardware: %s", report.hardware());
     addLine("start:    %s, seed %d", report.startTime(), report.spec().seed());
+    if (report.spec().producers().protocol() == ProducerSettings.Protocol.PRE_ENCODED) {
+      addLine("batches:  pre-encoded; each producer repeats 1 s of its events, on one partition");
+    }
     ClockOffsets offsets = report.clockOffsets();
     addLine(
         "clock:    server ahead by %.1f to %.1f ms, corrected by %.1f ms; %d inconsistent windows",

@@ -17,7 +17,9 @@ public record ProducerSettings(
   /** The ingest protocol. Results are always read with the Kafka protocol. */
   public enum Protocol {
     KAFKA,
-    HTTP
+    HTTP,
+    /** The Kafka protocol, with batches that are compressed once and sent repeatedly. */
+    PRE_ENCODED
   }
 
   /** The codec of a batch or a request body. */

@@ -47,8 +47,8 @@ class AcknowledgedEventsTest {
         createEvents(
             new Range(0, 3, START_MILLIS + 999, 0), new Range(12, 5, START_MILLIS + 1000, 0));
 
-    assertThat(events.computeTotals(START_MILLIS, null).countProcessedEvents()).isEqualTo(3);
-    assertThat(events.computeTotals(START_MILLIS + 1000, null).countProcessedEvents()).isEqualTo(5);
+    assertThat(events.listRanges(START_MILLIS)).containsExactly(new EventRange(0, 3));
+    assertThat(events.listRanges(START_MILLIS + 1000)).containsExactly(new EventRange(12, 5));
   }
 
   @Test

@@ -1,0 +1,29 @@
+package dev.spillway.testkit.generator;
+
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The events {@code firstIndex + i * stride} for {@code i} below {@code count}, where the stride is
+ * the number of producers.
+ */
+public record EventRange(long firstIndex, int count) {
+  static void writeList(List<EventRange> ranges, DataOutput output) throws IOException {
+    output.writeInt(ranges.size());
+    for (EventRange range : ranges) {
+      output.writeLong(range.firstIndex);
+      output.writeInt(range.count);
+    }
+  }
+
+  static List<EventRange> readList(DataInput input) throws IOException {
+    List<EventRange> ranges = new ArrayList<>();
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      ranges.add(new EventRange(input.readLong(), input.readInt()));
+    }
+    return ranges;
+  }
+}
