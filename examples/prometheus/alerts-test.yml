@@ -25,3 +25,16 @@ tests:
         exp_samples:
           - {labels: '{alertname="SpillwayNodeNotReady", instance="b"}', value: 1}
           - {labels: '{alertname="SpillwayResultsLate"}', value: 1}
+
+  - name: a consumer group is reported before it loses rows, and after it has skipped them
+    interval: 1m
+    input_series:
+      - {series: 'spillway_consumer_group_retention_use{job="spillway", group="g", topic="t"}', values: 0+0.1x10 0+0x10}
+      - {series: 'spillway_consumer_group_lost_rows{job="spillway", group="g", topic="t"}', values: 0+0x10 5 0+0x9}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", group="g"})
+        eval_time: 9m
+        exp_samples: [{labels: '{alertname="SpillwayConsumerNearRetention"}', value: 1}]
+      - expr: count by (alertname) (ALERTS{alertstate="firing", group="g"})
+        eval_time: 15m
+        exp_samples: [{labels: '{alertname="SpillwayConsumerLostRows"}', value: 1}]

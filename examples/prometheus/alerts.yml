@@ -45,6 +45,20 @@ groups:
         annotations:
           summary: A node's disk takes no more input.
 
+      - alert: SpillwayConsumerNearRetention
+        expr: max by (job, group, topic) (spillway_consumer_group_retention_use) > 0.75
+        labels: {severity: warning}
+        annotations:
+          summary: "Group {{ $labels.group }} is about to lose unread rows of {{ $labels.topic }}."
+
+      - alert: SpillwayConsumerLostRows
+        expr: >-
+          max by (job, group, topic) (max_over_time(spillway_consumer_group_lost_rows[15m])) > 0
+          or sum by (job) (increase(spillway_expired_reads_total[15m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Retention has deleted rows that a consumer had not read.
+
       - alert: SpillwayDeadLetters
         expr: >-
           max by (job) (rate(spillway_cluster_dead_letters_total[5m]))

@@ -240,6 +240,28 @@ paths:
             application/json:
               schema: {type: object, properties: {id: {type: integer}, state: {const: draining}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/retention:
+    get:
+      operationId: getRetention
+      summary: Read the retention limits, and what each stream retains
+      x-right: read
+      responses: &retentionResponses
+        "200":
+          description: The limits in effect.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Retention"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: setRetention
+      summary: Change one or both retention limits of the whole cluster
+      x-right: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/RetentionLimits"}
+      responses: *retentionResponses
   /metrics:
     get:
       operationId: getMetrics
@@ -457,6 +479,27 @@ components:
         ramp_step:
           {type: integer, minimum: 0, maximum: 5, description: Below 5 while a slow or returning node has only part of its work.}
         overload_reason: {type: [string, "null"]}
+    RetentionLimits:
+      type: object
+      properties:
+        retention_ms: {type: integer, format: int64, minimum: 1000}
+        retention_bytes: {oneOf: [{type: integer, format: int64, minimum: 1}, {const: auto}]}
+    Retention:
+      allOf: [{$ref: "#/components/schemas/RetentionLimits"}]
+      required: [retention_ms, retention_bytes, limit_bytes, streams]
+      properties:
+        limit_bytes: {type: integer, format: int64, description: The size limit of all streams in bytes.}
+        streams:
+          type: array
+          items:
+            type: object
+            required: [stream, retained_bytes, limit_bytes, retained_from]
+            properties:
+              stream: {type: string}
+              table: {type: string, description: For dead_letters.}
+              retained_bytes: {$ref: "#/components/schemas/Count"}
+              limit_bytes: {type: integer, format: int64, description: The size to which this stream can grow now.}
+              retained_from: {$ref: "#/components/schemas/Time"}
     Activity:
       type: object
       required: [samples]

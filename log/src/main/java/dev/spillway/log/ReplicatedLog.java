@@ -11,6 +11,7 @@ import dev.spillway.log.replication.ChunkRepair;
 import dev.spillway.log.replication.ChunkReplicator;
 import dev.spillway.log.replication.ResponseMonitor;
 import dev.spillway.log.state.AppendResult;
+import dev.spillway.log.state.ChunkDescriptor;
 import dev.spillway.log.state.ChunkTable;
 import dev.spillway.log.state.Command;
 import dev.spillway.log.state.NodeReport;
@@ -30,6 +31,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -298,9 +300,20 @@ public final class ReplicatedLog {
    * @param batches Kafka record batches whose offsets count from 0
    */
   public CompletableFuture<Boolean> commitResultChunk(ResultHeader header, ByteBuffer batches) {
+    return commitIfRegistered(() -> results.commit(header, batches));
+  }
+
+  /** As {@link #commitResultChunk}, for a chunk that another command takes into the state. */
+  public CompletableFuture<Boolean> commitChunk(
+      ByteBuffer content, Function<ChunkDescriptor, Command> command) {
+    return commitIfRegistered(() -> results.commit(content, false, command));
+  }
+
+  private CompletableFuture<Boolean> commitIfRegistered(
+      Supplier<CompletableFuture<Boolean>> commit) {
     return getIncarnation() == 0
         ? CompletableFuture.failedFuture(new UnavailableException("the node has no incarnation"))
-        : results.commit(header, batches);
+        : commit.get();
   }
 
   /**

@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Replicates a chunk of a result, and then proposes it. Main loop only. */
@@ -47,8 +48,18 @@ final class ResultCommitter {
     if (header.rowCount() == 0) {
       return link.proposeCommand(new Command.CommitResult(header, Optional.empty()));
     }
+    // The leader serves the subscribers. It reads the later chunks of a large result on demand.
+    return commit(
+        batches,
+        header.outputId() > 0 && header.chunkIndex() == 0,
+        chunk -> new Command.CommitResult(header, Optional.of(chunk)));
+  }
+
+  /** Replicates {@code content}, and proposes the {@code command} for its descriptor. */
+  CompletableFuture<Boolean> commit(
+      ByteBuffer content, boolean isSentToLeader, Function<ChunkDescriptor, Command> command) {
     ProposalQueue.Slot slot = link.getQueue(ProposalKind.RESULT).reserve();
-    DiskRecord chunk = DiskRecord.create(slot.id, List.of(batches));
+    DiskRecord chunk = DiskRecord.create(slot.id, List.of(content));
     store.cacheResult(chunk);
     long startNanos = clock.getMonotonicNanos();
     CompletableFuture<ChunkDescriptor> durable = new CompletableFuture<>();
@@ -62,16 +73,15 @@ final class ResultCommitter {
               slot.outcome.thenAccept(
                   _ ->
                       stages.record(Stage.RESULT_COMMIT, clock.getMonotonicNanos() - durableNanos));
-          link.propose(slot, new Command.CommitResult(header, Optional.of(descriptor)));
+          link.propose(slot, command.apply(descriptor));
         });
-    // The leader serves the subscribers. It reads the later chunks of a large result on demand.
-    if (header.outputId() > 0 && header.chunkIndex() == 0) {
+    if (isSentToLeader) {
       replicator.sendToReader(slot.id, link.getLeaderId());
     }
     return slot.outcome.thenCompose(
         isAccepted ->
             !isAccepted && durable.join().hasStaleReplica(state.get().getMembership())
-                ? commit(header, chunk.getContent())
+                ? commit(chunk.getContent(), isSentToLeader, command)
                 : CompletableFuture.completedFuture(isAccepted));
   }
 }

@@ -17,6 +17,8 @@ import java.time.Duration;
 public record ClusterSettings(
     int keyGroupCount, int partitionCount, long retentionMillis, long retentionBytes) {
   public static final long RETENTION_BYTES_FROM_DISKS = 0;
+  public static final long MIN_RETENTION_MILLIS = 1_000;
+  public static final long MAX_RETENTION_MILLIS = Duration.ofDays(3650).toMillis();
 
   /**
    * Returns the defaults for a cluster that starts with {@code nodeCount} nodes. Where that is few

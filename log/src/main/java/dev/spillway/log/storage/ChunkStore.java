@@ -23,6 +23,9 @@ public final class ChunkStore {
   private static final long MAX_QUEUED_INPUT_BYTES = 128 << 20;
   private static final long MAX_QUEUED_RESULT_BYTES = 32 << 20;
 
+  /** Larger chunks hold nearly all retained bytes, and reading them would delay a restart. */
+  private static final int MAX_RESULT_BYTES_VERIFIED_AT_START = 128 << 10;
+
   /** Nodes seal input at the same moment. This lets the peers' chunks join the local one's sync. */
   private static final long INPUT_LINGER_NANOS = 600_000;
 
@@ -30,6 +33,7 @@ public final class ChunkStore {
   private final LogEnvironment environment;
   private final SegmentLog input;
   private final SegmentLog results;
+  private final SegmentCleaner resultCleaner;
   private final ChunkCache inputCache = new ChunkCache(64 << 20);
   private final ChunkCache resultCache = new ChunkCache(24 << 20);
   private long expectedResultBytes;
@@ -56,12 +60,13 @@ public final class ChunkStore {
             config.segmentBytes(),
             new SegmentLog.Linger(Integer.MAX_VALUE, 0),
             MAX_QUEUED_RESULT_BYTES);
+    resultCleaner = new SegmentCleaner(results);
   }
 
   /** Reads the disk on the calling thread. */
   public void start() throws IOException {
-    input.load();
-    results.load();
+    var _ = input.load(Integer.MAX_VALUE);
+    resultCleaner.addUnverified(results.load(MAX_RESULT_BYTES_VERIFIED_AT_START));
     environment.mainLoop().repeat(FREE_SPACE_INTERVAL_MILLIS, this::measureFreeSpace);
   }
 
@@ -120,6 +125,7 @@ public final class ChunkStore {
 
   public void removeResultsIf(LongPredicate isGarbage) {
     results.removeIf(isGarbage);
+    resultCleaner.resume();
   }
 
   private SegmentLog getLog(long chunkId) {

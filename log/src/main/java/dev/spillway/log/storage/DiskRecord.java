@@ -25,6 +25,9 @@ public record DiskRecord(ByteBuffer bytes) {
   private static final int CONTENT_CHECKSUM_OFFSET = 13;
   private static final int HEADER_CHECKSUM_OFFSET = 17;
 
+  /** {@code size} includes the header, and {@code checksum} is that of the content. */
+  record Header(long key, int size, int checksum) {}
+
   /** Copies {@code parts} into a new record. */
   public static DiskRecord create(long key, List<ByteBuffer> parts) {
     int length = 0;
@@ -49,45 +52,65 @@ public record DiskRecord(ByteBuffer bytes) {
    * @throws FormatException if an intact record has another format version
    */
   public static Optional<DiskRecord> parse(ByteBuffer source, int offset) {
-    return parseHeader(source, offset).filter(DiskRecord::hasIntactContent);
+    ByteBuffer rest = source.slice(source.position() + offset, source.remaining() - offset);
+    return parseHeader(rest, rest.remaining())
+        .map(header -> new DiskRecord(rest.slice(0, header.size())))
+        .filter(DiskRecord::hasIntactContent);
   }
 
-  /** Returns the record at {@code offset} if its header is intact, whatever its content is. */
-  private static Optional<DiskRecord> parseHeader(ByteBuffer source, int offset) {
-    ByteBuffer rest = source.slice(source.position() + offset, source.remaining() - offset);
-    if (rest.remaining() < HEADER_BYTES
-        || rest.getInt(HEADER_CHECKSUM_OFFSET)
-            != computeChecksum(rest, 0, HEADER_CHECKSUM_OFFSET)) {
+  /** Returns the header at the start of {@code source}, if it is intact and its record fits. */
+  private static Optional<Header> parseHeader(ByteBuffer source, long availableBytes) {
+    if (source.remaining() < HEADER_BYTES
+        || source.getInt(HEADER_CHECKSUM_OFFSET)
+            != computeChecksum(source, 0, HEADER_CHECKSUM_OFFSET)) {
       return Optional.empty();
     }
-    new WireReader(rest).readVersion("disk record", FORMAT_VERSION);
-    int length = rest.getInt(LENGTH_OFFSET);
-    if (length < 0 || length > rest.remaining() - HEADER_BYTES) {
+    new WireReader(source).readVersion("disk record", FORMAT_VERSION);
+    int length = source.getInt(LENGTH_OFFSET);
+    if (length < 0 || length > availableBytes - HEADER_BYTES) {
       return Optional.empty();
     }
-    return Optional.of(new DiskRecord(rest.slice(0, HEADER_BYTES + length)));
+    return Optional.of(
+        new Header(
+            source.getLong(KEY_OFFSET),
+            HEADER_BYTES + length,
+            source.getInt(CONTENT_CHECKSUM_OFFSET)));
   }
 
   /** Returns the records of {@code file} up to the first invalid one. */
   public static List<DiskRecord> readAll(DiskFile file) throws IOException {
-    return readWithDamaged(file).stream().takeWhile(DiskRecord::hasIntactContent).toList();
-  }
-
-  /** Returns the records up to the first invalid header. Their content may be damaged. */
-  static List<DiskRecord> readWithDamaged(DiskFile file) throws IOException {
     ByteBuffer content = file.read(0, Math.toIntExact(file.getSize()));
     List<DiskRecord> records = new ArrayList<>();
     int offset = 0;
-    for (Optional<DiskRecord> next = parseHeader(content, 0);
+    for (Optional<DiskRecord> next = parse(content, 0);
         next.isPresent();
-        next = parseHeader(content, offset)) {
+        next = parse(content, offset)) {
       records.add(next.get());
       offset += next.get().getSize();
     }
     return records;
   }
 
-  boolean hasIntactContent() {
+  /**
+   * Returns the headers of {@code file} up to the first invalid one, without reading any content.
+   */
+  static List<Header> readHeaders(DiskFile file) throws IOException {
+    List<Header> headers = new ArrayList<>();
+    long fileBytes = file.getSize();
+    for (long position = 0;
+        position + HEADER_BYTES <= fileBytes;
+        position += headers.getLast().size()) {
+      Optional<Header> header =
+          parseHeader(file.read(position, HEADER_BYTES).slice(), fileBytes - position);
+      if (header.isEmpty()) {
+        break;
+      }
+      headers.add(header.get());
+    }
+    return headers;
+  }
+
+  private boolean hasIntactContent() {
     return getChecksum() == computeChecksum(bytes, HEADER_BYTES, getSize() - HEADER_BYTES);
   }
 

@@ -14,8 +14,8 @@ final class Segment {
   private @Nullable DiskFile file;
   private boolean isDeleted;
 
-  /** The records that are indexed or being written. */
-  int recordCount;
+  /** The size of the records that are indexed or being written. */
+  long liveBytes;
 
   long writePosition;
   long fileBytes;

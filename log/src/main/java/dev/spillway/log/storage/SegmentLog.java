@@ -11,6 +11,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
@@ -37,7 +38,7 @@ final class SegmentLog {
    */
   record Linger(int chunkCount, long nanos) {}
 
-  private record Location(Segment segment, long position, int size) {}
+  private record Location(Segment segment, long position, int size, int checksum) {}
 
   private record Write(DiskRecord record, List<Runnable> onDurable) {}
 
@@ -72,30 +73,46 @@ final class SegmentLog {
     this.maxQueuedBytes = maxQueuedBytes;
   }
 
-  /** Indexes the intact records of the existing files, on the calling thread. */
-  void load() throws IOException {
+  /**
+   * Indexes the records of the existing files, on the calling thread. Returns the ids of those
+   * above {@code maxVerifiedBytes}, whose content has not been read and may be damaged.
+   */
+  List<Long> load(int maxVerifiedBytes) throws IOException {
+    List<Segment> segments = new ArrayList<>();
+    List<Long> unverifiedIds = new ArrayList<>();
     for (String name : environment.chunkDisk().listFiles()) {
       if (name.startsWith(prefix)) {
         nextSegmentNumber = Long.parseLong(name.substring(prefix.length())) + 1;
-        load(new Segment(environment.chunkDisk(), name));
+        segments.add(new Segment(environment.chunkDisk(), name));
+        load(segments.getLast(), maxVerifiedBytes, unverifiedIds);
       }
     }
+    index.values().forEach(location -> location.segment().liveBytes += location.size());
+    for (Segment segment : segments) {
+      if (segment.liveBytes == 0) {
+        segment.delete();
+      }
+    }
+    return unverifiedIds;
   }
 
-  private void load(Segment segment) throws IOException {
+  private void load(Segment segment, int maxVerifiedBytes, List<Long> unverifiedIds)
+      throws IOException {
     // What a crashed process wrote may not be durable yet.
     segment.getFile().sync();
     segment.fileBytes = segment.getFile().getSize();
     // Chunks are independent, so one that is damaged does not invalidate those behind it.
-    for (DiskRecord record : DiskRecord.readWithDamaged(segment.getFile())) {
-      Location location = new Location(segment, segment.writePosition, record.getSize());
-      if (record.hasIntactContent() && index.putIfAbsent(record.getKey(), location) == null) {
-        segment.recordCount++;
+    for (DiskRecord.Header header : DiskRecord.readHeaders(segment.getFile())) {
+      Location location =
+          new Location(segment, segment.writePosition, header.size(), header.checksum());
+      // Of two copies, one may be torn, and the one that is not indexed is lost.
+      if (header.size() > maxVerifiedBytes && !contains(header.key())) {
+        index.put(header.key(), location);
+        unverifiedIds.add(header.key());
+      } else if (parseRecord(location).isPresent()) {
+        index.put(header.key(), location);
       }
-      segment.writePosition += record.getSize();
-    }
-    if (segment.recordCount == 0) {
-      segment.delete();
+      segment.writePosition += header.size();
     }
   }
 
@@ -116,10 +133,17 @@ final class SegmentLog {
    * Calls {@code onDurable} once the record is synced, or never if the disk fails or is too slow.
    */
   void write(DiskRecord record, Runnable onDurable) {
-    Write pending = writes.get(record.getKey());
     if (contains(record.getKey())) {
       onDurable.run();
-    } else if (pending != null) {
+    } else {
+      append(record, onDurable);
+    }
+  }
+
+  /** As {@link #write}, but a record that is stored already moves to the current segment. */
+  void append(DiskRecord record, Runnable onDurable) {
+    Write pending = writes.get(record.getKey());
+    if (pending != null) {
       pending.onDurable().add(onDurable);
     } else if (queuedBytes < maxQueuedBytes) {
       writes.put(record.getKey(), new Write(record, new ArrayList<>(List.of(onDurable))));
@@ -142,7 +166,7 @@ final class SegmentLog {
     }
     List<Write> batch = List.copyOf(writes.values());
     List<Location> locations = new ArrayList<>(batch.size());
-    batch.forEach(write -> locations.add(allocate(write.record().getSize())));
+    batch.forEach(write -> locations.add(allocate(write.record())));
     writer.execute(
         () -> {
           boolean isDurable = writeAndSync(batch, locations);
@@ -150,7 +174,8 @@ final class SegmentLog {
         });
   }
 
-  private Location allocate(int size) {
+  private Location allocate(DiskRecord record) {
+    int size = record.getSize();
     Segment segment = current;
     if (segment == null || segment.writePosition >= segmentBytes) {
       closeCurrent();
@@ -162,9 +187,9 @@ final class SegmentLog {
       segment.writePosition = 0;
       current = segment;
     }
-    Location location = new Location(segment, segment.writePosition, size);
+    Location location = new Location(segment, segment.writePosition, size, record.getChecksum());
     segment.writePosition += size;
-    segment.recordCount++;
+    segment.liveBytes += size;
     return location;
   }
 
@@ -194,11 +219,14 @@ final class SegmentLog {
       writes.remove(record.getKey());
       queuedBytes -= record.getSize();
       if (isDurable) {
-        index.put(record.getKey(), location);
+        Location previous = index.put(record.getKey(), location);
+        if (previous != null) {
+          release(previous);
+        }
         location.segment().fileBytes =
             Math.max(location.segment().fileBytes, location.position() + location.size());
       } else {
-        release(location.segment());
+        release(location);
       }
     }
     if (!isDurable) {
@@ -238,7 +266,7 @@ final class SegmentLog {
                           if (location.segment().equals(current)) {
                             closeCurrent();
                           }
-                          release(location.segment());
+                          release(location);
                         }
                         callback.accept(record);
                       });
@@ -247,11 +275,42 @@ final class SegmentLog {
 
   private static Optional<DiskRecord> readAt(Location location) {
     try {
-      return DiskRecord.parse(
-          location.segment().getFile().read(location.position(), location.size()), 0);
+      return parseRecord(location);
     } catch (IOException e) {
       return Optional.empty();
     }
+  }
+
+  private static Optional<DiskRecord> parseRecord(Location location) throws IOException {
+    return DiskRecord.parse(
+        location.segment().getFile().read(location.position(), location.size()), 0);
+  }
+
+  /** As {@link #read}, for an indexed chunk, with the checksum that its header had. */
+  void verify(long chunkId, Consumer<Optional<DiskRecord>> callback) {
+    read(chunkId, Objects.requireNonNull(index.get(chunkId)).checksum(), callback);
+  }
+
+  boolean isBeingWritten(long chunkId) {
+    return writes.containsKey(chunkId);
+  }
+
+  /** Returns whether over a third of the closed segment that holds a chunk is garbage. */
+  boolean isInSparseSegment(long chunkId) {
+    Location location = index.get(chunkId);
+    return location != null && isSparse(location.segment());
+  }
+
+  /** Returns the chunks for which {@link #isInSparseSegment} holds. */
+  List<Long> listSparseChunkIds() {
+    return index.entrySet().stream()
+        .filter(entry -> isSparse(entry.getValue().segment()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private boolean isSparse(Segment segment) {
+    return !segment.equals(current) && 3 * segment.liveBytes < 2 * segment.writePosition;
   }
 
   void removeIf(LongPredicate isGarbage) {
@@ -260,7 +319,7 @@ final class SegmentLog {
       Map.Entry<Long, Location> entry = entries.next();
       if (isGarbage.test(entry.getKey())) {
         entries.remove();
-        release(entry.getValue().segment());
+        release(entry.getValue());
       }
     }
   }
@@ -268,13 +327,15 @@ final class SegmentLog {
   private void closeCurrent() {
     Segment closed = current;
     current = null;
-    if (closed != null && closed.recordCount == 0) {
+    if (closed != null && closed.liveBytes == 0) {
       recycle(closed);
     }
   }
 
-  private void release(Segment segment) {
-    if (--segment.recordCount == 0 && !segment.equals(current)) {
+  private void release(Location location) {
+    Segment segment = location.segment();
+    segment.liveBytes -= location.size();
+    if (segment.liveBytes == 0 && !segment.equals(current)) {
       recycle(segment);
     }
   }

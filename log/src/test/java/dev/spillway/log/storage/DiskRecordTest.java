@@ -47,9 +47,10 @@ class DiskRecordTest {
       file.write(DiskRecord.HEADER_BYTES, ByteBuffer.wrap(new byte[] {9}));
 
       assertThat(DiskRecord.readAll(file)).isEmpty();
-      assertThat(DiskRecord.readWithDamaged(file))
-          .extracting(DiskRecord::hasIntactContent)
-          .containsExactly(false, true);
+      assertThat(DiskRecord.readHeaders(file))
+          .extracting(DiskRecord.Header::size)
+          .containsExactly(record.getSize(), record.getSize());
+      assertThat(DiskRecord.parse(file.read(record.getSize(), record.getSize()), 0)).isPresent();
     }
   }
 }

@@ -37,6 +37,8 @@ public interface NodeService {
 
   ResultStreams getResults();
 
+  RetentionService getRetention();
+
   /** Applies all statements or none. Fails with the planner's {@code SqlException} if invalid. */
   CompletableFuture<SqlResult> executeSql(String script);
 

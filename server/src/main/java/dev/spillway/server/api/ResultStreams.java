@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 
 /**
  * Published results, by offset and by window. Every method may be called from any thread; futures
@@ -51,8 +52,14 @@ public interface ResultStreams {
   CompletableFuture<Optional<TimedOffset>> findOffset(
       int streamId, int partition, long timestampMillis);
 
-  /** Returns at once what is published: at least one batch, and no more past {@code maxBytes}. */
-  CompletableFuture<FetchResult> fetch(int streamId, int partition, long offset, int maxBytes);
+  /**
+   * Returns at once what is published: at least one batch, and no more past {@code maxBytes}. A
+   * system stream can have gaps, which a batch without rows may span.
+   *
+   * @param isReadable selects rows by the name of their view, or for dead letters of their table
+   */
+  CompletableFuture<FetchResult> fetch(
+      int streamId, int partition, long offset, int maxBytes, Predicate<String> isReadable);
 
   /** Returns up to {@code limit} retained windows that end after {@code fromMillis}. */
   CompletableFuture<WindowPage> listWindows(int viewId, long fromMillis, int limit);

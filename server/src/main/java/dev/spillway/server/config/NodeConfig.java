@@ -10,8 +10,13 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
-/** The validated configuration of a node process. */
+/**
+ * The validated configuration of a node process.
+ *
+ * @param explicitKeys the keys that do not have their default
+ */
 public record NodeConfig(
     Path dataDirectory,
     List<Path> sqlFiles,
@@ -21,7 +26,8 @@ public record NodeConfig(
     double smallRequestsPerSecond,
     LogConfig log,
     RouterConfig router,
-    DataflowConfig dataflow) {
+    DataflowConfig dataflow,
+    Set<String> explicitKeys) {
   private static final int DEFAULT_SMALL_REQUESTS_PER_CORE = 2000;
 
   /** Throws {@link ConfigurationException} with every problem of {@code configuration}. */
@@ -64,7 +70,8 @@ public record NodeConfig(
             LogConfig.DEFAULT_SNAPSHOT_INTERVAL,
             isRecoveryForced),
         readRouter(configuration),
-        readDataflow(configuration));
+        readDataflow(configuration),
+        Set.copyOf(configuration.getEntries().keySet()));
   }
 
   private static Map<Integer, Address> indexByNodeId(List<Address> seeds) {

@@ -5,6 +5,7 @@ import static dev.spillway.server.config.ValueParsers.createIntegerParser;
 import static dev.spillway.server.config.ValueParsers.createListParser;
 import static dev.spillway.server.config.ValueParsers.createLongParser;
 
+import dev.spillway.log.state.ClusterSettings;
 import dev.spillway.transport.Address;
 import java.net.InetAddress;
 import java.nio.file.Path;
@@ -28,8 +29,17 @@ public final class Settings {
   public static final Setting<Integer> PARTITIONS =
       define("cluster.partitions", createIntegerParser(1, 4096));
   public static final Setting<Long> RETENTION_MILLIS =
-      define("cluster.retention-ms", createLongParser(1_000, 3650 * DAY_MILLIS));
-  public static final Setting<Long> RETENTION_BYTES = defineSize("cluster.retention-bytes");
+      define(
+          "cluster.retention-ms",
+          createLongParser(
+              ClusterSettings.MIN_RETENTION_MILLIS, ClusterSettings.MAX_RETENTION_MILLIS));
+  public static final Setting<Long> RETENTION_BYTES =
+      define(
+          "cluster.retention-bytes",
+          text ->
+              text.equalsIgnoreCase("auto")
+                  ? ClusterSettings.RETENTION_BYTES_FROM_DISKS
+                  : ValueParsers.parseSize(text));
 
   public static final Setting<Integer> NODE_ID = define("node.id", createIntegerParser(0, 9_999));
   public static final Setting<Path> DATA_DIRECTORY =

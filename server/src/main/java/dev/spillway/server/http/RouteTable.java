@@ -10,6 +10,7 @@ import dev.spillway.server.api.NodeService;
 import dev.spillway.server.http.cluster.ActivityHistory;
 import dev.spillway.server.http.cluster.CatalogApi;
 import dev.spillway.server.http.cluster.MetricsApi;
+import dev.spillway.server.http.cluster.RetentionApi;
 import dev.spillway.server.http.cluster.StatusApi;
 import dev.spillway.server.http.ingest.IngestApi;
 import dev.spillway.server.http.protocol.Request;
@@ -32,6 +33,7 @@ final class RouteTable {
   private final ResultsApi results;
   private final CatalogApi catalog;
   private final StatusApi status;
+  private final RetentionApi retention;
   private final ActivityHistory activity;
   private final MetricsApi metrics;
 
@@ -49,6 +51,7 @@ final class RouteTable {
     results = new ResultsApi(node, cache, threads.virtualThreads);
     catalog = new CatalogApi(node);
     status = new StatusApi(node);
+    retention = new RetentionApi(node);
     activity = new ActivityHistory(node);
     activity.start(threads.eventLoops.next());
     metrics = new MetricsApi(node, activity, registry);
@@ -99,6 +102,8 @@ final class RouteTable {
         forGet("/v1/status", READ, status::getStatus),
         forGet("/v1/activity", READ, runBlocking(_ -> activity.getActivity())),
         forPost("/v1/nodes/{id}/drain", ADMIN, MAX_IGNORED_BODY_BYTES, status::drainNode),
+        forGet("/v1/retention", READ, retention::getRetention),
+        forPost("/v1/retention", ADMIN, RetentionApi.MAX_BODY_BYTES, retention::setRetention),
         forGet("/metrics", READ, runBlocking(_ -> metrics.getMetrics())),
         forGet("/healthz", null, _ -> status.checkLiveness()),
         forGet("/readyz", null, _ -> CompletableFuture.completedFuture(status.checkReadiness())),

@@ -6,6 +6,7 @@ import dev.spillway.server.kafka.fetch.FetchHandler;
 import dev.spillway.server.kafka.fetch.ListOffsetsHandler;
 import dev.spillway.server.kafka.group.GroupAdminHandler;
 import dev.spillway.server.kafka.group.GroupCoordinator;
+import dev.spillway.server.kafka.group.GroupLagMetrics;
 import dev.spillway.server.kafka.group.MembershipHandler;
 import dev.spillway.server.kafka.group.OffsetHandler;
 import dev.spillway.server.kafka.metadata.MetadataCache;
@@ -39,6 +40,7 @@ public final class KafkaServer implements AutoCloseable {
   private static final int READ_BUFFER_BYTES = 64 * 1024;
 
   private final GroupCoordinator coordinator;
+  private final GroupLagMetrics lagMetrics;
   private final ConnectionInitializer connections;
   private final Channel listener;
 
@@ -55,6 +57,7 @@ public final class KafkaServer implements AutoCloseable {
       throws IOException {
     var cache = new MetadataCache(node);
     coordinator = new GroupCoordinator(node, cache, eventLoops.next());
+    lagMetrics = new GroupLagMetrics(node, cache, eventLoops.next(), registry);
     var dispatcher = new ApiDispatcher();
     addDataRoutes(dispatcher, node, cache, throttle, registry);
     addGroupRoutes(dispatcher, coordinator, cache);
@@ -88,6 +91,7 @@ public final class KafkaServer implements AutoCloseable {
   public void close() {
     listener.close().awaitUninterruptibly();
     coordinator.close();
+    lagMetrics.close();
     connections.closeConnections();
   }
 

@@ -10,8 +10,10 @@ import dev.spillway.server.api.ClusterStatus;
 import dev.spillway.server.api.ClusterView;
 import dev.spillway.server.api.NodeService;
 import dev.spillway.server.api.ResultStreams;
+import dev.spillway.server.api.RetentionService;
 import dev.spillway.server.streams.LogResultStreams;
 import dev.spillway.transport.Scheduler;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -36,11 +38,16 @@ final class LogNodeService implements NodeService, LogListener {
   private volatile Optional<String> nodeUnreadyReason = Optional.of("the node is starting");
   private volatile boolean isStopping;
 
-  LogNodeService(ReplicatedLog log, Scheduler mainLoop, LogAccess access, CatalogService catalogs) {
+  LogNodeService(
+      ReplicatedLog log,
+      Scheduler mainLoop,
+      LogAccess access,
+      CatalogService catalogs,
+      PrometheusRegistry registry) {
     this.log = log;
     this.access = access;
     this.catalogs = catalogs;
-    results = new LogResultStreams(log, mainLoop);
+    results = new LogResultStreams(log, mainLoop, registry);
     view = createView();
     log.addListener(this);
     mainLoop.repeat(REFRESH_INTERVAL_MILLIS, this::refreshView);
@@ -107,6 +114,11 @@ final class LogNodeService implements NodeService, LogListener {
   @Override
   public ResultStreams getResults() {
     return results;
+  }
+
+  @Override
+  public RetentionService getRetention() {
+    return new LogRetentionService(access);
   }
 
   @Override

@@ -12,6 +12,7 @@ import dev.spillway.server.http.HttpSettings;
 import dev.spillway.server.kafka.KafkaServer;
 import dev.spillway.server.kafka.produce.ProducerThrottle;
 import dev.spillway.server.kafka.wire.ConnectionLimits;
+import dev.spillway.server.streams.ResultArchiver;
 import dev.spillway.transport.Address;
 import dev.spillway.transport.Clock;
 import dev.spillway.transport.ExecutorScheduler;
@@ -92,7 +93,7 @@ public final class Node implements AutoCloseable {
     ReplicatedLog log = new ReplicatedLog(config.log(), createLogEnvironment(transport));
     LogAccess access = new LogAccess(log, mainLoop);
     CatalogService catalogs = new CatalogService(access, createUdfLoader());
-    LogNodeService service = new LogNodeService(log, mainLoop, access, catalogs);
+    LogNodeService service = new LogNodeService(log, mainLoop, access, catalogs, registry);
     Router router = new Router(config.router(), log, Clock.SYSTEM, mainLoop, registry, residents);
     Dataflow dataflow =
         new Dataflow(
@@ -115,6 +116,7 @@ public final class Node implements AutoCloseable {
         .thenRunAsync(dataflow::start, mainLoop)
         .join();
     log.start();
+    new ResultArchiver(log, mainLoop, registry).start();
     transport.bind(
         (connection, identity) -> {
           if (identity.isResident() && !residents.hasStarted(identity.workerId())) {
@@ -131,6 +133,7 @@ public final class Node implements AutoCloseable {
 
     service.setUnreadyReason(Optional.of("the SQL files are not applied yet"));
     waitUntil(log::isServing);
+    new StartupSettings(config, access).apply();
     scripts.apply(nodeId, access, catalogs);
     service.setUnreadyReason(Optional.of("the resident executor is starting"));
     waitUntil(() -> access.read(_ -> router.getStatus().readyResidentCount() > 0).join());

@@ -5,6 +5,7 @@ import dev.spillway.log.state.PublishedWindows.Chunk;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -19,17 +20,30 @@ final class ChunkReader {
     this.log = log;
   }
 
-  /** Returns the batch that contains {@code offset}, and later ones within {@code maxBytes}. */
-  CompletableFuture<ByteBuffer> readBatches(Stream<Chunk> candidates, long offset, int maxBytes) {
+  /**
+   * Returns the first batch with a row at or after {@code offset}, and later ones within {@code
+   * maxBytes}.
+   *
+   * @param archived the content of the chunks that only an archive still has
+   */
+  CompletableFuture<ByteBuffer> readBatches(
+      Stream<Chunk> candidates, Map<Long, ByteBuffer> archived, long offset, int maxBytes) {
     List<Chunk> chunks =
         selectChunks(
             candidates
                 .filter(chunk -> chunk.getEndOffset() > offset)
                 .limit(MAX_CHUNK_COUNT)
                 .toList(),
+            archived,
             maxBytes);
     List<CompletableFuture<ByteBuffer>> reads =
-        chunks.stream().map(chunk -> log.readChunk(chunk.chunkId())).toList();
+        chunks.stream()
+            .map(
+                chunk ->
+                    archived.containsKey(chunk.chunkId())
+                        ? CompletableFuture.completedFuture(archived.get(chunk.chunkId()))
+                        : log.readChunk(chunk.chunkId()))
+            .toList();
     return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
         .thenApply(
             _ -> {
@@ -49,10 +63,14 @@ final class ChunkReader {
   }
 
   /** Returns the first of {@code candidates}, and the next ones that fit whole. */
-  private List<Chunk> selectChunks(List<Chunk> candidates, int maxBytes) {
+  private List<Chunk> selectChunks(
+      List<Chunk> candidates, Map<Long, ByteBuffer> archived, int maxBytes) {
     long byteCount = 0;
     for (int index = 0; index < candidates.size(); index++) {
-      byteCount += log.getState().getChunks().getLength(candidates.get(index).chunkId());
+      long chunkId = candidates.get(index).chunkId();
+      ByteBuffer content = archived.get(chunkId);
+      byteCount +=
+          content == null ? log.getState().getChunks().getLength(chunkId) : content.remaining();
       if (index > 0 && byteCount > maxBytes) {
         return candidates.subList(0, index);
       }

@@ -3,19 +3,26 @@ package dev.spillway.server.streams;
 import dev.spillway.log.LogListener;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.StageMetrics.Stage;
+import dev.spillway.log.state.ArchiveContent;
 import dev.spillway.log.state.PublishedWindows;
 import dev.spillway.log.state.PublishedWindows.Chunk;
+import dev.spillway.log.state.ResultArchive;
+import dev.spillway.log.state.ResultHistory;
 import dev.spillway.log.state.ResultStream;
 import dev.spillway.server.api.ResultStreams;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
-import java.util.function.Supplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Reads published results from the log's index and chunks. */
@@ -23,13 +30,22 @@ public final class LogResultStreams implements ResultStreams {
 
   private final ReplicatedLog log;
   private final Executor mainLoop;
+  private final IndexReader index;
   private final ChunkReader reader;
+  private final Counter expiredReads;
 
-  public LogResultStreams(ReplicatedLog log, Executor mainLoop) {
+  public LogResultStreams(ReplicatedLog log, Executor mainLoop, PrometheusRegistry registry) {
     this.log = log;
     this.mainLoop = mainLoop;
     ReceiptEncoder.loadClasses();
+    index = new IndexReader(log);
     reader = new ChunkReader(log);
+    expiredReads =
+        Counter.builder()
+            .name("spillway_expired_reads_total")
+            .help("Reads by offset that retention had overtaken, so that the reader lost rows")
+            .withoutExemplars()
+            .register(registry);
   }
 
   @Override
@@ -40,110 +56,172 @@ public final class LogResultStreams implements ResultStreams {
   @Override
   public CompletableFuture<Optional<TimedOffset>> findOffset(
       int streamId, int partition, long timestampMillis) {
+    return read(
+        streamId,
+        partition,
+        stream ->
+            searchPages(
+                stream,
+                partition,
+                findSearchStart(stream, partition, timestampMillis),
+                timestampMillis));
+  }
+
+  /** Returns an offset before which all rows are older than {@code timestampMillis}. */
+  private static long findSearchStart(ResultStream stream, int partition, long timestampMillis) {
     // The system streams interleave outputs, so their timestamps are not sorted.
-    return CompletableFuture.supplyAsync(
-        () ->
-            getStream(streamId, partition).getEntries().stream()
-                .filter(entry -> entry.getEndMillis() > timestampMillis)
-                .filter(
-                    entry ->
-                        streamId == WINDOW_RECEIPTS
-                            || entry.parts().get(partition).getRowCount() > 0)
-                .findFirst()
-                .map(
-                    entry -> {
-                      long skipped =
-                          Math.max(0, timestampMillis - entry.startMillis()) / entry.windowMillis();
-                      return new TimedOffset(
-                          getBaseOffset(streamId, partition, entry) + skipped,
-                          entry.startMillis() + (skipped + 1) * entry.windowMillis() - 1);
-                    }),
-        mainLoop);
+    long offset = stream.getEndOffset(partition);
+    for (ResultHistory history : stream.getHistories().values()) {
+      long startOffset = stream.getStartOffset(partition);
+      for (ResultArchive archive : history.getArchives()) {
+        if (archive.endMillis() > timestampMillis) {
+          break;
+        }
+        startOffset = archive.endOffsets().get(partition);
+      }
+      offset = Math.min(offset, startOffset);
+    }
+    return offset;
+  }
+
+  private CompletableFuture<Optional<TimedOffset>> searchPages(
+      ResultStream stream, int partition, long offset, long timestampMillis) {
+    if (offset >= stream.getEndOffset(partition)) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    boolean isReceipts = stream.getId() == WINDOW_RECEIPTS;
+    return index
+        .readFromOffset(stream, partition, offset, _ -> true)
+        .thenComposeAsync(
+            page -> {
+              for (PublishedWindows entry : page.entries()) {
+                long baseOffset = entry.getBaseOffset(isReceipts, partition);
+                if (entry.getEndMillis() > timestampMillis
+                    && entry.getEndOffset(isReceipts, partition) > baseOffset) {
+                  long skipped =
+                      Math.max(0, timestampMillis - entry.startMillis()) / entry.windowMillis();
+                  long endMillis = entry.startMillis() + (skipped + 1) * entry.windowMillis();
+                  return CompletableFuture.completedFuture(
+                      Optional.of(new TimedOffset(baseOffset + skipped, endMillis - 1)));
+                }
+              }
+              return searchPages(
+                  getStream(stream.getId(), partition),
+                  partition,
+                  page.endOffset(),
+                  timestampMillis);
+            },
+            mainLoop);
   }
 
   @Override
   public CompletableFuture<FetchResult> fetch(
-      int streamId, int partition, long offset, int maxBytes) {
-    return callOnMainLoop(
-        () -> {
+      int streamId, int partition, long offset, int maxBytes, Predicate<String> isReadable) {
+    return read(
+        streamId,
+        partition,
+        stream -> {
           OffsetRange range = getRange(streamId, partition);
+          if (offset < range.startOffset()) {
+            expiredReads.inc();
+          }
           if (offset < range.startOffset() || offset >= range.endOffset()) {
             return CompletableFuture.completedFuture(
                 new FetchResult(range, ByteBuffer.allocate(0)));
           }
-          ResultStream stream = getStream(streamId, partition);
-          if (streamId == WINDOW_RECEIPTS) {
-            List<PublishedWindows> entries =
-                stream.getEntriesFrom(
-                    entry -> entry.receiptOffset() + entry.windowCount() > offset);
-            return CompletableFuture.completedFuture(
-                new FetchResult(range, ReceiptEncoder.encode(entries, offset, maxBytes)));
-          }
           long startNanos = System.nanoTime();
-          Stream<Chunk> chunks =
-              stream
-                  .getEntriesFrom(entry -> entry.parts().get(partition).getEndOffset() > offset)
-                  .stream()
-                  .flatMap(entry -> entry.parts().get(partition).chunks().stream());
-          return reader
-              .readBatches(chunks, offset, maxBytes)
+          return index
+              .readFromOffset(stream, partition, offset, isReadable)
+              .thenCompose(page -> readBatches(page, streamId, partition, offset, maxBytes))
               .thenApply(
                   batches -> {
                     log.getStages().record(Stage.FETCH, System.nanoTime() - startNanos);
                     return new FetchResult(range, batches);
-                  })
-              // Retention has overtaken the read. The second attempt reports the new range.
-              .exceptionallyCompose(
-                  failure ->
-                      failure.getCause() instanceof NoSuchElementException
-                          ? fetch(streamId, partition, offset, maxBytes)
-                          : CompletableFuture.failedFuture(failure));
+                  });
         });
+  }
+
+  private CompletableFuture<ByteBuffer> readBatches(
+      IndexPage page, int streamId, int partition, long offset, int maxBytes) {
+    if (page.entries().isEmpty()) {
+      return CompletableFuture.completedFuture(StoredBatches.createGap(offset, page.endOffset()));
+    }
+    if (streamId == WINDOW_RECEIPTS) {
+      return CompletableFuture.completedFuture(
+          ReceiptEncoder.encode(page.entries(), offset, maxBytes));
+    }
+    Stream<Chunk> chunks =
+        page.entries().stream().flatMap(entry -> entry.parts().get(partition).chunks().stream());
+    return reader.readBatches(chunks, page.contentByChunkId(), offset, maxBytes);
   }
 
   @Override
   public CompletableFuture<WindowPage> listWindows(int viewId, long fromMillis, int limit) {
-    return CompletableFuture.supplyAsync(
-        () -> {
-          ResultStream stream = getStream(viewId, 0);
-          long endMillis = log.getState().getWindows().findNextWindowStart(viewId).orElseThrow();
-          long startMillis =
-              stream.getEntries().isEmpty()
-                  ? endMillis
-                  : stream.getEntries().getFirst().startMillis();
-          List<Window> windows =
-              stream.getEntriesFrom(entry -> entry.getEndMillis() > fromMillis).stream()
+    return read(viewId, 0, _ -> collectWindows(viewId, fromMillis, limit, new ArrayList<>()));
+  }
+
+  /** Adds to {@code windows}, archive by archive. */
+  private CompletableFuture<WindowPage> collectWindows(
+      int viewId, long fromMillis, int limit, List<Window> windows) {
+    ResultStream stream = getStream(viewId, 0);
+    long endMillis = log.getState().getWindows().findNextWindowStart(viewId).orElseThrow();
+    long startMillis =
+        Optional.ofNullable(stream.getHistories().get(viewId))
+            .flatMap(ResultHistory::findStartMillis)
+            .orElse(endMillis);
+    windows.removeIf(window -> window.startMillis() < startMillis);
+    if (windows.size() >= limit || Math.max(fromMillis, startMillis) >= endMillis) {
+      return CompletableFuture.completedFuture(
+          new WindowPage(new WindowRange(startMillis, endMillis), List.copyOf(windows)));
+    }
+    return index
+        .readFromTime(stream, fromMillis)
+        .thenCompose(
+            page -> {
+              page.entries().stream()
                   .flatMap(entry -> expand(entry, Math.max(fromMillis, entry.startMillis())))
-                  .limit(limit)
-                  .toList();
-          return new WindowPage(new WindowRange(startMillis, endMillis), windows);
-        },
-        mainLoop);
+                  .limit(limit - windows.size())
+                  .forEachOrdered(windows::add);
+              long nextMillis =
+                  page.entries().isEmpty() ? endMillis : page.entries().getLast().getEndMillis();
+              return collectWindows(viewId, nextMillis, limit, windows);
+            });
   }
 
   @Override
   public CompletableFuture<ByteBuffer> readWindow(
       int viewId, long startMillis, long firstRow, int maxBytes) {
-    return callOnMainLoop(
-        () -> {
-          PublishedWindows window =
-              getStream(viewId, 0)
-                  .getEntriesFrom(entry -> entry.getEndMillis() > startMillis)
-                  .stream()
-                  .findFirst()
-                  .filter(entry -> entry.startMillis() <= startMillis)
-                  .orElseThrow(
-                      () ->
-                          new NoSuchElementException(
-                              "view " + viewId + " has no retained window at " + startMillis));
-          List<Chunk> chunks = new ArrayList<>();
-          long rowCount = 0;
-          for (Chunk chunk : window.listChunks()) {
-            chunks.add(new Chunk(rowCount, chunk.rowCount(), chunk.chunkId()));
-            rowCount += chunk.rowCount();
-          }
-          return reader.readBatches(chunks.stream(), firstRow, maxBytes);
-        });
+    return read(
+            viewId,
+            0,
+            stream ->
+                index
+                    .readFromTime(stream, startMillis)
+                    .thenCompose(page -> readRows(page, startMillis, firstRow, maxBytes)))
+        .thenApply(
+            rows ->
+                rows.orElseThrow(
+                    () ->
+                        new NoSuchElementException(
+                            "view " + viewId + " has no retained window at " + startMillis)));
+  }
+
+  private CompletableFuture<Optional<ByteBuffer>> readRows(
+      ArchiveContent page, long startMillis, long firstRow, int maxBytes) {
+    if (page.entries().isEmpty() || page.entries().getFirst().startMillis() > startMillis) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    List<Chunk> chunks = new ArrayList<>();
+    long rowCount = 0;
+    for (Chunk chunk : page.entries().getFirst().listChunks()) {
+      chunks.add(new Chunk(rowCount, chunk.rowCount(), chunk.chunkId()));
+      rowCount += chunk.rowCount();
+    }
+    // An empty selection would fail with the exception that means a deleted chunk.
+    Objects.checkIndex(firstRow, rowCount);
+    return reader
+        .readBatches(chunks.stream(), page.contentByChunkId(), firstRow, maxBytes)
+        .thenApply(Optional::of);
   }
 
   @Override
@@ -165,8 +243,20 @@ public final class LogResultStreams implements ResultStreams {
         });
   }
 
-  private <T> CompletableFuture<T> callOnMainLoop(Supplier<CompletableFuture<T>> call) {
-    return CompletableFuture.completedFuture(call).thenComposeAsync(Supplier::get, mainLoop);
+  /** Runs {@code query} on the main loop, and again if retention or archiving deletes its chunk. */
+  private <T> CompletableFuture<T> read(
+      int streamId, int partition, Function<ResultStream, CompletableFuture<T>> query) {
+    return CompletableFuture.completedFuture(query)
+        .thenComposeAsync(
+            _ ->
+                query
+                    .apply(getStream(streamId, partition))
+                    .exceptionallyCompose(
+                        failure ->
+                            failure.getCause() instanceof NoSuchElementException
+                                ? read(streamId, partition, query)
+                                : CompletableFuture.failedFuture(failure)),
+            mainLoop);
   }
 
   private ResultStream getStream(int streamId, int partition) {
@@ -182,17 +272,7 @@ public final class LogResultStreams implements ResultStreams {
 
   private OffsetRange getRange(int streamId, int partition) {
     ResultStream stream = getStream(streamId, partition);
-    long endOffset = stream.getEndOffset(partition);
-    List<PublishedWindows> entries = stream.getEntries();
-    return new OffsetRange(
-        entries.isEmpty() ? endOffset : getBaseOffset(streamId, partition, entries.getFirst()),
-        endOffset);
-  }
-
-  private static long getBaseOffset(int streamId, int partition, PublishedWindows entry) {
-    return streamId == WINDOW_RECEIPTS
-        ? entry.receiptOffset()
-        : entry.parts().get(partition).baseOffset();
+    return new OffsetRange(stream.getStartOffset(partition), stream.getEndOffset(partition));
   }
 
   private static Stream<Window> expand(PublishedWindows entry, long fromMillis) {

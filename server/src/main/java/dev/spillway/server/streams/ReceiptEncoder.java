@@ -25,23 +25,24 @@ final class ReceiptEncoder {
     encode(List.of(new PublishedWindows(0, "", 0, 1, 1, 0, 0, List.of(), 0, 0)), 0, 0);
   }
 
-  /**
-   * Returns one batch that starts at {@code offset}, which the first of {@code entries} contains.
-   */
+  /** Returns one batch with the first rows of {@code entries} at or after {@code offset}. */
   static ByteBuffer encode(List<PublishedWindows> entries, long offset, int maxBytes) {
     MemoryRecordsBuilder batch =
         MemoryRecords.builder(
             ByteBuffer.allocate(1_024), Compression.NONE, TimestampType.CREATE_TIME, offset);
-    long next = offset;
+    int rowCount = 0;
     for (PublishedWindows entry : entries) {
-      for (; next < entry.receiptOffset() + entry.windowCount(); next++) {
-        if (next > offset
-            && (next - offset >= MAX_ROW_COUNT || batch.estimatedSizeInBytes() >= maxBytes)) {
+      for (long next = Math.max(offset, entry.receiptOffset());
+          next < entry.receiptOffset() + entry.windowCount();
+          next++) {
+        if (rowCount++ > 0
+            && (rowCount > MAX_ROW_COUNT || batch.estimatedSizeInBytes() >= maxBytes)) {
           return batch.build().buffer();
         }
         long startMillis =
             entry.startMillis() + (next - entry.receiptOffset()) * entry.windowMillis();
-        batch.append(startMillis + entry.windowMillis() - 1, null, encodeRow(entry, startMillis));
+        batch.appendWithOffset(
+            next, startMillis + entry.windowMillis() - 1, null, encodeRow(entry, startMillis));
       }
     }
     return batch.build().buffer();

@@ -1,8 +1,11 @@
 package dev.spillway.server.streams;
 
 import java.nio.ByteBuffer;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MutableRecordBatch;
+import org.apache.kafka.common.record.internal.RecordBatch;
 
 /** Gives stored result batches, whose offsets count from 0, their published offsets. */
 final class StoredBatches {
@@ -37,6 +40,26 @@ final class StoredBatches {
       length += batch.sizeInBytes();
     }
     return stored.slice(stored.position(), length);
+  }
+
+  /** Returns a batch without rows, which moves a consumer from {@code offset} past a gap. */
+  static ByteBuffer createGap(long offset, long endOffset) {
+    ByteBuffer batch = ByteBuffer.allocate(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
+    long lastOffset = Math.min(endOffset - 1, offset + Integer.MAX_VALUE);
+    DefaultRecordBatch.writeEmptyHeader(
+        batch,
+        RecordBatch.CURRENT_MAGIC_VALUE,
+        RecordBatch.NO_PRODUCER_ID,
+        RecordBatch.NO_PRODUCER_EPOCH,
+        RecordBatch.NO_SEQUENCE,
+        offset,
+        lastOffset,
+        RecordBatch.NO_PARTITION_LEADER_EPOCH,
+        TimestampType.CREATE_TIME,
+        RecordBatch.NO_TIMESTAMP,
+        false,
+        false);
+    return batch.flip();
   }
 
   /** Copies {@code stored} and adds {@code baseOffset} to its offsets, which no checksum covers. */

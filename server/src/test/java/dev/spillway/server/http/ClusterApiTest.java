@@ -77,7 +77,8 @@ class ClusterApiTest extends EndpointFixture {
     try (HttpThreads threads = new HttpThreads(1)) {
       List<Route> routes =
           new RouteTable(SETTINGS, node, threads, new PrometheusRegistry()).listRoutes();
-      assertThat(openApi.path("paths")).hasSameSizeAs(routes);
+      assertThat(openApi.path("paths").valueStream().flatMap(JsonNode::valueStream))
+          .hasSameSizeAs(routes);
       for (Route route : routes) {
         JsonNode operation =
             openApi

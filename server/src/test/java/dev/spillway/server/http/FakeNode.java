@@ -15,6 +15,7 @@ import dev.spillway.log.state.NodeReport;
 import dev.spillway.server.api.ClusterStatus;
 import dev.spillway.server.api.ClusterView;
 import dev.spillway.server.api.NodeService;
+import dev.spillway.server.api.RetentionService;
 import dev.spillway.sql.SqlPlanner;
 import dev.spillway.transport.Address;
 import java.util.List;
@@ -97,6 +98,11 @@ final class FakeNode implements NodeService {
   public CompletableFuture<AppendResult> append(ProducerBatch batch) {
     appended.add(batch);
     return verdict;
+  }
+
+  @Override
+  public RetentionService getRetention() {
+    throw new UnsupportedOperationException();
   }
 
   @Override

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -85,7 +86,7 @@ final class FakeResults implements ResultStreams {
 
   @Override
   public synchronized CompletableFuture<FetchResult> fetch(
-      int streamId, int partition, long offset, int maxBytes) {
+      int streamId, int partition, long offset, int maxBytes, Predicate<String> isReadable) {
     int start = (int) (offset - offset % SYSTEM_BATCH_ROWS);
     List<String> rows =
         offset >= systemRows.size()

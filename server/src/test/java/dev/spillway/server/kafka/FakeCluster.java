@@ -16,6 +16,7 @@ import dev.spillway.server.api.ClusterStatus;
 import dev.spillway.server.api.ClusterView;
 import dev.spillway.server.api.NodeService;
 import dev.spillway.server.api.ResultStreams;
+import dev.spillway.server.api.RetentionService;
 import dev.spillway.server.kafka.group.GroupCoordinator;
 import dev.spillway.server.kafka.metadata.MetadataCache;
 import dev.spillway.server.kafka.produce.ProducerThrottle;
@@ -206,6 +207,11 @@ final class FakeCluster implements AutoCloseable {
       CompletableFuture<AppendResult> verdict = sequencer.apply(batch);
       appends.add(new Append(nodeId, batch));
       return verdict;
+    }
+
+    @Override
+    public RetentionService getRetention() {
+      throw new UnsupportedOperationException();
     }
 
     @Override

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -62,7 +63,7 @@ final class FakeStreams implements ResultStreams {
 
   @Override
   public synchronized CompletableFuture<FetchResult> fetch(
-      int streamId, int partition, long offset, int maxBytes) {
+      int streamId, int partition, long offset, int maxBytes, Predicate<String> isReadable) {
     var output = new WireWriter();
     OffsetRange range = getRange(partition);
     for (Batch batch : getBatches(partition)) {

@@ -3,6 +3,7 @@ package dev.spillway.server.http.protocol;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -51,16 +52,20 @@ public final class Router {
             .build(request.uri());
     HttpMethod method =
         request.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : request.method();
+    List<String> allowedMethods = new ArrayList<>();
     for (Entry entry : entries) {
       if (entry.matches(uri.rawPath())) {
-        if (!entry.route().method().equals(method)) {
-          throw new ApiException(
-              405,
-              "method_not_allowed",
-              entry.route().path() + " requires " + entry.route().method());
+        if (entry.route().method().equals(method)) {
+          return decodeParameters(entry, uri);
         }
-        return decodeParameters(entry, uri);
+        allowedMethods.add(entry.route().method().name());
       }
+    }
+    if (!allowedMethods.isEmpty()) {
+      throw new ApiException(
+          405,
+          "method_not_allowed",
+          uri.rawPath() + " requires " + String.join(" or ", allowedMethods));
     }
     throw new ApiException(
         404, "not_found", "no such path: " + uri.rawPath() + "; see /openapi.yaml");

@@ -188,7 +188,7 @@ public final class ResultsApi {
   }
 
   private WindowRange getRange(ViewDefinition view) {
-    return listWindows(view, 0, 1).range();
+    return listWindows(view, 0, 0).range();
   }
 
   private WindowPage listWindows(ViewDefinition view, long fromMillis, int limit) {

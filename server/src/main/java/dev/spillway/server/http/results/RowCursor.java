@@ -59,7 +59,8 @@ final class RowCursor implements Subscription.Cursor {
 
   /** Returns the next rows, or none at the end of the stream. */
   private RowSet readRows() {
-    FetchResult fetched = Futures.await(results.fetch(streamId, 0, nextOffset, FETCH_BYTES));
+    FetchResult fetched =
+        Futures.await(results.fetch(streamId, 0, nextOffset, FETCH_BYTES, _ -> true));
     checkRetained(fetched.range());
     RowSet rows = RowSet.decode(fetched.batches(), nextOffset, DECODED_BYTES);
     nextOffset += rows.getRowCount();

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 
 /**
@@ -39,10 +40,7 @@ final class GroupStore {
     return node.getValues(PREFIX)
         .thenApply(
             values ->
-                values.keySet().stream()
-                    .map(key -> key.substring(PREFIX.length(), key.indexOf('/', PREFIX.length())))
-                    .map(encodedId -> URLDecoder.decode(encodedId, UTF_8))
-                    .collect(Collectors.toSet()));
+                values.keySet().stream().map(GroupStore::parseGroupId).collect(Collectors.toSet()));
   }
 
   CompletableFuture<Optional<byte[]>> loadState(String groupId) {
@@ -60,6 +58,27 @@ final class GroupStore {
   CompletableFuture<Map<StreamPartition, CommittedOffset>> loadOffsets(String groupId) {
     String prefix = getPrefix(groupId);
     return node.getValues(prefix).thenApply(values -> parseOffsets(prefix, values));
+  }
+
+  /** Returns the offsets of every group by its id. They are parsed on {@code executor}. */
+  CompletableFuture<Map<String, Map<StreamPartition, CommittedOffset>>> loadAllOffsets(
+      Executor executor) {
+    return node.getValues(PREFIX)
+        .thenApplyAsync(
+            values -> {
+              Map<String, Map<String, String>> valuesByGroupId = new HashMap<>();
+              values.forEach(
+                  (key, value) ->
+                      valuesByGroupId
+                          .computeIfAbsent(parseGroupId(key), _ -> new HashMap<>())
+                          .put(key, value));
+              return valuesByGroupId.entrySet().stream()
+                  .collect(
+                      Collectors.toMap(
+                          Map.Entry::getKey,
+                          group -> parseOffsets(getPrefix(group.getKey()), group.getValue())));
+            },
+            executor);
   }
 
   /** Completes with false if the store is full. */
@@ -102,6 +121,11 @@ final class GroupStore {
           }
         });
     return offsets;
+  }
+
+  private static String parseGroupId(String key) {
+    return URLDecoder.decode(
+        key.substring(PREFIX.length(), key.indexOf('/', PREFIX.length())), UTF_8);
   }
 
   private static String getPrefix(String groupId) {

@@ -1,0 +1,101 @@
+package dev.spillway.server.streams;
+
+import dev.spillway.log.ReplicatedLog;
+import dev.spillway.log.state.ArchiveContent;
+import dev.spillway.log.state.PublishedWindows;
+import dev.spillway.log.state.ResultArchive;
+import dev.spillway.log.state.ResultHistory;
+import dev.spillway.log.state.ResultIndex;
+import dev.spillway.log.state.ResultStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/**
+ * Finds the entries of a stream, archived or not. A future fails with {@link
+ * java.util.NoSuchElementException} if its archive is deleted first. Main loop only.
+ */
+final class IndexReader {
+  private final ReplicatedLog log;
+
+  IndexReader(ReplicatedLog log) {
+    this.log = log;
+  }
+
+  /** Returns a view's entries that end after {@code timeMillis}, up to the end of an archive. */
+  CompletableFuture<ArchiveContent> readFromTime(ResultStream view, long timeMillis) {
+    ResultHistory history = view.getHistories().get(view.getId());
+    if (history == null) {
+      return CompletableFuture.completedFuture(new ArchiveContent(List.of(), Map.of()));
+    }
+    return read(
+        history,
+        history.getArchivesFrom(archive -> archive.endMillis() > timeMillis),
+        entry -> entry.getEndMillis() > timeMillis);
+  }
+
+  /**
+   * Returns the entries that have rows at or after {@code offset}, and whose view or table has a
+   * name that meets {@code isReadable}, up to the end of an archive.
+   */
+  CompletableFuture<IndexPage> readFromOffset(
+      ResultStream stream, int partition, long offset, Predicate<String> isReadable) {
+    boolean isReceipts = stream.getId() == ResultIndex.WINDOW_RECEIPTS;
+    Predicate<ResultArchive> isUnread = archive -> archive.endOffsets().get(partition) > offset;
+    List<ResultHistory> histories =
+        stream.getHistories().values().stream()
+            .filter(history -> isReceipts || isReadable.test(history.getName()))
+            .toList();
+    long endOffset =
+        histories.stream()
+            .flatMap(history -> history.getArchivesFrom(isUnread).stream().limit(1))
+            .mapToLong(archive -> archive.endOffsets().get(partition))
+            .min()
+            .orElse(stream.getEndOffset(partition));
+    List<CompletableFuture<ArchiveContent>> reads = new ArrayList<>();
+    for (ResultHistory history : histories) {
+      List<ResultArchive> archives = history.getArchivesFrom(isUnread);
+      if (archives.isEmpty() || archives.getFirst().baseOffsets().get(partition) < endOffset) {
+        reads.add(
+            read(history, archives, entry -> entry.getEndOffset(isReceipts, partition) > offset));
+      }
+    }
+    return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            _ -> {
+              Map<Long, ByteBuffer> contentByChunkId = new HashMap<>();
+              reads.forEach(read -> contentByChunkId.putAll(read.resultNow().contentByChunkId()));
+              List<PublishedWindows> entries =
+                  reads.stream()
+                      .flatMap(read -> read.resultNow().entries().stream())
+                      .filter(entry -> entry.getBaseOffset(isReceipts, partition) < endOffset)
+                      .filter(entry -> isReadable.test(entry.outputName()))
+                      .sorted(
+                          Comparator.comparingLong(
+                              entry -> entry.getBaseOffset(isReceipts, partition)))
+                      .toList();
+              return new IndexPage(entries, contentByChunkId, endOffset);
+            });
+  }
+
+  /** Reads the first of {@code archives}, or without one the entries that are not archived. */
+  private CompletableFuture<ArchiveContent> read(
+      ResultHistory history, List<ResultArchive> archives, Predicate<PublishedWindows> isUnread) {
+    if (archives.isEmpty()) {
+      return CompletableFuture.completedFuture(
+          new ArchiveContent(List.copyOf(history.getEntriesFrom(isUnread)), Map.of()));
+    }
+    return log.readChunk(archives.getFirst().chunkId())
+        .thenApply(ArchiveContent::decode)
+        .thenApply(
+            content ->
+                new ArchiveContent(
+                    content.entries().stream().filter(isUnread).toList(),
+                    content.contentByChunkId()));
+  }
+}
