@@ -1,5 +1,6 @@
 package dev.spillway.dataflow;
 
+import dev.spillway.engine.plan.Unnest;
 import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.TablePlan;
@@ -25,12 +26,18 @@ final class UdfRemover {
         view.sql(),
         view.tableId(),
         view.windowMillis(),
+        view.unnest().map(UdfRemover::rewrite),
         rewritePredicate(view.filter()),
         view.groupKeys().stream().map(UdfRemover::rewrite).toList(),
         aggregates,
         view.having(),
         view.topK(),
         view.outputs());
+  }
+
+  private static Unnest rewrite(Unnest unnest) {
+    return new Unnest(
+        rewritePredicate(unnest.recordFilter()), rewrite(unnest.collection()), unnest.isOuter());
   }
 
   private static Aggregate rewrite(Aggregate aggregate) {

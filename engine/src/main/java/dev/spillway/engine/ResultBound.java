@@ -9,6 +9,7 @@ import dev.spillway.engine.plan.SortKey;
 import dev.spillway.engine.plan.TopK;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Bounds what a view needs when its window closes, beyond its table and one copy of it. It must
@@ -51,7 +52,7 @@ record ResultBound(Cost memory, Cost disk, int candidateLimit) {
             .filter(Expression.Call.class::isInstance)
             .toList();
     List<Expression> columns =
-        view.outputs().stream()
+        Stream.concat(view.outputs().stream(), view.listKeyOutputs().stream())
             .map(NamedExpression::expression)
             .filter(value -> !(value instanceof Expression.Literal))
             .toList();

@@ -3,20 +3,20 @@ package dev.spillway.engine;
 import dev.spillway.engine.ResultBound.Cost;
 import dev.spillway.engine.aggregate.GroupTable;
 import dev.spillway.engine.batch.DecompressedSize;
-import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.LengthBound;
 import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.engine.plan.Unnest;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.vector.KeyEncoding;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 
 /**
  * Bounds the state that a batch can add to the outputs of a table, before it is aggregated: every
- * record may be a new group of every view, with its {@link ResultBound}, or a dead letter.
+ * record may be a new group of every view, with its {@link ResultBound}, or a dead letter. In a
+ * view with {@link Unnest}, every element that fits in the batch's bytes may be a new group.
  */
 public final class StateBound {
   /** The compressed members of a dead letter other than its payload. */
@@ -49,8 +49,8 @@ public final class StateBound {
   /**
    * The state of some views.
    *
-   * @param stringFactor how often the most used string column is stored. The columns share the
-   *     record's bytes
+   * @param stringFactor the state per byte of input: how often the most used string column is
+   *     stored, since the columns share the record's bytes, and the groups of unnested elements
    */
   private record Growth(double bytesPerRecord, double stringFactor) {
     static Growth forMemory(List<ViewDefinition> views) {
@@ -68,12 +68,23 @@ public final class StateBound {
         List<ViewDefinition> views, double baseBytes, Function<ViewDefinition, Cost> costs) {
       LengthBound strings = LengthBound.ZERO;
       double fixedBytes = baseBytes;
+      double unnestFactor = 0;
       for (ViewDefinition view : views) {
         Cost cost = costs.apply(view);
-        strings = strings.plus(boundStoredStrings(view).times(cost.tableFactor()));
-        fixedBytes += cost.bytesPerGroup();
+        LengthBound stored =
+            LengthBound.sum(view.listStoredExpressions()).times(cost.tableFactor());
+        if (view.unnest().isPresent()) {
+          // An outer UNNEST's row without an element has the bytes of the record's braces.
+          unnestFactor +=
+              (cost.bytesPerGroup() + stored.constantBytes()) / Unnest.MIN_ELEMENT_BYTES
+                  + Unnest.MAX_STRING_COPIES * stored.getMaxFactor();
+        } else {
+          strings = strings.plus(stored);
+          fixedBytes += cost.bytesPerGroup();
+        }
       }
-      return new Growth(fixedBytes + strings.constantBytes(), strings.getMaxFactor());
+      return new Growth(
+          fixedBytes + strings.constantBytes(), strings.getMaxFactor() + unnestFactor);
     }
 
     Growth max(Growth other) {
@@ -98,7 +109,7 @@ public final class StateBound {
     }
   }
 
-  /** {@code sizes} is used only if a view stores strings from the input. */
+  /** {@code sizes} is used only if a view stores strings from the input, or has UNNEST. */
   public StateSize computeSize(ByteBuffer batch, int recordCount, DecompressedSize sizes) {
     long formatBound = DecompressedSize.readFormatBound(batch);
     long decompressedBytes =
@@ -153,14 +164,6 @@ public final class StateBound {
   /** Each view can reject a record. Its adjacent copies compress to one unless it is long. */
   private double countPayloadCopies(double recordBytes) {
     return 1 + Math.max(0, views.size() - 1) * Math.min(1, recordBytes / RECOMPRESSION_BYTES);
-  }
-
-  private static LengthBound boundStoredStrings(ViewDefinition view) {
-    List<Expression> values = new ArrayList<>(view.groupKeys());
-    view.aggregates().stream()
-        .filter(Aggregate::storesString)
-        .forEach(aggregate -> values.add(aggregate.argument()));
-    return LengthBound.sum(values);
   }
 
   private static long computeFixedBytes(ViewDefinition view) {

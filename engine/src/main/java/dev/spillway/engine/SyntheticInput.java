@@ -122,6 +122,7 @@ public final class SyntheticInput {
   private void appendValue(int index, DataType type, int depth) {
     switch (type.kind()) {
       case ROW -> appendObject(index + 1, depth + 1);
+      case ARRAY, MAP, ELEMENT_ROW -> appendContainer(index, type, depth);
       case BOOLEAN -> JsonOutput.appendSyntax(event, random.nextBoolean() ? "true" : "false");
       case INT -> appendNumber(6, 0);
       case BIGINT -> appendNumber(13, 0);
@@ -138,6 +139,24 @@ public final class SyntheticInput {
         }
       }
     }
+  }
+
+  private void appendContainer(int index, DataType type, int depth) {
+    boolean isArray = type.kind() == TypeKind.ARRAY;
+    boolean isRow = type.kind() == TypeKind.ELEMENT_ROW;
+    // Nested collections have one element, so that the size is linear in that of the type.
+    int count = isRow ? type.fields().size() : type.getElementType().kind().isJsonText() ? 1 : 3;
+    event.appendByte(isArray ? '[' : '{');
+    for (int position = 0; position < count; position++) {
+      DataType.Field field = type.fields().get(isRow ? position : 0);
+      JsonOutput.appendSyntax(event, position == 0 ? "" : ",");
+      if (!isArray) {
+        JsonOutput.appendString(event, isRow ? field.name() : "key" + position);
+        event.appendByte(':');
+      }
+      appendValue(index, field.type(), depth);
+    }
+    event.appendByte(isArray ? ']' : '}');
   }
 
   /** A uniform digit count makes small values repeat, like hot keys. */

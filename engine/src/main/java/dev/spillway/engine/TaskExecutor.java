@@ -1,5 +1,7 @@
 package dev.spillway.engine;
 
+import dev.spillway.engine.aggregate.RecordAggregator;
+import dev.spillway.engine.aggregate.UnnestAggregator;
 import dev.spillway.engine.aggregate.ViewAggregator;
 import dev.spillway.engine.batch.RecordBatchReader;
 import dev.spillway.engine.expression.EvaluationProgress;
@@ -10,6 +12,7 @@ import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.LengthBound;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.UdfLoader;
+import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.DataException;
 import dev.spillway.engine.vector.RowFailures;
@@ -46,7 +49,7 @@ public final class TaskExecutor {
       new ValueVector(DataType.TIMESTAMP, arena, VECTOR_CAPACITY);
   private final Selection rows = new Selection(VECTOR_CAPACITY);
   private final ExpressionCompiler compiler;
-  private final ViewAggregator[] views;
+  private final RecordAggregator[] views;
   private final int literalBytes;
   private final int maxRowCount;
   private final boolean callsUdf;
@@ -72,16 +75,22 @@ public final class TaskExecutor {
     this.plan = plan;
     callsUdf = plan.callsUdf();
     decoder = new JsonDecoder(arena, callsUdf ? null : compilerThread);
+    decoder.declareColumns(plan.table().columns());
     compiler = new ExpressionCompiler(arena, VECTOR_CAPACITY, udfs, this::bindInput);
-    views = new ViewAggregator[plan.views().size()];
     double rowBytes = 1;
+    for (ViewDefinition view : plan.views()) {
+      rowBytes += LengthBound.sumComputedBytes(view.listRecordExpressions(), 0, false);
+    }
+    maxRowCount = (int) Math.clamp(MAX_COMPUTED_BYTES / rowBytes, 1, VECTOR_CAPACITY);
+    views = new RecordAggregator[plan.views().size()];
     for (int index = 0; index < views.length; index++) {
-      rowBytes +=
-          LengthBound.sumComputedBytes(plan.views().get(index).listRecordExpressions(), 0, false);
-      views[index] = new ViewAggregator(plan.views().get(index), compiler, VECTOR_CAPACITY);
+      ViewDefinition view = plan.views().get(index);
+      views[index] =
+          view.unnest().isPresent()
+              ? new UnnestAggregator(view, compiler, textByRow, maxRowCount)
+              : new ViewAggregator(view, compiler, VECTOR_CAPACITY);
     }
     literalBytes = arena.getSize();
-    maxRowCount = (int) Math.clamp(MAX_COMPUTED_BYTES / rowBytes, 1, VECTOR_CAPACITY);
   }
 
   /** Returns the partial of {@code ranges}, for {@link Combiner#add}. */

@@ -37,6 +37,8 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 
 class AggregationTest {
@@ -335,5 +337,29 @@ class AggregationTest {
                 "'score':" + Math.scalb(random.nextInt(-9, 9) * 0.1, random.nextInt(200))));
     members.removeIf(_ -> random.nextInt(10) == 0);
     return "{" + String.join(",", members) + (random.nextInt(50) == 0 ? "" : "}");
+  }
+
+  @Test
+  void recordKeyIsTheGroupKeyUnlessTheViewHidesAPartOfIt() {
+    TablePlan plan =
+        createPlan(
+            new ViewBuilder(List.of(ID, NAME), COUNT_ALL).setTopK(5),
+            new ViewBuilder(List.of(), COUNT_ALL),
+            new ViewBuilder(List.of(ID, NAME), COUNT_ALL).removeOutput(1));
+    Pipeline pipeline = new Pipeline(plan, "{'id':1,'name':'" + "n".repeat(100) + "'}", "{'id':2}");
+    assertThat(listRecordKeys(pipeline, 1))
+        .containsExactly("{'k0':1,'k1':'" + "n".repeat(100) + "'}", "{'k0':2,'k1':null}");
+    assertThat(listRecordKeys(pipeline, 2)).containsExactly("null");
+    assertThat(listRecordKeys(pipeline, 3)).containsExactly("null", "null");
+  }
+
+  private static List<String> listRecordKeys(Pipeline pipeline, int outputId) {
+    List<String> keys = new ArrayList<>();
+    for (var record :
+        MemoryRecords.readableRecords(pipeline.finishOutput(outputId, 1).getFirst().batches())
+            .records()) {
+      keys.add(record.hasKey() ? Utils.utf8(record.key()).replace('"', '\'') : "null");
+    }
+    return keys;
   }
 }

@@ -54,9 +54,9 @@ class DeadLetterTest {
     assertThat(pipeline.getRows(1)).containsExactly("{'k0':1,'a0':2}");
     assertThat(pipeline.getRows(DEAD_LETTERS))
         .containsExactly(
-            "{'table':'events','view':null,'partition':0,'offset':1,'record_count':1,"
+            "{'table':'events','view':'v1','partition':0,'offset':1,'record_count':1,"
                 + "'arrival_time':'2027-01-15T08:00:00.005Z','window_start':'2027-01-15T08:00:00Z',"
-                + "'reason':'column id: expected BIGINT, found a string','payload_length':10,"
+                + "'reason':'GROUP BY: column id: 'x' is not a number','payload_length':10,"
                 + "'payload_encoding':'utf-8','payload':'{\\'id\\':\\'x\\'}'}",
             "{'table':'events','view':null,'partition':0,'offset':2,'record_count':1,"
                 + "'arrival_time':'2027-01-15T08:00:00.005Z','window_start':'2027-01-15T08:00:00Z',"

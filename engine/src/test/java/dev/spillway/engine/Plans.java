@@ -92,6 +92,11 @@ final class Plans {
       return this;
     }
 
+    ViewBuilder removeOutput(int index) {
+      outputs.remove(index);
+      return this;
+    }
+
     ViewBuilder setFilter(Expression condition) {
       filter = condition;
       return this;
@@ -115,7 +120,18 @@ final class Plans {
 
     private ViewDefinition build(int id) {
       return new ViewDefinition(
-          id, "v" + id, "", -DEAD_LETTERS, 1000, filter, keys, aggregates, having, topK, outputs);
+          id,
+          "v" + id,
+          "",
+          -DEAD_LETTERS,
+          1000,
+          Optional.empty(),
+          filter,
+          keys,
+          aggregates,
+          having,
+          topK,
+          outputs);
     }
   }
 }

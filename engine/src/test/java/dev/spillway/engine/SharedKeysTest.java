@@ -35,6 +35,8 @@ class SharedKeysTest {
       new ViewBuilder(List.of(NAME), COUNT_ALL).setFilter(isLarge),
       new ViewBuilder(List.of(NAME), createAggregate(AggregateFunction.MAX, ID)).setTopK(3),
       new ViewBuilder(List.of(NAME), createAggregate(AggregateFunction.MIN, quotient)),
+      new ViewBuilder(List.of(), createAggregate(AggregateFunction.MIN, ID)),
+      new ViewBuilder(List.of(), COUNT_ALL),
       new ViewBuilder(List.of(quotient), COUNT_ALL),
       new ViewBuilder(List.of(quotient), createAggregate(AggregateFunction.MAX, NAME)),
       new ViewBuilder(List.of(ID, NAME), COUNT_ALL),
@@ -42,7 +44,11 @@ class SharedKeysTest {
     };
     List<String> events =
         IntStream.range(0, 2_000)
-            .mapToObj(index -> "{'id':%d,'name':'n%d'}".formatted(index % 5, index % 700))
+            .mapToObj(
+                index ->
+                    "{'id':%s,'name':'n%d'}"
+                        .formatted(
+                            index % 7 == 0 || index % 11 == 0 ? "'guest'" : index % 5, index % 700))
             .toList();
     List<BatchRange> batches = List.of(Pipeline.createRange(0, 0, events));
 

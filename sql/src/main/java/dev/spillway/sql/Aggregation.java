@@ -16,6 +16,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
@@ -48,16 +49,21 @@ final class Aggregation {
         && (call.getKind() == SqlKind.FILTER || isAggregateName(ExpressionBinder.getName(call)));
   }
 
-  /** Returns whether {@code root} has a call that can only be evaluated on a group. */
-  static boolean hasGroupCall(SqlNode root) {
+  /** Returns whether {@code root} has a call that can only be evaluated on a group, or an alias. */
+  private static boolean hasGroupNode(SqlNode root, Predicate<SqlNode> isAlias) {
     Deque<SqlNode> pending = new ArrayDeque<>(List.of(root));
     while (!pending.isEmpty()) {
       SqlNode node = pending.pop();
-      if (isAggregate(node) || node.getKind() == SqlKind.OVER || findWindowBound(node) != null) {
+      if (isAggregate(node)
+          || node.getKind() == SqlKind.OVER
+          || findWindowBound(node) != null
+          || isAlias.test(node)) {
         return true;
       }
       List<SqlNode> children =
           switch (node) {
+            case SqlCall call when call.getKind() == SqlKind.DOT ->
+                List.of(call.<SqlNode>operand(0));
             case SqlCall call -> call.getOperandList();
             case SqlNodeList list -> list;
             default -> List.of();
@@ -77,6 +83,11 @@ final class Aggregation {
 
   /** The {@link ExpressionBinder.ClauseRule} of the clauses that are evaluated on groups. */
   @Nullable Expression bindGroupNode(SqlNode node) {
+    return bindGroupNode(node, _ -> false);
+  }
+
+  /** The caller binds the names that satisfy {@code isAlias}. */
+  @Nullable Expression bindGroupNode(SqlNode node, Predicate<SqlNode> isAlias) {
     if (isAggregate(node)) {
       return bindAggregate((SqlCall) node);
     }
@@ -87,12 +98,17 @@ final class Aggregation {
       }
       return bound;
     }
-    if (node instanceof SqlLiteral || hasGroupCall(node)) {
+    if (node instanceof SqlLiteral || hasGroupNode(node, isAlias)) {
       return null;
     }
     Expression value = recordBinder.bindValueOrRow(node);
     boolean isLeaf = !(node instanceof SqlCall call) || call.operandCount() == 0;
     return isLeaf || keys.contains(value) ? toGroupExpression(node, node.toString(), value) : null;
+  }
+
+  /** Returns whether a record expression has one value in a group. */
+  boolean isGrouped(Expression value) {
+    return keys.contains(value) || !Expressions.dependsOnRecord(value);
   }
 
   /** Returns a record expression's value in a group: it must be a key or constant in the window. */

@@ -258,6 +258,7 @@ final class CatalogEditor {
             old.sql(),
             view.tableId(),
             view.windowMillis(),
+            view.unnest(),
             view.filter(),
             view.groupKeys(),
             view.aggregates(),

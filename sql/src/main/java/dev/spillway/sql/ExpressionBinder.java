@@ -6,8 +6,10 @@ import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Expression.Call;
 import dev.spillway.engine.plan.Expression.ColumnReference;
 import dev.spillway.engine.plan.FunctionDefinition;
+import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.plan.TypeKind;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -16,7 +18,6 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import org.apache.calcite.sql.SqlBasicTypeNameSpec;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlDataTypeSpec;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -25,6 +26,7 @@ import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlTypeNameSpec;
 import org.apache.calcite.sql.fun.SqlCase;
 import org.apache.calcite.sql.fun.SqlLikeOperator;
 import org.apache.calcite.sql.fun.SqlLiteralChainOperator;
@@ -98,7 +100,16 @@ final class ExpressionBinder {
     return bindArguments(clause, List.of(node)).getBoolean(0);
   }
 
-  /** Binds a scalar or a ROW column. */
+  /** Binds an ARRAY or a MAP, the operand of {@code name}. */
+  Expression bindCollection(String name, SqlNode node) {
+    Expression value = bindValueOrRow(node);
+    if (!Types.isCollection(value.type())) {
+      throw new SqlException(node, name + " needs an ARRAY or a MAP, but found " + value.type());
+    }
+    return value;
+  }
+
+  /** Binds a value of any type. */
   Expression bindValueOrRow(SqlNode node) {
     return new Arguments("the expression", List.of(node), List.of(bind(node))).getValue(0);
   }
@@ -109,6 +120,12 @@ final class ExpressionBinder {
       Expression value = bind(node);
       if (value instanceof ColumnReference && value.type().kind() == TypeKind.ROW) {
         throw new SqlException(node, "column " + node + " is a ROW; select one of its members");
+      }
+      if (value.type().kind().isJsonText()) {
+        throw new SqlException(
+            node,
+            "%s is %s; select one of its values with [...] or a dot, or use UNNEST"
+                .formatted(node, value.type()));
       }
       values.add(value);
     }
@@ -152,6 +169,15 @@ final class ExpressionBinder {
           StringFunctions.lowerTrim(
               call.<SqlLiteral>operand(0).getValueAs(SqlTrimFunction.Flag.class),
               bindArguments("TRIM", operands.subList(1, 3)));
+      case ITEM -> bindItem(call);
+      case DOT -> {
+        NamedExpression row =
+            new NamedExpression(call.operand(0).toString(), bindValueOrRow(call.operand(0)));
+        if (!(call.operand(1) instanceof SqlIdentifier member) || !member.isSimple()) {
+          throw new SqlException(call, "expected a member name after the dot");
+        }
+        yield scope.resolveMember(member, row, member.getSimple()).expression();
+      }
       case OVER ->
           throw new SqlException(
               call, "OVER is supported only as ROW_NUMBER() in the SELECT list or in QUALIFY");
@@ -194,22 +220,79 @@ final class ExpressionBinder {
     return LogicFunctions.lowerCase(conditions, bindArguments("CASE", results));
   }
 
+  private Expression bindItem(SqlCall call) {
+    Expression collection = bindCollection("[...]", call.operand(0));
+    Arguments index = bindArguments("[...]", List.of(call.operand(1)));
+    boolean isArray = collection.type().kind() == TypeKind.ARRAY;
+    Expression key = isArray ? index.getBigint(0) : index.getString(0);
+    if (key instanceof Expression.Literal literal
+        && literal.value() instanceof Long position
+        && position < 1) {
+      throw index.createError(0, "the position is " + position + ", but an ARRAY starts at 1");
+    }
+    return Expressions.call(
+        collection.type().getElementType(), ScalarFunction.ITEM, collection, key);
+  }
+
+  /** Binds the functions with an operand that is not a scalar expression; null for others. */
+  private @Nullable Expression bindJsonCall(SqlCall call, String name) {
+    switch (name) {
+      case "CARDINALITY" -> {
+        BuiltinFunctions.checkArity(call, 1, 1);
+        return Expressions.call(
+            DataType.INT, ScalarFunction.CARDINALITY, bindCollection(name, call.operand(0)));
+      }
+      case "ARRAY_CONTAINS" -> {
+        BuiltinFunctions.checkArity(call, 2, 2);
+        Expression array = bindCollection(name, call.operand(0));
+        DataType elementType = array.type().getElementType();
+        if (array.type().kind() != TypeKind.ARRAY || !Types.isScalar(elementType)) {
+          throw new SqlException(
+              call, name + " needs an ARRAY of scalars, but found " + array.type());
+        }
+        Arguments value = bindArguments(name, List.of(call.operand(1)));
+        if (elementType.kind() == TypeKind.DECIMAL
+            && value.getNumber(0).type().scale() > elementType.scale()) {
+          throw value.createError(
+              0, "the value has a higher scale than " + elementType + "; add a CAST");
+        }
+        return Expressions.callBoolean(
+            ScalarFunction.ARRAY_CONTAINS, array, value.get(0, elementType));
+      }
+      case "JSON_VALUE" -> {
+        BuiltinFunctions.checkArity(call, 2, BuiltinFunctions.UNBOUNDED);
+        Expression text = JsonPath.lower(bindArguments(name, call.getOperandList().subList(0, 2)));
+        SqlDataTypeSpec resultType = JsonPath.findResultType(call);
+        return resultType == null ? text : convert(call, text, resultType.getTypeNameSpec(), true);
+      }
+      default -> {
+        return null;
+      }
+    }
+  }
+
   private Expression bindCast(SqlCall call) {
     if (!(call.operand(1) instanceof SqlDataTypeSpec declaration)) {
       throw new SqlException(call, "CAST to an interval is not supported");
     }
-    Expression value = bindValue(call.operand(0));
+    return convert(
+        call,
+        bindValue(call.operand(0)),
+        declaration.getTypeNameSpec(),
+        call.getKind() == SqlKind.SAFE_CAST);
+  }
+
+  private static Expression convert(
+      SqlCall call, Expression value, SqlTypeNameSpec declaration, boolean isNullOnFailure) {
     DataType type = Types.resolve(call, declaration);
     if (!Types.isCastable(value.type(), type)) {
       throw new SqlException(call, "cannot cast " + value.type() + " to " + type);
     }
     Expression result = Expressions.cast(value, type);
-    if (call.getKind() == SqlKind.SAFE_CAST
-        && !value.type().equals(type)
-        && result instanceof Call) {
+    if (isNullOnFailure && !value.type().equals(type) && result instanceof Call) {
       result = Expressions.call(type, ScalarFunction.TRY_CAST, value);
     }
-    int precision = ((SqlBasicTypeNameSpec) declaration.getTypeNameSpec()).getPrecision();
+    int precision = Types.getPrecision(declaration);
     if (type.kind() == TypeKind.STRING && precision >= 0 && precision < Integer.MAX_VALUE) {
       return Expressions.callString(
           ScalarFunction.SUBSTRING,
@@ -220,7 +303,9 @@ final class ExpressionBinder {
     if (type.kind() == TypeKind.TIMESTAMP && precision >= 0 && precision < 3) {
       return TimeFunctions.floor(result, Math.powExact(10L, 3 - precision));
     }
-    return result;
+    return Types.getName(declaration).equals("DATE")
+        ? TimeFunctions.floor(result, Duration.ofDays(1).toMillis())
+        : result;
   }
 
   /** Binds the calls that have an interval or a time unit as an operand; null for others. */
@@ -269,6 +354,10 @@ final class ExpressionBinder {
     if (userFunction.isPresent()) {
       return userFunctions.bindCall(
           call, userFunction.get(), bindArguments(name, call.getOperandList()));
+    }
+    Expression jsonCall = bindJsonCall(call, name);
+    if (jsonCall != null) {
+      return jsonCall;
     }
     boolean isNegated = call.getOperator() instanceof SqlLikeOperator like && like.isNegated();
     BuiltinFunctions.Builtin builtin =

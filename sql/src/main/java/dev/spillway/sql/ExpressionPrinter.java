@@ -20,22 +20,28 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.function.Function;
 
 /** Prints the expressions of one view in a notation close to SQL. */
 record ExpressionPrinter(TableDefinition table, ViewDefinition view) {
+  private static final int MAX_LENGTH = 10_000;
   private static final Map<ScalarFunction, String> INFIX_OPERATORS = createInfixOperators();
 
   String print(Expression expression) {
-    return switch (expression) {
-      case Literal literal -> printLiteral(literal);
-      case ColumnReference column -> table.columns().get(column.index()).getName();
-      case GroupKeyReference key -> print(view.groupKeys().get(key.index()));
-      case AggregateReference aggregate -> print(view.aggregates().get(aggregate.index()));
-      case Variable variable -> variable.name().toLowerCase(Locale.ROOT);
-      case UdfCall call -> call.function().name() + "(" + printAll(call.arguments()) + ")";
-      case Call call -> printCall(call);
-    };
+    PlanningTimeout.check();
+    String text =
+        switch (expression) {
+          case Literal literal -> printLiteral(literal);
+          case ColumnReference column -> table.columns().get(column.index()).getName();
+          case GroupKeyReference key -> print(view.groupKeys().get(key.index()));
+          case AggregateReference aggregate -> print(view.aggregates().get(aggregate.index()));
+          case Expression.ElementReference element ->
+              "element_" + element.part().name().toLowerCase(Locale.ROOT);
+          case Variable variable -> variable.name().toLowerCase(Locale.ROOT);
+          case UdfCall call -> call.function().name() + "(" + printAll(call.arguments()) + ")";
+          case Call call -> printCall(call);
+        };
+    return abbreviate(text);
   }
 
   String print(Aggregate aggregate) {
@@ -50,15 +56,28 @@ record ExpressionPrinter(TableDefinition table, ViewDefinition view) {
   }
 
   String printAll(List<Expression> expressions) {
-    return expressions.stream().map(this::print).collect(Collectors.joining(", "));
+    return join(expressions, this::print, ", ");
+  }
+
+  /**
+   * A reference prints its whole key or aggregate, so the full text can be quadratic in the plan.
+   */
+  static <T> String join(List<T> items, Function<T, String> printItem, String separator) {
+    StringBuilder text = new StringBuilder();
+    for (int index = 0; index < items.size() && text.length() <= MAX_LENGTH; index++) {
+      text.append(index == 0 ? "" : separator).append(printItem.apply(items.get(index)));
+    }
+    return abbreviate(text.toString());
+  }
+
+  private static String abbreviate(String text) {
+    return text.length() <= MAX_LENGTH ? text : text.substring(0, MAX_LENGTH) + "...";
   }
 
   private String printCall(Call call) {
     String operator = INFIX_OPERATORS.get(call.function());
     if (operator != null) {
-      return call.arguments().stream()
-          .map(this::printOperand)
-          .collect(Collectors.joining(" " + operator + " "));
+      return join(call.arguments(), this::printOperand, " " + operator + " ");
     }
     boolean isCast =
         call.function() == ScalarFunction.CAST || call.function() == ScalarFunction.TRY_CAST;

@@ -1,6 +1,5 @@
 package dev.spillway.sql;
 
-import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Expression.Call;
@@ -115,7 +114,11 @@ final class Expressions {
   /** Returns whether {@code expression} can differ between two records of one window. */
   static boolean dependsOnRecord(Expression expression) {
     return contains(
-        expression, node -> node instanceof ColumnReference || node == Variable.ARRIVAL_TIME);
+        expression,
+        node ->
+            node instanceof ColumnReference
+                || node instanceof Expression.ElementReference
+                || node == Variable.ARRIVAL_TIME);
   }
 
   static Expression replaceLeaves(Expression root, UnaryOperator<Expression> replacement) {
@@ -130,24 +133,8 @@ final class Expressions {
 
   /** Returns the root of every expression in {@code view}. */
   static List<Expression> listRoots(ViewDefinition view) {
-    List<Expression> roots = new ArrayList<>(view.groupKeys());
-    roots.add(view.filter());
-    for (Aggregate aggregate : view.aggregates()) {
-      roots.add(aggregate.argument());
-      roots.add(aggregate.filter());
-    }
-    roots.addAll(listGroupRoots(view));
-    return roots;
-  }
-
-  /** Returns the roots of the expressions that run after the aggregate. */
-  static List<Expression> listGroupRoots(ViewDefinition view) {
-    List<Expression> roots = new ArrayList<>(List.of(view.having()));
-    if (view.topK().isPresent()) {
-      roots.add(view.topK().get().filter());
-      view.topK().get().sortKeys().forEach(key -> roots.add(key.expression()));
-    }
-    view.outputs().forEach(output -> roots.add(output.expression()));
+    List<Expression> roots = new ArrayList<>(view.listRecordExpressions());
+    roots.addAll(view.listGroupExpressions());
     return roots;
   }
 }

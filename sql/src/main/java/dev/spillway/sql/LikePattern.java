@@ -54,8 +54,8 @@ final class LikePattern {
       return search;
     }
     String flags = ignoresCase ? "(?is)" : "(?s)";
-    return callBoolean(
-        ScalarFunction.REGEXP, text, createString(flags + "^" + pattern.regex + "$"));
+    String regex = Patterns.compile(arguments, flags + "^" + pattern.regex + "$").pattern();
+    return callBoolean(ScalarFunction.REGEXP, text, createString(regex));
   }
 
   private @Nullable Expression findPlainSearch(Expression text) {

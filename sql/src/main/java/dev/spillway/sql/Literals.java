@@ -2,14 +2,11 @@ package dev.spillway.sql;
 
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression.Literal;
+import dev.spillway.engine.vector.DataException;
+import dev.spillway.engine.vector.Decimals;
+import dev.spillway.engine.vector.Timestamps;
 import java.math.BigDecimal;
-import java.time.Instant;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeParseException;
-import java.time.temporal.ChronoField;
-import java.time.temporal.TemporalAccessor;
+import java.nio.charset.StandardCharsets;
 import java.util.Set;
 import org.apache.calcite.avatica.util.TimeUnit;
 import org.apache.calcite.sql.SqlCall;
@@ -36,7 +33,8 @@ final class Literals {
     if (literal instanceof SqlCharStringLiteral) {
       return Expressions.createString(literal.getValueAs(String.class));
     }
-    if (literal instanceof SqlUnknownLiteral typed && typed.tag.equalsIgnoreCase("TIMESTAMP")) {
+    if (literal instanceof SqlUnknownLiteral typed
+        && (typed.tag.equalsIgnoreCase("TIMESTAMP") || typed.tag.equalsIgnoreCase("DATE"))) {
       return parseTimestamp(literal, typed.getValue());
     }
     return switch (literal.getTypeName()) {
@@ -46,21 +44,12 @@ final class Literals {
     };
   }
 
-  /** Parses {@code yyyy-MM-dd[ HH:mm[:ss[.SSS]]]} in UTC, or ISO-8601 with an offset. */
   static Literal parseTimestamp(SqlNode source, String text) {
-    String isoText = text.strip().replace(' ', 'T');
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
     try {
-      TemporalAccessor parsed =
-          DateTimeFormatter.ISO_DATE_TIME.parse(
-              isoText.contains("T") ? isoText : isoText + "T00:00");
-      Instant instant =
-          parsed.isSupported(ChronoField.INSTANT_SECONDS)
-              ? Instant.from(parsed)
-              : LocalDateTime.from(parsed).toInstant(ZoneOffset.UTC);
-      return new Literal(DataType.TIMESTAMP, instant.toEpochMilli());
-    } catch (DateTimeParseException | ArithmeticException e) {
-      throw new SqlException(
-          source, "'" + text + "' is not a timestamp of the form yyyy-MM-dd HH:mm:ss.SSS");
+      return new Literal(DataType.TIMESTAMP, Timestamps.parse(bytes, 0, bytes.length));
+    } catch (DataException e) {
+      throw new SqlException(source, e.getReason());
     }
   }
 
@@ -74,7 +63,7 @@ final class Literals {
       if (node instanceof SqlIntervalLiteral literal) {
         var interval = literal.getValueAs(SqlIntervalLiteral.IntervalValue.class);
         long unitMillis = getUnitMillis(interval.getIntervalQualifier());
-        return new BigDecimal(interval.getIntervalLiteral().strip())
+        return Decimals.parse(interval.getIntervalLiteral().strip())
             .multiply(BigDecimal.valueOf(unitMillis * interval.getSign()))
             .longValueExact();
       }
@@ -86,7 +75,7 @@ final class Literals {
             .multiply(BigDecimal.valueOf(getUnitMillis(call.operand(1))))
             .longValueExact();
       }
-    } catch (NumberFormatException | ArithmeticException e) {
+    } catch (DataException | ArithmeticException e) {
       throw new SqlException(node, "the interval must be a whole number of milliseconds");
     }
     throw new SqlException(node, "expected a constant interval, such as INTERVAL '1' SECOND");

@@ -10,9 +10,8 @@ import dev.spillway.engine.plan.SortKey;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TopK;
 import dev.spillway.engine.plan.ViewDefinition;
+import java.util.BitSet;
 import java.util.List;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** Prints the two shapes of a view's plan, with the operators in the order of the data flow. */
 final class PlanExplainer {
@@ -52,23 +51,35 @@ final class PlanExplainer {
   }
 
   private void addPartialOperators() {
-    List<Expression> roots = Expressions.listRoots(view);
+    BitSet indexes = new BitSet();
+    view.listRecordExpressions().forEach(root -> collectColumns(root, indexes));
     List<Expression> columns =
-        IntStream.range(0, table.columns().size())
+        indexes.stream()
             .<Expression>mapToObj(
                 index -> new ColumnReference(table.columns().get(index).type(), index))
-            .filter(
-                column ->
-                    roots.stream().anyMatch(root -> Expressions.contains(root, column::equals)))
             .toList();
     addOperator("Scan", table.name() + " [" + printer.printAll(columns) + "]");
+    view.unnest()
+        .ifPresent(
+            unnest -> {
+              addFilter(unnest.recordFilter());
+              addOperator(
+                  unnest.isOuter() ? "OuterUnnest" : "Unnest", printer.print(unnest.collection()));
+            });
     addFilter(view.filter());
     addOperator(
         "PartialAggregate",
-        "keys [%s], aggregates %s"
+        "keys [%s], aggregates [%s]"
             .formatted(
                 printer.printAll(view.groupKeys()),
-                view.aggregates().stream().map(printer::print).toList()));
+                ExpressionPrinter.join(view.aggregates(), printer::print, ", ")));
+  }
+
+  private static void collectColumns(Expression expression, BitSet indexes) {
+    if (expression instanceof ColumnReference column) {
+      indexes.set(column.index());
+    }
+    expression.arguments().forEach(argument -> collectColumns(argument, indexes));
   }
 
   private void addMergeStages() {
@@ -88,8 +99,7 @@ final class PlanExplainer {
   }
 
   private void addTopK(TopK topK) {
-    String order =
-        topK.sortKeys().stream().map(this::printSortKey).collect(Collectors.joining(", "));
+    String order = ExpressionPrinter.join(topK.sortKeys(), this::printSortKey, ", ");
     String partition =
         topK.partitionKeys().isEmpty() ? "" : " per [" + printKeys(topK.partitionKeys()) + "]";
     String description = "first " + topK.limit() + partition + " by " + order;

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
@@ -50,7 +51,7 @@ final class QueryBinder {
   ViewDefinition bindView(String name, String sql, List<SqlNode> columnNames, SqlNode query) {
     Relation relation = rename(bindRelation(query), "", columnNames);
     Set<String> names = new HashSet<>();
-    for (NamedExpression output : relation.scope().fields()) {
+    for (NamedExpression output : relation.scope().listFields()) {
       if (output.name().equals("_error")) {
         throw new SqlException(query, "the column name _error is reserved for failure reports");
       }
@@ -58,7 +59,7 @@ final class QueryBinder {
         throw new SqlException(query, "the view has two columns named " + output.name());
       }
     }
-    return relation.view().build(query, catalog.nextId(), name, sql, relation.scope().fields());
+    return relation.view().build(query, catalog.nextId(), name, sql, relation.scope().listFields());
   }
 
   private Relation bindRelation(SqlNode node) {
@@ -70,6 +71,14 @@ final class QueryBinder {
       case EXPLICIT_TABLE -> bindRelation(((SqlCall) node).operand(0));
       case COLLECTION_TABLE -> bindTumble(((SqlCall) node).operand(0));
       case SELECT -> bindSelect((SqlSelect) node);
+      case JOIN -> {
+        SqlJoin join = (SqlJoin) node;
+        UnnestBinder.checkSupported(join);
+        Relation input = bindRelation(join.getLeft());
+        yield new Relation(
+            input.view(),
+            UnnestBinder.bind(join, input.view(), input.scope(), createBinder(input)));
+      }
       case AS -> {
         List<SqlNode> operands = ((SqlCall) node).getOperandList();
         yield rename(
@@ -121,7 +130,13 @@ final class QueryBinder {
   }
 
   private static Relation rename(Relation relation, String alias, List<SqlNode> columnNames) {
-    List<NamedExpression> fields = new ArrayList<>(relation.scope().fields());
+    return relation.withFields(alias, renameFields(relation.scope().listFields(), columnNames));
+  }
+
+  /** Returns {@code originalFields} with {@code columnNames}, unless that is empty. */
+  static List<NamedExpression> renameFields(
+      List<NamedExpression> originalFields, List<SqlNode> columnNames) {
+    List<NamedExpression> fields = new ArrayList<>(originalFields);
     if (!columnNames.isEmpty() && columnNames.size() != fields.size()) {
       throw new SqlException(
           columnNames.getFirst(),
@@ -133,7 +148,7 @@ final class QueryBinder {
           index,
           new NamedExpression(columnNames.get(index).toString(), fields.get(index).expression()));
     }
-    return relation.withFields(alias, fields);
+    return fields;
   }
 
   private Relation bindTumble(SqlCall call) {
@@ -143,7 +158,7 @@ final class QueryBinder {
         .view()
         .addWindow(
             call, WindowBinder.bindSize(tumble.timeColumn(), tumble.size(), createBinder(input)));
-    List<NamedExpression> fields = new ArrayList<>(input.scope().fields());
+    List<NamedExpression> fields = new ArrayList<>(input.scope().listFields());
     fields.add(new NamedExpression("window_start", Variable.WINDOW_START));
     fields.add(new NamedExpression("window_end", Variable.WINDOW_END));
     fields.add(
@@ -160,21 +175,31 @@ final class QueryBinder {
     }
     Aggregation aggregation = null;
     if (isAggregating(select)) {
-      aggregation = bindGroupBy(select, view, binder);
+      SelectAliases aliases = new SelectAliases(select, input.scope());
+      aggregation = bindGroupBy(select, view, binder, aliases.createKeyBinder(binder));
+      if (select.getHaving() != null) {
+        view.addFilter(
+            aliases
+                .createHavingBinder(binder, aggregation)
+                .bindCondition("HAVING", select.getHaving()));
+      }
       binder = binder.withRule(aggregation::bindGroupNode);
-    }
-    if (select.getHaving() != null) {
-      view.addFilter(binder.bindCondition("HAVING", select.getHaving()));
     }
     ExpressionBinder selectBinder = binder.withRule(createRankingRule(view, binder));
     List<NamedExpression> fields = new ArrayList<>();
+    SizeLimit sizeLimit = new SizeLimit();
     for (SqlNode item : select.getSelectList()) {
+      int firstIndex = fields.size();
       if (item instanceof SqlIdentifier star && star.isStar()) {
         fields.addAll(expandStar(star, input.scope(), aggregation));
       } else {
         fields.add(bindSelectItem(item, fields.size(), input.scope(), selectBinder));
       }
-      SizeLimit.check(item, fields.stream().map(NamedExpression::expression).toList());
+      sizeLimit.add(
+          item,
+          fields.subList(firstIndex, fields.size()).stream()
+              .map(NamedExpression::expression)
+              .toList());
     }
     Relation output = input.withFields("", fields);
     if (select.getQualify() != null) {
@@ -214,7 +239,7 @@ final class QueryBinder {
   }
 
   private static Aggregation bindGroupBy(
-      SqlSelect select, ViewBuilder view, ExpressionBinder binder) {
+      SqlSelect select, ViewBuilder view, ExpressionBinder binder, ExpressionBinder keyBinder) {
     SqlNodeList group = select.getGroup();
     List<Expression> expressions = new ArrayList<>();
     for (SqlNode item : group == null ? List.<SqlNode>of() : group) {
@@ -225,9 +250,9 @@ final class QueryBinder {
         view.addWindow(item, WindowBinder.bindGroupWindow((SqlCall) item, binder));
         expressions.add(Variable.WINDOW_START);
       } else if (item.getKind() == SqlKind.ROW) {
-        ((SqlCall) item).getOperandList().forEach(key -> expressions.add(binder.bindValue(key)));
+        ((SqlCall) item).getOperandList().forEach(key -> expressions.add(keyBinder.bindValue(key)));
       } else {
-        expressions.add(binder.bindValue(item));
+        expressions.add(keyBinder.bindValue(item));
       }
     }
     return view.addAggregation(
@@ -267,12 +292,13 @@ final class QueryBinder {
         switch (item) {
           case SqlCall call when call.getKind() == SqlKind.AS -> call.operand(1).toString();
           case SqlIdentifier identifier -> scope.resolve(identifier).name();
+          case SqlCall call when call.getKind() == SqlKind.DOT -> call.operand(1).toString();
           default -> "EXPR$" + index;
         };
     return new NamedExpression(name, value);
   }
 
-  private static SqlNode removeAlias(SqlNode item) {
+  static SqlNode removeAlias(SqlNode item) {
     return item.getKind() == SqlKind.AS ? ((SqlCall) item).operand(0) : item;
   }
 

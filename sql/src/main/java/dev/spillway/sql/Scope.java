@@ -3,12 +3,15 @@ package dev.spillway.sql;
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.Expression.ColumnReference;
 import dev.spillway.engine.plan.NamedExpression;
+import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.plan.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The names that an expression can refer to.
@@ -16,42 +19,87 @@ import org.apache.calcite.sql.SqlNode;
  * @param alias the qualifier of the fields; empty for an unnamed subquery
  * @param fields each field's defining expression, which references inline
  * @param columns the table's flattened columns, for the members of ROW fields
+ * @param joined the scope of an UNNEST, or null
  */
-record Scope(String alias, List<NamedExpression> fields, List<Column> columns) {
+record Scope(
+    String alias, List<NamedExpression> fields, List<Column> columns, @Nullable Scope joined) {
+
   static Scope of(String tableName, List<Column> columns, List<NamedExpression> computedColumns) {
     List<NamedExpression> fields = new ArrayList<>(listMembers(columns, List.of()));
     fields.addAll(computedColumns);
-    return new Scope(tableName, fields, columns);
+    return new Scope(tableName, fields, columns, null);
   }
 
   Scope withFields(String newAlias, List<NamedExpression> newFields) {
-    return new Scope(newAlias, newFields, columns);
+    return new Scope(newAlias, newFields, columns, null);
+  }
+
+  Scope join(String joinedAlias, List<NamedExpression> joinedFields) {
+    return new Scope(alias, fields, columns, withFields(joinedAlias, joinedFields));
+  }
+
+  /** Returns the fields of both sides of a join. */
+  List<NamedExpression> listFields() {
+    return joined == null
+        ? fields
+        : Stream.concat(fields.stream(), joined.fields.stream()).toList();
+  }
+
+  boolean hasField(String name) {
+    return listFields().stream().anyMatch(field -> field.name().equalsIgnoreCase(name));
   }
 
   /** Resolves {@code [alias.]field[.member...]}. */
   NamedExpression resolve(SqlIdentifier identifier) {
     List<String> names = identifier.names;
-    int first = isQualified(identifier) ? 1 : 0;
-    NamedExpression field = find(identifier, fields, names.get(first));
+    Scope qualified = findQualified(identifier);
+    int first = qualified == null ? 0 : 1;
+    NamedExpression field =
+        find(identifier, qualified == null ? listFields() : qualified.fields, names.get(first));
     for (String member : names.subList(first + 1, names.size())) {
-      field = find(identifier, getMembers(identifier, field), member);
+      field = resolveMember(identifier, field, member);
     }
     return field;
   }
 
+  NamedExpression resolveMember(SqlIdentifier source, NamedExpression row, String name) {
+    return find(source, getMembers(source, row), name);
+  }
+
   /** Expands {@code *}, {@code alias.*} or {@code row.*}. */
   List<NamedExpression> expandStar(SqlIdentifier star) {
-    if (star.names.size() == 1 || (star.names.size() == 2 && isQualified(star))) {
-      return fields;
+    if (star.names.size() == 1) {
+      return listFields();
+    }
+    Scope qualified = findQualified(star);
+    if (star.names.size() == 2 && qualified != null) {
+      return qualified.fields;
     }
     return getMembers(star, resolve(star.skipLast(1)));
   }
 
-  private boolean isQualified(SqlIdentifier identifier) {
-    return identifier.names.size() > 1 && identifier.names.getFirst().equals(alias);
+  /** Returns the side whose alias starts {@code identifier}, or null. */
+  private @Nullable Scope findQualified(SqlIdentifier identifier) {
+    if (identifier.names.size() > 1 && identifier.names.getFirst().equals(alias)) {
+      return this;
+    }
+    return joined == null ? null : joined.findQualified(identifier);
   }
 
-  private List<NamedExpression> getMembers(SqlNode source, NamedExpression field) {
+  List<NamedExpression> getMembers(SqlNode source, NamedExpression field) {
+    if (field.expression().type().kind() == TypeKind.ELEMENT_ROW) {
+      return field.expression().type().fields().stream()
+          .map(
+              member ->
+                  new NamedExpression(
+                      member.name(),
+                      Expressions.call(
+                          member.type(),
+                          ScalarFunction.ITEM,
+                          field.expression(),
+                          Expressions.createString(member.name()))))
+          .toList();
+    }
     if (field.expression() instanceof ColumnReference row && row.type().kind() == TypeKind.ROW) {
       return listMembers(columns, columns.get(row.index()).path());
     }

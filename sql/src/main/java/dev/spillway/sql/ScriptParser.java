@@ -1,7 +1,9 @@
 package dev.spillway.sql;
 
+import dev.spillway.engine.vector.Decimals;
 import java.io.StringReader;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
@@ -87,6 +89,7 @@ final class ScriptParser {
           token.kind != FlinkSqlParserImplConstants.EOF;
           token = lexer.getNextToken()) {
         tokens.add(token);
+        checkNumberLength(token);
         if (token.kind == FlinkSqlParserImplConstants.RPAREN) {
           depth--;
         } else if (token.kind == FlinkSqlParserImplConstants.LPAREN
@@ -100,6 +103,17 @@ final class ScriptParser {
       return true;
     } catch (TokenMgrError e) {
       return false;
+    }
+  }
+
+  private static void checkNumberLength(Token token) {
+    char first = token.image.charAt(0);
+    if ((first == '.' || Character.isDigit(first))
+        && token.image.length() > Decimals.MAX_TEXT_LENGTH) {
+      throw new SqlException(
+          token.beginLine,
+          token.beginColumn,
+          "the number is longer than " + Decimals.MAX_TEXT_LENGTH + " characters");
     }
   }
 
@@ -134,7 +148,21 @@ final class ScriptParser {
     for (Token token : tokens) {
       script.getChars(getStartOffset(token), getEndOffset(token), input, getStartOffset(token));
     }
+    removeTimeZoneSuffixes(input);
     return new String(input);
+  }
+
+  /** The grammar lacks TIMESTAMP WITH TIME ZONE, which reads the same values as TIMESTAMP. */
+  private void removeTimeZoneSuffixes(char[] input) {
+    for (int index = 0; index + 2 < tokens.size(); index++) {
+      if (tokens.get(index).kind == FlinkSqlParserImplConstants.WITH
+          && tokens.get(index + 1).kind == FlinkSqlParserImplConstants.TIME
+          && tokens.get(index + 2).kind == FlinkSqlParserImplConstants.ZONE) {
+        for (Token token : tokens.subList(index, index + 3)) {
+          Arrays.fill(input, getStartOffset(token), getEndOffset(token), ' ');
+        }
+      }
+    }
   }
 
   private static String replaceNoBreakSpaces(String text) {

@@ -1,5 +1,6 @@
 package dev.spillway.sql;
 
+import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import java.util.List;
 import org.apache.calcite.sql.SqlNode;
@@ -12,16 +13,14 @@ final class SizeLimit {
   static final int MAX_DEPTH = 200;
   static final int MAX_NODE_COUNT = 50_000;
 
-  private final SqlNode source;
-  private int nodeCount;
+  /** Inlining copies a long string wherever it is used, so it counts as several nodes. */
+  private static final int CHARACTERS_PER_NODE = 32;
 
-  private SizeLimit(SqlNode source) {
-    this.source = source;
-  }
+  private int nodeCount;
 
   /** Refuses {@code source} if {@code roots} together exceed a limit. */
   static void check(SqlNode source, List<Expression> roots) {
-    new SizeLimit(source).visit(roots, 1);
+    new SizeLimit().add(source, roots);
   }
 
   static void checkDepth(SqlNode source, int depth) {
@@ -30,14 +29,33 @@ final class SizeLimit {
     }
   }
 
-  private void visit(List<Expression> expressions, int depth) {
+  /** As {@link #check}, together with the roots that were added before. */
+  void add(SqlNode source, List<Expression> roots) {
+    PlanningTimeout.check();
+    visit(source, roots, 1);
+  }
+
+  private void visit(SqlNode source, List<Expression> expressions, int depth) {
     for (Expression expression : expressions) {
       checkDepth(source, depth);
-      if (++nodeCount > MAX_NODE_COUNT) {
+      nodeCount += 1 + countFieldNodes(expression.type());
+      if (expression instanceof Expression.Literal literal
+          && literal.value() instanceof String text) {
+        nodeCount += text.length() / CHARACTERS_PER_NODE;
+      }
+      if (nodeCount > MAX_NODE_COUNT) {
         throw new SqlException(
             source, "the expressions expand to more than " + MAX_NODE_COUNT + " terms");
       }
-      visit(expression.arguments(), depth + 1);
+      visit(source, expression.arguments(), depth + 1);
     }
+  }
+
+  private static int countFieldNodes(DataType type) {
+    int count = 0;
+    for (DataType.Field field : type.fields()) {
+      count += 1 + field.name().length() / CHARACTERS_PER_NODE + countFieldNodes(field.type());
+    }
+    return count;
   }
 }

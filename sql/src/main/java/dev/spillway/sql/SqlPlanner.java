@@ -38,6 +38,10 @@ public final class SqlPlanner {
    * script would create.
    */
   public String explain(Catalog catalog, String viewNameOrSql) {
+    return PlanningTimeout.run(() -> describePlans(catalog, viewNameOrSql));
+  }
+
+  private String describePlans(Catalog catalog, String viewNameOrSql) {
     String name = viewNameOrSql.strip();
     Optional<ViewDefinition> existing = catalog.findView(name);
     if (existing.isPresent()) {
@@ -75,7 +79,10 @@ public final class SqlPlanner {
   }
 
   private static Catalog applyScript(CatalogEditor editor, String script) {
-    ScriptParser.parse(script).forEach(editor::apply);
-    return editor.getCatalog();
+    return PlanningTimeout.run(
+        () -> {
+          ScriptParser.parse(script).forEach(editor::apply);
+          return editor.getCatalog();
+        });
   }
 }

@@ -12,10 +12,11 @@ import static dev.spillway.sql.Expressions.createBigint;
 import static dev.spillway.sql.Expressions.createString;
 
 import com.google.re2j.Pattern;
-import com.google.re2j.PatternSyntaxException;
+import dev.spillway.engine.expression.RegexFunctions;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Expression.Call;
 import dev.spillway.engine.plan.ScalarFunction;
+import dev.spillway.engine.vector.DataException;
 import java.util.List;
 import org.apache.calcite.sql.fun.SqlTrimFunction;
 
@@ -117,16 +118,22 @@ final class StringFunctions {
                 arguments.getString(0),
                 createString(compile(arguments).pattern())));
     functions.add("REGEXP_EXTRACT", 2, 3, StringFunctions::lowerRegexpExtract);
-    functions.add(
-        "REGEXP_REPLACE",
-        3,
-        3,
-        arguments ->
-            callString(
-                ScalarFunction.REGEXP_REPLACE,
-                arguments.getString(0),
-                createString(compile(arguments).pattern()),
-                arguments.getString(2)));
+    functions.add("REGEXP_REPLACE", 3, 3, StringFunctions::lowerRegexpReplace);
+  }
+
+  private static Expression lowerRegexpReplace(Arguments arguments) {
+    String pattern = compile(arguments).pattern();
+    Expression replacement = arguments.getString(2);
+    if (replacement instanceof Expression.Literal literal
+        && literal.value() instanceof String text) {
+      try {
+        RegexFunctions.validateReplacement(pattern, text);
+      } catch (DataException e) {
+        throw arguments.createError(2, e.getReason() + "; write \\$ for a dollar sign");
+      }
+    }
+    return callString(
+        ScalarFunction.REGEXP_REPLACE, arguments.getString(0), createString(pattern), replacement);
   }
 
   private static Expression lowerRight(Arguments arguments) {
@@ -156,11 +163,6 @@ final class StringFunctions {
   }
 
   private static Pattern compile(Arguments arguments) {
-    try {
-      return Pattern.compile(arguments.getStringLiteral(1));
-    } catch (PatternSyntaxException e) {
-      throw arguments.createError(
-          1, "invalid RE2 regular expression: " + e.getDescription() + " in " + e.getPattern());
-    }
+    return Patterns.compile(arguments, arguments.getStringLiteral(1));
   }
 }

@@ -5,6 +5,7 @@ import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.TableDefinition;
+import dev.spillway.engine.plan.TypeKind;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,10 +14,13 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.apache.calcite.sql.SqlCollectionTypeNameSpec;
 import org.apache.calcite.sql.SqlDataTypeSpec;
 import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlMapTypeNameSpec;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlTypeNameSpec;
 import org.apache.flink.sql.parser.ddl.SqlTableColumn;
 import org.apache.flink.sql.parser.ddl.SqlTableOption;
 import org.apache.flink.sql.parser.ddl.table.SqlCreateTable;
@@ -91,19 +95,69 @@ final class TableBinder {
 
   private void addColumn(List<String> parent, SqlIdentifier name, SqlDataTypeSpec type) {
     List<String> path = declarePath(parent, name);
-    if (Objects.equals(type.getNullable(), false)) {
-      throw new SqlException(name, "NOT NULL is not supported: a missing member is NULL");
-    }
+    checkNullable(name, type);
     if (type.getTypeNameSpec() instanceof ExtendedSqlRowTypeNameSpec row) {
-      if (path.size() > MAX_ROW_DEPTH) {
-        throw new SqlException(name, "ROW types are nested more than " + MAX_ROW_DEPTH + " deep");
-      }
+      checkDepth(name, path);
       columns.add(new Column(path, DataType.ROW));
       for (int index = 0; index < row.getFieldNames().size(); index++) {
         addColumn(path, row.getFieldNames().get(index), row.getFieldTypes().get(index));
       }
     } else {
-      columns.add(new Column(path, Types.resolve(name, type)));
+      columns.add(new Column(path, resolveValueType(name, path, type.getTypeNameSpec())));
+    }
+  }
+
+  /** Resolves a type whose members, if it has any, are not columns of the table. */
+  private DataType resolveValueType(SqlIdentifier name, List<String> path, SqlTypeNameSpec type) {
+    switch (type) {
+      case ExtendedSqlRowTypeNameSpec row -> {
+        checkDepth(name, path);
+        List<DataType.Field> fields = new ArrayList<>();
+        for (int index = 0; index < row.getFieldNames().size(); index++) {
+          SqlIdentifier fieldName = row.getFieldNames().get(index);
+          SqlDataTypeSpec fieldType = row.getFieldTypes().get(index);
+          checkNullable(fieldName, fieldType);
+          fields.add(
+              new DataType.Field(
+                  fieldName.toString(),
+                  resolveValueType(
+                      fieldName, declarePath(path, fieldName), fieldType.getTypeNameSpec())));
+        }
+        return DataType.elementRow(fields);
+      }
+      case SqlCollectionTypeNameSpec array when Types.getName(array).equals("ARRAY") -> {
+        return resolveCollection(TypeKind.ARRAY, name, path, array.getElementTypeName());
+      }
+      case SqlMapTypeNameSpec map -> {
+        if (!Types.resolve(name, map.getKeyType().getTypeNameSpec()).equals(DataType.STRING)) {
+          throw new SqlException(name, "the keys of a MAP must be STRING, as in JSON");
+        }
+        return resolveCollection(TypeKind.MAP, name, path, map.getValType().getTypeNameSpec());
+      }
+      default -> {
+        return Types.resolve(name, type);
+      }
+    }
+  }
+
+  private DataType resolveCollection(
+      TypeKind kind, SqlIdentifier name, List<String> path, SqlTypeNameSpec elementType) {
+    checkDepth(name, path);
+    List<String> elementPath = new ArrayList<>(path);
+    elementPath.add("element");
+    return DataType.collection(kind, resolveValueType(name, elementPath, elementType));
+  }
+
+  private static void checkNullable(SqlIdentifier name, SqlDataTypeSpec type) {
+    if (Objects.equals(type.getNullable(), false)) {
+      throw new SqlException(name, "NOT NULL is not supported: a missing member is NULL");
+    }
+  }
+
+  private static void checkDepth(SqlIdentifier name, List<String> path) {
+    if (path.size() > MAX_ROW_DEPTH) {
+      throw new SqlException(
+          name, "ROW, ARRAY and MAP types are nested more than " + MAX_ROW_DEPTH + " deep");
     }
   }
 

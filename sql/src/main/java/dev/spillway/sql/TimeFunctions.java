@@ -8,6 +8,7 @@ import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Expression.Variable;
 import dev.spillway.engine.plan.ScalarFunction;
+import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoField;
 import java.util.List;
 import java.util.Locale;
@@ -27,11 +28,20 @@ final class TimeFunctions {
           "SECOND", ChronoField.SECOND_OF_MINUTE,
           "EPOCH", ChronoField.INSTANT_SECONDS);
 
+  private static final int MAX_PATTERN_LENGTH = 256;
+
   private TimeFunctions() {}
 
   static void register(BuiltinFunctions functions) {
     functions.add("PROCTIME", 0, 0, arguments -> Variable.ARRIVAL_TIME);
     functions.add("TO_TIMESTAMP_LTZ", 1, 2, TimeFunctions::lowerFromEpoch);
+    functions.add(
+        "TO_TIMESTAMP",
+        1,
+        1,
+        arguments ->
+            Expressions.call(DataType.TIMESTAMP, ScalarFunction.TRY_CAST, arguments.getString(0)));
+    functions.add("DATE_FORMAT", 2, 2, TimeFunctions::lowerFormat);
     for (String unit : List.of("YEAR", "MONTH", "DAY", "HOUR", "MINUTE", "SECOND")) {
       functions.add(
           unit.equals("DAY") ? "DAYOFMONTH" : unit,
@@ -63,13 +73,16 @@ final class TimeFunctions {
 
   /** Rounds down to a multiple of {@code unitMillis}, also before the epoch. */
   static Expression floor(Expression timestamp, long unitMillis) {
-    Expression millis = toMillis(timestamp);
-    Expression unit = createBigint(unitMillis);
-    Expression signedRemainder = callBigint(ScalarFunction.MODULO, millis, unit);
+    return cast(floorToMultiple(toMillis(timestamp), unitMillis), DataType.TIMESTAMP);
+  }
+
+  private static Expression floorToMultiple(Expression number, long divisor) {
+    Expression unit = createBigint(divisor);
+    Expression signedRemainder = callBigint(ScalarFunction.MODULO, number, unit);
     Expression remainder =
         callBigint(
             ScalarFunction.MODULO, callBigint(ScalarFunction.ADD, signedRemainder, unit), unit);
-    return cast(callBigint(ScalarFunction.SUBTRACT, millis, remainder), DataType.TIMESTAMP);
+    return callBigint(ScalarFunction.SUBTRACT, number, remainder);
   }
 
   /** Lowers {@code TIMESTAMPDIFF(unit, start, end)}; the arguments are (start, end). */
@@ -86,10 +99,38 @@ final class TimeFunctions {
     return cast(timestamp, DataType.BIGINT);
   }
 
+  private static Expression lowerFormat(Arguments arguments) {
+    String pattern = arguments.getStringLiteral(1);
+    // MySQL's '%Y-%m-%d' is also a valid Java pattern, with another meaning.
+    if (pattern.length() > MAX_PATTERN_LENGTH || pattern.contains("%")) {
+      throw arguments.createError(
+          1,
+          "expected a Java pattern such as 'yyyy-MM-dd HH:mm', without %%, of at most %d characters"
+              .formatted(MAX_PATTERN_LENGTH));
+    }
+    try {
+      DateTimeFormatter.ofPattern(pattern, Locale.US);
+    } catch (IllegalArgumentException | IllegalStateException e) {
+      throw arguments.createError(1, "invalid pattern '" + pattern + "': " + e.getMessage());
+    }
+    Expression value = arguments.getValue(0);
+    return Expressions.callString(
+        ScalarFunction.DATE_FORMAT,
+        value.type().equals(DataType.STRING)
+            ? cast(value, DataType.TIMESTAMP)
+            : arguments.get(0, DataType.TIMESTAMP),
+        Expressions.createString(pattern));
+  }
+
   private static Expression lowerFromEpoch(Arguments arguments) {
-    long precision = arguments.size() == 1 ? 3 : arguments.getIntegerLiteral(1, 0, 3);
+    long precision = arguments.size() == 1 ? 3 : arguments.getIntegerLiteral(1, 0, 9);
     Expression millis = arguments.getBigint(0);
-    if (precision < 3) {
+    if (precision > 3) {
+      long unitCount = Math.powExact(10L, (int) precision - 3);
+      millis =
+          callBigint(
+              ScalarFunction.DIVIDE, floorToMultiple(millis, unitCount), createBigint(unitCount));
+    } else if (precision < 3) {
       millis =
           callBigint(
               ScalarFunction.MULTIPLY,

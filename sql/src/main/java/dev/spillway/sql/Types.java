@@ -2,9 +2,10 @@ package dev.spillway.sql;
 
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.TypeKind;
+import java.util.Locale;
 import org.apache.calcite.sql.SqlBasicTypeNameSpec;
-import org.apache.calcite.sql.SqlDataTypeSpec;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlTypeNameSpec;
 import org.jspecify.annotations.Nullable;
 
 /** Type declarations and the rules that derive result types. */
@@ -15,36 +16,52 @@ final class Types {
   /** The scale that a product keeps when its exact type would exceed the maximum precision. */
   private static final int MIN_PRODUCT_SCALE = 18;
 
+  private static final DataType DEFAULT_DECIMAL = DataType.decimal(DataType.MAX_PRECISION, 18);
+
   private Types() {}
 
   /** Returns the scalar type that {@code declaration} names; errors point at {@code source}. */
-  static DataType resolve(SqlNode source, SqlDataTypeSpec declaration) {
-    String name = declaration.getTypeName().toString();
-    if (declaration.getTypeNameSpec() instanceof SqlBasicTypeNameSpec basic) {
-      DataType type =
-          switch (name) {
-            case "BOOLEAN" -> DataType.BOOLEAN;
-            case "INTEGER" -> DataType.INT;
-            case "BIGINT" -> DataType.BIGINT;
-            case "DOUBLE" -> DataType.DOUBLE;
-            case "VARCHAR" -> DataType.STRING;
-            case "TIMESTAMP", "TIMESTAMP_WITH_LOCAL_TIME_ZONE" -> DataType.TIMESTAMP;
-            case "DECIMAL" -> resolveDecimal(source, basic);
-            default -> null;
-          };
-      if (type != null) {
-        return type;
-      }
-    }
-    throw new SqlException(
-        source,
-        "type %s is not supported; use BOOLEAN, INT, BIGINT, DOUBLE, DECIMAL, STRING or TIMESTAMP"
-            .formatted(name));
+  static DataType resolve(SqlNode source, SqlTypeNameSpec declaration) {
+    String name = getName(declaration);
+    return switch (name) {
+      case "BOOLEAN", "BOOL" -> DataType.BOOLEAN;
+      case "INTEGER", "SMALLINT", "TINYINT" -> DataType.INT;
+      case "BIGINT" -> DataType.BIGINT;
+      case "DOUBLE", "FLOAT", "REAL" -> DataType.DOUBLE;
+      case "VARCHAR", "CHAR", "TEXT", "UUID", "JSON", "JSONB" -> DataType.STRING;
+      case "TIMESTAMP", "TIMESTAMP_WITH_LOCAL_TIME_ZONE", "TIMESTAMPTZ", "DATE" ->
+          DataType.TIMESTAMP;
+      case "DECIMAL" -> resolveDecimal(source, declaration);
+      default ->
+          throw new SqlException(
+              source,
+              "type %s is not supported here; use BOOLEAN, INT, BIGINT, DOUBLE, DECIMAL, STRING or TIMESTAMP"
+                  .formatted(name));
+    };
   }
 
-  private static DataType resolveDecimal(SqlNode node, SqlBasicTypeNameSpec declaration) {
-    int precision = declaration.getPrecision() < 0 ? 10 : declaration.getPrecision();
-    int scale = Math.max(0, declaration.getScale());
+  static String getName(SqlTypeNameSpec declaration) {
+    return declaration.getTypeName().toString().toUpperCase(Locale.ROOT);
+  }
+
+  /** Returns the first number in the declaration's parentheses, or -1. */
+  static int getPrecision(SqlTypeNameSpec declaration) {
+    return declaration instanceof SqlBasicTypeNameSpec basic ? basic.getPrecision() : -1;
+  }
+
+  /** A missing scale does not mean 0, as it does in Flink, because that would round amounts. */
+  private static DataType resolveDecimal(SqlNode node, SqlTypeNameSpec declaration) {
+    int precision = getPrecision(declaration);
+    if (precision < 0) {
+      return DEFAULT_DECIMAL;
+    }
+    int scale = ((SqlBasicTypeNameSpec) declaration).getScale();
+    if (scale < 0) {
+      throw new SqlException(
+          node,
+          "DECIMAL(%1$d) has no scale; write DECIMAL(%1$d, 2) for cents, or DECIMAL(%1$d, 0) to round to integers"
+              .formatted(precision));
+    }
     if (precision < 1 || precision > DataType.MAX_PRECISION || scale > precision) {
       throw new SqlException(
           node,
@@ -52,6 +69,14 @@ final class Types {
               .formatted(precision, scale));
     }
     return DataType.decimal(precision, scale);
+  }
+
+  static boolean isScalar(DataType type) {
+    return type.kind() != TypeKind.ROW && !type.kind().isJsonText();
+  }
+
+  static boolean isCollection(DataType type) {
+    return type.kind() == TypeKind.ARRAY || type.kind() == TypeKind.MAP;
   }
 
   static boolean isInteger(DataType type) {

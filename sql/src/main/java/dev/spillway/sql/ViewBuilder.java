@@ -5,6 +5,7 @@ import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Expression.Variable;
 import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.TableDefinition;
+import dev.spillway.engine.plan.Unnest;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,7 @@ final class ViewBuilder {
   private final List<Expression> recordFilters = new ArrayList<>();
   private final List<Expression> groupFilters = new ArrayList<>();
   private final List<Expression> rankFilters = new ArrayList<>();
+  private @Nullable Unnest unnest;
   private long windowMillis;
   private @Nullable Aggregation aggregation;
   private @Nullable Ranking ranking;
@@ -38,6 +40,15 @@ final class ViewBuilder {
     } else {
       recordFilters.add(condition);
     }
+  }
+
+  /** The filters so far apply to the records, and later ones to their elements. */
+  void addUnnest(SqlNode source, Expression collection, boolean isOuter) {
+    if (unnest != null || aggregation != null) {
+      throw new SqlException(source, "a view supports one UNNEST, before its aggregation");
+    }
+    unnest = new Unnest(Expressions.conjoin(recordFilters), collection, isOuter);
+    recordFilters.clear();
   }
 
   void addWindow(SqlNode source, long sizeMillis) {
@@ -92,6 +103,14 @@ final class ViewBuilder {
               toRecordExpression(aggregate.filter()),
               aggregate.type()));
     }
+    List<Expression> conditions = Expressions.getConjuncts(Expressions.conjoin(recordFilters));
+    List<Expression> recordConditions =
+        conditions.stream()
+            .takeWhile(
+                condition ->
+                    unnest != null
+                        && !condition.containsMatch(Expression.ElementReference.class::isInstance))
+            .toList();
     ViewDefinition view =
         new ViewDefinition(
             id,
@@ -99,7 +118,10 @@ final class ViewBuilder {
             sql,
             table.id(),
             windowMillis,
-            toRecordExpression(Expressions.conjoin(recordFilters)),
+            Optional.ofNullable(unnest).map(added -> finishUnnest(added, recordConditions)),
+            toRecordExpression(
+                Expressions.conjoin(
+                    conditions.subList(recordConditions.size(), conditions.size()))),
             aggregation.getKeys().stream().map(this::toRecordExpression).toList(),
             aggregates,
             Expressions.conjoin(groupFilters),
@@ -107,12 +129,23 @@ final class ViewBuilder {
             outputs);
     SizeLimit.check(source, Expressions.listRoots(view));
     refuseUdfAfterAggregate(source, view);
+    EvaluationLimit.check(source, view);
     return view;
+  }
+
+  /** Leading {@code conditions} that read no element run before the collection is read. */
+  private Unnest finishUnnest(Unnest added, List<Expression> conditions) {
+    List<Expression> filters = new ArrayList<>(conditions);
+    filters.addFirst(added.recordFilter());
+    return new Unnest(
+        toRecordExpression(Expressions.conjoin(filters)),
+        toRecordExpression(added.collection()),
+        added.isOuter());
   }
 
   /** These expressions run inside a node, which a function that hangs or exits would stop. */
   private static void refuseUdfAfterAggregate(SqlNode source, ViewDefinition view) {
-    if (Expressions.listGroupRoots(view).stream()
+    if (view.listGroupExpressions().stream()
         .anyMatch(root -> Expressions.contains(root, Expression.UdfCall.class::isInstance))) {
       throw new SqlException(
           source,

@@ -15,7 +15,8 @@ final class Fixtures {
       CREATE TABLE events (
         k INT, tag STRING, i INT, b BIGINT, d DOUBLE, amount DECIMAL(12, 2), wide DECIMAL(30, 4),
         s STRING, flag BOOLEAN, ts TIMESTAMP(3), device ROW<os STRING, screen ROW<width INT>>,
-        arrival AS PROCTIME())
+        items ARRAY<ROW<sku STRING, quantity INT>>, sizes ARRAY<INT>, labels MAP<STRING, STRING>,
+        document STRING, arrival AS PROCTIME())
       """;
 
   static final String WINDOWS =

@@ -3,11 +3,17 @@ package dev.spillway.sql;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Random rows of the fixture table, both as JSON records and as a DuckDB table. */
 final class RandomEvents {
@@ -56,7 +62,8 @@ final class RandomEvents {
   String getDuckDbScript() {
     return """
         CREATE OR REPLACE TABLE events (k BIGINT, tag TEXT, i BIGINT, b BIGINT, d DOUBLE, amount DECIMAL(12, 2),
-          wide DECIMAL(30, 4), s TEXT, flag BOOLEAN, ts TIMESTAMP, device STRUCT(os TEXT, screen STRUCT(width BIGINT)));
+          wide DECIMAL(30, 4), s TEXT, flag BOOLEAN, ts TIMESTAMP, device STRUCT(os TEXT, screen STRUCT(width BIGINT)),
+          items STRUCT(sku TEXT, quantity BIGINT)[], sizes BIGINT[], labels MAP(TEXT, TEXT), document TEXT);
         INSERT INTO events VALUES
         """
         + String.join(",", sqlRows);
@@ -82,19 +89,100 @@ final class RandomEvents {
                         .multiply(BigDecimal.valueOf(random.nextBoolean() ? 1 : -1))),
                 createString("s", WORDS.get(random.nextInt(WORDS.size()))),
                 createPlain("flag", random.nextBoolean()),
-                createString("ts", time.toString()),
+                createTimestamp("ts", time),
                 createRow(
                     "device",
                     List.of(
                         createString("os", WORDS.get(random.nextInt(4))),
-                        createRow("screen", List.of(createPlain("width", random.nextInt(5))))))));
+                        createRow("screen", List.of(createPlain("width", random.nextInt(5)))))),
+                createArray(
+                    "items",
+                    () ->
+                        createRow(
+                            "",
+                            List.of(
+                                createString("sku", WORDS.get(random.nextInt(6))),
+                                createPlain("quantity", random.nextInt(9))))),
+                createArray("sizes", () -> createPlain("", random.nextInt(5))),
+                createMap("labels"),
+                createDocument("document")));
     sqlRows.add(members.stream().map(Member::sql).collect(Collectors.joining(",", "(", ")")));
     members.add(new Member("unknown", "[{\"k\": \"}\"}, 1e400, null]", ""));
-    records.add(printObject(members));
+    String event = printObject(members);
+    records.add(
+        switch (random.nextInt(20)) {
+          case 0 -> "\0\0\0\0\7" + event;
+          case 1 -> "{\"schema\":{},\"payload\":" + event + "}";
+          case 2 -> "{\"before\":null,\"after\":" + event + ",\"op\":\"c\"}";
+          default -> event;
+        });
   }
 
   private Member createPlain(String name, Object value) {
-    return createNullable(name, value.toString(), "'" + value + "'");
+    String quote = random.nextInt(10) == 0 ? "\"" : "";
+    return createNullable(name, quote + value + quote, "'" + value + "'");
+  }
+
+  private Member createTimestamp(String name, Instant time) {
+    OffsetDateTime local = time.atOffset(ZoneOffset.ofHours(random.nextInt(-9, 10)));
+    List<String> patterns =
+        List.of(
+            "uuuu-MM-dd HH:mm:ss.SSSSSSx",
+            "uuuu-MM-dd HH:mm:ss.SSS xx",
+            "uuuuMMdd'T'HHmmss,SSSX",
+            "uuuu-DDD'T'HH:mm:ss.SSSXXX");
+    int variant = random.nextInt(8);
+    String json =
+        variant == 7 && time.getEpochSecond() >= 100_000_000
+            ? String.valueOf(time.toEpochMilli() * (random.nextBoolean() ? 1 : 1000))
+            : "\""
+                + (variant < patterns.size()
+                    ? local.format(DateTimeFormatter.ofPattern(patterns.get(variant)))
+                    : time)
+                + "\"";
+    return createNullable(name, json, "'" + time + "'");
+  }
+
+  /** A few arrays have more elements than a vector has rows. */
+  private Member createArray(String name, Supplier<Member> createElement) {
+    List<Member> elements =
+        Stream.generate(createElement)
+            .limit(random.nextInt(random.nextInt(500) == 0 ? 1200 : 4))
+            .toList();
+    return createNullable(
+        name,
+        elements.stream()
+            .map(Member::json)
+            .collect(Collectors.joining(random.nextBoolean() ? "," : " , ", "[", "]")),
+        elements.stream().map(Member::sql).collect(Collectors.joining(",", "[", "]")));
+  }
+
+  private Member createMap(String name) {
+    List<Member> entries =
+        Stream.of("a", "A", "ab")
+            .filter(_ -> random.nextBoolean())
+            .map(key -> createString(key, WORDS.get(random.nextInt(WORDS.size()))))
+            .toList();
+    return createNullable(
+        name,
+        entries.stream()
+            .map(entry -> "\"" + entry.name() + "\":" + entry.json())
+            .collect(Collectors.joining(",", "{", "}")),
+        entries.stream()
+            .map(entry -> "'" + entry.name() + "': " + entry.sql())
+            .collect(Collectors.joining(",", "MAP {", "}")));
+  }
+
+  /** JSON text for a STRING column, sent as an object or inside a string. */
+  private Member createDocument(String name) {
+    String text =
+        "{\"a b\":%s,\"list\":[%d,true]}"
+            .formatted(
+                createString("", WORDS.get(random.nextInt(WORDS.size()))).json(),
+                random.nextInt(5));
+    return random.nextBoolean()
+        ? createString(name, text)
+        : createNullable(name, text, "'" + text.replace("'", "''") + "'");
   }
 
   private Member createString(String name, String value) {
@@ -128,7 +216,17 @@ final class RandomEvents {
     }
     String space = random.nextInt(4) == 0 ? " " : "";
     return present.stream()
-        .map(member -> "\"" + member.name() + "\"" + space + ":" + space + member.json())
+        .map(
+            member ->
+                "\""
+                    + (random.nextInt(20) == 0
+                        ? member.name().toUpperCase(Locale.ROOT)
+                        : member.name())
+                    + "\""
+                    + space
+                    + ":"
+                    + space
+                    + member.json())
         .collect(Collectors.joining("," + space, "{" + space, space + "}"));
   }
 }

@@ -50,7 +50,9 @@ final class RandomExpressions {
           CAST({B} AS INT) => {0}::BIGINT;
           CAST({D} AS BIGINT) => TRUNC({0})::BIGINT; CAST({F} AS BIGINT) => TRUNC({0})::BIGINT;
           TRY_CAST(s AS BIGINT); ROUND({I}, -1); EXTRACT(YEAR FROM {T}); EXTRACT(DOY FROM {T});
-          HOUR({T}); SECOND({T})""",
+          HOUR({T}); SECOND({T}); sizes[ABS({I}) % 4 + 1]; items[2].quantity;
+          CARDINALITY(sizes) => LEN(sizes); CARDINALITY(labels) => CARDINALITY(labels)::BIGINT;
+          JSON_VALUE(document, '$.list[0]' RETURNING INT) => (document ->> '$.list[0]')::BIGINT""",
           'L',
           "{L} / 7 => {0} // 7; {L} / 2 + {I} => {0} // 2 + {1}; {L} % 9999999999",
           'F',
@@ -74,6 +76,9 @@ final class RandomExpressions {
           SUBSTRING({S}, 2); SUBSTRING({S} FROM ABS({I}) % 4 + 1 FOR 2); LEFT({S}, ABS({I}) % 4);
           RIGHT({S}, ABS({I}) % 4); REPLACE({S}, {S}, 'é'); LPAD({S}, 5, 'xé'); RPAD({S}, 4, '.');
           REVERSE({S}); MD5({S}); SHA256({S}); CAST({I} AS STRING); CAST({L} AS STRING);
+          items[1].sku; labels[{S}]; JSON_VALUE(document, 'lax $["a b"]') => document ->> '$."a b"';
+          JSON_VALUE(document, '$.list[1]') => document ->> '$.list[1]';
+          DATE_FORMAT({T}, 'yyyy-MM-dd HH:mm EEE') => STRFTIME({0}, '%Y-%m-%d %H:%M %a');
           CAST(amount AS STRING); CAST(wide AS STRING);
           SPLIT_INDEX({S}, ',', 1) => STRING_SPLIT({0}, ',')[2];
           REGEXP_EXTRACT({S}, 'a(.)', 1) => NULLIF(REGEXP_EXTRACT({0}, 'a(.)', 1), '');
@@ -86,10 +91,12 @@ final class RandomExpressions {
           {X} IN ({X}, {X}); {I} NOT IN (1, 2, NULL); {I} IN (0, 1, 3); {S} NOT IN ('a', 'ab', '');
           {D} IN (12.5, 3); {S} LIKE 'a%'; {S} LIKE '%b'; {S} NOT LIKE '%b%'; {S} LIKE '_a_';
           {S} LIKE 'x_y%'; {S} LIKE '%!%%' ESCAPE '!'; {S} ILIKE 'A%';
+          ARRAY_CONTAINS(sizes, {I} % 9); items IS NULL; items[1] IS NULL;
           REGEXP({S}, '^[a-c]+$') => REGEXP_MATCHES({0}, '^[a-c]+$')""",
           'T',
           """
           {T} + INTERVAL '90' MINUTE; {T} - INTERVAL '1' DAY;
+          CAST({T} AS DATE) => {0}::DATE::TIMESTAMP; TO_TIMESTAMP_LTZ(ABS({I}) * 777, 6) => EPOCH_MS(ABS({0}) * 777 // 1000);
           FLOOR({T} TO HOUR) => DATE_TRUNC('hour', {0}); TO_TIMESTAMP_LTZ({I}, 3) => EPOCH_MS({0})""");
 
   /** The same text in both dialects. */
@@ -104,7 +111,11 @@ final class RandomExpressions {
 
   private final Random random;
 
-  RandomExpressions(Random random) {
+  /** More leaves by type: the columns of an UNNEST. */
+  private final Map<Character, String> elementLeaves;
+
+  RandomExpressions(Random random, Map<Character, String> elementLeaves) {
+    this.elementLeaves = elementLeaves;
     this.random = random;
   }
 
@@ -114,7 +125,12 @@ final class RandomExpressions {
 
   Sql generate(char type, int depth) {
     if (depth == 0 || random.nextInt(5) == 0) {
-      return instantiate(LEAVES.get(type), type, 0);
+      return instantiate(
+          random.nextBoolean() && elementLeaves.containsKey(type)
+              ? elementLeaves.get(type)
+              : LEAVES.get(type),
+          type,
+          0);
     }
     Sql call =
         random.nextInt(5) == 0

@@ -3,12 +3,36 @@ package dev.spillway.sql;
 import dev.spillway.sql.RandomExpressions.Sql;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** A random windowed aggregation, optionally with WHERE, HAVING and top-k, in both dialects. */
 final class RandomQuery {
+  /** {@code leaves} are the joined columns by type, as in {@link RandomExpressions}. */
+  private record Source(String spillway, String duckDb, Map<Character, String> leaves) {}
+
+  private static final List<Source> UNNESTING_SOURCES =
+      List.of(
+          new Source(
+              "$windows CROSS JOIN UNNEST(items)",
+              "(SELECT *, UNNEST(items, recursive := true) FROM events)",
+              Map.of('I', "quantity", 'S', "sku")),
+          new Source(
+              "$windows, UNNEST(sizes) WITH ORDINALITY AS u (size, n)",
+              "(SELECT *, UNNEST(sizes) AS size, GENERATE_SUBSCRIPTS(sizes, 1) AS n FROM events)",
+              Map.of('I', "u.size => size; n")),
+          new Source(
+              "$windows LEFT JOIN UNNEST(sizes) AS size ON TRUE",
+              "(SELECT *, UNNEST(IF(LEN(sizes) > 0, sizes, [NULL])) AS size FROM events)",
+              Map.of('I', "size")),
+          new Source(
+              "$windows, UNNEST(labels) AS u (name, label)",
+              "(SELECT *, UNNEST(MAP_KEYS(labels)) AS name, UNNEST(MAP_VALUES(labels)) AS label FROM events)",
+              Map.of('S', "name; label")));
+
+  private final Source source;
   private final Random random;
   private final RandomExpressions expressions;
   private final List<Sql> keys = new ArrayList<>();
@@ -16,7 +40,11 @@ final class RandomQuery {
 
   private RandomQuery(Random random) {
     this.random = random;
-    expressions = new RandomExpressions(random);
+    source =
+        random.nextInt(3) == 0
+            ? UNNESTING_SOURCES.get(random.nextInt(UNNESTING_SOURCES.size()))
+            : new Source("$windows", "events", Map.of());
+    expressions = new RandomExpressions(random, source.leaves());
     for (int count = random.nextInt(4); count > 0; count--) {
       keys.add(
           expressions.generate(
@@ -67,7 +95,7 @@ final class RandomQuery {
     for (int index = 0; index < keys.size(); index++) {
       items = Sql.format("%s, %s AS key" + index, items, keys.get(index));
       // A constant in GROUP BY would be a column number.
-      String key = keys.get(index).spillway();
+      String key = random.nextBoolean() ? keys.get(index).spillway() : "key" + index;
       groupKeys =
           new Sql(
               groupKeys.spillway() + (key.matches("[-.\\de()]+") ? "" : ", " + key),
@@ -77,12 +105,18 @@ final class RandomQuery {
       items = Sql.format("%s, %s AS value" + index, items, aggregates.get(index));
     }
     return Sql.format(
-        "SELECT %s%s FROM %s WHERE %s GROUP BY %s HAVING COUNT(*) > " + random.nextInt(-3, 3),
+        "SELECT %s%s FROM %s WHERE %s GROUP BY %s HAVING %s",
         new Sql("window_end, ", ""),
         items,
-        new Sql("$windows", "events"),
+        new Sql(source.spillway(), source.duckDb()),
         random.nextBoolean() ? expressions.generate('B', 3) : Sql.format("TRUE"),
-        groupKeys);
+        groupKeys,
+        Sql.format(
+            "COUNT(*) > "
+                + random.nextInt(-3, 3)
+                + (!aggregates.isEmpty() && random.nextInt(4) == 0
+                    ? " AND value0 IS NOT NULL"
+                    : "")));
   }
 
   /** Only DuckDB's query spells out the tie-breaking by group key. */

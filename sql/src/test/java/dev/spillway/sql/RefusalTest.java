@@ -41,7 +41,19 @@ class RefusalTest {
       REGEXP_EXTRACT(s, '(a)', ^2) = 'a' --> an integer literal from 0 to 1
       ROUND(d, ^i) > 1 --> must be an integer literal
       ^CAST(ts AS INT) > 1 --> cannot cast TIMESTAMP to INT
-      ^CAST(i AS FLOAT) > 1 --> type FLOAT is not supported
+      ^CAST(i AS TIME) > 1 --> type TIME is not supported
+      ^CAST(i AS DECIMAL(10)) > 1 --> DECIMAL(10) has no scale
+      ^items = items --> is ARRAY<ROW<sku STRING, quantity INT>>; select one of its values
+      ^s[1] = 'a' --> needs an ARRAY or a MAP, but found STRING
+      items[^0].sku = 'a' --> an ARRAY starts at 1
+      items[1].^price > 1 --> unknown column price; the columns are [sku, quantity]
+      JSON_VALUE(s, ^'$.a[*]') = 'a' --> without wildcards
+      ^JSON_VALUE(s, '$.a' ERROR ON EMPTY) = 'a' --> supports only NULL ON EMPTY
+      DATE_FORMAT(ts, ^'%Y-%m') = 'a' --> expected a Java pattern
+      DATE_FORMAT(ts, ^'yyyy-MM-ddTHH') = 'a' --> Unknown pattern letter: T
+      REGEXP_REPLACE(s, 'a', ^'$5') = 'a' --> invalid replacement '$5'
+      REGEXP(s, ^'(((a{100}){100}){100}){100}') --> expression too large
+      REGEXP(s, ^'(a{100}){100}') --> instructions; the limit is 5000
       ts > ^'yesterday' --> is not a timestamp
       i IN (^SELECT 1) --> a subquery is supported only in FROM
       addLength(^d, s) > 1 --> argument 1 of ADDLENGTH must be INT, but is DOUBLE
@@ -76,6 +88,11 @@ class RefusalTest {
       ^SELECT DISTINCT k FROM $windows --> use GROUP BY
       SELECT k FROM $windows $group, k ORDER BY ^k LIMIT 3 --> use ROW_NUMBER for top-k
       SELECT 1 FROM events a ^JOIN events b ON a.k = b.k --> JOIN is not supported
+      SELECT 1 FROM $windows ^JOIN UNNEST(items) ON quantity > 1 --> put a condition in WHERE
+      SELECT 1 FROM $windows, UNNEST(items), ^UNNEST(sizes) --> a view supports one UNNEST
+      SELECT ^sku FROM $windows, UNNEST(items) $group --> column sku must be in GROUP BY
+      SELECT k AS x, i AS x FROM $windows $group, ^x --> alias x is ambiguous
+      SELECT ^COUNT(*) AS n FROM $windows $group, n --> an aggregate is allowed only in SELECT and HAVING
       SELECT 1 FROM ^missing --> unknown table missing; the tables are [events]
       SELECT MAX(n) FROM (SELECT window_end, COUNT(*) n FROM $windows $group, k) GROUP BY ^window_end --> an aggregation of an aggregation
       SELECT 1 FROM TABLE(^HOP(TABLE events, DESCRIPTOR(arrival), INTERVAL '1' SECOND, INTERVAL '2' SECOND)) --> HOP is not supported
@@ -108,7 +125,8 @@ class RefusalTest {
       CREATE TABLE ^`..` (a INT) --> not a valid topic name
       CREATE TABLE ^shop.orders (a INT) --> write `shop.orders`
       CREATE TABLE t (a INT, ^a STRING) --> column a is declared twice
-      CREATE TABLE t (^a ARRAY<INT>) --> is not supported
+      CREATE TABLE t (^a MULTISET<INT>) --> is not supported
+      CREATE TABLE t (^a MAP<INT, INT>) --> the keys of a MAP must be STRING
       CREATE TABLE t (^a DECIMAL(39, 2)) --> a precision from 1 to 38
       CREATE TABLE t (^a INT NOT NULL) --> NOT NULL is not supported
       CREATE TABLE t (a TIMESTAMP(3), ^WATERMARK FOR a AS a) --> WATERMARK is not supported

@@ -44,6 +44,21 @@ class ScalarExpressionTest {
       CAST(ts AS TIMESTAMP(0)) --> "1969-12-31T23:59:58Z"
       CAST('2020-02-29 01:02:03' AS TIMESTAMP) --> "2020-02-29T01:02:03Z"
       TRY_CAST(s AS INT) --> null
+      TRY_CAST('1e3' AS INT) --> null
+      TRY_CAST('1' AS BOOLEAN) AND NOT CAST('No' AS BOOL) --> true
+      CAST('2.75' AS NUMERIC) --> 2.750000000000000000
+      CAST(amount AS FLOAT) + CAST(d AS SMALLINT) --> 8.25
+      CAST('2020-02-29 01:02+01' AS TIMESTAMP(3) WITH TIME ZONE) --> "2020-02-29T00:02:00Z"
+      CAST(ts AS DATE) = DATE '1969-12-31' --> true
+      TO_TIMESTAMP(s) --> null
+      TO_TIMESTAMP_LTZ(-1, 9) --> "1969-12-31T23:59:59.999Z"
+      DATE_FORMAT(ts, 'd MMMM yyyy, h a') --> "31 December 1969, 11 PM"
+      SPLIT_INDEX('', ',', 0) --> null
+      REGEXP_REPLACE(s, '(l+)', '\\1$1\\$5') --> "hé\\\\1ll$5o"
+      JSON_VALUE(' 12 ', '$') --> "12"
+      JSON_VALUE('{"a": {"b": 1}}', '$.a') --> null
+      JSON_VALUE('{"a": 1', '$.a') --> null
+      JSON_VALUE('{"a": [0, "\\u00e9"]}', '$.a[1]') --> "é"
       TRY_CAST(b AS INT) --> null
       TRY_CAST(amount AS DECIMAL(3, 2)) --> null
       ROUND(d) --> -3.0

@@ -11,6 +11,7 @@ import dev.spillway.engine.vector.DataException;
 import dev.spillway.engine.vector.Selection;
 import dev.spillway.engine.vector.ValueVector;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -26,6 +27,12 @@ public final class GroupTable implements OutputState {
   private final KeyIndex keys;
   private final Accumulator[] accumulators;
   private int capacity;
+
+  /** The groups of a shared key index for which every row has failed in this view. */
+  private final BitSet emptyGroups = new BitSet(0);
+
+  /** The size of the key index when {@link #emptyGroups} was last updated. */
+  private int trackedGroupCount;
 
   public GroupTable(ViewDefinition view) {
     this(view, KeyIndex.create(listKeyTypes(view), view.getDistributionKeys()));
@@ -62,7 +69,7 @@ public final class GroupTable implements OutputState {
   }
 
   public static int readGroupCount(ByteBuffer encoded) {
-    return new WireReader(encoded).readCount();
+    return new WireReader(encoded).readVarInt();
   }
 
   public int getGroupCount() {
@@ -93,15 +100,43 @@ public final class GroupTable implements OutputState {
     accumulators[aggregateIndex].addRows(input, selection, groupByRow);
   }
 
+  /**
+   * Notes which groups have a row, after each {@link #addKeys} on the key index.
+   *
+   * @param hasFailedRows whether {@code rows} lacks some whose keys were added
+   */
+  void trackGroups(Selection rows, int[] groupByRow, boolean hasFailedRows) {
+    if (hasFailedRows || !emptyGroups.isEmpty()) {
+      emptyGroups.set(trackedGroupCount, keys.getSize());
+      for (int index = 0; index < rows.count; index++) {
+        emptyGroups.clear(groupByRow[rows.rows[index]]);
+      }
+    }
+    trackedGroupCount = keys.getSize();
+  }
+
+  /** As {@link #trackGroups}, for merged {@code groups} that are empty at {@code emptyIndexes}. */
+  void trackMergedGroups(int[] groups, BitSet emptyIndexes) {
+    if (!emptyIndexes.isEmpty() || !emptyGroups.isEmpty()) {
+      emptyGroups.set(trackedGroupCount, keys.getSize());
+      for (int index = 0; index < groups.length; index++) {
+        if (!emptyIndexes.get(index)) {
+          emptyGroups.clear(groups[index]);
+        }
+      }
+    }
+    trackedGroupCount = keys.getSize();
+  }
+
   @Override
   public void merge(ByteBuffer encoded) {
     WireReader reader = new WireReader(encoded);
-    mergeValues(reader, mergeKeys(reader));
+    mergeValues(reader, mergeKeys(reader, reader.readCount()));
   }
 
   /** Returns the group of each key that it reads. */
-  int[] mergeKeys(WireReader reader) {
-    int[] groups = new int[reader.readCount()];
+  int[] mergeKeys(WireReader reader, int groupCount) {
+    int[] groups = new int[groupCount];
     keys.merge(reader, groups);
     return groups;
   }
@@ -113,11 +148,8 @@ public final class GroupTable implements OutputState {
     }
   }
 
-  /** Returns the group count. */
-  int validateKeys(WireReader reader) {
-    int groupCount = reader.readCount();
+  void validateKeys(WireReader reader, int groupCount) {
     keys.validate(reader, groupCount, keyTypes);
-    return groupCount;
   }
 
   void validateValues(WireReader reader, int groupCount) {
@@ -136,7 +168,7 @@ public final class GroupTable implements OutputState {
     for (int group = 0; group < keyGroupByGroup.length; group++) {
       keyGroupByGroup[group] =
           keyGroupCount == 1 ? 0 : reduceHash(keys.computeKeyHash(group), keyGroupCount);
-      sizes[keyGroupByGroup[group]]++;
+      sizes[keyGroupByGroup[group]] += emptyGroups.get(group) ? 0 : 1;
     }
     int[][] members = new int[keyGroupCount][];
     for (int keyGroup = 0; keyGroup < keyGroupCount; keyGroup++) {
@@ -145,7 +177,9 @@ public final class GroupTable implements OutputState {
     }
     for (int group = 0; group < keyGroupByGroup.length; group++) {
       int keyGroup = keyGroupByGroup[group];
-      members[keyGroup][sizes[keyGroup]++] = group;
+      if (!emptyGroups.get(group)) {
+        members[keyGroup][sizes[keyGroup]++] = group;
+      }
     }
     ByteBuffer[] encoded = new ByteBuffer[keyGroupCount];
     for (int keyGroup = 0; keyGroup < keyGroupCount; keyGroup++) {
@@ -166,10 +200,11 @@ public final class GroupTable implements OutputState {
 
   /** Encodes {@code groups} for {@link #merge}. */
   public ByteBuffer encodeGroups(int[] groups) {
-    return encodeGroups(groups, true);
+    return encodeGroups(groups, true, false);
   }
 
-  ByteBuffer encodeGroups(int[] groups, boolean includesKeys) {
+  /** A section has all groups, in order, and the bit set of the empty ones after their count. */
+  ByteBuffer encodeGroups(int[] groups, boolean includesKeys, boolean isSection) {
     int stringBytes = includesKeys ? keys.countKeyBytes(groups) : 0;
     for (Accumulator accumulator : accumulators) {
       stringBytes += accumulator.countValueBytes(groups);
@@ -178,9 +213,17 @@ public final class GroupTable implements OutputState {
     int stateBytes =
         stringBytes > LONG_STRING_BYTES * (long) groups.length ? MAX_NUMBER_STATE_BYTES : 2;
     WireWriter writer =
-        new WireWriter(32 + stringBytes + groups.length * (4 + stateBytes * accumulators.length));
+        new WireWriter(
+            32
+                + emptyGroups.length() / Byte.SIZE
+                + stringBytes
+                + groups.length * (4 + stateBytes * accumulators.length));
+    writer.writeVarInt(groups.length);
+    if (isSection) {
+      writer.writeBytes(ByteBuffer.wrap(emptyGroups.toByteArray()));
+    }
     if (includesKeys) {
-      keys.write(writer.writeVarInt(groups.length), groups);
+      keys.write(writer, groups);
     }
     for (Accumulator accumulator : accumulators) {
       accumulator.write(writer, groups);

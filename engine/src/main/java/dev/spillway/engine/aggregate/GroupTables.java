@@ -3,39 +3,22 @@ package dev.spillway.engine.aggregate;
 import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
-import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.Expression;
-import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.vector.Selection;
 import dev.spillway.engine.vector.ValueVector;
 import java.nio.ByteBuffer;
-import java.util.EnumSet;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
- * The {@link GroupTable} of each view of a table. Views that always have the same groups share one
- * key index: only the first of them, the <em>key owner</em>, hashes the keys and has them in its
- * section of a partial.
+ * The {@link GroupTable} of each view of a table. Views with the same filter and keys share one key
+ * index: only the first of them, the <em>key owner</em>, hashes the keys and has them in its
+ * section of a partial. A group for which every row failed in one view is <em>empty</em> in it.
  */
 public final class GroupTables {
-  private static final Set<ScalarFunction> INFALLIBLE_FUNCTIONS =
-      EnumSet.of(
-          ScalarFunction.AND,
-          ScalarFunction.OR,
-          ScalarFunction.NOT,
-          ScalarFunction.IS_NULL,
-          ScalarFunction.IN,
-          ScalarFunction.EQUAL,
-          ScalarFunction.NOT_EQUAL,
-          ScalarFunction.LESS_THAN,
-          ScalarFunction.LESS_THAN_OR_EQUAL,
-          ScalarFunction.GREATER_THAN,
-          ScalarFunction.GREATER_THAN_OR_EQUAL);
-
   private final GroupTable[] tables;
   private final int[] keyOwnerByView;
 
@@ -50,10 +33,15 @@ public final class GroupTables {
     for (int index = 0; index < tables.length; index++) {
       ViewDefinition view = views.get(index);
       Integer owner =
-          canAggregateFail(view) ? null : ownerByGrouping.putIfAbsent(encodeGrouping(view), index);
+          canShareKeys(view) ? ownerByGrouping.putIfAbsent(encodeGrouping(view), index) : null;
       keyOwnerByView[index] = owner == null ? index : owner;
       tables[index] = owner == null ? new GroupTable(view) : tables[owner].shareKeys(view);
     }
+  }
+
+  /** The rows of a view with UNNEST are its own. */
+  static boolean canShareKeys(ViewDefinition view) {
+    return view.unnest().isEmpty();
   }
 
   public GroupTable getTable(int viewIndex) {
@@ -78,7 +66,7 @@ public final class GroupTables {
     for (int group = 0; group < groups.length; group++) {
       groups[group] = group;
     }
-    return tables[viewIndex].encodeGroups(groups, isKeyOwner(viewIndex));
+    return tables[viewIndex].encodeGroups(groups, isKeyOwner(viewIndex), true);
   }
 
   /** Merges the first sections of a partial, which are those of the views. */
@@ -86,9 +74,12 @@ public final class GroupTables {
     int[][] groupsByView = new int[tables.length][];
     for (int index = 0; index < tables.length; index++) {
       WireReader reader = new WireReader(sections.get(index));
+      int groupCount = readGroupCount(reader, index);
+      BitSet emptyIndexes = BitSet.valueOf(reader.readBuffer());
       if (isKeyOwner(index)) {
-        groupsByView[index] = tables[index].mergeKeys(reader);
+        groupsByView[index] = tables[index].mergeKeys(reader, groupCount);
       }
+      tables[index].trackMergedGroups(groupsByView[keyOwnerByView[index]], emptyIndexes);
       tables[index].mergeValues(reader, groupsByView[keyOwnerByView[index]]);
     }
   }
@@ -98,11 +89,23 @@ public final class GroupTables {
     int[] groupCountByView = new int[tables.length];
     for (int index = 0; index < tables.length; index++) {
       WireReader reader = new WireReader(sections.get(index));
+      int groupCount = readGroupCount(reader, index);
+      reader.readBuffer(); // Any bit set of empty groups can be merged.
+      groupCountByView[index] = groupCount;
       if (isKeyOwner(index)) {
-        groupCountByView[index] = tables[index].validateKeys(reader);
+        tables[index].validateKeys(reader, groupCount);
+      } else if (groupCount != groupCountByView[keyOwnerByView[index]]) {
+        throw new FormatException(
+            "section %d has %d groups, but its key owner has %d"
+                .formatted(index, groupCount, groupCountByView[keyOwnerByView[index]]));
       }
-      tables[index].validateValues(reader, groupCountByView[keyOwnerByView[index]]);
+      tables[index].validateValues(reader, groupCount);
     }
+  }
+
+  /** Without keys and aggregates, a section can have fewer bytes than groups. */
+  private int readGroupCount(WireReader section, int viewIndex) {
+    return isKeyOwner(viewIndex) ? section.readCount() : section.readVarInt();
   }
 
   private boolean isKeyOwner(int viewIndex) {
@@ -116,22 +119,5 @@ public final class GroupTables {
     writer.writeList(view.groupKeys(), Expression::writeTo);
     view.getDistributionKeys().forEach(writer::writeVarInt);
     return writer.toBuffer();
-  }
-
-  /** A record for which an aggregate fails creates no group, in that view only. */
-  private static boolean canAggregateFail(ViewDefinition view) {
-    for (Aggregate aggregate : view.aggregates()) {
-      if (aggregate.argument().containsMatch(GroupTables::isFallibleCall)
-          || aggregate.filter().containsMatch(GroupTables::isFallibleCall)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private static boolean isFallibleCall(Expression expression) {
-    return expression instanceof Expression.Call call
-        ? !INFALLIBLE_FUNCTIONS.contains(call.function())
-        : expression instanceof Expression.UdfCall;
   }
 }

@@ -4,14 +4,17 @@ import dev.spillway.engine.expression.Evaluator;
 import dev.spillway.engine.expression.ExpressionCompiler;
 import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.RowFailures;
 import dev.spillway.engine.vector.Selection;
 import dev.spillway.engine.vector.ValueVector;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The part of a view before the cut: filter, keys, aggregate arguments and partial aggregation. */
-public final class ViewAggregator {
+/** Filters rows, evaluates their keys and aggregate arguments, and adds them to their groups. */
+public final class ViewAggregator implements RecordAggregator {
   private final @Nullable Evaluator filter;
   private final Evaluator[] keys;
   private final ValueVector[] keyVectors;
@@ -24,6 +27,12 @@ public final class ViewAggregator {
   private final Selection passingRows;
   private final RowFailures failures;
   private final int[] groupByRow;
+  private final List<Aggregate> aggregates;
+
+  /**
+   * If so, a row that fails only in an aggregate still adds its key, which other views may need.
+   */
+  private final boolean canShareKeys;
 
   public ViewAggregator(ViewDefinition view, ExpressionCompiler compiler, int capacity) {
     filter = compileFilter(view.filter(), compiler);
@@ -49,14 +58,19 @@ public final class ViewAggregator {
     }
     failures = new RowFailures(capacity);
     groupByRow = new int[capacity];
+    aggregates = view.aggregates();
+    canShareKeys = GroupTables.canShareKeys(view);
   }
 
-  /**
-   * Adds {@code rows} to this view's table. A row for which any expression fails changes no group.
-   *
-   * @return those rows, valid until the next call
-   */
+  @Override
   public RowFailures aggregate(Selection rows, GroupTables tables, int viewIndex) {
+    evaluateRows(rows);
+    addRows(tables, viewIndex);
+    return failures;
+  }
+
+  /** Returns the rows that fail. The caller may add to them before {@link #addRows}. */
+  RowFailures evaluateRows(Selection rows) {
     failures.clear();
     if (filter == null) {
       passingRows.copyFrom(rows);
@@ -66,6 +80,7 @@ public final class ViewAggregator {
     for (int index = 0; index < keys.length; index++) {
       keyVectors[index] = evaluate(keys[index], passingRows, "GROUP BY");
     }
+    failures.removeFailedRows(passingRows);
     for (int index = 0; index < aggregateRows.length; index++) {
       Evaluator condition = aggregateFilters[index];
       if (condition != null) {
@@ -73,14 +88,44 @@ public final class ViewAggregator {
       }
       evaluate(aggregateArguments[index], aggregateRows[index], "aggregate argument");
     }
-    failures.removeFailedRows(passingRows);
+    return failures;
+  }
+
+  /**
+   * Adds the length of each evaluated row's stored strings to its element of {@code bytesByRow}.
+   */
+  void countStoredBytes(long[] bytesByRow) {
+    for (ValueVector key : keyVectors) {
+      countStringBytes(key, passingRows, bytesByRow);
+    }
+    for (int index = 0; index < aggregateRows.length; index++) {
+      if (aggregates.get(index).storesString()) {
+        countStringBytes(aggregateArguments[index].getResult(), aggregateRows[index], bytesByRow);
+      }
+    }
+  }
+
+  private static void countStringBytes(ValueVector vector, Selection selection, long[] bytesByRow) {
+    for (int index = 0; vector.type.kind() == TypeKind.STRING && index < selection.count; index++) {
+      int row = selection.rows[index];
+      bytesByRow[row] += vector.isAbsent(row) ? 0 : ByteArena.getLength(vector.values[row]);
+    }
+  }
+
+  /** Adds the evaluated rows that have not failed. */
+  void addRows(GroupTables tables, int viewIndex) {
+    if (!canShareKeys) {
+      failures.removeFailedRows(passingRows);
+    }
+    int keyedRowCount = passingRows.count;
     int[] groups = tables.addKeys(viewIndex, keyVectors, passingRows, groupByRow);
     GroupTable table = tables.getTable(viewIndex);
+    failures.removeFailedRows(passingRows);
+    table.trackGroups(passingRows, groups, passingRows.count < keyedRowCount);
     for (int index = 0; index < aggregateRows.length; index++) {
       failures.removeFailedRows(aggregateRows[index]);
       table.addValues(index, aggregateArguments[index].getResult(), aggregateRows[index], groups);
     }
-    return failures;
   }
 
   private static @Nullable Evaluator compileFilter(Expression filter, ExpressionCompiler compiler) {

@@ -13,7 +13,8 @@ public final class RecordBatchWriter {
   /** A batch ends with the record that takes it past this uncompressed size. */
   private static final int TARGET_BATCH_BYTES = 128 << 10;
 
-  private static final int MAX_RECORD_OVERHEAD = 20;
+  private static final int MAX_RECORD_OVERHEAD = 24;
+  private static final ByteArena NO_KEY = new ByteArena(0);
   private static final int COMPRESSION_LEVEL = 1;
 
   private static final ThreadLocal<ZstdCompressCtx> ZSTD_CONTEXT =
@@ -38,14 +39,32 @@ public final class RecordBatchWriter {
 
   /** Appends a record without key or headers, whose value is the content of {@code value}. */
   public void appendRecord(ByteArena value) {
+    appendRecord(NO_KEY, value);
+  }
+
+  /** As {@link #appendRecord(ByteArena)}, with the content of {@code key} unless that is empty. */
+  public void appendRecord(ByteArena key, ByteArena value) {
+    int keyLength = key.getSize();
     int length = value.getSize();
-    byte[] bytes = records.reserve(length + MAX_RECORD_OVERHEAD);
-    int bodyLength = 4 + getVarIntSize(pendingCount) + getVarIntSize(length) + length;
+    byte[] bytes = records.reserve(keyLength + length + MAX_RECORD_OVERHEAD);
+    int bodyLength =
+        3
+            + getVarIntSize(pendingCount)
+            + getVarIntSize(keyLength)
+            + keyLength
+            + getVarIntSize(length)
+            + length;
     int position = writeVarInt(bytes, records.getSize(), bodyLength);
     bytes[position++] = 0; // attributes
     bytes[position++] = 0; // timestamp delta
     position = writeVarInt(bytes, position, pendingCount++);
-    bytes[position++] = 1; // key length -1
+    if (keyLength == 0) {
+      bytes[position++] = 1; // key length -1
+    } else {
+      position = writeVarInt(bytes, position, keyLength);
+      System.arraycopy(key.getArray(), 0, bytes, position, keyLength);
+      position += keyLength;
+    }
     position = writeVarInt(bytes, position, length);
     System.arraycopy(value.getArray(), 0, bytes, position, length);
     bytes[position + length] = 0; // header count

@@ -1,6 +1,7 @@
 package dev.spillway.engine.expression;
 
 import dev.spillway.engine.plan.TypeKind;
+import dev.spillway.engine.vector.Booleans;
 import dev.spillway.engine.vector.DataException;
 import dev.spillway.engine.vector.Decimals;
 import dev.spillway.engine.vector.Timestamps;
@@ -8,6 +9,7 @@ import dev.spillway.engine.vector.ValueVector;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.nio.charset.StandardCharsets;
+import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -60,17 +62,26 @@ final class Casts {
             Instant.ofEpochMilli(timestamp.values[row]).atOffset(ZoneOffset.UTC).getLong(field));
   }
 
+  static RowFunction bindTimestampFormat(
+      String pattern, ValueVector timestamp, ValueVector result) {
+    DateTimeFormatter format =
+        DateTimeFormatter.ofPattern(pattern, Locale.US).withZone(ZoneOffset.UTC);
+    return row -> {
+      try {
+        result.setString(row, format.format(Instant.ofEpochMilli(timestamp.values[row])));
+      } catch (DateTimeException e) {
+        throw new DataException(
+            "the timestamp does not fit the pattern '" + pattern + "': " + e.getMessage());
+      }
+    };
+  }
+
   private static RowFunction bindFormat(ValueVector source, ValueVector result) {
     return switch (source.type.kind()) {
       case BOOLEAN -> row -> result.setString(row, source.isTrue(row) ? "TRUE" : "FALSE");
       case DOUBLE -> row -> result.setString(row, Double.toString(source.getDouble(row)));
       case DECIMAL -> row -> result.setString(row, source.getDecimal(row).toPlainString());
-      case TIMESTAMP -> {
-        DateTimeFormatter format =
-            DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss.SSS", Locale.ROOT)
-                .withZone(ZoneOffset.UTC);
-        yield row -> result.setString(row, format.format(Instant.ofEpochMilli(source.values[row])));
-      }
+      case TIMESTAMP -> bindTimestampFormat("uuuu-MM-dd HH:mm:ss.SSS", source, result);
       default -> row -> result.setString(row, Long.toString(source.values[row]));
     };
   }
@@ -105,12 +116,13 @@ final class Casts {
 
   private static void parseText(String text, ValueVector result, int row) {
     switch (result.type.kind()) {
-      case BOOLEAN -> {
-        boolean isTrue = text.equalsIgnoreCase("true");
-        if (!isTrue && !text.equalsIgnoreCase("false")) {
-          throw new DataException("'" + text + "' is not a boolean");
+      case BOOLEAN -> result.setBoolean(row, Booleans.parse(text));
+      case INT, BIGINT -> {
+        BigDecimal value = Decimals.parse(text);
+        if (text.indexOf('e') >= 0 || text.indexOf('E') >= 0) {
+          throw new DataException("'" + text + "' is not an integer");
         }
-        result.setBoolean(row, isTrue);
+        convertDecimal(value, result, row);
       }
       case TIMESTAMP -> {
         byte[] bytes = text.getBytes(StandardCharsets.UTF_8);

@@ -4,7 +4,6 @@ import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.vector.ByteArena;
-import dev.spillway.engine.vector.Bytes;
 import dev.spillway.engine.vector.KeyEncoding;
 import dev.spillway.engine.vector.ValueVector;
 import java.util.Arrays;
@@ -35,7 +34,7 @@ final class Comparisons {
         && (isEquality || operator == ScalarFunction.NOT_EQUAL)) {
       return row ->
           result.setBoolean(
-              row, isSameText(left.arena, left.values[row], right.values[row]) == isEquality);
+              row, left.arena.isSameText(left.values[row], right.values[row]) == isEquality);
     }
     return row ->
         result.setRaw(
@@ -89,15 +88,7 @@ final class Comparisons {
     };
   }
 
-  private static boolean isSameText(ByteArena arena, long left, long right) {
-    int length = ByteArena.getLength(left);
-    byte[] bytes = arena.getArray();
-    return length == ByteArena.getLength(right)
-        && Bytes.isEqual(
-            bytes, ByteArena.getOffset(left), bytes, ByteArena.getOffset(right), length);
-  }
-
-  private static int compare(ValueVector left, int leftRow, ValueVector right, int rightRow) {
+  static int compare(ValueVector left, int leftRow, ValueVector right, int rightRow) {
     long leftValue = left.values[leftRow];
     long rightValue = right.values[rightRow];
     if (left.type.kind() == TypeKind.STRING) {

@@ -50,6 +50,12 @@ public final class ExpressionCompiler {
     return progress;
   }
 
+  /** Returns a compiler with the same arena and functions, for other rows. */
+  public ExpressionCompiler createSibling(
+      int rowCapacity, Function<Expression, ValueVector> rowInputs) {
+    return new ExpressionCompiler(arena, rowCapacity, udfs, rowInputs);
+  }
+
   /** Discards cached results. Call it whenever the input vectors change. */
   public void startBatch() {
     batchNumber++;
@@ -138,6 +144,9 @@ public final class ExpressionCompiler {
       case CAST -> Casts.bindCast(first, result);
       case TRY_CAST -> Casts.bindTryCast(first, result);
       case EXTRACT -> Casts.bindExtract(first.getString(0), arguments[1], result);
+      case DATE_FORMAT -> Casts.bindTimestampFormat(arguments[1].getString(0), first, result);
+      case ITEM, CARDINALITY, ARRAY_CONTAINS, JSON_VALUE ->
+          JsonFunctions.bind(function, arguments, result);
       case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO, NEGATE, ABS ->
           NumericFunctions.bindArithmetic(function, first, arguments[arguments.length - 1], result);
       case FLOOR, CEIL, ROUND, TRUNCATE ->

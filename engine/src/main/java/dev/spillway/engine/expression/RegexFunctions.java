@@ -9,13 +9,21 @@ import dev.spillway.engine.vector.ValueVector;
 import org.jspecify.annotations.Nullable;
 
 /** Regular expressions on RE2/J, whose matching time is linear in the input. */
-final class RegexFunctions {
+public final class RegexFunctions {
   private RegexFunctions() {}
 
   static RowFunction bind(Expression.Call call, ValueVector[] arguments, ValueVector result) {
     RowFunction function = bindMatcher(call.function(), arguments, result);
     boolean hasOneVariable = call.arguments().getLast() instanceof Expression.Literal;
     return hasOneVariable ? new MemoizedFunction(function, arguments[0], result) : function;
+  }
+
+  /**
+   * Throws {@link DataException} if {@code replacement} names a group that {@code pattern} lacks.
+   */
+  public static void validateReplacement(String pattern, String replacement) {
+    // The added alternative matches the empty input, and has no group.
+    replaceAll(Pattern.compile("|" + pattern).matcher(""), "", replacement);
   }
 
   private static RowFunction bindMatcher(
@@ -43,10 +51,15 @@ final class RegexFunctions {
 
   private static String replaceAll(Matcher matcher, String input, String replacement) {
     StringBuilder output = new StringBuilder();
+    // A backslash escapes only a dollar sign.
+    String template = replacement.replace("\\", "\\\\").replace("\\\\$", "\\$");
+    long referenceCount = replacement.chars().filter(character -> character == '$').count();
     matcher.reset(input);
     try {
       while (matcher.find()) {
-        matcher.appendReplacement(output, replacement);
+        // One replacement can repeat the match many times, so check before it is built.
+        StringFunctions.checkResultLength((referenceCount - 1) * (matcher.end() - matcher.start()));
+        matcher.appendReplacement(output, template);
         StringFunctions.checkResultLength(output.length() - input.length());
       }
     } catch (IndexOutOfBoundsException | IllegalArgumentException e) {

@@ -180,7 +180,8 @@ final class StringFunctions {
     long rest = arguments[0].values[row];
     long separator = arguments[1].values[row];
     int separatorLength = ByteArena.getLength(separator);
-    for (long fieldIndex = arguments[2].values[row]; fieldIndex >= 0; fieldIndex--) {
+    long firstIndex = ByteArena.getLength(rest) == 0 ? -1 : arguments[2].values[row];
+    for (long fieldIndex = firstIndex; fieldIndex >= 0; fieldIndex--) {
       int end = separatorLength == 0 ? -1 : text.indexOf(rest, separator);
       if (fieldIndex == 0) {
         result.setRaw(row, end < 0 ? rest : Utf8Slices.takeBytes(rest, end));

@@ -104,7 +104,7 @@ final class UdfInvoker implements RowFunction {
       case BIGINT -> vector.values[row];
       case DOUBLE -> vector.getDouble(row);
       case DECIMAL -> vector.getDecimal(row);
-      case STRING -> vector.getString(row);
+      case STRING, ARRAY, MAP, ELEMENT_ROW -> vector.getString(row);
       case TIMESTAMP -> Instant.ofEpochMilli(vector.values[row]);
     };
   }

@@ -10,19 +10,21 @@ import dev.spillway.engine.vector.ValueVector;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes JSON objects from an arena into the vectors of the bound columns, in one pass.
  *
- * <p>The whole text is validated, but only bound columns are converted and type-checked. A missing
- * member is NULL, and the last of duplicate members wins. A leading byte order mark is skipped.
- * Strings are slices of the arena, copied only if they have escapes. See {@link Member} for how
- * names are matched. Records of the most common {@link RecordShape} are decoded by generated code.
+ * <p>The whole text is validated, but only bound columns are converted, by {@link ValueDecoder}. A
+ * value that does not convert is a failure of its column, not of the record. A missing member is
+ * NULL, and the last of duplicate members wins. A name in another letter case is read only if the
+ * exact one is missing. An {@link Envelope} is unwrapped. Strings are slices of the arena, copied
+ * only if they have escapes. See {@link Member} for how names are matched. Records of the most
+ * common {@link RecordShape} are decoded by generated code.
  */
 public final class JsonDecoder {
-  static final int MAX_DEPTH = 128;
 
   /** Unbound names are remembered to predict their neighbors; these two limits bound the memory. */
   private static final int MAX_LEARNED_MEMBERS = 2048;
@@ -37,11 +39,22 @@ public final class JsonDecoder {
 
   private static final int BYTE_ORDER_MARK = 0xBFBBEF;
 
+  /** The byte 0 and a schema id, which Confluent's serializers put before the JSON. */
+  private static final int REGISTRY_HEADER_BYTES = 5;
+
+  private static final String ONE_OBJECT_RULE = "a record must hold one JSON object";
+
   private final ByteArena arena;
+  private final Envelope envelope;
   private final Member root = Member.createAnonymous();
 
   /** Stands for every name that is not remembered, at any depth. */
   private final Member unknownMember = Member.createAnonymous();
+
+  private long objectCount;
+
+  /** The second result of {@link #decodeObject}: the union of its members' flags. */
+  private int objectFlags;
 
   private int learnedMemberCount;
   private int recordCount;
@@ -70,6 +83,17 @@ public final class JsonDecoder {
   JsonDecoder(ByteArena arena, ShapeSelector shapes) {
     this.arena = arena;
     this.shapes = shapes;
+    envelope = new Envelope(arena, root);
+  }
+
+  /**
+   * Declares all columns of the table, bound or not, so that no view's values depend on which
+   * columns other views read. Call it before the first decode.
+   */
+  public void declareColumns(List<Column> columns) {
+    for (Column column : columns) {
+      findOrAddMember(column.path());
+    }
   }
 
   /** Returns the vector that receives {@code column}. Call it before the first decode. */
@@ -98,10 +122,11 @@ public final class JsonDecoder {
     Member member = root;
     for (String name : path) {
       byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
-      MemberTable table = member.getChildren();
       Member child =
-          table.find(Arrays.copyOf(bytes, bytes.length + Member.NAME_PADDING), 0, bytes.length);
-      member = child != null ? child : table.add(bytes, 0, bytes.length);
+          member
+              .getChildren()
+              .find(Arrays.copyOf(bytes, bytes.length + Member.NAME_PADDING), 0, bytes.length);
+      member = child != null ? child : member.declareChild(bytes);
     }
     return member;
   }
@@ -109,14 +134,17 @@ public final class JsonDecoder {
   /**
    * Decodes the arena slice {@code text} into {@code row} of every bound vector.
    *
-   * @throws DataException if the text is not one JSON object, or a bound column has a wrong type;
-   *     the row's content is then undefined
+   * @throws DataException if the text is not one JSON object with an event; the row's content is
+   *     then undefined
    */
   public void decode(long text, int row) {
     int start = ByteArena.getOffset(text);
     int end = start + ByteArena.getLength(text);
     // Unescaped copies are shorter than the text, so the array is not replaced while it is read.
     byte[] bytes = arena.reserve(end - start + 1);
+    if (bytes[start] == 0 && end - start > REGISTRY_HEADER_BYTES) {
+      start = skipRegistryHeader(bytes, start);
+    }
     if (end == arena.getSize()) {
       arena.appendByte(0);
     }
@@ -131,6 +159,15 @@ public final class JsonDecoder {
     } finally {
       bytes[end] = byteAfterText;
     }
+  }
+
+  private static int skipRegistryHeader(byte[] bytes, int start) {
+    int jsonStart = start + REGISTRY_HEADER_BYTES;
+    if (bytes[jsonStart] != '{' && !JsonScanner.isWhitespace(bytes[jsonStart])) {
+      throw new DataException(
+          "expected a JSON object after the Schema Registry header; Avro and Protobuf are not supported");
+    }
+    return jsonStart;
   }
 
   /** Returns false for a record of another shape, and for an invalid one. */
@@ -167,13 +204,22 @@ public final class JsonDecoder {
     isLearning = recordCount++ % LEARNING_INTERVAL == 0;
     try {
       boolean hasMark = (Bytes.getWord(bytes, start) & 0xFFFFFF) == BYTE_ORDER_MARK;
-      int position = JsonScanner.skipWhitespace(bytes, hasMark ? start + 3 : start);
-      if (bytes[position] != '{') {
-        throw new SyntaxException("expected an object", position);
+      int objectStart = JsonScanner.skipWhitespace(bytes, hasMark ? start + 3 : start);
+      if (bytes[objectStart] != '{') {
+        throw new SyntaxException(
+            bytes[objectStart] == '['
+                ? "found an array, but " + ONE_OBJECT_RULE
+                : "expected an object",
+            objectStart);
       }
-      position = JsonScanner.skipWhitespace(bytes, decodeObject(bytes, position, root, row, 1));
+      int arenaSize = arena.getSize();
+      int position =
+          JsonScanner.skipWhitespace(bytes, decodeObject(bytes, objectStart, root, row, 1));
       if (position != end) {
-        throw new SyntaxException("unexpected text after the object", position);
+        throw new SyntaxException("unexpected text after the object; " + ONE_OBJECT_RULE, position);
+      }
+      if (objectFlags != Member.DECLARED) {
+        unwrapEnvelopes(bytes, objectStart, row, arenaSize);
       }
     } catch (SyntaxException e) {
       String cause = e.position >= end ? "unexpected end of text" : e.getMessage();
@@ -181,12 +227,29 @@ public final class JsonDecoder {
     }
   }
 
+  /** Decodes the event in the valid object at {@code start} instead, if that is an envelope. */
+  private void unwrapEnvelopes(byte[] bytes, int start, int row, int arenaSize) {
+    long object = ByteArena.createSlice(start, 0);
+    while (objectFlags != Member.DECLARED) {
+      int decodedSize = arena.getSize();
+      object = envelope.findEvent(object);
+      if (object < 0) {
+        arena.setSize(decodedSize);
+        return;
+      }
+      stopSample();
+      arena.setSize(arenaSize);
+      decodeObject(bytes, ByteArena.getOffset(object), root, row, 1);
+    }
+  }
+
   /** Decodes the object whose brace is at {@code start} and returns the position after it. */
   private int decodeObject(byte[] bytes, int start, Member owner, int row, int depth) {
-    checkDepth(depth, start);
+    JsonScanner.checkDepth(depth, start);
     clearDescendants(owner, row);
-    MemberTable table = owner.getChildren();
-    Member member = table.start;
+    long objectNumber = ++objectCount;
+    int flags = 0;
+    Member member = owner.getChildren().start;
     int position = start + 1;
     while (true) {
       if (member.matchesSeparator(bytes, position)) {
@@ -195,9 +258,10 @@ public final class JsonDecoder {
       } else {
         int tokenStart = JsonScanner.skipWhitespace(bytes, position);
         if (bytes[tokenStart] == '}') {
+          objectFlags = flags;
           return tokenStart + 1;
         }
-        int valueStart = parseSeparator(bytes, tokenStart, table, position == start + 1);
+        int valueStart = parseSeparator(bytes, tokenStart, owner, position == start + 1);
         if (isLearning && member != unknownMember) {
           member.recordSuccessor(parsedMember, bytes, position, valueStart - position);
         }
@@ -206,83 +270,76 @@ public final class JsonDecoder {
       }
       position = JsonScanner.skipWhitespace(bytes, position);
       int valueStart = position;
-      ValueVector vector = member.vector;
+      flags |= member.flags;
+      member.exactObjectNumber = objectNumber;
+      Member aliased = member.aliasedColumn;
+      Member column =
+          aliased == null || aliased.exactObjectNumber == objectNumber ? member : aliased;
+      ValueVector vector = column.vector;
       if (vector == null) {
         position = skipValue(bytes, position, member, row, depth);
       } else if (bytes[position] == '{' && vector.type.kind() == TypeKind.ROW) {
         vector.setBoolean(row, true);
-        position = decodeObject(bytes, position, member, row, depth + 1);
+        position = decodeObject(bytes, position, column, row, depth + 1);
       } else {
-        position = decodeScalar(bytes, position, member, vector, row);
+        position = decodeValue(bytes, position, column, vector, row, depth);
       }
       sampleValue(bytes, valueStart, position, vector);
     }
   }
 
   /** Parses a comma, a name and a colon, sets {@link #parsedMember}, and returns the position. */
-  private int parseSeparator(byte[] bytes, int start, MemberTable table, boolean isFirst) {
-    int position = isFirst ? start : skipToken(bytes, start, ',', "expected ',' or '}'");
-    if (bytes[position] != '"') {
-      throw new SyntaxException("expected a member name", position);
-    }
-    Member member = table.findShortName(bytes, position + 1);
+  private int parseSeparator(byte[] bytes, int start, Member owner, boolean isFirst) {
+    int position =
+        isFirst ? start : JsonScanner.skipToken(bytes, start, ',', "expected ',' or '}'");
+    int nameStart = JsonScanner.skipNameQuote(bytes, position);
+    Member member = owner.getChildren().findShortName(bytes, nameStart);
     int nameEnd;
     if (member != null) {
-      nameEnd = position + 1 + member.nameLength;
+      nameEnd = nameStart + member.nameLength;
     } else {
-      nameEnd = JsonScanner.findStringEnd(bytes, position + 1);
-      member = findMember(table, bytes, JsonScanner.unescape(arena, position + 1, nameEnd));
+      nameEnd = JsonScanner.findStringEnd(bytes, nameStart);
+      member = findMember(owner, JsonScanner.unescape(arena, nameStart, nameEnd));
     }
     parsedMember = member;
-    return skipToken(bytes, JsonScanner.skipWhitespace(bytes, nameEnd + 1), ':', "expected ':'");
+    return JsonScanner.skipColon(bytes, nameEnd);
   }
 
-  private Member findMember(MemberTable table, byte[] bytes, long name) {
+  private Member findMember(Member owner, long name) {
+    byte[] bytes = arena.getArray();
     int offset = ByteArena.getOffset(name);
     int length = ByteArena.getLength(name);
-    Member member = table.find(bytes, offset, length);
+    Member member = owner.getChildren().find(bytes, offset, length);
     if (member != null) {
       return member;
     }
-    if (learnedMemberCount == MAX_LEARNED_MEMBERS || length > MAX_LEARNED_NAME_LENGTH) {
-      return unknownMember;
+    Member column = owner.findColumnIgnoringCase(arena, name);
+    boolean isMarker = owner == root && arena.getString(name).equals(Envelope.MARKER_NAME);
+    if (!isMarker
+        && (learnedMemberCount >= MAX_LEARNED_MEMBERS || length > MAX_LEARNED_NAME_LENGTH)) {
+      return column == null ? unknownMember : Objects.requireNonNull(column.anonymousAlias);
     }
     learnedMemberCount++;
-    return table.add(bytes, offset, length);
+    member = owner.getChildren().add(bytes, offset, length);
+    member.flags = isMarker ? Member.ENVELOPE_MARKER : 0;
+    return column == null ? member : member.makeAliasOf(column);
   }
 
-  private int decodeScalar(byte[] bytes, int start, Member member, ValueVector vector, int row) {
-    byte first = bytes[start];
-    TypeKind kind = vector.type.kind();
+  /** A value that does not convert fails its column, and the members of a ROW with it. */
+  private int decodeValue(
+      byte[] bytes, int start, Member column, ValueVector vector, int row, int depth) {
     try {
-      if (first == '"' && (kind == TypeKind.STRING || kind == TypeKind.TIMESTAMP)) {
-        return StringDecoder.decode(bytes, start + 1, vector, row);
-      }
-      if (JsonScanner.isNumberStart(first) && isNumeric(kind)) {
-        return NumberDecoder.decode(bytes, start, vector, row);
-      }
-      return decodeKeyword(bytes, start, member, vector, row);
+      clearDescendants(column, row);
+      return ValueDecoder.decode(bytes, start, vector, row, depth);
     } catch (DataException e) {
-      throw new DataException("column " + member.columnName + ": " + e.getReason());
+      String reason = "column " + column.columnName + ": " + e.getReason();
+      vector.setFailure(row, reason);
+      for (ValueVector descendant : column.descendantVectors) {
+        descendant.setFailure(row, reason);
+      }
+      stopSample();
+      return JsonScanner.skipValue(bytes, start, depth);
     }
-  }
-
-  /** Decodes null or a boolean. Any other value that reaches this point has the wrong type. */
-  private int decodeKeyword(byte[] bytes, int start, Member member, ValueVector vector, int row) {
-    byte first = bytes[start];
-    if (first == '"' || first == '{' || first == '[' || JsonScanner.isNumberStart(first)) {
-      throw createTypeException(vector, first);
-    }
-    int end = JsonScanner.skipKeyword(bytes, start);
-    if (first == 'n') {
-      vector.setNull(row);
-      clearDescendants(member, row);
-    } else if (vector.type.kind() == TypeKind.BOOLEAN) {
-      vector.setBoolean(row, first == 't');
-    } else {
-      throw createTypeException(vector, first);
-    }
-    return end;
   }
 
   private int skipValue(byte[] bytes, int start, Member member, int row, int depth) {
@@ -296,7 +353,7 @@ public final class JsonDecoder {
   }
 
   private int skipArray(byte[] bytes, int start, Member member, int row, int depth) {
-    checkDepth(depth, start);
+    JsonScanner.checkDepth(depth, start);
     int position = JsonScanner.skipWhitespace(bytes, start + 1);
     if (bytes[position] == ']') {
       return position + 1;
@@ -308,16 +365,15 @@ public final class JsonDecoder {
       if (bytes[position] == ']') {
         return position + 1;
       }
-      position = skipToken(bytes, position, ',', "expected ',' or ']'");
+      position = JsonScanner.skipToken(bytes, position, ',', "expected ',' or ']'");
     }
   }
 
-  /** Skips the character {@code token} and the whitespace after it. */
-  private static int skipToken(byte[] bytes, int position, char token, String errorMessage) {
-    if (bytes[position] != token) {
-      throw new SyntaxException(errorMessage, position);
+  private void stopSample() {
+    if (sample != null) {
+      sample.markUnsupported();
+      sample = null;
     }
-    return JsonScanner.skipWhitespace(bytes, position + 1);
   }
 
   private void sampleValue(byte[] bytes, int start, int end, @Nullable ValueVector vector) {
@@ -333,30 +389,5 @@ public final class JsonDecoder {
         sample.addNull(vector);
       }
     }
-  }
-
-  private static void checkDepth(int depth, int position) {
-    if (depth > MAX_DEPTH) {
-      throw new SyntaxException("nesting exceeds " + MAX_DEPTH + " levels", position);
-    }
-  }
-
-  private static boolean isNumeric(TypeKind kind) {
-    return kind == TypeKind.BIGINT
-        || kind == TypeKind.INT
-        || kind == TypeKind.DECIMAL
-        || kind == TypeKind.DOUBLE;
-  }
-
-  private static DataException createTypeException(ValueVector vector, byte firstByte) {
-    String actualType =
-        switch (firstByte) {
-          case '"' -> "a string";
-          case '{' -> "an object";
-          case '[' -> "an array";
-          case 't', 'f' -> "a boolean";
-          default -> "a number";
-        };
-    return new DataException("expected " + vector.type + ", found " + actualType);
   }
 }

@@ -32,6 +32,7 @@ public final class JsonOutput {
       switch (vector.type.kind()) {
         case BOOLEAN, ROW -> output.append(value != 0 ? TRUE : FALSE);
         case INT, BIGINT, DECIMAL -> appendNumber(output, value, vector.type.scale());
+        case ARRAY, MAP, ELEMENT_ROW -> output.append(vector.arena, value);
         case DOUBLE, TIMESTAMP -> appendRareValue(output, vector, row);
         case STRING ->
             appendString(

@@ -12,6 +12,8 @@ import java.util.HexFormat;
  * a zero byte after the text, which is valid in no token, and pads the array.
  */
 final class JsonScanner {
+  static final int MAX_DEPTH = 128;
+
   private static final String ESCAPE_LETTERS = "\"\\/bfnrt";
   private static final String ESCAPED_CHARACTERS = "\"\\/\b\f\n\r\t";
   private static final int UNICODE_ESCAPE_LENGTH = 6;
@@ -127,8 +129,7 @@ final class JsonScanner {
 
   /**
    * Returns a slice with the value of validated string content: the content itself, or an appended
-   * copy if it has escapes. An unpaired surrogate becomes U+FFFD, since UTF-8 cannot hold it. The
-   * arena must have {@code end - start} free bytes.
+   * copy if it has escapes. An unpaired surrogate becomes U+FFFD, since UTF-8 cannot hold it.
    */
   static long unescape(ByteArena arena, int start, int end) {
     byte[] bytes = arena.getArray();
@@ -232,6 +233,59 @@ final class JsonScanner {
 
   static boolean isMemberEnd(byte character) {
     return character == ',' || character == '}';
+  }
+
+  /** Skips the character {@code token} and the whitespace after it. */
+  static int skipToken(byte[] bytes, int position, char token, String errorMessage) {
+    if (bytes[position] != token) {
+      throw new SyntaxException(errorMessage, position);
+    }
+    return skipWhitespace(bytes, position + 1);
+  }
+
+  static void checkDepth(int depth, int position) {
+    if (depth > MAX_DEPTH) {
+      throw new SyntaxException("nesting exceeds " + MAX_DEPTH + " levels", position);
+    }
+  }
+
+  static boolean isContainerStart(byte character) {
+    return character == '{' || character == '[';
+  }
+
+  /** Skips any value, which is inside {@code depth} objects and arrays. */
+  static int skipValue(byte[] bytes, int start, int depth) {
+    if (!isContainerStart(bytes[start])) {
+      return skipScalar(bytes, start);
+    }
+    checkDepth(depth + 1, start);
+    boolean isObject = bytes[start] == '{';
+    char closingToken = isObject ? '}' : ']';
+    int position = skipWhitespace(bytes, start + 1);
+    for (boolean isFirst = true; bytes[position] != closingToken; isFirst = false) {
+      if (!isFirst) {
+        position =
+            skipToken(
+                bytes, position, ',', isObject ? "expected ',' or '}'" : "expected ',' or ']'");
+      }
+      if (isObject) {
+        position = skipColon(bytes, findStringEnd(bytes, skipNameQuote(bytes, position)));
+      }
+      position = skipWhitespace(bytes, skipValue(bytes, position, depth + 1));
+    }
+    return position + 1;
+  }
+
+  static int skipNameQuote(byte[] bytes, int position) {
+    if (bytes[position] != '"') {
+      throw new SyntaxException("expected a member name", position);
+    }
+    return position + 1;
+  }
+
+  /** Returns the position of the value after the member name that ends at {@code closingQuote}. */
+  static int skipColon(byte[] bytes, int closingQuote) {
+    return skipToken(bytes, skipWhitespace(bytes, closingQuote + 1), ':', "expected ':'");
   }
 
   /** Skips a value that is neither an object nor an array. */

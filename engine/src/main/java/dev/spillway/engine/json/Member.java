@@ -1,7 +1,12 @@
 package dev.spillway.engine.json;
 
+import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.Bytes;
 import dev.spillway.engine.vector.ValueVector;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +29,26 @@ final class Member {
   // See MemberTable. No text yields the initial pair, since a zero byte clears the second word.
   long shortNameLow;
   long shortNameHigh = 1;
+
+  /** A bit of {@link #flags}: the name is that of a column, apart from its letter case. */
+  static final int DECLARED = 1;
+
+  /** A bit of {@link #flags}: a record with this name may be an {@link Envelope}. */
+  static final int ENVELOPE_MARKER = 2;
+
+  int flags;
+
+  /** The column whose name differs from this one only in case, or null. */
+  @Nullable Member aliasedColumn;
+
+  /** For a column: the latest object that had its exact name, whose aliases it ignores. */
+  long exactObjectNumber;
+
+  /** For a column: stands for its aliases that are not remembered. */
+  @Nullable Member anonymousAlias;
+
+  /** The columns below this member by lower-case name; null for two that differ only in case. */
+  @Nullable Map<String, @Nullable Member> columnByFoldedName;
 
   /** The column's name in messages. */
   String columnName = "";
@@ -58,6 +83,39 @@ final class Member {
 
   static Member createAnonymous() {
     return new Member(new byte[0], 0, 0);
+  }
+
+  /** Adds a child that is a column of the table. */
+  Member declareChild(byte[] childName) {
+    Member column = getChildren().add(childName, 0, childName.length);
+    column.flags = DECLARED;
+    column.anonymousAlias = createAnonymous().makeAliasOf(column);
+    if (columnByFoldedName == null) {
+      columnByFoldedName = new HashMap<>();
+    }
+    String foldedName = foldCase(new String(childName, StandardCharsets.UTF_8));
+    columnByFoldedName.put(foldedName, columnByFoldedName.containsKey(foldedName) ? null : column);
+    return column;
+  }
+
+  /**
+   * Returns the only column below this member that has the arena slice {@code childName}, in any
+   * case.
+   */
+  @Nullable Member findColumnIgnoringCase(ByteArena arena, long childName) {
+    return columnByFoldedName == null
+        ? null
+        : columnByFoldedName.get(foldCase(arena.getString(childName)));
+  }
+
+  Member makeAliasOf(Member column) {
+    aliasedColumn = column;
+    flags = DECLARED;
+    return this;
+  }
+
+  static String foldCase(String name) {
+    return name.toLowerCase(Locale.ROOT);
   }
 
   MemberTable getChildren() {

@@ -36,6 +36,31 @@ final class NumberDecoder {
     return start + count;
   }
 
+  /** Stores the number in the valid string content from {@code start} to {@code end}. */
+  static void decodeQuoted(byte[] bytes, int start, int end, ValueVector vector, int row) {
+    // Digits with an optional fraction, as amounts and ids are sent, need no allocation.
+    int integerEnd = start + JsonScanner.countDigits(Bytes.getWord(bytes, start));
+    boolean hasLeadingZero = bytes[start] == '0' && integerEnd > start + 1;
+    if (integerEnd > start && !hasLeadingZero && isPlainNumber(bytes, start, end)) {
+      decodeAnyNumber(bytes, start, vector, row);
+      return;
+    }
+    String text = vector.arena.getString(JsonScanner.unescape(vector.arena, start, end)).trim();
+    BigDecimal value = Decimals.parse(text);
+    if (vector.type.kind() == TypeKind.DOUBLE) {
+      vector.setDouble(row, value.doubleValue());
+    } else {
+      setExactValue(value, text, vector, row);
+    }
+  }
+
+  private static boolean isPlainNumber(byte[] bytes, int start, int end) {
+    int position = JsonScanner.skipDigits(bytes, start);
+    boolean hasFraction =
+        bytes[position] == '.' && JsonScanner.countDigits(Bytes.getWord(bytes, position + 1)) > 0;
+    return (hasFraction ? JsonScanner.skipDigits(bytes, position + 1) : position) == end;
+  }
+
   private static int decodeAnyNumber(byte[] bytes, int start, ValueVector vector, int row) {
     boolean isNegative = bytes[start] == '-';
     int integerStart = isNegative ? start + 1 : start;
@@ -116,9 +141,12 @@ final class NumberDecoder {
     String text = vector.arena.getString(ByteArena.createSlice(start, end - start));
     if (vector.type.kind() == TypeKind.DOUBLE) {
       vector.setDouble(row, Double.parseDouble(text));
-      return;
+    } else {
+      setExactValue(Decimals.parse(text), text, vector, row);
     }
-    BigDecimal value = Decimals.parse(text);
+  }
+
+  private static void setExactValue(BigDecimal value, String text, ValueVector vector, int row) {
     vector.setDecimal(row, value);
     if (vector.type.kind() != TypeKind.DECIMAL && vector.getDecimal(row).compareTo(value) != 0) {
       throw new DataException("expected " + vector.type + ", found the fraction " + text);

@@ -32,7 +32,7 @@ final class RecordShape {
 
   private final List<Step> steps = new ArrayList<>();
   private int literalStart;
-  private boolean isOversized;
+  private boolean isUnsupported;
 
   RecordShape(int recordStart) {
     literalStart = recordStart;
@@ -43,7 +43,7 @@ final class RecordShape {
     byte first = bytes[start];
     if (vector != null && vector.type.kind() == TypeKind.ROW) {
       addStep(new byte[0], first == '{' ? "setTrue" : "setNull", vector);
-    } else if (first != '{' && first != '[') {
+    } else if (vector != null || !JsonScanner.isContainerStart(first)) {
       addStep(copyLiteral(bytes, start), selectOperation(first, vector), vector);
       literalStart = end;
     }
@@ -52,6 +52,11 @@ final class RecordShape {
   /** Notes that {@code vector} is NULL unless a later step sets it. */
   void addNull(ValueVector vector) {
     addStep(new byte[0], "setNull", vector);
+  }
+
+  /** Notes that the decoder did something that no step repeats. */
+  void markUnsupported() {
+    isUnsupported = true;
   }
 
   /** Adds the text after the last scalar. */
@@ -63,9 +68,9 @@ final class RecordShape {
     return steps;
   }
 
-  /** Returns whether both are within the size limits, and have the same text. */
+  /** Returns whether both can be compiled, and have the same text. */
   boolean matches(RecordShape other) {
-    boolean isEqual = !isOversized && !other.isOversized && steps.size() == other.steps.size();
+    boolean isEqual = !isUnsupported && !other.isUnsupported && steps.size() == other.steps.size();
     for (int index = 0; isEqual && index < steps.size(); index++) {
       isEqual = Arrays.equals(steps.get(index).literal, other.steps.get(index).literal);
     }
@@ -73,13 +78,13 @@ final class RecordShape {
   }
 
   private byte[] copyLiteral(byte[] bytes, int end) {
-    isOversized |= end - literalStart > MAX_LITERAL_BYTES;
-    return isOversized ? new byte[0] : Arrays.copyOfRange(bytes, literalStart, end);
+    isUnsupported |= end - literalStart > MAX_LITERAL_BYTES;
+    return isUnsupported ? new byte[0] : Arrays.copyOfRange(bytes, literalStart, end);
   }
 
   private void addStep(byte[] literal, String operation, @Nullable ValueVector vector) {
-    isOversized |= steps.size() == MAX_STEP_COUNT;
-    if (!isOversized) {
+    isUnsupported |= steps.size() == MAX_STEP_COUNT;
+    if (!isUnsupported) {
       // A step without text only sets a constant, which this one overwrites.
       steps.removeIf(step -> step.literal.length == 0 && step.vector == vector);
       steps.add(new Step(literal, operation, vector));
@@ -95,6 +100,7 @@ final class RecordShape {
       case INT, BIGINT -> "decodeInteger";
       case DECIMAL, DOUBLE -> "decodeNumber";
       case BOOLEAN, ROW -> "decodeBoolean";
+      case ARRAY, MAP, ELEMENT_ROW -> "decodeAny";
     };
   }
 }

@@ -12,6 +12,9 @@ import dev.spillway.engine.vector.ValueVector;
 final class ShapeOperations {
   private static final int NULL_LENGTH = 4;
 
+  /** Above the depth of any column. The parser decodes a value that is too deep for this. */
+  private static final int MAX_COLUMN_DEPTH = JsonScanner.MAX_DEPTH / 2;
+
   private ShapeOperations() {}
 
   static int skipLikelyString(byte[] bytes, int start) {
@@ -39,7 +42,7 @@ final class ShapeOperations {
   static int decodeString(byte[] bytes, int start, ValueVector vector, int row) {
     return bytes[start] == '"'
         ? StringDecoder.decode(bytes, start + 1, vector, row)
-        : decodeNull(bytes, start, vector, row);
+        : decodeOther(bytes, start, vector, row);
   }
 
   static int decodeInteger(byte[] bytes, int start, ValueVector vector, int row) {
@@ -50,15 +53,19 @@ final class ShapeOperations {
   static int decodeNumber(byte[] bytes, int start, ValueVector vector, int row) {
     return JsonScanner.isNumberStart(bytes[start])
         ? NumberDecoder.decode(bytes, start, vector, row)
-        : decodeNull(bytes, start, vector, row);
+        : decodeOther(bytes, start, vector, row);
   }
 
   static int decodeBoolean(byte[] bytes, int start, ValueVector vector, int row) {
     if (bytes[start] != 't' && bytes[start] != 'f') {
-      return decodeNull(bytes, start, vector, row);
+      return decodeOther(bytes, start, vector, row);
     }
     vector.setBoolean(row, bytes[start] == 't');
     return JsonScanner.skipKeyword(bytes, start);
+  }
+
+  static int decodeAny(byte[] bytes, int start, ValueVector vector, int row) {
+    return ValueDecoder.decode(bytes, start, vector, row, MAX_COLUMN_DEPTH);
   }
 
   static int setNull(byte[] bytes, int start, ValueVector vector, int row) {
@@ -77,11 +84,14 @@ final class ShapeOperations {
 
   private static int skipScalar(byte[] bytes, int start) {
     byte first = bytes[start];
-    return first == '{' || first == '[' ? MISMATCH : JsonScanner.skipScalar(bytes, start);
+    return JsonScanner.isContainerStart(first) ? MISMATCH : JsonScanner.skipScalar(bytes, start);
   }
 
-  private static int decodeNull(byte[] bytes, int start, ValueVector vector, int row) {
+  /** Decodes a value that is NULL or needs a conversion. */
+  private static int decodeOther(byte[] bytes, int start, ValueVector vector, int row) {
     vector.setNull(row);
-    return JsonScanner.isNull(Bytes.getWord(bytes, start)) ? start + NULL_LENGTH : MISMATCH;
+    return JsonScanner.isNull(Bytes.getWord(bytes, start))
+        ? start + NULL_LENGTH
+        : decodeAny(bytes, start, vector, row);
   }
 }

@@ -2,6 +2,8 @@ package dev.spillway.engine.json;
 
 import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.vector.ByteArena;
+import dev.spillway.engine.vector.Bytes;
+import dev.spillway.engine.vector.Decimals;
 import dev.spillway.engine.vector.Timestamps;
 import dev.spillway.engine.vector.ValueVector;
 
@@ -18,10 +20,23 @@ final class StringDecoder {
       value = JsonScanner.unescape(vector.arena, start, end);
     }
     if (vector.type.kind() == TypeKind.TIMESTAMP) {
-      int offset = ByteArena.getOffset(value);
-      value = Timestamps.parse(bytes, offset, offset + ByteArena.getLength(value));
+      value = parseTimestamp(vector.arena, value);
     }
     vector.setRaw(row, value);
     return end + 1;
+  }
+
+  /** Nine leading digits are an epoch number, because a date has at most eight. */
+  private static long parseTimestamp(ByteArena arena, long text) {
+    byte[] bytes = arena.getArray();
+    int offset = ByteArena.getOffset(text);
+    int length = ByteArena.getLength(text);
+    boolean isEpochNumber =
+        length > Long.BYTES
+            && JsonScanner.countDigits(Bytes.getWord(bytes, offset)) == Long.BYTES
+            && JsonScanner.countDigits(Bytes.getWord(bytes, offset + Long.BYTES)) > 0;
+    return isEpochNumber
+        ? Timestamps.convertEpochNumber(Decimals.parse(arena.getString(text)))
+        : Timestamps.parse(bytes, offset, offset + length);
   }
 }

@@ -2,9 +2,16 @@ package dev.spillway.engine.plan;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import java.util.List;
+import java.util.stream.Collectors;
 
-/** A nullable SQL type. {@code precision} and {@code scale} are 0 unless the kind is DECIMAL. */
-public record DataType(TypeKind kind, int precision, int scale) {
+/**
+ * A nullable SQL type. {@code precision} and {@code scale} are 0 unless the kind is DECIMAL.
+ *
+ * @param fields the members of an ELEMENT_ROW, or one unnamed field for the values of an ARRAY or a
+ *     MAP; otherwise empty
+ */
+public record DataType(TypeKind kind, int precision, int scale, List<Field> fields) {
   public static final int MAX_PRECISION = 38;
 
   public static final DataType BOOLEAN = new DataType(TypeKind.BOOLEAN, 0, 0);
@@ -15,23 +22,67 @@ public record DataType(TypeKind kind, int precision, int scale) {
   public static final DataType TIMESTAMP = new DataType(TypeKind.TIMESTAMP, 0, 0);
   public static final DataType ROW = new DataType(TypeKind.ROW, 0, 0);
 
+  /** A member of an ELEMENT_ROW. */
+  public record Field(String name, DataType type) {}
+
+  public DataType {
+    fields = List.copyOf(fields);
+  }
+
+  private DataType(TypeKind kind, int precision, int scale) {
+    this(kind, precision, scale, List.of());
+  }
+
+  /** {@code kind} is ARRAY or MAP. */
+  public static DataType collection(TypeKind kind, DataType elementType) {
+    return new DataType(kind, 0, 0, List.of(new Field("", elementType)));
+  }
+
+  public static DataType elementRow(List<Field> fields) {
+    return new DataType(TypeKind.ELEMENT_ROW, 0, 0, fields);
+  }
+
   public static DataType decimal(int precision, int scale) {
     return new DataType(TypeKind.DECIMAL, precision, scale);
+  }
+
+  /** Returns the type of the values of an ARRAY or a MAP. */
+  public DataType getElementType() {
+    return fields.getFirst().type();
   }
 
   public void writeTo(WireWriter writer) {
     writer.writeEnum(kind);
     writer.writeVarInt(precision);
     writer.writeVarInt(scale);
+    if (kind.isJsonText()) {
+      writer.writeList(
+          fields, (field, output) -> field.type.writeTo(output.writeString(field.name)));
+    }
   }
 
   public static DataType readFrom(WireReader reader) {
+    TypeKind kind = reader.readEnum(TypeKind.values());
     return new DataType(
-        reader.readEnum(TypeKind.values()), reader.readVarInt(), reader.readVarInt());
+        kind,
+        reader.readVarInt(),
+        reader.readVarInt(),
+        kind.isJsonText()
+            ? reader.readList(input -> new Field(input.readString(), readFrom(input)))
+            : List.of());
   }
 
   @Override
   public String toString() {
-    return kind == TypeKind.DECIMAL ? "DECIMAL(" + precision + ", " + scale + ")" : kind.name();
+    return switch (kind) {
+      case DECIMAL -> "DECIMAL(" + precision + ", " + scale + ")";
+      case ARRAY -> "ARRAY<" + getElementType() + ">";
+      case MAP -> "MAP<STRING, " + getElementType() + ">";
+      case ELEMENT_ROW ->
+          fields.stream()
+              .map(field -> field.name + " " + field.type)
+              .collect(Collectors.joining(", ", "ROW<", ">"));
+      default -> kind.name();
+    };
   }
 }

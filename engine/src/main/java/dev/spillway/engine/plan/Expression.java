@@ -11,12 +11,12 @@ import org.jspecify.annotations.Nullable;
  * A typed scalar expression. The planner has inserted every cast, so operands have exactly the
  * types that {@link ScalarFunction} states.
  *
- * <p>A <em>record expression</em> is evaluated before aggregation. Its leaves are literals, columns
- * and the arrival time, and a failure makes the record a dead letter of the view. A <em>group
- * expression</em> is evaluated after aggregation. Its leaves are literals, group keys, aggregate
- * results, window bounds and the row number. It has no record to reject, so a failure is reported
- * in the result: a failing output is NULL and its row gets an {@code _error} member; groups whose
- * condition or sort key fails are omitted, and an extra row says so.
+ * <p>A <em>record expression</em> is evaluated before aggregation. Its leaves are literals,
+ * columns, unnested elements and the arrival time, and a failure makes the record a dead letter of
+ * the view. A <em>group expression</em> is evaluated after aggregation. Its leaves are literals,
+ * group keys, aggregate results, window bounds and the row number. It has no record to reject, so a
+ * failure is reported in the result: a failing output is NULL and its row gets an {@code _error}
+ * member; groups whose condition or sort key fails are omitted, and an extra row says so.
  */
 public sealed interface Expression {
   DataType type();
@@ -65,6 +65,18 @@ public sealed interface Expression {
 
   /** The result of {@code ViewDefinition.aggregates().get(index)}. */
   record AggregateReference(DataType type, int index) implements Expression {}
+
+  /** A part of the current element of the view's {@link Unnest}. */
+  record ElementReference(DataType type, Part part) implements Expression {
+    /** The ordinals are part of the plan encoding. */
+    public enum Part {
+      VALUE,
+      /** The member name in a MAP. */
+      KEY,
+      /** The INT position, from 1. */
+      ORDINAL
+    }
+  }
 
   /** A value that the runtime supplies. The ordinals are part of the plan encoding. */
   enum Variable implements Expression {

@@ -14,7 +14,8 @@ final class ExpressionEncoding {
     AGGREGATE,
     VARIABLE,
     CALL,
-    UDF_CALL
+    UDF_CALL,
+    ELEMENT
   }
 
   private ExpressionEncoding() {}
@@ -33,6 +34,8 @@ final class ExpressionEncoding {
       writer.writeEnum(Tag.AGGREGATE).writeVarInt(aggregate.index());
     } else if (expression instanceof Expression.Variable variable) {
       writer.writeEnum(Tag.VARIABLE).writeEnum(variable);
+    } else if (expression instanceof Expression.ElementReference element) {
+      writer.writeEnum(Tag.ELEMENT).writeEnum(element.part());
     } else if (expression instanceof Expression.Call call) {
       writer.writeEnum(Tag.CALL).writeEnum(call.function());
       writer.writeList(call.arguments(), Expression::writeTo);
@@ -53,6 +56,9 @@ final class ExpressionEncoding {
       case GROUP_KEY -> new Expression.GroupKeyReference(type, reader.readVarInt());
       case AGGREGATE -> new Expression.AggregateReference(type, reader.readVarInt());
       case VARIABLE -> reader.readEnum(Expression.Variable.values());
+      case ELEMENT ->
+          new Expression.ElementReference(
+              type, reader.readEnum(Expression.ElementReference.Part.values()));
       case CALL ->
           new Expression.Call(
               type,
@@ -75,7 +81,8 @@ final class ExpressionEncoding {
       case INT, BIGINT, TIMESTAMP -> writer.writeSignedVarLong((Long) value);
       case DOUBLE -> writer.writeDouble((Double) value);
       case DECIMAL, STRING -> writer.writeString(value.toString());
-      case ROW -> throw new IllegalArgumentException("a ROW literal must be NULL");
+      default ->
+          throw new IllegalArgumentException("a literal of " + literal.type() + " must be NULL");
     }
   }
 
@@ -86,7 +93,7 @@ final class ExpressionEncoding {
       case DOUBLE -> reader.readDouble();
       case DECIMAL -> parseDecimal(reader.readString());
       case STRING -> reader.readString();
-      case ROW -> throw new FormatException("a ROW literal must be NULL");
+      default -> throw new FormatException("a literal of " + type + " must be NULL");
     };
   }
 

@@ -32,13 +32,16 @@ public record LengthBound(
   /** A digest, or the text of a number or a timestamp. */
   private static final int MAX_FORMATTED_BYTES = 64;
 
+  /** The text of one letter of a DATE_FORMAT pattern. */
+  private static final int PATTERN_LETTER_BYTES = 8;
+
   // Case conversion can turn one code point into three.
   private static final double UPPER_CASE_FACTOR = 3;
   private static final double LOWER_CASE_FACTOR = 1.5;
 
-  /** Returns {@link #ZERO} unless {@code expression} is a string. */
+  /** Returns {@link #ZERO} unless {@code expression} is a string or JSON text. */
   public static LengthBound of(Expression expression) {
-    if (expression.type().kind() != TypeKind.STRING) {
+    if (expression.type().kind() != TypeKind.STRING && !expression.type().kind().isJsonText()) {
       return ZERO;
     }
     if (expression instanceof Literal literal) {
@@ -70,13 +73,45 @@ public record LengthBound(
     double byteCount = 0;
     for (Expression expression : expressions) {
       byteCount += sumComputedBytes(expression.arguments(), inputBytes, isWorstCase);
-      if (expression.type().kind() == TypeKind.STRING && !expression.arguments().isEmpty()) {
-        LengthBound bound = of(expression);
-        byteCount += bound.constantBytes + bound.getMaxFactor() * inputBytes;
-        byteCount += isWorstCase && bound.needsCheck ? MAX_GROWTH : 0;
-      }
+      byteCount += computeBytes(expression, inputBytes, isWorstCase);
     }
     return byteCount;
+  }
+
+  /** Returns the share of {@link #sumComputedBytes} of one call, without its arguments. */
+  public static double computeBytes(Expression expression, double inputBytes, boolean isWorstCase) {
+    if (expression.type().kind() != TypeKind.STRING || expression.arguments().isEmpty()) {
+      return 0;
+    }
+    LengthBound bound = of(expression);
+    return bound.constantBytes
+        + bound.getMaxFactor() * inputBytes
+        + (isWorstCase ? computeUncheckedGrowth(expression) : 0);
+  }
+
+  /** Returns how far a string can pass its limit, since each nested call may add to it. */
+  private static double computeUncheckedGrowth(Expression expression) {
+    if (expression.type().kind() != TypeKind.STRING) {
+      return 0;
+    }
+    double growth = 0;
+    for (Expression argument : expression.arguments()) {
+      growth += computeUncheckedGrowth(argument);
+    }
+    if (!(expression instanceof Call call)) {
+      return expression instanceof Expression.UdfCall ? MAX_GROWTH : 0;
+    }
+    return switch (call.function()) {
+      case REPLACE, REGEXP_REPLACE -> growth + MAX_GROWTH;
+      case LPAD, RPAD ->
+          findMaximum(call.arguments().get(1)) > MAX_GROWTH ? MAX_CODE_POINT_BYTES * MAX_GROWTH : 0;
+      case CONCAT_WS -> growth * call.arguments().size();
+      case UPPER, LOWER -> growth * UPPER_CASE_FACTOR;
+      case SUBSTRING ->
+          Math.min(growth, MAX_CODE_POINT_BYTES * findMaximum(call.arguments().get(2)));
+      case MD5, SHA256 -> 0;
+      default -> growth;
+    };
   }
 
   public LengthBound plus(LengthBound other) {
@@ -102,9 +137,15 @@ public record LengthBound(
               .plus(of(arguments.getFirst()).times(Math.max(0, arguments.size() - 2)));
       case CAST, TRY_CAST -> of(arguments.getFirst()).plus(forConstant(MAX_FORMATTED_BYTES));
       case MD5, SHA256 -> forConstant(MAX_FORMATTED_BYTES);
+      case DATE_FORMAT ->
+          new LengthBound(
+              MAX_FORMATTED_BYTES + PATTERN_LETTER_BYTES * of(arguments.get(1)).constantBytes,
+              Map.of(),
+              true);
       case UPPER -> of(arguments.getFirst()).times(UPPER_CASE_FACTOR);
       case LOWER -> of(arguments.getFirst()).times(LOWER_CASE_FACTOR);
-      case LTRIM, RTRIM, REVERSE, SPLIT_INDEX, REGEXP_EXTRACT -> of(arguments.getFirst());
+      case LTRIM, RTRIM, REVERSE, SPLIT_INDEX, REGEXP_EXTRACT, ITEM, JSON_VALUE ->
+          of(arguments.getFirst());
       case SUBSTRING -> forSubstring(of(arguments.getFirst()), findMaximum(arguments.get(2)));
       case LPAD, RPAD -> {
         double length = findMaximum(arguments.get(1));

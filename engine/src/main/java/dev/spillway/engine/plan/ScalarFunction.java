@@ -45,7 +45,7 @@ public enum ScalarFunction {
    * DECIMAL. BOOLEAN to and from INT or BIGINT: 1 and 0, non-zero is TRUE. TIMESTAMP to and from
    * BIGINT: epoch milliseconds. To STRING: TRUE or FALSE, plain digits with the declared scale,
    * {@code Double.toString}, {@code yyyy-MM-dd HH:mm:ss.SSS}. From STRING: trims spaces, parses
-   * those forms (booleans in any case, timestamps also in ISO-8601) and fails on other text.
+   * what a JSON string may hold for the type, except epoch numbers, and fails on other text.
    */
   CAST,
   /** (any): as CAST, but NULL where the conversion itself fails. */
@@ -114,7 +114,10 @@ public enum ScalarFunction {
   RPAD,
   /** (STRING): reverses the code points. */
   REVERSE,
-  /** (STRING, STRING separator, BIGINT index from 0): that field; NULL if there is none. */
+  /**
+   * (STRING, STRING separator, BIGINT index from 0): that field; NULL if there is none, or the
+   * string is empty.
+   */
   SPLIT_INDEX,
   /** (STRING, STRING prefix) to BOOLEAN. */
   STARTS_WITH,
@@ -131,5 +134,21 @@ public enum ScalarFunction {
   /** (STRING): the digest of the UTF-8 bytes, in lower-case hexadecimal. */
   SHA256,
   /** (STRING literal name of a {@code ChronoField}, TIMESTAMP) to BIGINT, in UTC. */
-  EXTRACT
+  EXTRACT,
+  /** (TIMESTAMP, STRING literal pattern of a {@code DateTimeFormatter}) to STRING, in UTC. */
+  DATE_FORMAT,
+  /**
+   * (ARRAY, BIGINT position from 1), (MAP, STRING key) or (ELEMENT_ROW, STRING literal field name)
+   * to that value's type: NULL if it is missing, and a failure if it does not have the type.
+   */
+  ITEM,
+  /** (ARRAY) or (MAP) to INT. */
+  CARDINALITY,
+  /** (ARRAY of T, T) to BOOLEAN. Elements after the first match are not converted. */
+  ARRAY_CONTAINS,
+  /**
+   * (STRING, literal steps...) to STRING: the scalar that the steps select in a JSON text, or NULL.
+   * A step is a STRING member name or a BIGINT index from 0.
+   */
+  JSON_VALUE
 }

@@ -16,5 +16,16 @@ public enum TypeKind {
   /** Milliseconds since the epoch, in UTC. */
   TIMESTAMP,
   /** A nested JSON object. In expressions it occurs only as the column operand of IS_NULL. */
-  ROW
+  ROW,
+  /** A JSON array. */
+  ARRAY,
+  /** A JSON object with any member names, and values of one type. */
+  MAP,
+  /** A ROW within an ARRAY or a MAP. Its members are not columns of the table. */
+  ELEMENT_ROW;
+
+  /** Returns whether a value is stored as its valid JSON text, and converted on access. */
+  public boolean isJsonText() {
+    return this == ARRAY || this == MAP || this == ELEMENT_ROW;
+  }
 }

@@ -3,6 +3,7 @@ package dev.spillway.engine.plan;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -28,6 +29,7 @@ public record ViewDefinition(
     String sql,
     int tableId,
     long windowMillis,
+    Optional<Unnest> unnest,
     Expression filter,
     List<Expression> groupKeys,
     List<Aggregate> aggregates,
@@ -60,11 +62,42 @@ public record ViewDefinition(
     return IntStream.range(0, groupKeys.size()).boxed().toList();
   }
 
+  /**
+   * Returns the outputs that form a row's Kafka key: the first one of each group key. It is empty
+   * unless all group keys are outputs, since a reader must not see a value that the view hides.
+   */
+  public List<NamedExpression> listKeyOutputs() {
+    List<NamedExpression> keyOutputs = new ArrayList<>();
+    BitSet selectedKeys = new BitSet();
+    for (NamedExpression output : outputs) {
+      if (output.expression() instanceof Expression.GroupKeyReference key
+          && !selectedKeys.get(key.index())) {
+        selectedKeys.set(key.index());
+        keyOutputs.add(output);
+      }
+    }
+    return keyOutputs.size() == groupKeys.size() ? keyOutputs : List.of();
+  }
+
   /** Returns the expressions that are evaluated before aggregation. */
   public List<Expression> listRecordExpressions() {
     List<Expression> expressions = new ArrayList<>(groupKeys);
     expressions.add(filter);
+    if (unnest.isPresent()) {
+      Collections.addAll(expressions, unnest.get().recordFilter(), unnest.get().collection());
+    }
     aggregates.forEach(entry -> Collections.addAll(expressions, entry.argument(), entry.filter()));
+    return expressions;
+  }
+
+  /** Returns the record expressions whose strings a group can store. */
+  public List<Expression> listStoredExpressions() {
+    List<Expression> expressions = new ArrayList<>(groupKeys);
+    for (Aggregate aggregate : aggregates) {
+      if (aggregate.storesString()) {
+        expressions.add(aggregate.argument());
+      }
+    }
     return expressions;
   }
 
@@ -123,6 +156,10 @@ public record ViewDefinition(
     writer.writeString(sql);
     writer.writeVarInt(tableId);
     writer.writeVarLong(windowMillis);
+    writer.writeBoolean(unnest.isPresent());
+    if (unnest.isPresent()) {
+      unnest.get().writeTo(writer);
+    }
     filter.writeTo(writer);
     writer.writeList(groupKeys, Expression::writeTo);
     writer.writeList(aggregates, Aggregate::writeTo);
@@ -141,6 +178,9 @@ public record ViewDefinition(
         reader.readString(),
         reader.readVarInt(),
         reader.readVarLong(),
+        reader.getVersion() > 1 && reader.readBoolean()
+            ? Optional.of(Unnest.readFrom(reader))
+            : Optional.empty(),
         Expression.readFrom(reader),
         reader.readList(Expression::readFrom),
         reader.readList(Aggregate::readFrom),

@@ -5,15 +5,19 @@ import dev.spillway.engine.expression.Evaluator;
 import dev.spillway.engine.json.JsonOutput;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.NamedExpression;
+import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.RowFailures;
 import dev.spillway.engine.vector.ValueVector;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Evaluates a view's output columns and writes one JSON object per row. A column that fails is
- * null, and the row then has an extra member {@code _error} with the column and the cause.
+ * null, and the row then has an extra member {@code _error} with the column and the cause. The
+ * record's key is an object with {@link ViewDefinition#listKeyOutputs}, copied from the row.
  */
 final class RowEncoder implements RowSource {
   private final GroupCursor cursor;
@@ -24,18 +28,22 @@ final class RowEncoder implements RowSource {
 
   private final RowFailures failures;
   private final ByteArena text = new ByteArena(256);
+  private final ByteArena key = new ByteArena(64);
   private int evaluatedCount;
   private int writtenCount;
 
   /** Renders the member names and the window bounds once, as the text between variable values. */
-  RowEncoder(List<NamedExpression> outputs, GroupCursor cursor) {
+  RowEncoder(ViewDefinition view, GroupCursor cursor) {
     this.cursor = cursor;
     failures = new RowFailures(cursor.capacity);
     text.appendByte('{');
     String separator = "";
-    for (NamedExpression output : outputs) {
+    Set<String> keyNames =
+        view.listKeyOutputs().stream().map(NamedExpression::name).collect(Collectors.toSet());
+    for (NamedExpression output : view.outputs()) {
       JsonOutput.appendSyntax(text, separator);
       separator = ",";
+      int nameStart = text.getSize();
       JsonOutput.appendString(text, output.name());
       text.appendByte(':');
       Expression expression = output.expression();
@@ -44,7 +52,9 @@ final class RowEncoder implements RowSource {
           || expression == Expression.Variable.WINDOW_END) {
         JsonOutput.appendValue(text, evaluator.getResult(), 0);
       } else {
-        columns.add(new OutputColumn("column " + output.name(), text.toArray(), evaluator));
+        int keyStart = keyNames.contains(output.name()) ? nameStart : -1;
+        columns.add(
+            new OutputColumn("column " + output.name(), text.toArray(), keyStart, evaluator));
         text.setSize(0);
       }
     }
@@ -68,9 +78,18 @@ final class RowEncoder implements RowSource {
     while (writtenCount < evaluatedCount && !writer.isFull()) {
       int row = cursor.rows.rows[writtenCount++];
       text.setSize(0);
+      key.setSize(0);
       for (OutputColumn column : columns) {
+        int memberStart = text.getSize() + column.keyStart;
         text.append(column.prefix);
         JsonOutput.appendValue(text, column.values, row);
+        if (column.keyStart >= 0) {
+          key.appendByte(key.getSize() == 0 ? '{' : ',');
+          key.append(text.getArray(), memberStart, text.getSize() - memberStart);
+        }
+      }
+      if (key.getSize() > 0) {
+        key.appendByte('}');
       }
       text.append(suffix);
       String reason = failures.getReason(row);
@@ -79,7 +98,7 @@ final class RowEncoder implements RowSource {
         JsonOutput.appendString(text, reason);
       }
       text.appendByte('}');
-      writer.appendRecord(text);
+      writer.appendRecord(key, text);
     }
     return writtenCount == evaluatedCount;
   }
@@ -87,10 +106,15 @@ final class RowEncoder implements RowSource {
   private static final class OutputColumn {
     final String label;
     final byte[] prefix;
+
+    /** The index of the member name in {@link #prefix} for a column of the key, or -1. */
+    final int keyStart;
+
     final Evaluator evaluator;
     final ValueVector values;
 
-    OutputColumn(String label, byte[] prefix, Evaluator evaluator) {
+    OutputColumn(String label, byte[] prefix, int keyStart, Evaluator evaluator) {
+      this.keyStart = keyStart;
       this.label = label;
       this.prefix = prefix;
       this.evaluator = evaluator;

@@ -85,7 +85,7 @@ public final class ViewFinalizer {
    * {@code unlistedOmissionCount} is the sum over the candidates that were merged into the table.
    */
   public RowSource openRows(long unlistedOmissionCount) {
-    RowEncoder encoder = new RowEncoder(view.outputs(), cursor);
+    RowEncoder encoder = new RowEncoder(view, cursor);
     if (view.topK().isEmpty()) {
       return createRowSource(
           encoder, table.sortGroups(), () -> filterRows(having, "HAVING"), unlistedOmissionCount);

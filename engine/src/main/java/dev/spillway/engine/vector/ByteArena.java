@@ -98,6 +98,13 @@ public final class ByteArena {
     return createSlice(offset, size - offset);
   }
 
+  /** Returns whether two slices have the same bytes. */
+  public boolean isSameText(long left, long right) {
+    int length = getLength(left);
+    return length == getLength(right)
+        && Bytes.isEqual(array, getOffset(left), array, getOffset(right), length);
+  }
+
   public String getString(long slice) {
     return new String(array, getOffset(slice), getLength(slice), StandardCharsets.UTF_8);
   }

@@ -26,10 +26,17 @@ public final class RowFailures {
     }
     for (int index = 0; index < selection.count; index++) {
       int row = selection.rows[index];
-      if (vector.states[row] == ValueVector.FAILED && reasons[row] == null) {
-        reasons[row] = clause + ": " + vector.getFailure(row);
-        isEmpty = false;
+      if (vector.states[row] == ValueVector.FAILED) {
+        add(row, clause + ": " + vector.getFailure(row));
       }
+    }
+  }
+
+  /** Records a failure, unless the row has one. */
+  public void add(int row, String reason) {
+    if (reasons[row] == null) {
+      reasons[row] = reason;
+      isEmpty = false;
     }
   }
 

@@ -1,19 +1,41 @@
 package dev.spillway.engine.vector;
 
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 
 /**
- * Parses {@code yyyy-MM-dd[(T| )HH:mm:ss[.fraction][Z|(+|-)HH[:]mm]]} without allocation. A missing
- * offset means UTC, and digits below a millisecond are dropped.
+ * Converts text and epoch numbers to epoch milliseconds. A missing offset means UTC, and digits
+ * below a millisecond are dropped. {@code yyyy-MM-dd[(T| )HH:mm:ss[.fraction][Z|(+|-)HH[:]mm]]} is
+ * parsed without allocation, and any other text by {@link TimestampGrammar}.
  */
 public final class Timestamps {
   private static final int DATE_LENGTH = 10;
   private static final int DATE_TIME_LENGTH = 19;
   private static final int INVALID = -100_000;
 
+  private static final long UNPARSED = Long.MIN_VALUE;
+
   private Timestamps() {}
+
+  /**
+   * Converts seconds, milliseconds, microseconds or nanoseconds since the epoch. For times from
+   * 1973 to 2286, the number of integer digits identifies the unit.
+   */
+  public static long convertEpochNumber(BigDecimal number) {
+    long digitCount = (long) number.precision() - number.scale();
+    if (number.signum() == 0) {
+      return 0;
+    }
+    if (number.signum() < 0 || digitCount < 9 || digitCount > 19 || digitCount % 3 == 2) {
+      throw new DataException(
+          "the unit of the epoch number "
+              + number
+              + " is ambiguous; declare a BIGINT column and convert it with TO_TIMESTAMP_LTZ");
+    }
+    return number.movePointLeft(3 * ((int) digitCount / 3 - 4)).longValue();
+  }
 
   /** Returns the epoch milliseconds of the text from {@code start} to {@code end}. */
   public static long parse(byte[] text, int start, int end) {
@@ -25,14 +47,20 @@ public final class Timestamps {
         int year = parseTwoDigits(text, start, 99) * 100 + parseTwoDigits(text, start + 2, 99);
         int month = parseTwoDigits(text, start + 5, 12);
         long day = LocalDate.of(year, month, parseTwoDigits(text, start + 8, 31)).toEpochDay();
-        if (year >= 0) {
-          return day * 86_400_000 + (isDate ? 0 : parseTime(text, start, end));
+        long millis = isDate ? 0 : parseTime(text, start, end);
+        if (year >= 0 && millis != UNPARSED) {
+          return day * 86_400_000 + millis;
         }
       } catch (DateTimeException e) {
-        throw createException(text, start, end);
+        // The grammar also has week dates of this layout, and reports an invalid date.
       }
     }
-    throw createException(text, start, end);
+    return TimestampGrammar.parse(
+        new String(
+            text,
+            start,
+            Math.min(end - start, TimestampGrammar.MAX_LENGTH),
+            StandardCharsets.UTF_8));
   }
 
   private static long parseTime(byte[] text, int start, int end) {
@@ -60,10 +88,7 @@ public final class Timestamps {
     } else {
       isValid &= suffixLength == 0 || (suffixLength == 1 && (text[position] | 0x20) == 'z');
     }
-    if (!isValid) {
-      throw createException(text, start, end);
-    }
-    return millis;
+    return isValid ? millis : UNPARSED;
   }
 
   /** Returns a value up to {@code maximum}, or one so negative that any sum with it is too. */
@@ -75,10 +100,5 @@ public final class Timestamps {
 
   private static boolean isDigit(byte character) {
     return character >= '0' && character <= '9';
-  }
-
-  private static DataException createException(byte[] text, int start, int end) {
-    String value = new String(text, start, Math.min(end - start, 64), StandardCharsets.UTF_8);
-    return new DataException("'" + value + "' is not a timestamp such as 2027-01-31T12:00:00Z");
   }
 }

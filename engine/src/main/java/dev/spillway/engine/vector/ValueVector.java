@@ -181,17 +181,21 @@ public final class ValueVector {
       case INT, BIGINT, TIMESTAMP -> setLong(row, ((Number) value).longValue());
       case DOUBLE -> setDouble(row, ((Number) value).doubleValue());
       case DECIMAL -> setDecimal(row, (BigDecimal) value);
-      case STRING -> setString(row, (String) value);
+      case STRING, ARRAY, MAP, ELEMENT_ROW -> setString(row, (String) value);
     }
   }
 
   /** Copies the value, NULL or failure of a vector with the same type and arena. */
   public void copyRow(int row, ValueVector source) {
-    if (source.states[row] == FAILED) {
-      setFailure(row, source.failures[row]);
+    copyRow(row, source, row);
+  }
+
+  public void copyRow(int row, ValueVector source, int sourceRow) {
+    if (source.states[sourceRow] == FAILED) {
+      setFailure(row, source.failures[sourceRow]);
     } else {
-      values[row] = source.values[row];
-      states[row] = source.states[row];
+      values[row] = source.values[sourceRow];
+      states[row] = source.states[sourceRow];
     }
   }
 

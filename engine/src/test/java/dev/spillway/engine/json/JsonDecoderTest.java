@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.vector.ByteArena;
+import dev.spillway.engine.vector.DataException;
 import dev.spillway.engine.vector.ValueVector;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
@@ -17,6 +18,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,7 +37,13 @@ class JsonDecoderTest {
           "fifteen_letters",
           "sixteen__letters",
           "8letters",
-          "\\u00e9");
+          "\\u00e9",
+          "PRICE",
+          "Row",
+          "É",
+          "Long_Member_Name_1",
+          "S",
+          "after");
   private static final List<String> STRING_PARTS =
       List.of(
           "a",
@@ -92,7 +100,7 @@ class JsonDecoderTest {
     int validCount = 0;
     int recordCount = 0;
     for (int round = 0; round < 30_000; round++) {
-      byte[] text = generateObject(List.of(), 0).getBytes(UTF_8);
+      byte[] text = wrapRecord(generateObject(List.of(), 0)).getBytes(UTF_8);
       // The first decode teaches the separators that the mutants then nearly match.
       for (int variant = 0; variant < 4; variant++) {
         validCount += target.checkRecord(variant == 0 ? text : mutateText(text)) ? 1 : 0;
@@ -107,11 +115,22 @@ class JsonDecoderTest {
   void generatedCodeAgreesWithJacksonOnOtherValuesAndMutatedRecords() {
     int variantCount = 0;
     int matchCount = 0;
+    int cleanCount = 0;
+    int compiledCount = 0;
     for (int round = 0; round < 3_000; round++) {
       String text = generateObject(List.of(), 0);
       byte[] bytes = text.getBytes(UTF_8);
       JsonFuzzTarget target = new JsonFuzzTarget();
-      assertThat(target.compileShape(bytes)).as(text).isEqualTo(target.checkRecord(bytes));
+      boolean isClean =
+          JacksonReader.readRecord(bytes)
+              .filter(values -> !values.containsValue(JacksonReader.FAILURE))
+              .isPresent();
+      boolean isCompiled = target.compileShape(bytes);
+      // A failure that a duplicate member replaces also prevents the compilation.
+      assertThat(isClean || !isCompiled).as(text).isTrue();
+      cleanCount += isClean ? 1 : 0;
+      compiledCount += isCompiled ? 1 : 0;
+      target.checkRecord(bytes);
       for (int count = 0; count < 10; count++) {
         byte[] variant = replaceScalars(text).getBytes(UTF_8);
         matchCount += target.checkRecord(variant) && target.hasCompiledShape(variant) ? 1 : 0;
@@ -119,6 +138,7 @@ class JsonDecoderTest {
         target.checkRecord(mutateText(variant));
       }
     }
+    assertThat(compiledCount).isGreaterThan(cleanCount * 9 / 10);
     assertThat(matchCount).isBetween(variantCount / 5, variantCount * 9 / 10);
   }
 
@@ -219,12 +239,18 @@ class JsonDecoderTest {
       textBlock =
           """
           ''|invalid JSON at byte 0: unexpected end of text
-          [1]|invalid JSON at byte 0: expected an object
+          1|invalid JSON at byte 0: expected an object
+          [1]|invalid JSON at byte 0: found an array, but a record must hold one JSON object
           {"v":1|invalid JSON at byte 6: unexpected end of text
           {"v":1,}|invalid JSON at byte 7: expected a member name
           {"v":01}|invalid JSON at byte 5: number has a leading zero
-          {"v":1}{}|invalid JSON at byte 7: unexpected text after the object
-          {"v":"1"}|column v: expected INT, found a string
+          {"v":1}{}|invalid JSON at byte 7: unexpected text after the object; a record must hold one JSON object
+          {"v":[1,]}|invalid JSON at byte 8: expected a value
+          {"data":{"V":1}}|the record has no column of the table, but its member data has V; declare data as a ROW
+          {"schema":{},"payload":null}|the envelope's member payload is not an object
+          {"op":"u","after":{"v":1}}|the Debezium event has op "u"; only "c" and "r" are new events. To read others, declare the columns op and after
+          {"v":"one"}|column v: 'one' is not a number
+          {"v":true}|column v: expected INT, found a boolean
           {"v":1.5}|column v: expected INT, found the fraction 1.5
           {"v":3000000000}|column v: value 3000000000 is out of range for INT
           """)
@@ -238,7 +264,24 @@ class JsonDecoderTest {
     "2027-01-08 03:04:05.678999, 2027-01-08T03:04:05.678Z",
     "2027-01-08T03:04:05.5+02:30, 2027-01-08T00:34:05.500Z",
     "1969-12-31T23:59:59-0100, 1970-01-01T00:59:59Z",
-    "2028-02-29, 2028-02-29T00:00:00Z"
+    "2028-02-29, 2028-02-29T00:00:00Z",
+    "2027-01-08T03:04, 2027-01-08T03:04:00Z",
+    "2027-01-08T03:04-07:00, 2027-01-08T10:04:00Z",
+    "2027-01-08T03:04+01:00[Europe/Oslo], 2027-01-08T02:04:00Z",
+    "2027-01-08T03.5Z, 2027-01-08T03:30:00Z",
+    "'2027-01-08T03:04:05,25Z', 2027-01-08T03:04:05.250Z",
+    "2027-01-08 03:04:05.250731+02, 2027-01-08T01:04:05.250Z",
+    "2027-01-08 03:04:05 UTC, 2027-01-08T03:04:05Z",
+    "2027-01-08 03:04:05 -0500, 2027-01-08T08:04:05Z",
+    "2027-01-08 03:04:05.1234567 +01:00, 2027-01-08T02:04:05.123Z",
+    "2027-01-08 03:04:05 +0100 CET, 2027-01-08T02:04:05Z",
+    "20270108T030405Z, 2027-01-08T03:04:05Z",
+    "20270108, 2027-01-08T00:00:00Z",
+    "2027-008T03:04:05Z, 2027-01-08T03:04:05Z",
+    "2027-W01-5, 2027-01-08T00:00:00Z",
+    "2027-01-08T24:00:00, 2027-01-09T00:00:00Z",
+    "2016-12-31T23:59:60Z, 2016-12-31T23:59:59Z",
+    "1800000000250, 2027-01-15T08:00:00.250Z"
   })
   void parsesTimestamps(String text, Instant expected) {
     assertThat(decodeValue("{\"v\":\"" + text + "\"}", DataType.TIMESTAMP).values[0])
@@ -251,16 +294,40 @@ class JsonDecoderTest {
         "",
         "2027-02-29",
         "20x7-01-08",
-        "2027-01-08T24:00:00",
-        "2027-01-08T23:59:60",
+        "2027-01-08T24:00:01",
+        "2027-01-08T23:58:60",
+        "2027-W53-1",
+        "01/02/2027",
+        "2027-01-08 03:04:05 CET",
         "2027-01-08T03:04:05.",
         "2027-01-08T03:04:05+2",
         "2027-01-08T03:04:05*02:00",
-        "2027-01-08T03:04"
+        "2027-01-08T03:4"
       })
   void rejectsInvalidTimestamps(String text) {
     assertThatThrownBy(() -> decodeValue("{\"v\":\"" + text + "\"}", DataType.TIMESTAMP))
         .hasMessageContaining("is not a timestamp");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1800000000.25",
+        "1800000000250",
+        "1800000000250999",
+        "1800000000250999999",
+        "1.80000000025e12"
+      })
+  void readsEpochNumbersInEachUnit(String number) {
+    assertThat(decodeValue("{\"v\":" + number + "}", DataType.TIMESTAMP).values[0])
+        .isEqualTo(1_800_000_000_250L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"20270108", "50000000000", "20270108030405", "-1800000000", "1e99999"})
+  void rejectsEpochNumbersOfAnAmbiguousUnit(String number) {
+    assertThatThrownBy(() -> decodeValue("{\"v\":" + number + "}", DataType.TIMESTAMP))
+        .hasMessageContaining("TO_TIMESTAMP_LTZ");
   }
 
   private static ValueVector decodeValue(String text, DataType type) {
@@ -269,7 +336,26 @@ class JsonDecoderTest {
     ValueVector vector = decoder.bindColumn(new Column(List.of("v"), type), 1);
     arena.append(text.getBytes(UTF_8));
     decoder.decode(arena.getSliceFrom(0), 0);
+    if (vector.states[0] == ValueVector.FAILED) {
+      throw new DataException(vector.getFailure(0));
+    }
     return vector;
+  }
+
+  private String wrapRecord(String event) {
+    return switch (random.nextInt(16)) {
+      case 0 -> "\0\0\0\1\"" + event;
+      case 1 -> wrapRecord("{\"schema\":{\"i\":1},\"payload\":" + event + "}");
+      case 2 ->
+          wrapRecord(
+              "{\"before\":null,\"after\":"
+                  + event
+                  + ",\"op\":\""
+                  + chooseFrom(List.of("c", "r", "u"))
+                  + "\"}");
+      case 3 -> "{\"data\":" + event + "}";
+      default -> event;
+    };
   }
 
   private String generateObject(List<String> path, int depth) {
@@ -296,7 +382,18 @@ class JsonDecoderTest {
     if (variant < 2) {
       return variant == 0 ? "null" : "[" + generateValue(column, depth + 1) + ", [], 1]";
     }
+    if (variant == 24) {
+      String scalar = generateValue(chooseFrom(JsonFuzzTarget.COLUMNS.subList(0, 6)), depth);
+      return scalar.contains("\"")
+          ? scalar
+          : '"' + chooseFrom(List.of("", "", "", " ", "+", "0")) + scalar + '"';
+    }
     return switch (column.type().kind()) {
+      case ARRAY ->
+          Stream.generate(() -> padToken(generateValue(JsonFuzzTarget.COLUMNS.get(1), depth + 1)))
+              .limit(variant % 4)
+              .collect(Collectors.joining(",", "[", "]"));
+      case MAP -> generateObject(List.of(), depth + 2);
       case ROW -> generateObject(column.path(), depth + 1);
       case BOOLEAN -> Boolean.toString(random.nextBoolean());
       case STRING ->

@@ -40,6 +40,7 @@ final class SequencerFixture {
         "",
         TABLE_ID,
         windowMillis,
+        Optional.empty(),
         always,
         List.of(),
         List.<Aggregate>of(),

@@ -1,0 +1,234 @@
+package dev.spillway.engine.aggregate;
+
+import dev.spillway.engine.expression.Evaluator;
+import dev.spillway.engine.expression.ExpressionCompiler;
+import dev.spillway.engine.json.JsonCursor;
+import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.LengthBound;
+import dev.spillway.engine.plan.TypeKind;
+import dev.spillway.engine.plan.Unnest;
+import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.vector.ByteArena;
+import dev.spillway.engine.vector.DataException;
+import dev.spillway.engine.vector.RowFailures;
+import dev.spillway.engine.vector.Selection;
+import dev.spillway.engine.vector.ValueVector;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Expands each record into one row per element, in vectors of its own, and aggregates those.
+ *
+ * <p>A record counts wholly or not at all. So its rows share one vector, or, if they are too many
+ * for that, they are evaluated twice: first only to find a failure.
+ */
+public final class UnnestAggregator implements RecordAggregator {
+  /** Bounds the bytes of record columns that the rows of a vector repeat, and may each copy. */
+  private static final int MAX_REPEATED_BYTES = 1 << 20;
+
+  /** The element of the row that an outer UNNEST yields for a NULL or empty collection. */
+  private static final long NO_ELEMENT = -1;
+
+  private final Unnest unnest;
+  private final ByteArena arena;
+  private final long[] textByRecord;
+  private final int capacity;
+  private final JsonCursor cursor;
+  private final ExpressionCompiler recordCompiler;
+  private final Evaluator recordFilter;
+  private final Evaluator collection;
+  private final Selection records;
+  private final RowFailures recordFailures;
+  private final LengthBound storedStrings;
+  private final long[] allowedBytesByRecord;
+
+  private final ExpressionCompiler rowCompiler;
+  private final ViewAggregator aggregator;
+  private final Map<ValueVector, ValueVector> copyByRecordVector = new LinkedHashMap<>();
+  private final ValueVector values;
+  private final ValueVector keys;
+  private final ValueVector ordinals;
+  private final Selection rows;
+  private final int[] recordByRow;
+  private final long[] storedBytesByRow;
+  private int rowCount;
+
+  /** The arena's size without what the pending rows have added. */
+  private int retainedBytes;
+
+  /**
+   * @param textByRecord holds the slice of each record's text
+   * @param capacity the most rows of a vector, and at most that of {@code recordCompiler}
+   */
+  public UnnestAggregator(
+      ViewDefinition view, ExpressionCompiler recordCompiler, long[] textByRecord, int capacity) {
+    unnest = view.unnest().orElseThrow();
+    this.recordCompiler = recordCompiler;
+    this.textByRecord = textByRecord;
+    this.capacity = capacity;
+    recordFilter = recordCompiler.compile(unnest.recordFilter());
+    collection = recordCompiler.compile(unnest.collection());
+    arena = collection.getResult().arena;
+    cursor = new JsonCursor(arena);
+    records = new Selection(textByRecord.length);
+    recordFailures = new RowFailures(textByRecord.length);
+    storedStrings = LengthBound.sum(view.listStoredExpressions());
+    allowedBytesByRecord = new long[textByRecord.length];
+    values = new ValueVector(unnest.collection().type().getElementType(), arena, capacity);
+    keys = new ValueVector(DataType.STRING, arena, capacity);
+    ordinals = new ValueVector(DataType.INT, arena, capacity);
+    rows = new Selection(capacity);
+    recordByRow = new int[capacity];
+    storedBytesByRow = new long[capacity];
+    rowCompiler = recordCompiler.createSibling(capacity, this::bindInput);
+    aggregator = new ViewAggregator(view, rowCompiler, capacity);
+  }
+
+  private ValueVector bindInput(Expression reference) {
+    if (reference instanceof Expression.ElementReference element) {
+      return switch (element.part()) {
+        case VALUE -> values;
+        case KEY -> keys;
+        case ORDINAL -> ordinals;
+      };
+    }
+    return copyByRecordVector.computeIfAbsent(
+        recordCompiler.compile(reference).getResult(),
+        source -> new ValueVector(source.type, arena, capacity));
+  }
+
+  @Override
+  public RowFailures aggregate(Selection allRecords, GroupTables tables, int viewIndex) {
+    recordFailures.clear();
+    ValueVector condition = recordFilter.evaluate(allRecords);
+    recordFailures.collect(condition, allRecords, "WHERE");
+    records.selectTrue(allRecords, condition);
+    recordFailures.collect(collection.evaluate(records), records, "UNNEST");
+    recordFailures.removeFailedRows(records);
+    retainedBytes = arena.getSize();
+    Runnable addRows = () -> aggregator.addRows(tables, viewIndex);
+    for (int index = 0; index < records.count; index++) {
+      addRecord(records.rows[index], addRows);
+    }
+    flushRows(addRows);
+    return recordFailures;
+  }
+
+  private void addRecord(int record, Runnable addRows) {
+    int elementCount = countElements(record);
+    int maxRowCount = getMaxRowCount(record);
+    if (rowCount + Math.max(1, elementCount) > maxRowCount) {
+      flushRows(addRows);
+    }
+    long allowedBytes =
+        (long)
+            (storedStrings.constantBytes() * Math.max(1, elementCount)
+                + Unnest.MAX_STRING_COPIES
+                    * storedStrings.getMaxFactor()
+                    * ByteArena.getLength(textByRecord[record]));
+    allowedBytesByRecord[record] = allowedBytes;
+    if (elementCount == 0) {
+      if (unnest.isOuter()) {
+        appendRow(record, NO_ELEMENT, 0);
+      }
+    } else if (elementCount <= maxRowCount) {
+      appendElements(record, Integer.MAX_VALUE, addRows);
+    } else {
+      appendElements(record, maxRowCount, () -> {});
+      flushRows(() -> {});
+      if (recordFailures.getReason(record) == null) {
+        allowedBytesByRecord[record] = allowedBytes;
+        appendElements(record, maxRowCount, addRows);
+      }
+    }
+  }
+
+  private int countElements(int record) {
+    ValueVector collections = collection.getResult();
+    return collections.isAbsent(record) ? 0 : cursor.countValues(collections.values[record]);
+  }
+
+  private int getMaxRowCount(int record) {
+    long repeatedBytes = 1;
+    for (ValueVector source : copyByRecordVector.keySet()) {
+      TypeKind kind = source.type.kind();
+      if ((kind == TypeKind.STRING || kind.isJsonText()) && !source.isAbsent(record)) {
+        repeatedBytes += ByteArena.getLength(source.values[record]);
+      }
+    }
+    return Math.clamp(MAX_REPEATED_BYTES / repeatedBytes, 1, capacity);
+  }
+
+  /** Appends the record's rows, and flushes whenever {@code maxRowCount} are pending. */
+  private void appendElements(int record, int maxRowCount, Runnable addRows) {
+    cursor.open(collection.getResult().values[record]);
+    for (int ordinal = 1; recordFailures.getReason(record) == null && cursor.advance(); ordinal++) {
+      if (rowCount == maxRowCount) {
+        flushRows(addRows);
+      }
+      appendRow(record, cursor.getValue(), ordinal);
+    }
+  }
+
+  private void appendRow(int record, long element, int ordinal) {
+    int row = rowCount++;
+    recordByRow[row] = record;
+    try {
+      cursor.decode(element, values, row);
+    } catch (DataException e) {
+      values.setFailure(row, "element " + ordinal + ": " + e.getReason());
+    }
+    if (element == NO_ELEMENT) {
+      keys.setNull(row);
+      ordinals.setNull(row);
+      return;
+    }
+    ordinals.setRaw(row, ordinal);
+    if (unnest.collection().type().kind() == TypeKind.MAP) {
+      keys.setRaw(row, cursor.getName());
+    }
+  }
+
+  /**
+   * Evaluates the pending rows, fails all rows of a record with one that fails, and runs {@code
+   * addRows}.
+   */
+  private void flushRows(Runnable addRows) {
+    copyByRecordVector.forEach(
+        (source, copy) -> {
+          for (int row = 0; row < rowCount; row++) {
+            copy.copyRow(row, source, recordByRow[row]);
+          }
+        });
+    rows.selectAll(rowCount);
+    rowCompiler.startBatch();
+    RowFailures rowFailures = aggregator.evaluateRows(rows);
+    Arrays.fill(storedBytesByRow, 0, rowCount, 0);
+    aggregator.countStoredBytes(storedBytesByRow);
+    for (int row = 0; row < rowCount; row++) {
+      int record = recordByRow[row];
+      String reason = rowFailures.getReason(row);
+      allowedBytesByRecord[record] -= storedBytesByRow[row];
+      if (reason != null) {
+        recordFailures.add(record, reason);
+      } else if (allowedBytesByRecord[record] < 0) {
+        recordFailures.add(
+            record,
+            "UNNEST: the keys, MIN and MAX of the record's rows have more than "
+                + Unnest.MAX_STRING_COPIES
+                + " times its bytes");
+      }
+    }
+    for (int row = 0; row < rowCount && !recordFailures.isEmpty(); row++) {
+      String reason = recordFailures.getReason(recordByRow[row]);
+      if (reason != null) {
+        rowFailures.add(row, reason);
+      }
+    }
+    addRows.run();
+    rowCount = 0;
+    arena.setSize(retainedBytes);
+  }
+}

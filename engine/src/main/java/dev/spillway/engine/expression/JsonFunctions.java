@@ -1,0 +1,105 @@
+package dev.spillway.engine.expression;
+
+import dev.spillway.engine.json.JsonCursor;
+import dev.spillway.engine.plan.ScalarFunction;
+import dev.spillway.engine.plan.TypeKind;
+import dev.spillway.engine.vector.DataException;
+import dev.spillway.engine.vector.ValueVector;
+
+/** The functions of JSON text: that of an ARRAY, a MAP or an ELEMENT_ROW, or any in a string. */
+final class JsonFunctions {
+  private final ValueVector[] arguments;
+  private final ValueVector result;
+  private final JsonCursor cursor;
+
+  private JsonFunctions(ValueVector[] arguments, ValueVector result) {
+    this.arguments = arguments;
+    this.result = result;
+    cursor = new JsonCursor(result.arena);
+  }
+
+  static RowFunction bind(ScalarFunction function, ValueVector[] arguments, ValueVector result) {
+    JsonFunctions functions = new JsonFunctions(arguments, result);
+    return switch (function) {
+      case ITEM ->
+          arguments[0].type.kind() == TypeKind.ELEMENT_ROW
+              ? functions.bindField()
+              : functions::readItem;
+      case CARDINALITY ->
+          row -> result.setRaw(row, functions.cursor.countValues(arguments[0].values[row]));
+      case ARRAY_CONTAINS -> functions.bindSearch();
+      default -> functions::readScalar;
+    };
+  }
+
+  private void readItem(int row) {
+    long collection = arguments[0].values[row];
+    long key = arguments[1].values[row];
+    boolean isArray = arguments[0].type.kind() == TypeKind.ARRAY;
+    try {
+      cursor.decode(
+          isArray ? cursor.findElement(collection, key - 1) : cursor.findMember(collection, key),
+          result,
+          row);
+    } catch (DataException e) {
+      throw new DataException(
+          "element "
+              + (isArray ? key : "'" + arguments[1].getString(row) + "'")
+              + ": "
+              + e.getReason());
+    }
+  }
+
+  /** Matches names as for columns: in another case only if no other field could be meant. */
+  private RowFunction bindField() {
+    String name = arguments[1].getString(0);
+    boolean ignoresCase =
+        arguments[0].type.fields().stream()
+                .filter(field -> field.name().equalsIgnoreCase(name))
+                .count()
+            == 1;
+    return row -> {
+      long object = arguments[0].values[row];
+      long value = cursor.findMember(object, arguments[1].values[row]);
+      try {
+        cursor.decode(
+            value < 0 && ignoresCase ? cursor.findMemberIgnoringCase(object, name) : value,
+            result,
+            row);
+      } catch (DataException e) {
+        throw new DataException("member " + name + ": " + e.getReason());
+      }
+    };
+  }
+
+  private RowFunction bindSearch() {
+    ValueVector element = new ValueVector(arguments[1].type, result.arena, 1);
+    return row -> {
+      boolean isFound = false;
+      cursor.open(arguments[0].values[row]);
+      while (!isFound && cursor.advance()) {
+        cursor.decode(cursor.getValue(), element, 0);
+        isFound = !element.isAbsent(0) && Comparisons.compare(element, 0, arguments[1], row) == 0;
+      }
+      result.setBoolean(row, isFound);
+    };
+  }
+
+  private void readScalar(int row) {
+    long value = cursor.validate(arguments[0].values[row]);
+    for (int index = 1; index < arguments.length && value >= 0; index++) {
+      long step = arguments[index].values[row];
+      if (arguments[index].type.kind() == TypeKind.STRING) {
+        value = cursor.getFirstByte(value) == '{' ? cursor.findMember(value, step) : -1;
+      } else {
+        value = cursor.getFirstByte(value) == '[' ? cursor.findElement(value, step) : -1;
+      }
+    }
+    // A number is not scanned again, because the bytes after the whole text may be digits.
+    switch (value < 0 ? 'n' : cursor.getFirstByte(value)) {
+      case 'n', '{', '[' -> result.setNull(row);
+      case '"' -> cursor.decode(value, result, row);
+      default -> result.setRaw(row, value);
+    }
+  }
+}

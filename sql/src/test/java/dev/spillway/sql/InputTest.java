@@ -1,0 +1,192 @@
+package dev.spillway.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.spillway.engine.BatchRange;
+import dev.spillway.engine.StateBound;
+import dev.spillway.engine.TaskExecutor;
+import dev.spillway.engine.batch.DecompressedSize;
+import dev.spillway.engine.plan.TablePlan;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Random;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Records that differ from their table's declaration, and collections. */
+class InputTest {
+  @Test
+  void wrongTypeIsDeadLetterOnlyWhereTheValueIsNeeded() {
+    TablePlan plan =
+        Fixtures.planViews(
+            "SELECT tag, SUM(i) AS x FROM $windows $group, tag",
+            "SELECT tag, COUNT(*) AS x FROM $windows $group, tag",
+            "SELECT SUM(i) FILTER (WHERE tag = 'a') AS x FROM $windows $group",
+            "SELECT COUNT(device.os) AS x FROM $windows $group");
+    LocalPipeline pipeline =
+        createPipeline(plan, "{'tag':'a','i':1,'device':[]}", "{'tag':'b','i':12.5}");
+    assertResult(pipeline.finishView(0), 1, "{'tag':'a','x':1}");
+    assertResult(pipeline.finishView(1), 0, "{'tag':'a','x':1}", "{'tag':'b','x':1}");
+    assertResult(pipeline.finishView(2), 0, "{'x':1}");
+    assertResult(pipeline.finishView(3), 1, "{'x':0}");
+    assertThat(pipeline.finishDeadLetters().rows())
+        .satisfiesExactlyInAnyOrder(
+            row ->
+                assertThat(row)
+                    .contains("\"view\":\"v0\"", "column i: expected INT, found the fraction 12.5"),
+            row ->
+                assertThat(row)
+                    .contains("\"view\":\"v3\"", "column device: expected ROW, found an array"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void viewHasTheSameResultAloneAndWithOthersOnDamagedRecords(long seed) {
+    Random random = new Random(seed);
+    List<String> replacements = List.of(":\"x\",\"z\":", ":[],\"z\":", ":{\"k\":0.5},\"z\":", "");
+    List<byte[]> records =
+        LocalPipeline.encode(
+            new RandomEvents(random, 1000)
+                .getRecords().stream()
+                    .map(
+                        record ->
+                            Pattern.compile(":")
+                                .matcher(record)
+                                .replaceAll(
+                                    _ ->
+                                        random.nextInt(40) == 0
+                                            ? replacements.get(random.nextInt(4))
+                                            : ":"))
+                    .toList());
+    String[] queries =
+        Stream.generate(() -> RandomQuery.generate(random).spillway())
+            .limit(20)
+            .toArray(String[]::new);
+    LocalPipeline together = new LocalPipeline(Fixtures.planViews(queries), records, seed);
+    for (int index = 0; index < queries.length; index++) {
+      LocalPipeline.Result expected =
+          new LocalPipeline(Fixtures.planViews(queries[index]), records, 0).finishView(0);
+      LocalPipeline.Result actual = together.finishView(index);
+      assertThat(actual.rows().stream().sorted())
+          .as(queries[index])
+          .isEqualTo(expected.rows().stream().sorted().toList());
+      assertThat(actual.deadLetterCount()).isPositive().isEqualTo(expected.deadLetterCount());
+    }
+  }
+
+  @Test
+  void exactMemberNameWinsInAnyOrder() {
+    assertResult(
+        runQuery(
+            "SELECT SUM(i) AS x FROM $windows $group",
+            "{'I':100,'i':1}",
+            "{'i':2,'I':100}",
+            "{'I':4}"),
+        0,
+        "{'x':7}");
+  }
+
+  @Test
+  void recordWithAColumnIsNotAnEnvelope() {
+    assertResult(
+        runQuery(
+            "SELECT SUM(i) AS x, COUNT(*) AS n FROM $windows $group",
+            "{'k':1,'schema':{},'payload':{'i':100}}",
+            "{'k':1,'op':'c','after':{'i':100}}",
+            "{'schema':{},'payload':{'op':'r','after':{'i':3}}}",
+            "{'other':{'name':1}}"),
+        0,
+        "{'x':3,'n':4}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 511, 512, 2000})
+  void recordWithAFailingElementCountsNoElement(int validCount) {
+    String prefix = "{'sizes':[" + "1,".repeat(validCount);
+    assertResult(
+        runQuery(
+            "SELECT size, COUNT(*) AS n FROM $windows, UNNEST(sizes) AS size $group, size",
+            "{'sizes':[1]}",
+            prefix + "2,'x']}",
+            prefix + "3]}",
+            "{'sizes':{}}"),
+        2,
+        "{'size':1,'n':" + (validCount + 1) + "}",
+        "{'size':3,'n':1}");
+  }
+
+  @Test
+  void conditionOnTheRecordGuardsItsCollection() {
+    assertResult(
+        runQuery(
+            "SELECT SUM(quantity) AS x FROM $windows, UNNEST(items) WHERE flag AND quantity > 1 $group",
+            "{'flag':false,'items':'none'}",
+            "{'flag':true,'items':[{'quantity':1},{'Quantity':'2'},null]}"),
+        0,
+        "{'x':2}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 5000, 0", "40, 5000, 0", "10000, 30, 0", "10000, 5000, 1"})
+  void stateBoundCoversEveryElement(int stringLength, int elementCount, int deadLetterCount) {
+    TablePlan plan =
+        Fixtures.planViews(
+            "SELECT s, n, COUNT(*) FROM $windows, UNNEST(sizes) WITH ORDINALITY AS u (size, n) $group, s, n");
+    String record =
+        "{\"s\":\"%s\",\"sizes\":[%s1]}"
+            .formatted("x".repeat(stringLength), "1,".repeat(elementCount - 1));
+    ByteBuffer batch =
+        MemoryRecords.withRecords(
+                Compression.zstd().build(),
+                new SimpleRecord(record.getBytes(StandardCharsets.UTF_8)))
+            .buffer();
+    ByteBuffer partial =
+        new TaskExecutor(plan, getClass().getClassLoader())
+            .execute(List.of(new BatchRange(batch, 0, 0, 0, 1, 0, 1, null)));
+    StateBound bound = new StateBound(plan);
+    assertThat(bound.computeSize(batch, 1, new DecompressedSize()).totalBytes())
+        .isGreaterThan(bound.measurePartial(partial).totalBytes());
+    LocalPipeline.Result result = createPipeline(plan, record).finishView(0);
+    assertThat(result.deadLetterCount()).isEqualTo(deadLetterCount);
+    assertThat(result.rows()).hasSize(deadLetterCount == 0 ? elementCount : 0);
+  }
+
+  @Test
+  void columnHasPriorityOverAnAliasWhereItIsValid() {
+    assertResult(
+        runQuery(
+            "SELECT k + 10 AS k, SUM(i) AS i FROM $windows $group, k HAVING i > 4 AND k < 3 AND MAX(i) < 4",
+            "{'k':1,'i':2}",
+            "{'k':1,'i':3}",
+            "{'k':2,'i':3}"),
+        0,
+        "{'k':11,'i':5}");
+  }
+
+  /** Single quotes in {@code records} stand for double quotes. */
+  private static LocalPipeline createPipeline(TablePlan plan, String... records) {
+    return new LocalPipeline(
+        plan,
+        LocalPipeline.encode(Stream.of(records).map(text -> text.replace('\'', '"')).toList()),
+        1);
+  }
+
+  private static LocalPipeline.Result runQuery(String query, String... records) {
+    return createPipeline(Fixtures.planViews(query), records).finishView(0);
+  }
+
+  private static void assertResult(
+      LocalPipeline.Result result, int deadLetterCount, String... expectedRows) {
+    assertThat(result.rows().stream().map(row -> row.replace('"', '\'')))
+        .containsExactlyInAnyOrder(expectedRows);
+    assertThat(result.deadLetterCount()).isEqualTo(deadLetterCount);
+  }
+}
