@@ -1,9 +1,9 @@
 package dev.spillway.dataflow;
 
-import dev.spillway.engine.plan.Unnest;
 import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.engine.plan.Unnest;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.util.List;
 

@@ -25,7 +25,7 @@ public final class ExpressionCompiler {
   private final ByteArena arena;
   private final int capacity;
   private final UdfLoader udfs;
-  private final EvaluationProgress progress = new EvaluationProgress();
+  private final EvaluationProgress progress;
   private final Function<Expression, ValueVector> inputs;
 
   /** Keyed by encoding, because the first hashCode of a record class costs a new JVM tens of ms. */
@@ -40,6 +40,16 @@ public final class ExpressionCompiler {
    */
   public ExpressionCompiler(
       ByteArena arena, int capacity, UdfLoader udfs, Function<Expression, ValueVector> inputs) {
+    this(arena, capacity, udfs, inputs, new EvaluationProgress());
+  }
+
+  private ExpressionCompiler(
+      ByteArena arena,
+      int capacity,
+      UdfLoader udfs,
+      Function<Expression, ValueVector> inputs,
+      EvaluationProgress progress) {
+    this.progress = progress;
     this.arena = arena;
     this.capacity = capacity;
     this.udfs = udfs;
@@ -50,10 +60,10 @@ public final class ExpressionCompiler {
     return progress;
   }
 
-  /** Returns a compiler with the same arena and functions, for other rows. */
+  /** Returns a compiler with the same arena, functions and progress, for other rows. */
   public ExpressionCompiler createSibling(
       int rowCapacity, Function<Expression, ValueVector> rowInputs) {
-    return new ExpressionCompiler(arena, rowCapacity, udfs, rowInputs);
+    return new ExpressionCompiler(arena, rowCapacity, udfs, rowInputs, progress);
   }
 
   /** Discards cached results. Call it whenever the input vectors change. */

@@ -134,6 +134,12 @@ public record ViewDefinition(
         copySql,
         tableId,
         windowMillis,
+        unnest.map(
+            entry ->
+                new Unnest(
+                    mapper.apply(entry.recordFilter()),
+                    mapper.apply(entry.collection()),
+                    entry.isOuter())),
         mapper.apply(filter),
         groupKeys.stream().map(mapper).toList(),
         aggregates.stream()

@@ -215,6 +215,7 @@ class CatalogSwitchTest {
         sql,
         tableId,
         windowMillis,
+        Optional.empty(),
         always,
         isKeyed ? List.of(always) : List.of(),
         List.of(),

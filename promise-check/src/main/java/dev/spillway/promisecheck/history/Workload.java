@@ -31,7 +31,7 @@ public record Workload(long seed) {
   private static final int[] RISK_BY_VIEWER =
       IntStream.range(0, VIEWER_COUNT).map(Workload::computeRisk).toArray();
 
-  /** A bad event is truncated JSON or has a wrong type, and must become a dead letter. */
+  /** A bad event is truncated or has an unquoted word, and must become a dead letter. */
   public record Event(
       long requestId, int index, int productId, int cents, int viewerId, boolean isBad) {
     public int getRisk() {
@@ -43,7 +43,7 @@ public record Workload(long seed) {
       if (isBad && cents % 2 == 0) {
         return prefix + ",\"product_id\":";
       }
-      String amount = isBad ? "\"free\"" : BigDecimal.valueOf(cents, 2).toPlainString();
+      String amount = isBad ? "free" : BigDecimal.valueOf(cents, 2).toPlainString();
       return prefix
           + ",\"product_id\":"
           + productId

@@ -40,11 +40,11 @@ public final class EventEncoder {
     return json.toString().getBytes(ISO_8859_1);
   }
 
-  /** Even ids have a wrong type in a column that every view reads; odd ids are truncated. */
+  /** Even ids have an unclosed array; odd ids are truncated. */
   private void appendBadRecord(Event event) {
     json.append("{\"event_id\":\"bad-").append(event.index());
     json.append("\",\"event_type\":\"purchase\",\"product_id\":");
-    json.append((event.id() & 1) == 0 ? "[true]}" : "1,\"amount\":");
+    json.append((event.id() & 1) == 0 ? "[true}" : "1,\"amount\":");
   }
 
   private void appendValidRecord(Event event) {

@@ -40,7 +40,8 @@ record ColumnValue(@Nullable BigDecimal number, @Nullable String text) {
     boolean isNull = text.equals("null");
     try {
       return switch (type.kind()) {
-        case STRING, ROW -> isNull ? List.of(NULL, ofText(text)) : List.of(ofText(text));
+        case STRING, ROW, ARRAY, MAP, ELEMENT_ROW ->
+            isNull ? List.of(NULL, ofText(text)) : List.of(ofText(text));
         case BOOLEAN -> List.of(isNull ? NULL : parseBoolean(text));
         case TIMESTAMP -> List.of(isNull ? NULL : parseTimestamp(text));
         case INT, BIGINT, DOUBLE, DECIMAL ->
