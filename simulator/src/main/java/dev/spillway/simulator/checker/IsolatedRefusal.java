@@ -10,10 +10,13 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * Checks that a refusal names the table of its batch and no other, unless a disk is full, and that
- * a table with one key is never refused for its keys.
+ * Checks that a refusal names the table of its batch and no other, unless a node is at fault, and
+ * that a table with one key is never refused for its keys.
  */
 final class IsolatedRefusal implements Checker {
+  /** The causes for which no table is at fault. */
+  private static final Pattern NODE_CAUSE = Pattern.compile("disk|restarted or left");
+
   private final Schema schema;
 
   IsolatedRefusal(Schema schema) {
@@ -30,7 +33,7 @@ final class IsolatedRefusal implements Checker {
       boolean isNamed = words.contains(table.name());
       boolean isValid =
           table.id() == batch.getTableId()
-              ? isNamed || answer.message().contains("disk")
+              ? isNamed || NODE_CAUSE.matcher(answer.message()).find()
               : !isNamed && listViewNames(table).noneMatch(words::contains);
       if (!isValid || (batch.getTableId() != Schema.TABLE_ID && words.contains("keys"))) {
         throw new InvariantViolation(
