@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
@@ -146,7 +147,9 @@ final class Aggregation {
       throw new SqlException(call, name + "(DISTINCT ...) is not supported");
     }
     BuiltinFunctions.checkArity(call, 1, 1);
-    if (name.equals("COUNT") && call.operand(0).toString().equals("*")) {
+    if (name.equals("COUNT")
+        && call.operand(0) instanceof SqlIdentifier star
+        && star.names.equals(List.of(""))) {
       return addAggregate(AggregateFunction.COUNT, Literal.TRUE, filter);
     }
     Arguments arguments = recordBinder.bindArguments(name, call.getOperandList());

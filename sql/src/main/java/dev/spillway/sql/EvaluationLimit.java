@@ -21,7 +21,7 @@ final class EvaluationLimit {
   private static final int RECORD_INPUT_BYTES = 1 << 10;
   private static final int GROUP_INPUT_BYTES = 64 << 10;
 
-  private static final int MAX_RECORD_INSTRUCTION_COUNT = 20 * Patterns.MAX_INSTRUCTION_COUNT;
+  private static final int MAX_RECORD_INSTRUCTION_COUNT = 40 * Patterns.MAX_INSTRUCTION_COUNT;
 
   private EvaluationLimit() {}
 
@@ -51,7 +51,7 @@ final class EvaluationLimit {
     double byteCount = 0;
     long instructionCount = 0;
     for (Expression call : calls) {
-      PlanningTimeout.check();
+      PlanningBudget.checkTime();
       byteCount += LengthBound.computeBytes(call, inputBytes, true);
       instructionCount += countInstructions(call);
     }
@@ -83,7 +83,7 @@ final class EvaluationLimit {
             && regexFunctions.contains(call.function())
             && call.arguments().get(1) instanceof Expression.Literal literal
             && literal.value() instanceof String regex
-        ? Pattern.compile(regex).programSize()
+        ? Patterns.countInstructions(Pattern.compile(regex))
         : 0;
   }
 }

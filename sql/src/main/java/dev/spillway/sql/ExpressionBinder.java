@@ -172,7 +172,7 @@ final class ExpressionBinder {
       case ITEM -> bindItem(call);
       case DOT -> {
         NamedExpression row =
-            new NamedExpression(call.operand(0).toString(), bindValueOrRow(call.operand(0)));
+            new NamedExpression("before the dot", bindValueOrRow(call.operand(0)));
         if (!(call.operand(1) instanceof SqlIdentifier member) || !member.isSimple()) {
           throw new SqlException(call, "expected a member name after the dot");
         }

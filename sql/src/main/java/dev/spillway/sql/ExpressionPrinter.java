@@ -28,7 +28,7 @@ record ExpressionPrinter(TableDefinition table, ViewDefinition view) {
   private static final Map<ScalarFunction, String> INFIX_OPERATORS = createInfixOperators();
 
   String print(Expression expression) {
-    PlanningTimeout.check();
+    PlanningBudget.checkTime();
     String text =
         switch (expression) {
           case Literal literal -> printLiteral(literal);

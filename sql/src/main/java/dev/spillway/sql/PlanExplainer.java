@@ -47,6 +47,7 @@ final class PlanExplainer {
     addStage("short-lived workers");
     addPartialOperators();
     addMergeStages();
+    PlanningBudget.retainNodes(text.length() / SizeLimit.CHARACTERS_PER_NODE);
     return text.toString();
   }
 

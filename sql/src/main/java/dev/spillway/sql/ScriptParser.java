@@ -89,7 +89,7 @@ final class ScriptParser {
           token.kind != FlinkSqlParserImplConstants.EOF;
           token = lexer.getNextToken()) {
         tokens.add(token);
-        checkNumberLength(token);
+        checkLiteral(token);
         if (token.kind == FlinkSqlParserImplConstants.RPAREN) {
           depth--;
         } else if (token.kind == FlinkSqlParserImplConstants.LPAREN
@@ -106,7 +106,12 @@ final class ScriptParser {
     }
   }
 
-  private static void checkNumberLength(Token token) {
+  /** The parser converts numbers and binary strings in quadratic time. */
+  private static void checkLiteral(Token token) {
+    if (token.kind == FlinkSqlParserImplConstants.BINARY_STRING_LITERAL) {
+      throw new SqlException(
+          token.beginLine, token.beginColumn, "binary strings are not supported");
+    }
     char first = token.image.charAt(0);
     if ((first == '.' || Character.isDigit(first))
         && token.image.length() > Decimals.MAX_TEXT_LENGTH) {

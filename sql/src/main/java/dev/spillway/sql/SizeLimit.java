@@ -14,13 +14,20 @@ final class SizeLimit {
   static final int MAX_NODE_COUNT = 50_000;
 
   /** Inlining copies a long string wherever it is used, so it counts as several nodes. */
-  private static final int CHARACTERS_PER_NODE = 32;
+  static final int CHARACTERS_PER_NODE = 32;
 
   private int nodeCount;
 
   /** Refuses {@code source} if {@code roots} together exceed a limit. */
   static void check(SqlNode source, List<Expression> roots) {
     new SizeLimit().add(source, roots);
+  }
+
+  /** As {@link #check}, for the expressions of a finished definition. */
+  static void checkDefinition(SqlNode source, List<Expression> roots) {
+    SizeLimit limit = new SizeLimit();
+    limit.add(source, roots);
+    PlanningBudget.retainNodes(limit.nodeCount);
   }
 
   static void checkDepth(SqlNode source, int depth) {
@@ -31,7 +38,7 @@ final class SizeLimit {
 
   /** As {@link #check}, together with the roots that were added before. */
   void add(SqlNode source, List<Expression> roots) {
-    PlanningTimeout.check();
+    PlanningBudget.checkTime();
     visit(source, roots, 1);
   }
 

@@ -38,7 +38,7 @@ public final class SqlPlanner {
    * script would create.
    */
   public String explain(Catalog catalog, String viewNameOrSql) {
-    return PlanningTimeout.run(() -> describePlans(catalog, viewNameOrSql));
+    return PlanningBudget.run(() -> describePlans(catalog, viewNameOrSql));
   }
 
   private String describePlans(Catalog catalog, String viewNameOrSql) {
@@ -79,7 +79,7 @@ public final class SqlPlanner {
   }
 
   private static Catalog applyScript(CatalogEditor editor, String script) {
-    return PlanningTimeout.run(
+    return PlanningBudget.run(
         () -> {
           ScriptParser.parse(script).forEach(editor::apply);
           return editor.getCatalog();

@@ -67,7 +67,8 @@ final class TableBinder {
                     new NamedExpression(
                         column.getName().getSimple(), binder.bindValue(column.getExpr())))
             .toList();
-    SizeLimit.check(statement, computedColumns.stream().map(NamedExpression::expression).toList());
+    SizeLimit.checkDefinition(
+        statement, computedColumns.stream().map(NamedExpression::expression).toList());
     boolean isAtLeastOnce = "at-least-once".equals(bindOptions(statement).get("delivery"));
     return new TableDefinition(
         catalog.nextId(), name, sql, isAtLeastOnce, columns, computedColumns);

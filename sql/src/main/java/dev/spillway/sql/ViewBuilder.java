@@ -8,6 +8,7 @@ import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.Unnest;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.apache.calcite.sql.SqlCall;
@@ -94,6 +95,13 @@ final class ViewBuilder {
           "a view must aggregate: select FROM %s and GROUP BY window_start, window_end"
               .formatted(WindowBinder.SYNTAX));
     }
+    List<Expression> inputs = new ArrayList<>(recordFilters);
+    inputs.addAll(aggregation.getKeys());
+    aggregation
+        .getAggregates()
+        .forEach(entry -> Collections.addAll(inputs, entry.argument(), entry.filter()));
+    // The rewriting below copies each shared subexpression, so the size is also checked before it.
+    SizeLimit.check(source, inputs);
     List<Aggregate> aggregates = new ArrayList<>();
     for (Aggregate aggregate : aggregation.getAggregates()) {
       aggregates.add(
@@ -127,7 +135,7 @@ final class ViewBuilder {
             Expressions.conjoin(groupFilters),
             Optional.ofNullable(ranking).map(rank -> rank.toTopK(Expressions.conjoin(rankFilters))),
             outputs);
-    SizeLimit.check(source, Expressions.listRoots(view));
+    SizeLimit.checkDefinition(source, Expressions.listRoots(view));
     refuseUdfAfterAggregate(source, view);
     EvaluationLimit.check(source, view);
     return view;

@@ -53,7 +53,7 @@ class RefusalTest {
       DATE_FORMAT(ts, ^'yyyy-MM-ddTHH') = 'a' --> Unknown pattern letter: T
       REGEXP_REPLACE(s, 'a', ^'$5') = 'a' --> invalid replacement '$5'
       REGEXP(s, ^'(((a{100}){100}){100}){100}') --> expression too large
-      REGEXP(s, ^'(a{100}){100}') --> instructions; the limit is 5000
+      REGEXP(s, ^'(a{100}){100}') --> instructions; the limit is 2500
       ts > ^'yesterday' --> is not a timestamp
       i IN (^SELECT 1) --> a subquery is supported only in FROM
       addLength(^d, s) > 1 --> argument 1 of ADDLENGTH must be INT, but is DOUBLE
@@ -172,6 +172,33 @@ class RefusalTest {
     assertConditionRefusal(
         "NULLIF(".repeat(40) + "flag" + ", TRUE)".repeat(40), "expand to more than");
     assertConditionRefusal("flag" + " ".repeat(1 << 20), "the limit is 1048576");
+  }
+
+  @Test
+  void refusesTextThatWouldExhaustTheTimeOrMemoryOfANode() {
+    assertConditionRefusal("i = " + "1".repeat(900_000), "the number is longer than 1000");
+    assertConditionRefusal("s = X'" + "41".repeat(400_000) + "'", "binary strings");
+    assertConditionRefusal("ts + INTERVAL '" + "1".repeat(900_000) + "' DAY = ts", "whole number");
+    assertConditionRefusal("items[1]" + ".sku".repeat(9000), "nested");
+    assertConditionRefusal("UPPER(i" + " + i".repeat(3000) + ").x", "nested");
+    assertConditionRefusal("s ILIKE '" + "_a".repeat(5000) + "'", "the limit is 4000");
+    assertConditionRefusal(
+        "REGEXP(s, '(?i)[" + "!-\\x{FFEE}".repeat(300) + "]')", "the limit is 2500");
+    assertConditionRefusal(
+        "NULLIF(".repeat(10) + "'" + "x".repeat(500_000) + "'" + ", s)".repeat(10) + " = s",
+        "expand to more than");
+    assertConditionRefusal(
+        "REPLACE(".repeat(60) + "s" + ", 'e', 'ee')".repeat(60) + " = s",
+        "could compute more than 256 MiB");
+    String query =
+        Fixtures.expand(
+            "SELECT MAX("
+                + "NULLIF(".repeat(12)
+                + "i"
+                + ", 1)".repeat(12)
+                + ") FROM $windows $group;");
+    assertThatThrownBy(() -> PLANNER.explain(CATALOG, query.repeat(1000)))
+        .hasMessageContaining("the script expands to more than");
   }
 
   @Test

@@ -82,6 +82,9 @@ class ScalarExpressionTest {
       s NOT RLIKE 'l+o' --> false
       s LIKE 'h.%' --> false
       REGEXP_EXTRACT(s, 'l+') --> "ll"
+      REGEXP(s, '(?i)^h[\\x{80}-\\x{FFFF}]L') AND s NOT ILIKE U&'\\1C80%' --> true
+      REGEXP(s, '(){832}') --> true
+      CHAR_LENGTH(REGEXP_REPLACE(LPAD(s, 100000, 'a '), ' +', '')) --> 50003
       ts < '1970-01-01T01:00:00+01:00' --> true
       EXTRACT(EPOCH FROM ts) --> -2
       TIMESTAMPDIFF(SECOND, ts, TO_TIMESTAMP_LTZ(10, 0)) --> 11
@@ -118,7 +121,10 @@ class ScalarExpressionTest {
         "CAST(amount AS DECIMAL(3, 2))",
         "CAST(s AS INT)",
         "CAST(b AS DECIMAL(38, 0)) * b * b",
-        "LPAD(s, i, '.')"
+        "LPAD(s, i, '.')",
+        "CHAR_LENGTH(LTRIM(LPAD(s, 1000000, 'a'), LPAD('a', 1000000, 'b')))",
+        "POSITION(LPAD('b', 100000, 'a') IN LPAD(s, 1000000, 'a'))",
+        "CHAR_LENGTH(REGEXP_REPLACE(LPAD(s, 200000, 'a'), 'a*#|b{999}|a', ''))"
       })
   void failureIsDeadLetterBeforeAggregationAndNullAfter(String expression) {
     assertThat(evaluateOnRecord(expression))

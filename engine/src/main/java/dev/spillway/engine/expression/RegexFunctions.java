@@ -31,16 +31,21 @@ public final class RegexFunctions {
     ValueVector input = arguments[0];
     Matcher matcher = Pattern.compile(arguments[1].getString(0)).matcher("");
     return switch (function) {
-      case REGEXP -> row -> result.setBoolean(row, matcher.reset(input.getString(row)).find());
+      case REGEXP -> row -> result.setBoolean(row, setInput(matcher, input.getString(row)).find());
       case REGEXP_EXTRACT ->
           row ->
               result.setString(
-                  row, extractGroup(matcher.reset(input.getString(row)), arguments[2].values[row]));
+                  row,
+                  extractGroup(setInput(matcher, input.getString(row)), arguments[2].values[row]));
       default ->
           row ->
               result.setString(
                   row, replaceAll(matcher, input.getString(row), arguments[2].getString(row)));
     };
+  }
+
+  private static Matcher setInput(Matcher matcher, String input) {
+    return matcher.reset(MeteredText.wrap(input, matcher.pattern().programSize()));
   }
 
   private static @Nullable String extractGroup(Matcher matcher, long group) {
@@ -54,7 +59,7 @@ public final class RegexFunctions {
     // A backslash escapes only a dollar sign.
     String template = replacement.replace("\\", "\\\\").replace("\\\\$", "\\$");
     long referenceCount = replacement.chars().filter(character -> character == '$').count();
-    matcher.reset(input);
+    setInput(matcher, input);
     try {
       while (matcher.find()) {
         // One replacement can repeat the match many times, so check before it is built.

@@ -13,6 +13,8 @@ import java.util.Locale;
 /** String functions. Most work on UTF-8 slices, and return a part of their input without a copy. */
 final class StringFunctions {
 
+  private static final int MAX_SEARCH_COST = 1_000_000_000;
+
   private final ValueVector[] arguments;
   private final ValueVector result;
   private final ByteArena arena;
@@ -35,6 +37,15 @@ final class StringFunctions {
     }
   }
 
+  /** A search compares each position of {@code text} with all of {@code search} at worst. */
+  private static void checkSearchCost(long text, long search) {
+    if ((long) ByteArena.getLength(text) * ByteArena.getLength(search) > MAX_SEARCH_COST) {
+      throw new DataException(
+          "a search for %d bytes in %d bytes is too slow; the limit of their product is %d"
+              .formatted(ByteArena.getLength(search), ByteArena.getLength(text), MAX_SEARCH_COST));
+    }
+  }
+
   private RowFunction bindFunction(ScalarFunction function) {
     long[] first = arguments[0].values;
     long[] last = arguments[arguments.length - 1].values;
@@ -45,8 +56,8 @@ final class StringFunctions {
       case LOWER -> row -> convertCase(row, false);
       case CHAR_LENGTH -> row -> result.setRaw(row, text.countCodePoints(first[row]));
       case SUBSTRING -> this::extractSubstring;
-      case LTRIM -> row -> result.setRaw(row, text.trimStart(first[row], last[row]));
-      case RTRIM -> row -> result.setRaw(row, text.trimEnd(first[row], last[row]));
+      case LTRIM -> row -> trimText(row, true);
+      case RTRIM -> row -> trimText(row, false);
       case REPLACE -> this::replaceAll;
       case POSITION -> this::findPosition;
       case LPAD -> row -> padText(row, true);
@@ -108,6 +119,14 @@ final class StringFunctions {
         row, toUpper ? value.toUpperCase(Locale.ROOT) : value.toLowerCase(Locale.ROOT));
   }
 
+  private void trimText(int row, boolean trimsStart) {
+    long value = arguments[0].values[row];
+    long characters = arguments[1].values[row];
+    checkSearchCost(value, characters);
+    result.setRaw(
+        row, trimsStart ? text.trimStart(value, characters) : text.trimEnd(value, characters));
+  }
+
   private void extractSubstring(int row) {
     long value = arguments[0].values[row];
     long start = arguments[1].values[row];
@@ -125,6 +144,7 @@ final class StringFunctions {
   private void replaceAll(int row) {
     long rest = arguments[0].values[row];
     long search = arguments[1].values[row];
+    checkSearchCost(rest, search);
     int searchLength = ByteArena.getLength(search);
     int offset = arena.getSize();
     int index;
@@ -149,6 +169,7 @@ final class StringFunctions {
 
   private void findPosition(int row) {
     long value = arguments[1].values[row];
+    checkSearchCost(value, arguments[0].values[row]);
     int index = text.indexOf(value, arguments[0].values[row]);
     result.setRaw(
         row, index < 0 ? 0 : 1 + text.countCodePoints(Utf8Slices.takeBytes(value, index)));
@@ -179,6 +200,7 @@ final class StringFunctions {
   private void extractField(int row) {
     long rest = arguments[0].values[row];
     long separator = arguments[1].values[row];
+    checkSearchCost(rest, separator);
     int separatorLength = ByteArena.getLength(separator);
     long firstIndex = ByteArena.getLength(rest) == 0 ? -1 : arguments[2].values[row];
     for (long fieldIndex = firstIndex; fieldIndex >= 0; fieldIndex--) {

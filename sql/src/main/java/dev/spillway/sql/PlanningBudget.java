@@ -1,0 +1,50 @@
+package dev.spillway.sql;
+
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
+import java.util.function.Supplier;
+
+/**
+ * Bounds the time and memory to plan one script. The other limits bound each step, but not the
+ * number of steps. It measures CPU time, so that a busy machine refuses no valid script.
+ */
+final class PlanningBudget {
+  private static final Duration MAX_CPU_TIME = Duration.ofSeconds(10);
+  private static final int MAX_NODE_COUNT = 10 * SizeLimit.MAX_NODE_COUNT;
+  private static final ScopedValue<PlanningBudget> CURRENT = ScopedValue.newInstance();
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+  private final long deadlineNanos = THREADS.getCurrentThreadCpuTime() + MAX_CPU_TIME.toNanos();
+  private long nodeCount;
+
+  private PlanningBudget() {}
+
+  /** Runs {@code planning}, to which the other methods then apply. */
+  static <T> T run(Supplier<T> planning) {
+    try {
+      return ScopedValue.where(CURRENT, new PlanningBudget()).call(planning::get);
+    } catch (StackOverflowError e) {
+      // Calcite prints and visits a syntax tree recursively, and a chain of operators is deep.
+      throw new SqlException(1, 1, "an expression is nested too deeply");
+    }
+  }
+
+  static void checkTime() {
+    if (CURRENT.isBound() && THREADS.getCurrentThreadCpuTime() > CURRENT.get().deadlineNanos) {
+      throw new SqlException(
+          1,
+          1,
+          "planning the script takes more than %d s of CPU time; split it or simplify its expressions"
+              .formatted(MAX_CPU_TIME.toSeconds()));
+    }
+  }
+
+  /** Counts expression nodes that stay in memory until the script ends. */
+  static void retainNodes(int count) {
+    if (CURRENT.isBound() && (CURRENT.get().nodeCount += count) > MAX_NODE_COUNT) {
+      throw new SqlException(
+          1, 1, "the script expands to more than " + MAX_NODE_COUNT + " terms; split it");
+    }
+  }
+}
