@@ -1,5 +1,8 @@
 package dev.spillway.server.api;
 
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -12,10 +15,60 @@ public interface ClientSecurity {
     ADMIN
   }
 
-  /** An authenticated client. */
-  record User(String name, Set<Right> rights) {
+  /**
+   * An authenticated client.
+   *
+   * @param rights those that are not limited
+   * @param namePatterns the tables and views to which other rights are limited. A pattern is a
+   *     name, or a prefix and an asterisk
+   */
+  record User(String name, Set<Right> rights, Map<Right, List<String>> namePatterns) {
+    public static final User UNAUTHENTICATED = new User("", Set.of());
+
+    /** Every reader may open these, and gets the rows of the views and tables that it may read. */
+    private static final Set<String> SYSTEM_STREAM_NAMES =
+        Set.of(ResultStreams.DEAD_LETTERS_NAME, ResultStreams.WINDOW_RECEIPTS_NAME);
+
+    public User(String name, Set<Right> rights) {
+      this(name, rights, Map.of());
+    }
+
+    /** Returns whether the user has {@code right} without a limit. */
     public boolean hasRight(Right right) {
       return rights.contains(right);
+    }
+
+    /** Returns whether the user has {@code right} for a table, view or system stream. */
+    public boolean hasRight(Right right, String objectName) {
+      return hasRight(right)
+          || namePatterns.getOrDefault(right, List.of()).stream()
+              .anyMatch(
+                  pattern ->
+                      SYSTEM_STREAM_NAMES.contains(objectName)
+                          || matchesPattern(objectName, pattern));
+    }
+
+    /** Returns whether the user has {@code right}, with or without a limit. */
+    public boolean hasRightForAnyName(Right right) {
+      return hasRight(right) || namePatterns.containsKey(right);
+    }
+
+    /** Returns whether the user may learn that a table or view exists, and its definition. */
+    public boolean canDescribe(String objectName) {
+      return Arrays.stream(Right.values()).anyMatch(right -> hasRight(right, objectName));
+    }
+
+    /** A limited reader has its own groups, so that it cannot join or inspect those of others. */
+    public boolean canUseGroup(String groupId) {
+      return hasRight(Right.READ)
+          || hasRight(Right.ADMIN)
+          || (hasRightForAnyName(Right.READ) && groupId.startsWith(name + ":"));
+    }
+
+    private static boolean matchesPattern(String objectName, String pattern) {
+      return pattern.endsWith("*")
+          ? objectName.startsWith(pattern.substring(0, pattern.length() - 1))
+          : objectName.equals(pattern);
     }
   }
 

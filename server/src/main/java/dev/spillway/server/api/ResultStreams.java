@@ -19,6 +19,8 @@ import java.util.function.Predicate;
 public interface ResultStreams {
   int DEAD_LETTERS = -1;
   int WINDOW_RECEIPTS = -2;
+  String DEAD_LETTERS_NAME = "dead_letters";
+  String WINDOW_RECEIPTS_NAME = "window_receipts";
 
   /** The first retained offset and the offset that the next row will get. */
   record OffsetRange(long startOffset, long endOffset) {}

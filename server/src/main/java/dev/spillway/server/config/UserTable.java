@@ -6,9 +6,11 @@ import dev.spillway.server.api.ClientSecurity;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -24,6 +26,9 @@ public final class UserTable implements ClientSecurity {
   private static final int MIN_PASSWORD_LENGTH = 12;
   private static final int MIN_TOKEN_LENGTH = 20;
   private static final User ANONYMOUS = new User("anonymous", Set.of(Right.values()));
+
+  /** {@code namePattern} is null if the right is not limited. */
+  private record Grant(Right right, @Nullable String namePattern) {}
 
   private record Account(User user, @Nullable String password, @Nullable String token) {}
 
@@ -48,9 +53,7 @@ public final class UserTable implements ClientSecurity {
       if (token != null && token.contains(" ")) {
         configuration.addProblem(prefix + "token contains a space");
       }
-      accounts.add(
-          new Account(
-              new User(name, readRights(configuration, prefix + "rights")), password, token));
+      accounts.add(new Account(readUser(configuration, name, prefix + "rights"), password, token));
     }
   }
 
@@ -119,15 +122,35 @@ public final class UserTable implements ClientSecurity {
     return secret;
   }
 
-  private static Set<Right> readRights(Configuration configuration, String key) {
-    Setting<List<Right>> setting =
-        new Setting<>(key, ValueParsers.createListParser(UserTable::parseRight));
+  private static User readUser(Configuration configuration, String name, String key) {
+    Setting<List<Grant>> setting =
+        new Setting<>(key, ValueParsers.createListParser(UserTable::parseGrant));
     if (!configuration.isSet(setting)) {
       configuration.addProblem(key + " is missing: list any of produce, read and admin");
     }
     Set<Right> rights = EnumSet.noneOf(Right.class);
-    configuration.find(setting).ifPresent(rights::addAll);
-    return Set.copyOf(rights);
+    Map<Right, List<String>> namePatterns = new EnumMap<>(Right.class);
+    for (Grant grant : configuration.get(setting, List.of())) {
+      if (grant.namePattern == null) {
+        rights.add(grant.right);
+      } else {
+        namePatterns.computeIfAbsent(grant.right, _ -> new ArrayList<>()).add(grant.namePattern);
+      }
+    }
+    return new User(name, Set.copyOf(rights), Map.copyOf(namePatterns));
+  }
+
+  private static Grant parseGrant(String text) {
+    String[] parts = text.split(" *: *", 2);
+    Right right = parseRight(parts[0]);
+    if (parts.length == 1) {
+      return new Grant(right, null);
+    }
+    ValueParsers.require(
+        right != Right.ADMIN, "admin without a name, because it cannot be limited");
+    ValueParsers.require(
+        parts[1].matches("[^*:\\s]+\\*?"), "a table or view after the colon, or a prefix and *");
+    return new Grant(right, parts[1]);
   }
 
   private static Right parseRight(String text) {

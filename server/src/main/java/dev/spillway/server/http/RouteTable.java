@@ -66,37 +66,42 @@ final class RouteTable {
 
   List<Route> listRoutes() {
     return List.of(
-        forPost(
-            "/v1/tables/{name}/events", PRODUCE, IngestApi.MAX_BODY_BYTES, ingest::appendEvents),
-        forGet("/v1/tables/{name}", PRODUCE, runBlocking(catalog::getTable)),
+        forPost("/v1/tables/{name}/events", PRODUCE, IngestApi.MAX_BODY_BYTES, ingest::appendEvents)
+            .allowLimitedRight(),
+        forGet("/v1/tables/{name}", PRODUCE, runBlocking(catalog::getTable)).allowLimitedRight(),
         forGet(
-            "/v1/views/{name}/stream",
-            READ,
-            runBlocking(results::openStream),
-            "from",
-            "key.",
-            "order_by",
-            "limit"),
+                "/v1/views/{name}/stream",
+                READ,
+                runBlocking(results::openStream),
+                "from",
+                "key.",
+                "order_by",
+                "limit")
+            .allowLimitedRight(),
         forGet(
-            "/v1/views/{name}/windows/latest",
-            READ,
-            runBlocking(results::getLatestWindow),
-            "key.",
-            "order_by",
-            "limit"),
+                "/v1/views/{name}/windows/latest",
+                READ,
+                runBlocking(results::getLatestWindow),
+                "key.",
+                "order_by",
+                "limit")
+            .allowLimitedRight(),
         forGet(
-            "/v1/views/{name}/windows",
-            READ,
-            runBlocking(results::getWindows),
-            "from",
-            "to",
-            "max_windows",
-            "key.",
-            "order_by",
-            "limit"),
-        forGet("/v1/dead-letters", READ, runBlocking(results::getRecentDeadLetters), "limit"),
-        forGet("/v1/receipts", READ, runBlocking(results::getRecentReceipts), "limit"),
-        forGet("/v1/catalog", READ, runBlocking(_ -> catalog.getCatalog())),
+                "/v1/views/{name}/windows",
+                READ,
+                runBlocking(results::getWindows),
+                "from",
+                "to",
+                "max_windows",
+                "key.",
+                "order_by",
+                "limit")
+            .allowLimitedRight(),
+        forGet("/v1/dead-letters", READ, runBlocking(results::getRecentDeadLetters), "limit")
+            .allowLimitedRight(),
+        forGet("/v1/receipts", READ, runBlocking(results::getRecentReceipts), "limit")
+            .allowLimitedRight(),
+        forGet("/v1/catalog", READ, runBlocking(catalog::getCatalog)).allowLimitedRight(),
         forPost("/v1/explain", READ, CatalogApi.MAX_SQL_BYTES, catalog::explain),
         forPost("/v1/sql", ADMIN, CatalogApi.MAX_SQL_BYTES, catalog::executeSql),
         forGet("/v1/status", READ, status::getStatus),

@@ -94,6 +94,9 @@ class NodeConfigTest {
           tls.ca-file = pom.xml | tls.key-file is required for TLS
           user.shop.rights = read | needs user.shop.password or user.shop.token
           user.shop.rights = write | expected any of produce, read and admin
+          user.shop.rights = admin:events | cannot be limited
+          user.shop.rights = read: | a table or view after the colon
+          user.shop.rights = read:*_stats | a table or view after the colon
           user.shop.token = 0123456789abcdef0123 | user.shop.rights is missing
           """)
   void namesTheCauseOfAProblem(String line, String expectedMessage) {

@@ -61,6 +61,11 @@ class EventStreamTest extends EndpointFixture {
             .body());
   }
 
+  private void dropView() {
+    node.executeSql("DROP VIEW sales").join();
+    node.results.dropView();
+  }
+
   private static List<String> createRows(int count, int revenue) {
     return IntStream.range(0, count)
         .mapToObj(i -> "{\"product\":" + i + ",\"country\":\"US\",\"revenue\":" + revenue + "}")
@@ -127,9 +132,17 @@ class EventStreamTest extends EndpointFixture {
   }
 
   @Test
+  void windowThatExpiresWhileItIsReadIsNotReportedAsADrop() throws Exception {
+    node.results.publishWindow(createRows(1, 0));
+    node.results.expireRowsAfterListing();
+    assertThat(subscribe(PATH + "?from=earliest").readFinalError()).isEqualTo("expired");
+    assertError(sendGet("/v1/views/sales/windows"), 410, "expired", "no longer retained");
+  }
+
+  @Test
   void droppedViewEndsTheStream() throws Exception {
     Subscriber subscriber = subscribe(PATH);
-    node.results.dropView();
+    dropView();
     assertThat(subscriber.readFinalError()).isEqualTo("view_dropped");
   }
 
@@ -194,7 +207,7 @@ class EventStreamTest extends EndpointFixture {
         TokenSecurity.OPEN);
     Subscriber subscriber = subscribe(PATH);
     assertError(sendGet("/v1/receipts"), 429, "overloaded", "limit of 1 concurrent readers");
-    node.results.dropView();
+    dropView();
     assertThat(subscriber.readFinalError()).isEqualTo("view_dropped");
     await().until(() -> sendGet("/v1/receipts").statusCode() == 200);
   }

@@ -33,6 +33,7 @@ final class FakeResults implements ResultStreams {
   private IntConsumer listener = _ -> {};
   private WindowRange range = new WindowRange(ORIGIN_MILLIS, ORIGIN_MILLIS);
   private boolean isDropped;
+  private boolean areRowsExpired;
   private int readCount;
 
   FakeResults(int viewId) {
@@ -55,6 +56,10 @@ final class FakeResults implements ResultStreams {
   synchronized void expireWindows(int count) {
     range = new WindowRange(range.startMillis() + 1000L * count, range.endMillis());
     windows.headMap(range.startMillis()).clear();
+  }
+
+  synchronized void expireRowsAfterListing() {
+    areRowsExpired = true;
   }
 
   synchronized void dropView() {
@@ -115,7 +120,7 @@ final class FakeResults implements ResultStreams {
   public synchronized CompletableFuture<ByteBuffer> readWindow(
       int id, long startMillis, long firstRow, int maxBytes) {
     readCount++;
-    if (!windows.containsKey(startMillis)) {
+    if (areRowsExpired || !windows.containsKey(startMillis)) {
       return CompletableFuture.failedFuture(new NoSuchElementException());
     }
     List<String> rows = windows.get(startMillis).rows();

@@ -50,6 +50,24 @@ class WindowQueryTest extends EndpointFixture {
     assertSelection(query, matchedCount, products);
   }
 
+  @Test
+  void filterKeepsTheErrorRowsThatCouldHaveMatched() throws Exception {
+    node.results.publishWindow(
+        List.of(
+            "{\"product\":1,\"revenue\":null,\"_error\":\"revenue overflows\"}",
+            "{\"product\":null,\"revenue\":1}",
+            "{\"product\":null,\"revenue\":1,\"_error\":\"product overflows\"}",
+            "{\"_error\":\"division by zero\",\"_omitted_group_count\":2}"));
+    for (String query : List.of("?key.product=2", "?key.product=2&order_by=revenue")) {
+      assertThat(
+              getJson(LATEST + query)
+                  .path("rows")
+                  .valueStream()
+                  .map(row -> row.path("_error").asText()))
+          .containsExactlyInAnyOrder("product overflows", "division by zero");
+    }
+  }
+
   private void assertSelection(String query, int matchedCount, String products) throws Exception {
     JsonNode window = getJson(LATEST + "?" + query);
     assertThat(window.path("row_count").asInt()).isEqualTo(matchedCount);

@@ -22,12 +22,13 @@ public final class CatalogApi {
     this.node = node;
   }
 
-  public Response getCatalog() {
-    return Response.ofJson(200, CatalogJson.describeCatalog(getCurrentCatalog()));
+  public Response getCatalog(Request request) {
+    return Response.ofJson(
+        200, CatalogJson.describeCatalog(getCurrentCatalog(), request.getUser()));
   }
 
   public Response getTable(Request request) {
-    TableDefinition table = CatalogLookup.getTable(node.getCluster(), request.getPathParameter());
+    TableDefinition table = CatalogLookup.getTable(node.getCluster(), request);
     return Response.ofJson(200, CatalogJson.describeTable(table));
   }
 

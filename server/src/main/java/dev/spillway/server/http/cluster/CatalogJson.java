@@ -9,6 +9,8 @@ import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.server.api.ClientSecurity.Right;
+import dev.spillway.server.api.ClientSecurity.User;
 import dev.spillway.server.http.protocol.Json;
 import java.util.List;
 import java.util.function.Function;
@@ -17,14 +19,23 @@ import java.util.function.Function;
 final class CatalogJson {
   private CatalogJson() {}
 
-  static ObjectNode describeCatalog(Catalog catalog) {
+  static ObjectNode describeCatalog(Catalog catalog, User user) {
     ObjectNode json = Json.createObject();
     json.putArray("tables")
-        .addAll(catalog.tables().stream().map(CatalogJson::describeTable).toList());
+        .addAll(
+            catalog.tables().stream()
+                .filter(table -> user.canDescribe(table.name()))
+                .map(CatalogJson::describeTable)
+                .toList());
     json.putArray("views")
-        .addAll(catalog.views().stream().map(view -> describeView(catalog, view)).toList());
+        .addAll(
+            catalog.views().stream()
+                .filter(view -> user.canDescribe(view.name()))
+                .map(view -> describeView(catalog, view))
+                .toList());
     ArrayNode functions = json.putArray("functions");
-    for (FunctionDefinition function : catalog.functions()) {
+    for (FunctionDefinition function :
+        user.hasRight(Right.READ) ? catalog.functions() : List.<FunctionDefinition>of()) {
       functions
           .addObject()
           .put("name", function.name())

@@ -2,8 +2,10 @@ package dev.spillway.server.http.cluster;
 
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.server.api.ClientSecurity.User;
 import dev.spillway.server.api.ClusterView;
 import dev.spillway.server.http.protocol.ApiException;
+import dev.spillway.server.http.protocol.Request;
 import java.util.List;
 
 /** Resolves names in request paths. A node with a possibly stale catalog answers 503, not 404. */
@@ -11,7 +13,8 @@ public final class CatalogLookup {
   private CatalogLookup() {}
 
   /** A known table is returned even while the node is not serving: the append decides. */
-  public static TableDefinition getTable(ClusterView cluster, String name) {
+  public static TableDefinition getTable(ClusterView cluster, Request request) {
+    String name = request.getPathParameter();
     return cluster
         .catalog()
         .findTable(name)
@@ -21,11 +24,13 @@ public final class CatalogLookup {
               return createNotFound(
                   "table",
                   name,
+                  request.getUser(),
                   cluster.catalog().tables().stream().map(TableDefinition::name).toList());
             });
   }
 
-  public static ViewDefinition getView(ClusterView cluster, String name) {
+  public static ViewDefinition getView(ClusterView cluster, Request request) {
+    String name = request.getPathParameter();
     checkServing(cluster);
     return cluster
         .catalog()
@@ -35,6 +40,7 @@ public final class CatalogLookup {
                 createNotFound(
                     "view",
                     name,
+                    request.getUser(),
                     cluster.catalog().views().stream().map(ViewDefinition::name).toList()));
   }
 
@@ -47,7 +53,9 @@ public final class CatalogLookup {
     }
   }
 
-  private static ApiException createNotFound(String kind, String name, List<String> knownNames) {
+  private static ApiException createNotFound(
+      String kind, String name, User user, List<String> allNames) {
+    List<String> knownNames = allNames.stream().filter(user::canDescribe).toList();
     String known =
         knownNames.isEmpty() ? "none is defined" : "defined: " + String.join(", ", knownNames);
     return new ApiException(

@@ -94,8 +94,9 @@ public final class RetentionApi {
       ObjectNode stream = streams.addObject();
       switch (usage.streamId()) {
         case ResultStreams.DEAD_LETTERS ->
-            stream.put("stream", "dead_letters").put("table", usage.name());
-        case ResultStreams.WINDOW_RECEIPTS -> stream.put("stream", "window_receipts");
+            stream.put("stream", ResultStreams.DEAD_LETTERS_NAME).put("table", usage.name());
+        case ResultStreams.WINDOW_RECEIPTS ->
+            stream.put("stream", ResultStreams.WINDOW_RECEIPTS_NAME);
         default -> stream.put("stream", usage.name());
       }
       stream

@@ -41,7 +41,7 @@ public final class IngestApi {
   }
 
   public CompletableFuture<Response> appendEvents(Request request) {
-    TableDefinition table = CatalogLookup.getTable(node.getCluster(), request.getPathParameter());
+    TableDefinition table = CatalogLookup.getTable(node.getCluster(), request);
     ProducerKey key = parseProducerKey(request, table);
     ContentEncoding encoding =
         ContentEncoding.parse(request.getHeader(HttpHeaderNames.CONTENT_ENCODING));

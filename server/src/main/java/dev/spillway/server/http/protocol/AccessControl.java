@@ -22,15 +22,28 @@ public final class AccessControl {
     this.boundHost = boundHost;
   }
 
-  void authorize(HttpHeaders headers, Right right) {
+  /** Returns the user, who has the right that the route requires. */
+  User authorize(HttpHeaders headers, Router.Match match) {
+    Right right = match.route().right();
+    if (right == null) {
+      return User.UNAUTHENTICATED;
+    }
     String authorization = headers.get(HttpHeaderNames.AUTHORIZATION);
     User user = authorization == null ? admitAnonymous(headers) : authenticate(authorization);
-    if (!user.hasRight(right)) {
-      throw new ApiException(
-          403,
-          "forbidden",
-          "user " + user.name() + " lacks the " + right.name().toLowerCase(Locale.ROOT) + " right");
+    String name = match.pathParameter();
+    boolean isLimitable = match.route().isLimitable();
+    if (user.hasRight(right)
+        || (isLimitable
+            && (name.isEmpty() ? user.hasRightForAnyName(right) : user.hasRight(right, name)))) {
+      return user;
     }
+    String scope =
+        !user.hasRightForAnyName(right) ? "" : isLimitable ? " for " + name : " for all names";
+    throw new ApiException(
+        403,
+        "forbidden",
+        "user %s lacks the %s right%s"
+            .formatted(user.name(), right.name().toLowerCase(Locale.ROOT), scope));
   }
 
   private User authenticate(String authorization) {

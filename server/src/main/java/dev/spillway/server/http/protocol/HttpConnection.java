@@ -1,6 +1,6 @@
 package dev.spillway.server.http.protocol;
 
-import dev.spillway.server.api.ClientSecurity.Right;
+import dev.spillway.server.api.ClientSecurity.User;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.SocketChannel;
@@ -44,7 +44,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     DISCARDING
   }
 
-  private record Exchange(HttpRequest head, Router.Match match, RequestBody body) {}
+  private record Exchange(HttpRequest head, Router.Match match, User user, RequestBody body) {}
 
   private final ServerContext server;
   private final Queue<HttpObject> queuedMessages = new ArrayDeque<>();
@@ -130,14 +130,11 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     Router.Match match = server.router.match(head);
     routePath = match.route().path();
-    Right right = match.route().right();
-    if (right != null) {
-      server.accessControl.authorize(head.headers(), right);
-    }
+    User user = server.accessControl.authorize(head.headers(), match);
     long declaredLength = HttpUtil.getContentLength(head, -1L);
     RequestBody body =
         new RequestBody(server.bodyBytes, match.route().maxBodyBytes(), declaredLength);
-    receiving = new Exchange(head, match, body);
+    receiving = new Exchange(head, match, user, body);
     scheduleClose(context, server.limits.idleTimeout());
     if (HttpUtil.is100ContinueExpected(head)) {
       var _ =
@@ -177,6 +174,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
           .handler()
           .handle(
               new Request(
+                  exchange.user(),
                   match.pathParameter(),
                   match.query(),
                   exchange.head().headers(),

@@ -1,5 +1,6 @@
 package dev.spillway.server.http.protocol;
 
+import dev.spillway.server.api.ClientSecurity.User;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class Request {
   private static final long MAX_EPOCH_MILLIS = 253_402_300_800_000L;
 
+  private final User user;
   private final String pathParameter;
   private final Map<String, List<String>> query;
   private final HttpHeaders headers;
@@ -23,16 +25,22 @@ public final class Request {
   private final Executor eventLoop;
 
   Request(
+      User user,
       String pathParameter,
       Map<String, List<String>> query,
       HttpHeaders headers,
       byte[] body,
       Executor eventLoop) {
+    this.user = user;
     this.eventLoop = eventLoop;
     this.pathParameter = pathParameter;
     this.query = query;
     this.headers = headers;
     this.body = body;
+  }
+
+  public User getUser() {
+    return user;
   }
 
   /** Returns the decoded path segment that matched the route's placeholder. */

@@ -11,12 +11,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param path may contain one placeholder segment in braces
  * @param right required of the client, or null for a public route
+ * @param isLimitable whether a right that is limited to names suffices. It must then cover the
+ *     placeholder, and the handler must leave out what belongs to other names
  * @param parameters the accepted query parameters; one that ends in a dot is a prefix
  */
 public record Route(
     HttpMethod method,
     String path,
     @Nullable Right right,
+    boolean isLimitable,
     List<String> parameters,
     int maxBodyBytes,
     Handler handler) {
@@ -29,11 +32,15 @@ public record Route(
 
   public static Route forGet(
       String path, @Nullable Right right, Handler handler, String... parameters) {
-    return new Route(HttpMethod.GET, path, right, List.of(parameters), 0, handler);
+    return new Route(HttpMethod.GET, path, right, false, List.of(parameters), 0, handler);
   }
 
   public static Route forPost(String path, Right right, int maxBodyBytes, Handler handler) {
-    return new Route(HttpMethod.POST, path, right, List.of(), maxBodyBytes, handler);
+    return new Route(HttpMethod.POST, path, right, false, List.of(), maxBodyBytes, handler);
+  }
+
+  public Route allowLimitedRight() {
+    return new Route(method, path, right, true, parameters, maxBodyBytes, handler);
   }
 
   boolean acceptsParameter(String name) {

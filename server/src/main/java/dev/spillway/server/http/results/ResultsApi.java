@@ -23,8 +23,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** The read operations on views and system streams. Every handler blocks. */
 public final class ResultsApi {
-  private static final String DEAD_LETTERS = "dead_letters";
-  private static final String WINDOW_RECEIPTS = "window_receipts";
+  private static final String DEAD_LETTERS = ResultStreams.DEAD_LETTERS_NAME;
+  private static final String WINDOW_RECEIPTS = ResultStreams.WINDOW_RECEIPTS_NAME;
   private static final Map<String, Integer> SYSTEM_STREAM_IDS =
       Map.of(
           DEAD_LETTERS, ResultStreams.DEAD_LETTERS, WINDOW_RECEIPTS, ResultStreams.WINDOW_RECEIPTS);
@@ -73,8 +73,7 @@ public final class ResultsApi {
       throw new ApiException(
           404, "no_window", "view " + view.name() + " has no complete window yet");
     }
-    WindowWriter.PreparedWindow window =
-        writer.prepareWindow(page.windows().getFirst(), page.range());
+    WindowWriter.PreparedWindow window = prepareFirstWindow(view, writer, page);
     return Response.ofStream(
         Response.JSON_TYPE,
         output -> {
@@ -107,7 +106,7 @@ public final class ResultsApi {
             .put("next_from", hasMore ? Json.formatTime(windows.getLast().startMillis()) : null);
     if (!windows.isEmpty()) {
       // Only the first window can fail with a status. A later one closes the connection.
-      var _ = writer.prepareWindow(windows.getFirst(), page.range());
+      var _ = prepareFirstWindow(view, writer, page);
     }
     return Response.ofStream(
         Response.JSON_TYPE,
@@ -119,6 +118,15 @@ public final class ResultsApi {
           }
           output.write("]}\n");
         });
+  }
+
+  private WindowWriter.PreparedWindow prepareFirstWindow(
+      ViewDefinition view, WindowWriter writer, WindowPage page) {
+    try {
+      return writer.prepareWindow(page.windows().getFirst(), page.range());
+    } catch (NoSuchElementException e) {
+      throw Subscription.explainMissingWindow(node.getCluster(), view.id());
+    }
   }
 
   public Response getRecentDeadLetters(Request request) {
@@ -134,10 +142,10 @@ public final class ResultsApi {
     int limit = request.findIntParameter("limit", 1, MAX_RECENT_ROWS).orElse(DEFAULT_RECENT_ROWS);
     OffsetRange range = Futures.await(results.getOffsetRange(streamId, 0));
     long startOffset = Math.max(range.startOffset(), range.endOffset() - limit);
-    RowCursor cursor = new RowCursor(results, name, streamId, startOffset, range);
+    RowCursor cursor =
+        new RowCursor(results, request.getUser(), name, streamId, startOffset, range);
     return Response.ofStream(
-        Response.JSON_TYPE,
-        output -> cursor.writeRows((int) (range.endOffset() - startOffset), output));
+        Response.JSON_TYPE, output -> cursor.writeRows(range.endOffset(), output));
   }
 
   private WindowCursor openWindowCursor(Request request) {
@@ -172,7 +180,12 @@ public final class ResultsApi {
                   .map(TimedOffset::offset);
     }
     return new RowCursor(
-        results, request.getPathParameter(), streamId, position.orElse(range.endOffset()), range);
+        results,
+        request.getUser(),
+        request.getPathParameter(),
+        streamId,
+        position.orElse(range.endOffset()),
+        range);
   }
 
   private static boolean isFromEarliest(Request request) {
@@ -184,7 +197,7 @@ public final class ResultsApi {
       throw ApiException.forInvalidRequest(
           "a system stream is not listed by window; use /stream, /v1/dead-letters or /v1/receipts");
     }
-    return CatalogLookup.getView(node.getCluster(), request.getPathParameter());
+    return CatalogLookup.getView(node.getCluster(), request);
   }
 
   private WindowRange getRange(ViewDefinition view) {

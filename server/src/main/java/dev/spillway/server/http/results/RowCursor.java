@@ -1,5 +1,7 @@
 package dev.spillway.server.http.results;
 
+import dev.spillway.server.api.ClientSecurity.Right;
+import dev.spillway.server.api.ClientSecurity.User;
 import dev.spillway.server.api.ResultStreams;
 import dev.spillway.server.api.ResultStreams.FetchResult;
 import dev.spillway.server.api.ResultStreams.OffsetRange;
@@ -7,7 +9,6 @@ import dev.spillway.server.http.protocol.ApiException;
 import dev.spillway.server.http.protocol.BodyOutput;
 import dev.spillway.server.http.protocol.Json;
 import java.io.IOException;
-import java.util.Map;
 
 /** Follows a system stream, which is addressed by offset: each event holds the next few rows. */
 final class RowCursor implements Subscription.Cursor {
@@ -17,13 +18,20 @@ final class RowCursor implements Subscription.Cursor {
   private static final int DECODED_BYTES = 32 * 1024;
 
   private final ResultStreams results;
+  private final User user;
   private final String name;
   private final int streamId;
   private long nextOffset;
 
   RowCursor(
-      ResultStreams results, String name, int streamId, long nextOffset, OffsetRange retained) {
+      ResultStreams results,
+      User user,
+      String name,
+      int streamId,
+      long nextOffset,
+      OffsetRange retained) {
     this.results = results;
+    this.user = user;
     this.name = name;
     this.streamId = streamId;
     this.nextOffset = nextOffset;
@@ -35,49 +43,51 @@ final class RowCursor implements Subscription.Cursor {
     return new EventId(streamId, nextOffset);
   }
 
-  /** Writes the next {@code rowCount} rows, all of them published, as one JSON object. */
-  void writeRows(int rowCount, BodyOutput output) throws IOException, InterruptedException {
-    writeHeader(rowCount, output);
-    for (int remaining = rowCount; remaining > 0; ) {
-      RowSet rows = new RowQuery(Map.of(), null, false, remaining).selectRows(readRows());
-      if (rows.getRowCount() == 0) {
+  /** Writes the rows below {@code endOffset}, all of them published, as one JSON object. */
+  void writeRows(long endOffset, BodyOutput output) throws IOException, InterruptedException {
+    output.write(Json.encodeWithOpenArray(Json.createObject().put("view", name), "rows"));
+    int rowCount = 0;
+    while (nextOffset < endOffset) {
+      RowSet rows = readRows(endOffset);
+      if (rows.getScannedCount() == 0) {
         throw new IOException(name + " ends before offset " + nextOffset);
       }
-      output.write(remaining == rowCount ? "" : ",");
+      output.write(rowCount > 0 && rows.getRowCount() > 0 ? "," : "");
       output.write(rows.getJson());
-      remaining -= rows.getRowCount();
+      rowCount += rows.getRowCount();
     }
-    output.write("]}\n");
+    output.write("],\"row_count\":" + rowCount + "}\n");
   }
 
-  private void writeHeader(int rowCount, BodyOutput output)
-      throws IOException, InterruptedException {
-    output.write(
-        Json.encodeWithOpenArray(
-            Json.createObject().put("view", name).put("row_count", rowCount), "rows"));
-  }
-
-  /** Returns the next rows, or none at the end of the stream. */
-  private RowSet readRows() {
+  /** Returns the next rows. There are none in a gap, and at the end of the stream. */
+  private RowSet readRows(long endOffset) {
     FetchResult fetched =
-        Futures.await(results.fetch(streamId, 0, nextOffset, FETCH_BYTES, _ -> true));
+        Futures.await(
+            results.fetch(
+                streamId, 0, nextOffset, FETCH_BYTES, source -> user.hasRight(Right.READ, source)));
     checkRetained(fetched.range());
-    RowSet rows = RowSet.decode(fetched.batches(), nextOffset, DECODED_BYTES);
-    nextOffset += rows.getRowCount();
+    RowSet rows = RowSet.decode(fetched.batches(), nextOffset, endOffset, DECODED_BYTES);
+    nextOffset += rows.getScannedCount();
     return rows;
   }
 
   @Override
   public boolean writeEvents(PublicationFeed.Snapshot snapshot, BodyOutput output)
       throws IOException, InterruptedException {
-    RowSet rows = readRows();
-    if (rows.getRowCount() == 0) {
+    RowSet rows = readRows(Long.MAX_VALUE);
+    if (rows.getScannedCount() == 0) {
       return false;
     }
-    output.write(getEventId().formatField() + "data: ");
-    writeHeader(rows.getRowCount(), output);
-    output.write(rows.getJson());
-    output.write("]}\n\n");
+    output.write(getEventId().formatField());
+    if (rows.getRowCount() > 0) {
+      output.write("data: ");
+      output.write(
+          Json.encodeWithOpenArray(
+              Json.createObject().put("view", name).put("row_count", rows.getRowCount()), "rows"));
+      output.write(rows.getJson());
+      output.write("]}\n");
+    }
+    output.write("\n");
     return true;
   }
 

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The rows of a window that a client asks for. Equal queries share one cached result.
  *
- * @param filters a row must have one of the values in each column
+ * @param filters a row must have one of the values in each column, or an error and no value there,
+ *     so that a filter hides no failure
  * @param orderColumn null for the stored order
  */
 record RowQuery(
@@ -23,6 +24,7 @@ record RowQuery(
     boolean isDescending,
     int limit) {
   private static final int NO_LIMIT = Integer.MAX_VALUE;
+  private static final String ERROR_MEMBER = "_error";
 
   static final RowQuery ALL = new RowQuery(Map.of(), null, false, NO_LIMIT);
   static final String FILTER_PREFIX = "key.";
@@ -76,6 +78,9 @@ record RowQuery(
         (column, values) -> {
           BitSet columnMatches = new BitSet();
           values.forEach(value -> rows.findRows(column, value).forEach(columnMatches::set));
+          rows.findRows(column, ColumnValue.NULL)
+              .filter(row -> !rows.readValue(row, ERROR_MEMBER).equals(ColumnValue.NULL))
+              .forEach(columnMatches::set);
           matches.and(columnMatches);
         });
     return matches;

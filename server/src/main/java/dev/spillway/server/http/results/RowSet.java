@@ -44,10 +44,11 @@ final class RowSet {
   }
 
   /**
-   * Decodes the rows from {@code minOffset} on, and stops after the batch that reaches {@code
-   * maxBytes} of memory.
+   * Decodes the rows from {@code minOffset} to below {@code endOffset}, and stops after the batch
+   * that reaches {@code maxBytes} of memory. The scanned count includes gaps in the offsets.
    */
-  static RowSet decode(ByteBuffer batches, long minOffset, int maxBytes) {
+  static RowSet decode(ByteBuffer batches, long minOffset, long endOffset, int maxBytes) {
+    long nextOffset = minOffset;
     Builder builder =
         new Builder(
             (int)
@@ -59,17 +60,18 @@ final class RowSet {
         try (CloseableIterator<Record> records = batch.streamingIterator(buffers)) {
           while (records.hasNext()) {
             Record record = records.next();
-            if (record.offset() >= minOffset) {
+            if (record.offset() >= minOffset && record.offset() < endOffset) {
               builder.add(record.value());
             }
           }
         }
+        nextOffset = Math.clamp(batch.nextOffset(), minOffset, endOffset);
         if (builder.length + ROW_OVERHEAD_BYTES * builder.rowCount >= maxBytes) {
           break;
         }
       }
     }
-    return builder.build(builder.rowCount, builder.rowCount);
+    return builder.build(builder.rowCount, nextOffset - minOffset);
   }
 
   /** Copies {@code rows}, in that order. */

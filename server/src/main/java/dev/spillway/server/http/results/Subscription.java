@@ -1,5 +1,6 @@
 package dev.spillway.server.http.results;
 
+import dev.spillway.server.api.ClusterView;
 import dev.spillway.server.api.NodeService;
 import dev.spillway.server.http.protocol.ApiException;
 import dev.spillway.server.http.protocol.BodyOutput;
@@ -43,13 +44,21 @@ final class Subscription implements Response.BodyWriter {
     try {
       followStream(output);
     } catch (NoSuchElementException e) {
-      writeError(
-          output,
-          new ApiException(
-              410, "view_dropped", "the view was dropped, or its next window has expired"));
+      writeError(output, explainMissingWindow(node.getCluster(), cursor.getEventId().streamId()));
     } catch (RuntimeException e) {
       writeError(output, ApiException.from(e));
     }
+  }
+
+  /** Returns why a window of a view that existed cannot be read. */
+  static ApiException explainMissingWindow(ClusterView cluster, int viewId) {
+    if (!cluster.isServing()) {
+      return ApiException.forUnavailableNode("the node lost the cluster; resume on another node");
+    }
+    return cluster.catalog().views().stream().anyMatch(view -> view.id() == viewId)
+        ? new ApiException(
+            410, "expired", "the next window is no longer retained (use from=earliest)")
+        : new ApiException(410, "view_dropped", "the view was dropped");
   }
 
   private void followStream(BodyOutput output) throws IOException, InterruptedException {

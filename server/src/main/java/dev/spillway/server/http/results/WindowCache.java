@@ -133,7 +133,7 @@ public final class WindowCache {
                 key.window().startMillis(),
                 key.firstRow(),
                 pageBytes / MIN_COMPRESSION_RATIO));
-    return RowSet.decode(batches, key.firstRow(), pageBytes);
+    return RowSet.decode(batches, key.firstRow(), Long.MAX_VALUE, pageBytes);
   }
 
   private RowSet sortWindow(Key key, String column, boolean isRecent, long deadlineNanos) {

@@ -118,7 +118,7 @@ final class PartitionRead {
   }
 
   private CompletableFuture<FetchResult> fetchBatches(NodeService node) {
-    return node.getResults().fetch(access.streamId(), partition, offset, maxBytes, _ -> true);
+    return node.getResults().fetch(access.streamId(), partition, offset, maxBytes, access::canRead);
   }
 
   /**

@@ -80,7 +80,7 @@ public final class GroupAdminHandler {
   }
 
   private CompletableFuture<Errors> deleteGroup(ClientSession session, String groupId) {
-    if (!session.hasRight(Right.ADMIN)) {
+    if (!session.getUser().hasRight(Right.ADMIN)) {
       return completedFuture(Errors.GROUP_AUTHORIZATION_FAILED);
     }
     return coordinator.accessGroup(

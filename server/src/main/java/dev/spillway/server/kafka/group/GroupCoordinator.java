@@ -3,7 +3,6 @@ package dev.spillway.server.kafka.group;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.spillway.codec.WireReader;
-import dev.spillway.server.api.ClientSecurity.Right;
 import dev.spillway.server.api.NodeService;
 import dev.spillway.server.kafka.metadata.ClusterMetadata;
 import dev.spillway.server.kafka.metadata.MetadataCache;
@@ -69,7 +68,7 @@ public final class GroupCoordinator implements AutoCloseable {
       String groupId,
       Function<ConsumerGroup, CompletableFuture<T>> action,
       Function<Errors, T> onError) {
-    if (!session.hasRight(Right.READ) && !session.hasRight(Right.ADMIN)) {
+    if (!session.getUser().canUseGroup(groupId)) {
       return completedFuture(onError.apply(Errors.GROUP_AUTHORIZATION_FAILED));
     }
     if (groupId.isEmpty() || groupId.length() > MAX_GROUP_ID_LENGTH) {

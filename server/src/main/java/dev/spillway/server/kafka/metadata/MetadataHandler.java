@@ -1,6 +1,7 @@
 package dev.spillway.server.kafka.metadata;
 
 import dev.spillway.log.state.Member;
+import dev.spillway.server.api.ClientSecurity.User;
 import dev.spillway.server.kafka.wire.ApiHandler;
 import dev.spillway.server.kafka.wire.Request;
 import dev.spillway.transport.Address;
@@ -49,23 +50,28 @@ public final class MetadataHandler implements ApiHandler {
     }
     List<MetadataRequestTopic> requested = request.parseBody(MetadataRequestData::new).topics();
     short version = request.getVersion();
+    User user = request.getSession().getUser();
     if (requested == null || (version == 0 && requested.isEmpty())) {
-      metadata.topics().values().forEach(t -> response.topics().add(describeTopic(metadata, t)));
+      metadata.topics().values().stream()
+          .filter(topic -> user.canDescribe(topic.name()))
+          .forEach(t -> response.topics().add(describeTopic(metadata, t)));
     } else {
       requested.stream()
           .distinct()
-          .forEach(entry -> response.topics().add(describeRequested(metadata, entry, version)));
+          .forEach(
+              entry -> response.topics().add(describeRequested(metadata, user, entry, version)));
     }
     return CompletableFuture.completedFuture(response);
   }
 
   private static MetadataResponseTopic describeRequested(
-      ClusterMetadata metadata, MetadataRequestTopic requested, short version) {
+      ClusterMetadata metadata, User user, MetadataRequestTopic requested, short version) {
     boolean byId = requested.name() == null || requested.name().isEmpty();
     for (Topic topic : metadata.topics().values()) {
-      if (byId
-          ? metadata.getTopicId(topic).equals(requested.topicId())
-          : topic.name().equals(requested.name())) {
+      if ((byId
+              ? metadata.getTopicId(topic).equals(requested.topicId())
+              : topic.name().equals(requested.name()))
+          && user.canDescribe(topic.name())) {
         return describeTopic(metadata, topic);
       }
     }
@@ -73,6 +79,9 @@ public final class MetadataHandler implements ApiHandler {
         byId && version >= FIRST_VERSION_WITH_NULL_NAMES
             ? Errors.UNKNOWN_TOPIC_ID
             : Errors.UNKNOWN_TOPIC_OR_PARTITION;
+    if (!byId && !user.canDescribe(requested.name())) {
+      error = Errors.TOPIC_AUTHORIZATION_FAILED;
+    }
     return new MetadataResponseTopic()
         .setErrorCode(error.code())
         .setName(Objects.requireNonNullElse(requested.name(), ""))

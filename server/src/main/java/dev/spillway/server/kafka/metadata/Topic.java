@@ -38,8 +38,10 @@ public record Topic(String name, int id, Kind kind, int partitionCount) {
       int partitionCount = Objects.requireNonNull(cluster.partitionCounts().get(view.id()));
       new Topic(view.name(), view.id(), Kind.STREAM, partitionCount).addTo(topics);
     }
-    new Topic("dead_letters", ResultStreams.DEAD_LETTERS, Kind.STREAM, 1).addTo(topics);
-    new Topic("window_receipts", ResultStreams.WINDOW_RECEIPTS, Kind.STREAM, 1).addTo(topics);
+    new Topic(ResultStreams.DEAD_LETTERS_NAME, ResultStreams.DEAD_LETTERS, Kind.STREAM, 1)
+        .addTo(topics);
+    new Topic(ResultStreams.WINDOW_RECEIPTS_NAME, ResultStreams.WINDOW_RECEIPTS, Kind.STREAM, 1)
+        .addTo(topics);
     return topics;
   }
 

@@ -1,6 +1,7 @@
 package dev.spillway.server.kafka.metadata;
 
 import dev.spillway.log.ProducerBatch;
+import dev.spillway.server.api.ClientSecurity.User;
 import dev.spillway.server.kafka.wire.Request;
 import java.util.Map;
 import java.util.TreeMap;
@@ -31,7 +32,9 @@ public final class TopicAdminHandler {
     var response = new CreateTopicsResponseData();
     for (var topic : request.parseBody(CreateTopicsRequestData::new).topics()) {
       var result = new CreatableTopicResult().setName(topic.name());
-      if (metadata.findTopic(topic.name()) == null) {
+      if (!request.getSession().getUser().canDescribe(topic.name())) {
+        result.setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code());
+      } else if (metadata.findTopic(topic.name()) == null) {
         result
             .setErrorCode(Errors.POLICY_VIOLATION.code())
             .setErrorMessage("Spillway topics are created with CREATE TABLE or CREATE VIEW");
@@ -50,18 +53,23 @@ public final class TopicAdminHandler {
     return new DescribeConfigsResponseData()
         .setResults(
             request.parseBody(DescribeConfigsRequestData::new).resources().stream()
-                .map(resource -> describeResource(metadata, resource))
+                .map(
+                    resource ->
+                        describeResource(metadata, request.getSession().getUser(), resource))
                 .toList());
   }
 
   private static DescribeConfigsResult describeResource(
-      ClusterMetadata metadata, DescribeConfigsResource resource) {
+      ClusterMetadata metadata, User user, DescribeConfigsResource resource) {
     var result =
         new DescribeConfigsResult()
             .setResourceType(resource.resourceType())
             .setResourceName(resource.resourceName());
     if (resource.resourceType() != ConfigResource.Type.TOPIC.id()) {
       return result;
+    }
+    if (!user.canDescribe(resource.resourceName())) {
+      return result.setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code());
     }
     Topic topic = metadata.findTopic(resource.resourceName());
     if (topic == null) {

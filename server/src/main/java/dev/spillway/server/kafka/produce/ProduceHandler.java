@@ -59,7 +59,7 @@ public final class ProduceHandler {
     if (request.parseBody(InitProducerIdRequestData::new).transactionalId() != null) {
       return response.setErrorCode(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code());
     }
-    if (!request.getSession().hasRight(Right.PRODUCE)) {
+    if (!request.getSession().getUser().hasRightForAnyName(Right.PRODUCE)) {
       return response.setErrorCode(Errors.CLUSTER_AUTHORIZATION_FAILED.code());
     }
     OptionalLong producerId = node.allocateProducerId();
@@ -134,8 +134,9 @@ public final class ProduceHandler {
       ClusterMetadata metadata, ClientSession session, Entry entry) {
     String name = entry.topic();
     int partition = entry.response().index();
-    if (!session.hasRight(Right.PRODUCE)) {
-      throw Errors.TOPIC_AUTHORIZATION_FAILED.exception("the user lacks the produce right");
+    if (!session.getUser().hasRight(Right.PRODUCE, name)) {
+      throw Errors.TOPIC_AUTHORIZATION_FAILED.exception(
+          "the user lacks the produce right for " + name);
     }
     Topic topic = metadata.findTopic(name);
     if (topic == null || !topic.hasPartition(partition)) {

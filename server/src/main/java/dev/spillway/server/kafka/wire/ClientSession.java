@@ -1,6 +1,5 @@
 package dev.spillway.server.kafka.wire;
 
-import dev.spillway.server.api.ClientSecurity.Right;
 import dev.spillway.server.api.ClientSecurity.User;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
@@ -31,8 +30,9 @@ public final class ClientSession {
     this.user = user;
   }
 
-  public boolean hasRight(Right right) {
-    return user != null && user.hasRight(right);
+  /** Before authentication, the user has no right. */
+  public User getUser() {
+    return user == null ? User.UNAUTHENTICATED : user;
   }
 
   /**

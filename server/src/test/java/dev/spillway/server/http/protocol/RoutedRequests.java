@@ -1,8 +1,10 @@
 package dev.spillway.server.http.protocol;
 
+import dev.spillway.server.api.ClientSecurity.User;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
+import java.util.Set;
 
 /** Builds requests without a connection. */
 public final class RoutedRequests {
@@ -13,6 +15,11 @@ public final class RoutedRequests {
     var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/").setUri(uri);
     Router.Match match = router.match(head);
     return new Request(
-        match.pathParameter(), match.query(), head.headers(), new byte[0], Runnable::run);
+        new User("tester", Set.of()),
+        match.pathParameter(),
+        match.query(),
+        head.headers(),
+        new byte[0],
+        Runnable::run);
   }
 }
