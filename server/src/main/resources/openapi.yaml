@@ -45,7 +45,7 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Acknowledgement"}
         "409":
-          description: Not stored (content_mismatch, sequence_gap, sequence_too_old or unknown_producer).
+          description: This attempt is not stored (content_mismatch, sequence_gap or sequence_too_old).
           content: &errorContent
             application/json:
               schema: {$ref: "#/components/schemas/Error"}
@@ -446,7 +446,7 @@ components:
     Status:
       type: object
       required: [node, serving, time, sequencer_leader, plan, plan_epoch, worker_count, key_group_count,
-                 event_count, dead_letter_count, delay_ms, nodes]
+                 event_count, dead_letter_count, delay_ms, producers, nodes]
       properties:
         node: {type: integer, description: The node that answered.}
         serving: {type: boolean, description: "False if that node has lost the cluster, so that the rest is stale."}
@@ -459,7 +459,28 @@ components:
         event_count: {$ref: "#/components/schemas/Count"}
         dead_letter_count: {$ref: "#/components/schemas/Count"}
         delay_ms: {type: integer, description: From a window's end to its publication in the slowest view.}
+        producers: {type: array, items: {$ref: "#/components/schemas/TableProducers"}}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+    TableProducers:
+      type: object
+      required: [table, kafka_state_count, http_producer_count, idempotency_key_count, refusal_reason,
+                 non_idempotent_clients]
+      properties:
+        table: {type: string}
+        kafka_state_count: {type: integer, description: The remembered pairs of Kafka producer and partition.}
+        http_producer_count: {$ref: "#/components/schemas/Count"}
+        idempotency_key_count: {$ref: "#/components/schemas/Count"}
+        refusal_reason: {type: [string, "null"], description: Why the table refuses new producers or keys now.}
+        non_idempotent_clients:
+          type: array
+          description: Clients rejected for lacking idempotence in the last hour, up to 64 per node.
+          items:
+            type: object
+            required: [client_id, rejected_batch_count, last_time]
+            properties:
+              client_id: {type: string, description: Kafka's client.id or HTTP's User-Agent.}
+              rejected_batch_count: {$ref: "#/components/schemas/Count"}
+              last_time: {$ref: "#/components/schemas/Time"}
     Node:
       type: object
       required: [id, state, since, voter, http_address, kafka_address, plan, worker_count, backlog_ms,

@@ -226,14 +226,7 @@ final class InputAppender {
       }
       int length = decision instanceof Decision.Admitted ? batch.batch().remaining() : 0;
       chunk.arrivals.add(arrival);
-      chunk.batches.add(
-          new BatchDescriptor(
-              batch.tableId(),
-              batch.partition(),
-              batch.key(),
-              batch.recordCount(),
-              batch.digest(),
-              length));
+      chunk.batches.add(batch.describe(length));
       chunk.byteCount += length;
       if (length > 0) {
         parts.add(batch.batch());

@@ -1,5 +1,8 @@
 package dev.spillway.log;
 
+import dev.spillway.codec.BatchFormat;
+import dev.spillway.engine.batch.RecordValues;
+import dev.spillway.log.state.BatchDescriptor;
 import dev.spillway.log.state.ProducerKey;
 import java.nio.ByteBuffer;
 
@@ -8,12 +11,21 @@ import java.nio.ByteBuffer;
  *
  * @param recordCount the count that the batch declares, from 1 to {@link #MAX_RECORD_COUNT}
  * @param digest equal for every attempt of the same content, also under another sequence
+ * @param valueDigest see {@link BatchDescriptor}
  * @param batch at most {@link #MAX_BYTES}; it must stay unchanged until the append completes
  */
 public record ProducerBatch(
-    int tableId, int partition, ProducerKey key, int recordCount, long digest, ByteBuffer batch) {
+    int tableId,
+    int partition,
+    ProducerKey key,
+    int recordCount,
+    long digest,
+    int valueDigest,
+    ByteBuffer batch) {
   public static final int MAX_RECORD_COUNT = 1_000_000;
   public static final int MAX_BYTES = 16 << 20;
+
+  private static final long GOLDEN_RATIO_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   public ProducerBatch {
     if (recordCount < 1 || recordCount > MAX_RECORD_COUNT) {
@@ -24,5 +36,46 @@ public record ProducerBatch(
       throw new IllegalArgumentException(
           "batch has " + batch.remaining() + " bytes, expected 1 to " + MAX_BYTES);
     }
+  }
+
+  public ProducerBatch(
+      int tableId, int partition, ProducerKey key, int recordCount, long digest, ByteBuffer batch) {
+    this(tableId, partition, key, recordCount, digest, BatchDescriptor.NO_VALUE_DIGEST, batch);
+  }
+
+  /**
+   * Hashes a batch that starts at index 0. The digest omits the producer id, epoch and sequence,
+   * which an epoch bump rewrites. It covers the create times, which tell a renumbered batch from a
+   * later one with equal values.
+   *
+   * @param isReencoded whether a retry can have other bytes, so that the values must be read
+   */
+  public static ProducerBatch forKafka(
+      int tableId,
+      int partition,
+      ProducerKey key,
+      int recordCount,
+      ByteBuffer batch,
+      boolean isReencoded) {
+    int recordsCrc = BatchFormat.computeRecordsCrc(batch);
+    long digest = Integer.toUnsignedLong(recordsCrc) | (long) batch.limit() << Integer.SIZE;
+    digest = mixHash(digest, recordCount);
+    digest = mixHash(digest, batch.getLong(BatchFormat.BASE_TIMESTAMP));
+    digest = mixHash(digest, batch.getLong(BatchFormat.MAX_TIMESTAMP));
+    int valueDigest =
+        isReencoded && key.kind() == ProducerKey.Kind.KAFKA
+            ? RecordValues.computeChecksum(batch, recordCount).orElse(recordsCrc)
+            : recordsCrc;
+    // The lowest bit keeps it from being NO_VALUE_DIGEST.
+    return new ProducerBatch(tableId, partition, key, recordCount, digest, valueDigest | 1, batch);
+  }
+
+  /** {@code length} is 0 if the batch is refused. */
+  BatchDescriptor describe(int length) {
+    return new BatchDescriptor(tableId, partition, key, recordCount, digest, valueDigest, length);
+  }
+
+  private static long mixHash(long hash, long value) {
+    return Long.rotateLeft(hash * GOLDEN_RATIO_MULTIPLIER, 31) ^ value;
   }
 }

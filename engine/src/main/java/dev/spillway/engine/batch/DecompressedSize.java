@@ -11,6 +11,9 @@ import java.nio.ByteOrder;
  * large zstd batch needs only its block headers read. Not thread-safe.
  */
 public final class DecompressedSize {
+  /** An executor reads no more than this from one batch. */
+  public static final int MAX_BYTES = Decompressor.MAX_BYTES;
+
   /** A bound of at most this multiple of the compressed length is used without measuring. */
   private static final int ACCEPTED_RATIO = 16;
 
@@ -64,6 +67,26 @@ public final class DecompressedSize {
         ? Math.min(
             Decompressor.MAX_BYTES, computeFormatBound(readCodec(batch), slicePayload(batch)))
         : 0;
+  }
+
+  /**
+   * Returns whether the codec's headers allow {@code batch} to exceed {@link #MAX_BYTES}. Of gzip
+   * it reads the last trailer, since Kafka clients write one member.
+   */
+  public static boolean mayExceedLimit(ByteBuffer batch) {
+    if (readFormatBound(batch) < MAX_BYTES) {
+      return false;
+    }
+    ByteBuffer payload = slicePayload(batch).order(ByteOrder.LITTLE_ENDIAN);
+    return switch (readCodec(batch)) {
+      case BatchFormat.CODEC_GZIP ->
+          // The trailer has the size modulo 2^32.
+          (long) MAX_GZIP_RATIO * payload.limit() >= 1L << Integer.SIZE
+              || Integer.toUnsignedLong(payload.getInt(payload.limit() - Integer.BYTES))
+                  > MAX_BYTES;
+      case BatchFormat.CODEC_LZ4 -> Lz4Frames.sumBlocks(payload) > MAX_BYTES;
+      default -> true;
+    };
   }
 
   public static boolean isZstd(ByteBuffer batch) {

@@ -28,19 +28,57 @@ final class Lz4Frames {
 
   private Lz4Frames() {}
 
+  private interface BlockVisitor {
+    /** {@code position} is relative to the input buffer. */
+    void visitBlock(int position, int length, boolean isStored, int maxBlockBytes);
+  }
+
   static void decompress(ByteBuffer input, ByteArena output, int maxBytes) {
-    input.order(ByteOrder.LITTLE_ENDIAN);
     int start = output.getSize();
     try {
-      do {
-        decompressFrame(input, output, start, maxBytes);
-      } while (input.hasRemaining());
+      visitBlocks(
+          input,
+          (position, length, isStored, maxBlockBytes) -> {
+            int offset = input.arrayOffset() + position;
+            if (isStored) {
+              output.append(input.array(), offset, length);
+            } else {
+              byte[] array = output.reserve(maxBlockBytes);
+              int size = output.getSize();
+              output.setSize(
+                  size
+                      + BLOCK_DECODER.decompress(
+                          input.array(), offset, length, array, size, maxBlockBytes));
+            }
+            Decompressor.checkSize(output.getSize() - start, maxBytes);
+          });
     } catch (LZ4Exception e) {
       throw createException();
     }
   }
 
-  private static void decompressFrame(ByteBuffer input, ByteArena output, int start, int maxBytes) {
+  /** Bounds the decompressed size by the block headers. Returns 0 for a corrupt frame. */
+  static long sumBlocks(ByteBuffer input) {
+    long[] byteCount = {0};
+    try {
+      visitBlocks(
+          input,
+          (_, length, isStored, maxBlockBytes) ->
+              byteCount[0] += isStored ? length : maxBlockBytes);
+    } catch (DataException e) {
+      return 0;
+    }
+    return byteCount[0];
+  }
+
+  private static void visitBlocks(ByteBuffer input, BlockVisitor visitor) {
+    input.order(ByteOrder.LITTLE_ENDIAN);
+    do {
+      visitFrame(input, visitor);
+    } while (input.hasRemaining());
+  }
+
+  private static void visitFrame(ByteBuffer input, BlockVisitor visitor) {
     int header = skipBytes(input, MIN_HEADER_BYTES);
     int flags = input.get(header + 4);
     int blockSizeCode = input.get(header + 5) >> 4 & 7;
@@ -54,19 +92,7 @@ final class Lz4Frames {
     int blockHeader;
     while ((blockHeader = input.getInt(skipBytes(input, Integer.BYTES))) != 0) {
       int length = blockHeader & Integer.MAX_VALUE;
-      int offset = input.arrayOffset() + skipBytes(input, length);
-      boolean isStored = blockHeader < 0;
-      if (isStored) {
-        output.append(input.array(), offset, length);
-      } else {
-        byte[] array = output.reserve(maxBlockBytes);
-        int size = output.getSize();
-        output.setSize(
-            size
-                + BLOCK_DECODER.decompress(
-                    input.array(), offset, length, array, size, maxBlockBytes));
-      }
-      Decompressor.checkSize(output.getSize() - start, maxBytes);
+      visitor.visitBlock(skipBytes(input, length), length, blockHeader < 0, maxBlockBytes);
       skipBytes(input, (flags & BLOCK_CHECKSUM_FLAG) == 0 ? 0 : Integer.BYTES);
     }
     skipBytes(input, (flags & CONTENT_CHECKSUM_FLAG) == 0 ? 0 : Integer.BYTES);

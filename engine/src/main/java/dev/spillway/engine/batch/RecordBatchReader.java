@@ -19,11 +19,17 @@ public final class RecordBatchReader {
   private static final int MAX_VARINT_BYTES = 10;
 
   private final ByteArena arena;
+  private final int maxBytes;
   private long[] values = new long[256];
   private int position;
 
   public RecordBatchReader(ByteArena arena) {
+    this(arena, Decompressor.MAX_BYTES);
+  }
+
+  RecordBatchReader(ByteArena arena, int maxBytes) {
     this.arena = arena;
+    this.maxBytes = maxBytes;
   }
 
   /**
@@ -43,8 +49,7 @@ public final class RecordBatchReader {
     try {
       int attributes = input.getShort(BatchFormat.ATTRIBUTES);
       int codec = attributes & BatchFormat.CODEC_MASK;
-      Decompressor.decompress(
-          codec, input.position(BatchFormat.HEADER_BYTES), arena, Decompressor.MAX_BYTES);
+      Decompressor.decompress(codec, input.position(BatchFormat.HEADER_BYTES), arena, maxBytes);
       int actualCount =
           (attributes & BatchFormat.LINES_FLAG) == 0
               ? locateValues(start, firstRecord, recordCount)
@@ -62,6 +67,15 @@ public final class RecordBatchReader {
   /** Returns the arena slice of record {@code firstRecord + index}, or {@link #NULL_VALUE}. */
   public long getValue(int index) {
     return values[index];
+  }
+
+  /** Returns the arena offset after {@code recordCount} records that were read to {@code start}. */
+  int skipRecords(int start, int recordCount) {
+    position = start;
+    for (int index = 0; index < recordCount; index++) {
+      position = readLength(arena.getArray(), arena.getSize(), 0, index) + position;
+    }
+    return position;
   }
 
   private static void checkHeader(ByteBuffer batch) {

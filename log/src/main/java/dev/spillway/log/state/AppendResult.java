@@ -6,34 +6,55 @@ package dev.spillway.log.state;
  * @param baseOffset the offset of the first commit, or -1
  * @param arrivalMillis the time of the first commit, or -1
  * @param message the cause, unless the batch is acknowledged
+ * @param storedRecordCount for {@link Status#OVERLAP}, how many of the first records are stored
+ * @param retryAfterMillis for {@link Status#REFUSED}, how long the cause lasts, or 0 if unknown
  */
-public record AppendResult(Status status, long baseOffset, long arrivalMillis, String message) {
+public record AppendResult(
+    Status status,
+    long baseOffset,
+    long arrivalMillis,
+    String message,
+    int storedRecordCount,
+    long retryAfterMillis) {
   /** What happened to the attempt, and what the producer should do. */
   public enum Status {
     /** Committed by this attempt. */
     COMMITTED,
     /** Committed by an earlier attempt, whose offset and time are given. */
     DUPLICATE,
-    /** The sequence was used so long ago that its offset, time and digest are forgotten. */
+    /** All its sequences are stored, but in forgotten or other batches, so it is not compared. */
     OLD_DUPLICATE,
+    /** Its first sequences are stored, in other batches, and the rest are not. */
+    OVERLAP,
     /** Not stored, because capacity is exhausted. Retry later. */
     REFUSED,
     /** Not stored, and never will be: it could need too much memory. Send smaller batches. */
     TOO_LARGE,
     /** Not stored, because an earlier batch of the producer is missing. Retry after that one. */
     SEQUENCE_GAP,
-    /** Not stored, and the missing earlier batch has not been retried for several seconds. */
+    /** The missing earlier batch is not retried, or this one precedes the producer's state. */
     OUT_OF_ORDER,
     /** Not stored: the producer has since used a higher epoch. */
     STALE_EPOCH,
-    /** Not stored: the producer's state has expired. */
-    UNKNOWN_PRODUCER,
     /** Not stored: the sequence or idempotency key was committed with other content. */
     CONFLICT,
     /** Not stored: the table or partition does not exist. */
     UNKNOWN_TABLE,
     /** Perhaps stored: this node cannot reach a verdict. Retry, preferably on another node. */
     UNAVAILABLE
+  }
+
+  public AppendResult(Status status, long baseOffset, long arrivalMillis, String message) {
+    this(status, baseOffset, arrivalMillis, message, 0, 0);
+  }
+
+  public static AppendResult refuseFor(long retryAfterMillis, String message) {
+    return new AppendResult(Status.REFUSED, -1, -1, message, 0, retryAfterMillis);
+  }
+
+  static AppendResult forOverlap(int storedRecordCount) {
+    String message = "only the first " + storedRecordCount + " records of the batch are stored";
+    return new AppendResult(Status.OVERLAP, -1, -1, message, storedRecordCount, 0);
   }
 
   public static AppendResult reject(Status status, String message) {

@@ -6,14 +6,28 @@ import dev.spillway.codec.WireWriter;
 /**
  * What the sequencer knows of a batch. The batches of a chunk lie back to back, in order.
  *
+ * @param valueDigest for Kafka, equal for attempts that differ only in their create times
  * @param length 0 for a batch that its node refused and did not store. It is sequenced all the
  *     same, because only the sequencer can tell that it is a retry of a committed batch
  */
 public record BatchDescriptor(
-    int tableId, int partition, ProducerKey key, int recordCount, long digest, int length) {
+    int tableId,
+    int partition,
+    ProducerKey key,
+    int recordCount,
+    long digest,
+    int valueDigest,
+    int length) {
+  /** The {@code valueDigest} of a batch whose values cannot be compared. */
+  public static final int NO_VALUE_DIGEST = 0;
+
+  public BatchDescriptor(
+      int tableId, int partition, ProducerKey key, int recordCount, long digest, int length) {
+    this(tableId, partition, key, recordCount, digest, NO_VALUE_DIGEST, length);
+  }
 
   public BatchDescriptor toRefused() {
-    return new BatchDescriptor(tableId, partition, key, recordCount, digest, 0);
+    return new BatchDescriptor(tableId, partition, key, recordCount, digest, valueDigest, 0);
   }
 
   public boolean isRefused() {
@@ -27,11 +41,12 @@ public record BatchDescriptor(
         ProducerKey.readFrom(reader),
         reader.readVarInt(),
         reader.readLong(),
+        reader.getVersion() == 3 ? NO_VALUE_DIGEST : reader.readInt(),
         reader.readVarInt());
   }
 
   void writeTo(WireWriter writer) {
     key.writeTo(writer.writeVarInt(tableId).writeVarInt(partition));
-    writer.writeVarInt(recordCount).writeLong(digest).writeVarInt(length);
+    writer.writeVarInt(recordCount).writeLong(digest).writeInt(valueDigest).writeVarInt(length);
   }
 }

@@ -2,33 +2,65 @@ package dev.spillway.log.state;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.log.state.ProducerKey.Kind;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.IntPredicate;
 
 /** Decides whether a batch is new, for every kind of producer. */
-final class Deduplication {
-  private static final Duration MIN_AGE = Duration.ofMinutes(10);
+public final class Deduplication {
   private static final Duration MAX_AGE = Duration.ofDays(7);
 
+  /**
+   * What is remembered for one table.
+   *
+   * @param kafkaStateCount the pairs of Kafka producer and partition
+   * @param refusalReason why new producers or idempotency keys are refused now
+   */
+  public record Usage(
+      int kafkaStateCount,
+      int httpProducerCount,
+      int idempotencyKeyCount,
+      Optional<String> refusalReason) {}
+
   private final ProducerTable kafka =
-      new ProducerTable(ProducerKey.Kind.KAFKA, 300_000, MIN_AGE, MAX_AGE);
+      new ProducerTable(Kind.KAFKA, "Kafka producer states", 300_000, MAX_AGE);
   private final ProducerTable sequenced =
-      new ProducerTable(ProducerKey.Kind.SEQUENCED, 50_000, MIN_AGE, MAX_AGE);
+      new ProducerTable(Kind.SEQUENCED, "HTTP producer states", 50_000, MAX_AGE);
   private final ProducerTable keyed =
-      new ProducerTable(ProducerKey.Kind.KEYED, 300_000, MIN_AGE, MIN_AGE);
+      new ProducerTable(Kind.KEYED, "idempotency keys", 300_000, ProducerTable.MIN_AGE);
   private final List<ProducerTable> tables = List.of(kafka, sequenced, keyed);
 
-  AppendResult sequence(BatchDescriptor batch, int incarnation, long nextOffset, long nowMillis) {
-    return switch (batch.key().kind()) {
-      case ANONYMOUS -> ProducerTable.admit(batch, nextOffset, nowMillis);
-      case KAFKA -> kafka.sequence(batch, incarnation, nextOffset, nowMillis);
-      case SEQUENCED -> sequenced.sequence(batch, incarnation, nextOffset, nowMillis);
-      case KEYED -> keyed.sequence(batch, incarnation, nextOffset, nowMillis);
-    };
+  Deduplication() {}
+
+  public Usage getUsage(int tableId, long nowMillis) {
+    return new Usage(
+        kafka.getHistoryCount(tableId),
+        sequenced.getHistoryCount(tableId),
+        keyed.getHistoryCount(tableId),
+        tables.stream()
+            .flatMap(table -> table.findRefusal(tableId, nowMillis).stream())
+            .map(AppendResult::message)
+            .findFirst());
   }
 
-  void expire(long nowMillis) {
-    tables.forEach(table -> table.expire(nowMillis));
+  AppendResult sequence(
+      BatchDescriptor batch, int incarnation, long nextOffset, long nowMillis, boolean isVersion3) {
+    ProducerTable table =
+        switch (batch.key().kind()) {
+          case ANONYMOUS -> null;
+          case KAFKA -> kafka;
+          case SEQUENCED -> sequenced;
+          case KEYED -> keyed;
+        };
+    return table == null
+        ? ProducerTable.admit(batch, nextOffset, nowMillis)
+        : table.sequence(batch, incarnation, nextOffset, nowMillis, isVersion3);
+  }
+
+  void expire(long nowMillis, IntPredicate isDefinedTable, boolean isVersion3) {
+    tables.forEach(table -> table.expire(nowMillis, isDefinedTable, isVersion3));
   }
 
   void restore(WireReader reader) {

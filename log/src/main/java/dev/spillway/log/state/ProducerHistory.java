@@ -19,6 +19,10 @@ final class ProducerHistory {
   private static final long[] NO_BATCHES = {};
   private static final int SEQUENCED_BATCH_COUNT = 32;
   private static final int SEQUENCE_MASK = Integer.MAX_VALUE;
+
+  /** Half of all sequences count as past, and the other half as future. */
+  private static final int MAX_STORED_SEQUENCE_COUNT = 1 << 30;
+
   private static final long GAP_TIMEOUT_MILLIS = 5_000;
   private static final int GAP_ATTEMPT_COUNT = 3;
 
@@ -27,9 +31,17 @@ final class ProducerHistory {
   private static final int DIGEST = 1;
   private static final int OFFSET = 2;
   private static final int ARRIVAL = 3;
-  private static final int FIELD_COUNT = 4;
 
-  private final long[] ring;
+  /** The record count in the high half, or 0 if it is unknown, and the value digest. */
+  private static final int VALUES = 4;
+
+  private static final int FIELD_COUNT = 5;
+  private static final int VERSION_3_FIELD_COUNT = 4;
+
+  private final int maxRingLength;
+
+  /** It grows on demand, because a short-lived producer sends one batch. */
+  private long[] ring = NO_BATCHES;
 
   /**
    * The ring as it was at the producer's latest changes of node, newest first. A Kafka client sends
@@ -44,6 +56,9 @@ final class ProducerHistory {
   private int epoch;
   private int nextSequence;
 
+  /** How many sequences before {@link #nextSequence} are known to be stored. */
+  private int storedSequenceCount;
+
   /**
    * Whether a batch has been stored under {@link #epoch}. Until then, batches may be renumbered.
    */
@@ -53,6 +68,9 @@ final class ProducerHistory {
   private long gapSinceMillis;
   private int gapCount;
 
+  /** The earliest batch that has met the current gap, as its {@link #KEY}. */
+  private long gapKey;
+
   ProducerHistory(ProducerKey.Kind kind) {
     int capacity =
         switch (kind) {
@@ -60,7 +78,7 @@ final class ProducerHistory {
           case SEQUENCED -> SEQUENCED_BATCH_COUNT;
           case KEYED, ANONYMOUS -> 1;
         };
-    ring = new long[capacity * FIELD_COUNT];
+    maxRingLength = capacity * FIELD_COUNT;
   }
 
   long getLastUsedMillis() {
@@ -71,8 +89,12 @@ final class ProducerHistory {
     return rememberedCount == 0;
   }
 
-  /** Returns the verdict, or null if {@code batch} is the producer's next and may be stored. */
-  @Nullable AppendResult judge(BatchDescriptor batch, long nowMillis) {
+  /**
+   * Returns the verdict, or null if {@code batch} is the producer's next and may be stored.
+   *
+   * @param isPossiblyExpired whether an earlier history of the producer may have been removed
+   */
+  @Nullable AppendResult judge(BatchDescriptor batch, long nowMillis, boolean isPossiblyExpired) {
     lastUsedMillis = nowMillis;
     ProducerKey key = batch.key();
     long[] batches = ring;
@@ -82,9 +104,7 @@ final class ProducerHistory {
       slot = findSlot(batches, batches.length, KEY, pack(key));
     }
     if (slot >= 0) {
-      return batches[slot + DIGEST] == batch.digest()
-          ? acknowledge(batches, slot)
-          : AppendResult.reject(Status.CONFLICT, describeConflict(key));
+      return judgeRetry(batch, batches, slot);
     }
     if (key.epoch() < epoch) {
       return AppendResult.reject(
@@ -92,10 +112,56 @@ final class ProducerHistory {
     }
     int expected = key.epoch() == epoch ? nextSequence : 0;
     if (key.sequence() != expected) {
-      return judgeUnexpectedSequence(key, expected, nowMillis);
+      return key.epoch() == epoch && !isUnused() && getDistance(key) < MAX_STORED_SEQUENCE_COUNT
+          ? judgePastSequence(batch)
+          : judgeGap(key, expected, nowMillis, isPossiblyExpired);
     }
     gapCount = 0;
     return key.epoch() > epoch || !isEpochConfirmed ? judgeRenumbered(batch) : null;
+  }
+
+  /** Judges a batch that starts at the same sequence as the remembered one in {@code slot}. */
+  private AppendResult judgeRetry(BatchDescriptor batch, long[] batches, int slot) {
+    ProducerKey key = batch.key();
+    if (batches[slot + DIGEST] == batch.digest()) {
+      return acknowledge(batches, slot);
+    }
+    if (key.kind() == ProducerKey.Kind.KAFKA) {
+      int recordCount = (int) (batches[slot + VALUES] >>> 32);
+      int valueDigest = (int) batches[slot + VALUES];
+      if (recordCount != batch.recordCount()) {
+        AppendResult verdict = judgePastSequence(batch);
+        return recordCount == 0 && verdict.status() == Status.OLD_DUPLICATE
+            ? acknowledge(batches, slot)
+            : verdict;
+      }
+      if (valueDigest == batch.valueDigest() || valueDigest == BatchDescriptor.NO_VALUE_DIGEST) {
+        return acknowledge(batches, slot);
+      }
+    }
+    return AppendResult.reject(Status.CONFLICT, describeConflict(key));
+  }
+
+  /** Judges a batch that starts before {@link #nextSequence} and equals no remembered one. */
+  private AppendResult judgePastSequence(BatchDescriptor batch) {
+    ProducerKey key = batch.key();
+    int distance = getDistance(key);
+    if (key.epoch() != epoch || distance > storedSequenceCount) {
+      return AppendResult.reject(
+          Status.OUT_OF_ORDER,
+          "sequence " + key.sequence() + " precedes all that is known of the producer");
+    }
+    return distance < getSequenceCount(batch)
+        ? AppendResult.forOverlap(distance)
+        : AppendResult.reject(
+            Status.OLD_DUPLICATE,
+            "sequence %d is stored, but its batch cannot be compared; the next is %d"
+                .formatted(key.sequence(), nextSequence));
+  }
+
+  /** Returns the number of sequences from {@code key} up to {@link #nextSequence}. */
+  private int getDistance(ProducerKey key) {
+    return (nextSequence - key.sequence()) & SEQUENCE_MASK;
   }
 
   /** A client that bumps its epoch resends its unacknowledged batches, which may be stored. */
@@ -110,18 +176,28 @@ final class ProducerHistory {
     return acknowledge(ring, slot);
   }
 
-  private AppendResult judgeUnexpectedSequence(ProducerKey key, int expected, long nowMillis) {
-    boolean isBehind = ((expected - key.sequence()) & SEQUENCE_MASK) < 1 << 30;
-    if (isBehind && key.epoch() == epoch && !isUnused()) {
-      return AppendResult.reject(
-          Status.OLD_DUPLICATE,
-          "sequence " + key.sequence() + " is too old to compare; the next is " + expected);
-    }
-    if (gapCount++ == 0) {
+  /**
+   * A producer whose state is gone continues where it is, as in Kafka. Clients retry their oldest
+   * unacknowledged batch first, so one that keeps returning has not overtaken another.
+   */
+  private @Nullable AppendResult judgeGap(
+      ProducerKey key, int expected, long nowMillis, boolean isPossiblyExpired) {
+    boolean isResuming = isPossiblyExpired && isUnused();
+    if (gapCount == 0 || (isResuming && pack(key) < gapKey)) {
+      gapKey = pack(key);
       gapSinceMillis = nowMillis;
+      gapCount = 0;
+    }
+    if (!isResuming || pack(key) == gapKey) {
+      gapCount++;
+    }
+    if (isResuming && pack(key) == gapKey && gapCount >= GAP_ATTEMPT_COUNT) {
+      return null;
     }
     boolean isAbandoned =
-        gapCount >= GAP_ATTEMPT_COUNT && nowMillis - gapSinceMillis >= GAP_TIMEOUT_MILLIS;
+        !isResuming
+            && gapCount >= GAP_ATTEMPT_COUNT
+            && nowMillis - gapSinceMillis >= GAP_TIMEOUT_MILLIS;
     return AppendResult.reject(
         isAbandoned ? Status.OUT_OF_ORDER : Status.SEQUENCE_GAP,
         "received sequence "
@@ -135,14 +211,20 @@ final class ProducerHistory {
     if (batch.key().kind() == ProducerKey.Kind.KAFKA) {
       updateEarlierBatches(incarnation, arrivalMillis);
     }
+    if (nextSlot == ring.length) {
+      ring = Arrays.copyOf(ring, Math.clamp(2L * ring.length, FIELD_COUNT, maxRingLength));
+    }
     ring[nextSlot + KEY] = pack(batch.key());
     ring[nextSlot + DIGEST] = batch.digest();
     ring[nextSlot + OFFSET] = baseOffset;
     ring[nextSlot + ARRIVAL] = arrivalMillis;
-    nextSlot = (nextSlot + FIELD_COUNT) % ring.length;
-    rememberedCount = Math.min(rememberedCount + 1, ring.length / FIELD_COUNT);
+    ring[nextSlot + VALUES] =
+        (long) batch.recordCount() << 32 | Integer.toUnsignedLong(batch.valueDigest());
+    nextSlot = (nextSlot + FIELD_COUNT) % maxRingLength;
+    rememberedCount = Math.min(rememberedCount + 1, maxRingLength / FIELD_COUNT);
     advance(batch);
     isEpochConfirmed = true;
+    gapCount = 0;
   }
 
   private void updateEarlierBatches(int incarnation, long nowMillis) {
@@ -151,7 +233,8 @@ final class ProducerHistory {
     }
     if (incarnation != lastIncarnation && !isUnused()) {
       int newLength = rememberedCount * FIELD_COUNT;
-      int keptLength = Math.min(earlierBatches.length, (MAX_EARLIER_NODE_COUNT - 1) * ring.length);
+      int keptLength =
+          Math.min(earlierBatches.length, (MAX_EARLIER_NODE_COUNT - 1) * maxRingLength);
       long[] combined = Arrays.copyOf(ring, newLength + keptLength);
       System.arraycopy(earlierBatches, 0, combined, newLength, keptLength);
       earlierBatches = combined;
@@ -162,8 +245,14 @@ final class ProducerHistory {
 
   private void advance(BatchDescriptor batch) {
     ProducerKey key = batch.key();
+    long storedCount = (key.epoch() == epoch ? storedSequenceCount : 0L) + getSequenceCount(batch);
+    storedSequenceCount = (int) Math.min(storedCount, MAX_STORED_SEQUENCE_COUNT);
     epoch = key.epoch();
     nextSequence = key.getNextSequence(batch.recordCount());
+  }
+
+  private static int getSequenceCount(BatchDescriptor batch) {
+    return batch.key().kind() == ProducerKey.Kind.KAFKA ? batch.recordCount() : 1;
   }
 
   private int findSlot(int field, long value) {
@@ -194,35 +283,42 @@ final class ProducerHistory {
   }
 
   void restore(WireReader reader) {
+    boolean isVersion3 = reader.getVersion() == 3;
+    int fieldCount = isVersion3 ? VERSION_3_FIELD_COUNT : FIELD_COUNT;
     rememberedCount = reader.readVarInt();
-    nextSlot = reader.readVarInt();
+    nextSlot = reader.readVarInt() / fieldCount * FIELD_COUNT;
     epoch = reader.readVarInt();
     nextSequence = reader.readVarInt();
     isEpochConfirmed = reader.readBoolean();
     lastUsedMillis = reader.readVarLong();
     gapSinceMillis = reader.readVarLong();
     gapCount = reader.readVarInt();
-    readBatches(reader, ring, rememberedCount * FIELD_COUNT);
+    storedSequenceCount =
+        isVersion3 ? Math.min(nextSequence, MAX_STORED_SEQUENCE_COUNT) : reader.readVarInt();
+    gapKey = isVersion3 ? 0 : reader.readVarLong();
+    ring = readBatches(reader, rememberedCount);
     lastIncarnation = reader.readVarInt();
     nodeChangeMillis = reader.readVarLong();
-    int earlierLength = reader.readCount();
-    earlierBatches = earlierLength == 0 ? NO_BATCHES : new long[earlierLength];
-    readBatches(reader, earlierBatches, earlierLength);
+    earlierBatches = readBatches(reader, reader.readCount() / fieldCount);
   }
 
-  private void readBatches(WireReader reader, long[] batches, int length) {
-    for (int slot = 0; slot < length; slot += FIELD_COUNT) {
+  private long[] readBatches(WireReader reader, int batchCount) {
+    long[] batches = batchCount == 0 ? NO_BATCHES : new long[batchCount * FIELD_COUNT];
+    for (int slot = 0; slot < batches.length; slot += FIELD_COUNT) {
       batches[slot + KEY] = reader.readVarLong();
       batches[slot + DIGEST] = reader.readLong();
       batches[slot + OFFSET] = reader.readVarLong();
       batches[slot + ARRIVAL] = lastUsedMillis - reader.readVarLong();
+      batches[slot + VALUES] = reader.getVersion() == 3 ? 0 : reader.readVarLong();
     }
+    return batches;
   }
 
   void writeTo(WireWriter writer) {
     writer.writeVarInt(rememberedCount).writeVarInt(nextSlot).writeVarInt(epoch);
     writer.writeVarInt(nextSequence).writeBoolean(isEpochConfirmed).writeVarLong(lastUsedMillis);
     writer.writeVarLong(gapSinceMillis).writeVarInt(gapCount);
+    writer.writeVarInt(storedSequenceCount).writeVarLong(gapKey);
     writeBatches(writer, ring, rememberedCount * FIELD_COUNT);
     writer.writeVarInt(lastIncarnation).writeVarLong(nodeChangeMillis);
     writeBatches(writer.writeVarInt(earlierBatches.length), earlierBatches, earlierBatches.length);
@@ -233,6 +329,7 @@ final class ProducerHistory {
       writer.writeVarLong(batches[slot + KEY]).writeLong(batches[slot + DIGEST]);
       writer.writeVarLong(batches[slot + OFFSET]);
       writer.writeVarLong(lastUsedMillis - batches[slot + ARRIVAL]);
+      writer.writeVarLong(batches[slot + VALUES]);
     }
   }
 }

@@ -4,28 +4,39 @@ import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.log.state.AppendResult.Status;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /**
- * The histories of all producers of one kind, least recently used first. A history is kept for at
- * least {@code minAgeMillis}: while the table is full of younger ones, new producers are refused.
+ * The histories of all producers of one kind. A history is kept for at least {@link #MIN_AGE}, and
+ * a table with {@code capacity} younger ones refuses new producers. Older histories are a cache:
+ * past {@code capacity} in all, they are removed from the tables that exceed an equal share.
  */
 final class ProducerTable {
-  private record Key(long producerId, int tableId, int partition) {}
+  static final Duration MIN_AGE = Duration.ofMinutes(10);
+
+  private record Key(long producerId, int partition) {}
 
   private final ProducerKey.Kind kind;
+  private final String description;
   private final int capacity;
-  private final long minAgeMillis;
   private final long maxAgeMillis;
-  private final LinkedHashMap<Key, ProducerHistory> histories =
-      new LinkedHashMap<>(16, 0.75f, true);
+
+  /** The histories of a table are never empty, and the least recently used is first. */
+  private final Map<Integer, LinkedHashMap<Key, ProducerHistory>> historiesByTable =
+      new TreeMap<>();
+
+  private int historyCount;
   private long highestExpiredId = Long.MIN_VALUE;
 
-  ProducerTable(ProducerKey.Kind kind, int capacity, Duration minAge, Duration maxAge) {
+  ProducerTable(ProducerKey.Kind kind, String description, int capacity, Duration maxAge) {
     this.kind = kind;
+    this.description = description;
     this.capacity = capacity;
-    minAgeMillis = minAge.toMillis();
     maxAgeMillis = maxAge.toMillis();
   }
 
@@ -33,28 +44,24 @@ final class ProducerTable {
    * Judges {@code batch}, which {@code incarnation} has received, and records it at {@code
    * nextOffset} if it is new and not refused.
    */
-  AppendResult sequence(BatchDescriptor batch, int incarnation, long nextOffset, long nowMillis) {
+  AppendResult sequence(
+      BatchDescriptor batch, int incarnation, long nextOffset, long nowMillis, boolean isVersion3) {
     boolean isKafka = kind == ProducerKey.Kind.KAFKA;
-    Key key = new Key(batch.key().producerId(), batch.tableId(), isKafka ? batch.partition() : 0);
-    ProducerHistory history = histories.get(key);
+    Key key = new Key(batch.key().producerId(), isKafka ? batch.partition() : 0);
+    boolean isPossiblyExpired = isKafka && key.producerId() <= highestExpiredId;
+    var histories = historiesByTable.get(batch.tableId());
+    ProducerHistory history = histories == null ? null : histories.get(key);
     if (history == null) {
-      if (isKafka && batch.key().sequence() != 0 && key.producerId() <= highestExpiredId) {
-        return AppendResult.reject(
-            Status.UNKNOWN_PRODUCER, "the state of producer " + key.producerId() + " has expired");
+      Optional<AppendResult> refusal =
+          isVersion3
+              ? reserveInVersion3(isPossiblyExpired && batch.key().sequence() != 0, nowMillis)
+              : reserve(batch.tableId(), nowMillis);
+      if (refusal.isPresent()) {
+        return refusal.get();
       }
-      if (histories.size() >= capacity && !removeOldest(nowMillis - minAgeMillis)) {
-        return AppendResult.reject(
-            Status.REFUSED,
-            "the limit of "
-                + capacity
-                + " producer states or idempotency keys within "
-                + minAgeMillis / 1000
-                + " s is reached");
-      }
-      history = new ProducerHistory(kind);
-      histories.put(key, history);
+      history = addHistory(batch.tableId(), key);
     }
-    AppendResult verdict = history.judge(batch, nowMillis);
+    AppendResult verdict = history.judge(batch, nowMillis, isPossiblyExpired && !isVersion3);
     if (verdict != null) {
       return verdict;
     }
@@ -62,7 +69,7 @@ final class ProducerTable {
     if (!batch.isRefused()) {
       history.record(batch, incarnation, nextOffset, nowMillis);
     } else if (history.isUnused() && !isKafka) {
-      histories.remove(key);
+      removeHistory(batch.tableId(), key);
     }
     return result;
   }
@@ -74,39 +81,117 @@ final class ProducerTable {
         : new AppendResult(Status.COMMITTED, nextOffset, nowMillis, "");
   }
 
-  void expire(long nowMillis) {
-    boolean isRemoved = true;
-    while (isRemoved) {
-      isRemoved = removeOldest(nowMillis - maxAgeMillis);
+  int getHistoryCount(int tableId) {
+    var histories = historiesByTable.get(tableId);
+    return histories == null ? 0 : histories.size();
+  }
+
+  /** Returns the verdict on a new producer of {@code tableId}, if it would be refused. */
+  Optional<AppendResult> findRefusal(int tableId, long nowMillis) {
+    if (getHistoryCount(tableId) < capacity) {
+      return Optional.empty();
+    }
+    long waitMillis = getOldestUseMillis(tableId) + MIN_AGE.toMillis() + 1 - nowMillis;
+    if (waitMillis <= 0) {
+      return Optional.empty();
+    }
+    String cause =
+        "the table has reached its limit of %d %s used within %d s"
+            .formatted(capacity, description, MIN_AGE.toSeconds());
+    return Optional.of(AppendResult.refuseFor(waitMillis, cause));
+  }
+
+  private Optional<AppendResult> reserve(int tableId, long nowMillis) {
+    Optional<AppendResult> refusal = findRefusal(tableId, nowMillis);
+    if (refusal.isEmpty() && getHistoryCount(tableId) >= capacity) {
+      removeOldest(tableId, nowMillis - MIN_AGE.toMillis());
+    }
+    return refusal;
+  }
+
+  /** In entry version 3, all tables share the capacity, and an expired producer cannot resume. */
+  private Optional<AppendResult> reserveInVersion3(boolean isExpired, long nowMillis) {
+    boolean isAdmitted =
+        !isExpired
+            && (historyCount < capacity
+                || removeOldest(findLeastRecentTableId(), nowMillis - MIN_AGE.toMillis()));
+    return isAdmitted ? Optional.empty() : Optional.of(AppendResult.reject(Status.REFUSED, ""));
+  }
+
+  private int findLeastRecentTableId() {
+    return historiesByTable.keySet().stream()
+        .min(Comparator.comparingLong(this::getOldestUseMillis))
+        .orElseThrow();
+  }
+
+  void expire(long nowMillis, IntPredicate isDefinedTable, boolean isVersion3) {
+    int tableCount = historiesByTable.size();
+    for (int tableId : historiesByTable.keySet().toArray(Integer[]::new)) {
+      boolean isDropped = !isVersion3 && !isDefinedTable.test(tableId);
+      boolean isRemoved = true;
+      while (isRemoved) {
+        boolean exceedsShare =
+            historyCount > capacity && getHistoryCount(tableId) > capacity / tableCount;
+        long ageMillis = exceedsShare ? MIN_AGE.toMillis() : maxAgeMillis;
+        isRemoved = removeOldest(tableId, isDropped ? Long.MAX_VALUE : nowMillis - ageMillis);
+      }
     }
   }
 
-  private boolean removeOldest(long usedBeforeMillis) {
-    Map.Entry<Key, ProducerHistory> oldest = histories.firstEntry();
-    if (oldest == null || oldest.getValue().getLastUsedMillis() >= usedBeforeMillis) {
+  private long getOldestUseMillis(int tableId) {
+    var histories = historiesByTable.get(tableId);
+    return histories == null
+        ? Long.MAX_VALUE
+        : histories.firstEntry().getValue().getLastUsedMillis();
+  }
+
+  private boolean removeOldest(int tableId, long usedBeforeMillis) {
+    if (getOldestUseMillis(tableId) >= usedBeforeMillis) {
       return false;
     }
-    highestExpiredId = Math.max(highestExpiredId, oldest.getKey().producerId());
-    histories.pollFirstEntry();
+    Key key = getOrCreateHistories(tableId).firstEntry().getKey();
+    highestExpiredId = Math.max(highestExpiredId, key.producerId());
+    removeHistory(tableId, key);
     return true;
+  }
+
+  private LinkedHashMap<Key, ProducerHistory> getOrCreateHistories(int tableId) {
+    return historiesByTable.computeIfAbsent(tableId, _ -> new LinkedHashMap<>(16, 0.75f, true));
+  }
+
+  private ProducerHistory addHistory(int tableId, Key key) {
+    ProducerHistory history = new ProducerHistory(kind);
+    getOrCreateHistories(tableId).put(key, history);
+    historyCount++;
+    return history;
+  }
+
+  private void removeHistory(int tableId, Key key) {
+    var histories = getOrCreateHistories(tableId);
+    histories.remove(key);
+    historyCount--;
+    if (histories.isEmpty()) {
+      historiesByTable.remove(tableId);
+    }
   }
 
   void restore(WireReader reader) {
     highestExpiredId = reader.readLong();
     for (int count = reader.readCount(); count > 0; count--) {
-      ProducerHistory history = new ProducerHistory(kind);
-      histories.put(
-          new Key(reader.readVarLong(), reader.readVarInt(), reader.readVarInt()), history);
-      history.restore(reader);
+      long producerId = reader.readVarLong();
+      int tableId = reader.readVarInt();
+      addHistory(tableId, new Key(producerId, reader.readVarInt())).restore(reader);
     }
   }
 
   void writeTo(WireWriter writer) {
-    writer.writeLong(highestExpiredId).writeVarInt(histories.size());
-    histories.forEach(
-        (key, history) -> {
-          writer.writeVarLong(key.producerId()).writeVarInt(key.tableId());
-          history.writeTo(writer.writeVarInt(key.partition()));
-        });
+    writer.writeLong(highestExpiredId).writeVarInt(historyCount);
+    historiesByTable.forEach(
+        (tableId, histories) ->
+            histories.forEach(
+                (key, history) -> {
+                  writer.writeVarLong(key.producerId()).writeVarInt(tableId);
+                  history.writeTo(writer.writeVarInt(key.partition()));
+                }));
   }
 }

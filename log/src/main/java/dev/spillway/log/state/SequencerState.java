@@ -112,6 +112,10 @@ public final class SequencerState {
     return jars;
   }
 
+  public Deduplication getDeduplication() {
+    return deduplication;
+  }
+
   public PoisonedRecords getPoisonedRecords() {
     return poisonedRecords;
   }
@@ -167,7 +171,7 @@ public final class SequencerState {
     } else {
       results.expire(settings, getMembership(), expiryMillis, timeMillis);
     }
-    deduplication.expire(expiryMillis);
+    deduplication.expire(expiryMillis, id -> windows.findTable(id) != null, isReplayingVersion3());
     Iterator<Slice> slices = windows.getSlices().iterator();
     poisonedRecords.removeBefore(
         slices.hasNext() ? slices.next().startMillis() - 1_000 : Long.MAX_VALUE);
@@ -316,7 +320,11 @@ public final class SequencerState {
     }
     AppendResult verdict =
         deduplication.sequence(
-            batch, incarnation, table.getEndOffset(batch.partition()), timeMillis);
+            batch,
+            incarnation,
+            table.getEndOffset(batch.partition()),
+            timeMillis,
+            isReplayingVersion3());
     if (verdict.status() == Status.COMMITTED) {
       table.advance(batch.partition(), batch.recordCount());
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.log.state.AppendResult.Status;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -108,16 +109,48 @@ class DeduplicationTest {
   }
 
   @Test
-  void tellsExpiredProducerFromNewOne() {
+  void expiredProducerResumesAtItsOldestBatchButANewOneStartsAtZero() {
     sequencer.append(forKafka(5, 0, 0), 1, 10);
     sequencer.advanceTo(sequencer.timeMillis + Duration.ofDays(8).toMillis());
     for (int second = 0; second < 610; second += 5) {
       sequencer.advanceTo(sequencer.timeMillis + 5_000);
     }
+    for (int sequence : List.of(3, 3, 2, 3, 3, 3, 2)) {
+      assertThat(getStatus(forKafka(5, 0, sequence), 1)).isEqualTo(Status.SEQUENCE_GAP);
+      assertThat(getStatus(forKafka(6, 0, 1), 1)).isEqualTo(Status.SEQUENCE_GAP);
+    }
+    assertThat(getStatus(forKafka(5, 0, 2), 1)).isEqualTo(Status.COMMITTED);
+    assertThat(getStatus(forKafka(5, 0, 3), 1)).isEqualTo(Status.COMMITTED);
+    assertThat(getStatus(forKafka(5, 0, 1), 1)).isEqualTo(Status.OUT_OF_ORDER);
+  }
 
-    assertThat(sequencer.append(forKafka(5, 0, 1), 1, 11).status())
-        .isEqualTo(Status.UNKNOWN_PRODUCER);
-    assertThat(sequencer.append(forKafka(6, 0, 1), 1, 11).status()).isEqualTo(Status.SEQUENCE_GAP);
+  @Test
+  void tellsStoredSequencesOfARegroupedBatchFromNewOnes() {
+    sequencer.append(forKafka(1, 0, 0), 10, 77);
+    assertThat(getStatus(forKafka(1, 0, 0), 4)).isEqualTo(Status.OLD_DUPLICATE);
+    assertThat(getStatus(forKafka(1, 0, 4), 6)).isEqualTo(Status.OLD_DUPLICATE);
+    assertThat(sequencer.append(forKafka(1, 0, 4), 7, 1)).isEqualTo(AppendResult.forOverlap(6));
+    assertThat(sequencer.append(forKafka(1, 0, 0), 11, 1)).isEqualTo(AppendResult.forOverlap(10));
+    assertThat(getStatus(forKafka(1, 0, Integer.MAX_VALUE), 2)).isEqualTo(Status.OUT_OF_ORDER);
+    assertThat(sequencer.state.getEventCount()).isEqualTo(10);
+  }
+
+  @Test
+  void comparesARetryByValuesAndARenumberedBatchByCreateTimesToo() {
+    assertThat(appendValues(forKafka(1, 0, 0), 10, 7)).isEqualTo(Status.COMMITTED);
+    assertThat(appendValues(forKafka(1, 0, 0), 11, 7)).isEqualTo(Status.DUPLICATE);
+    assertThat(appendValues(forKafka(1, 0, 0), 12, 9)).isEqualTo(Status.CONFLICT);
+    assertThat(appendValues(forKafka(1, 1, 0), 13, 7)).isEqualTo(Status.COMMITTED);
+  }
+
+  private Status getStatus(ProducerKey key, int recordCount) {
+    return sequencer.append(key, recordCount, key.sequence()).status();
+  }
+
+  private Status appendValues(ProducerKey key, long digest, int valueDigest) {
+    return sequencer
+        .append(new BatchDescriptor(SequencerFixture.TABLE_ID, 0, key, 3, digest, valueDigest, 100))
+        .status();
   }
 
   private AppendResult appendRefused(ProducerKey key, long digest) {

@@ -1,5 +1,6 @@
 package dev.spillway.server.api;
 
+import dev.spillway.log.state.Deduplication;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.NodeReport;
 import java.util.List;
@@ -24,7 +25,15 @@ public record ClusterStatus(
     long eventCount,
     long deadLetterCount,
     long delayMillis,
+    List<TableProducers> producers,
     List<NodeStatus> nodes) {
+
+  /** The producers of one table. */
+  public record TableProducers(
+      String table, Deduplication.Usage usage, List<RejectedProducer> rejected) {}
+
+  /** A client whose batches were rejected for lacking idempotence. */
+  public record RejectedProducer(int tableId, String clientId, long batchCount, long lastMillis) {}
 
   /**
    * One node.

@@ -35,6 +35,9 @@ public interface NodeService {
   /** Never fails. Batches that one thread appends are sequenced in that order. */
   CompletableFuture<AppendResult> append(ProducerBatch batch);
 
+  /** Records for the status that a batch was rejected because a retry could be counted twice. */
+  void countNonIdempotentBatch(int tableId, String clientId);
+
   ResultStreams getResults();
 
   RetentionService getRetention();

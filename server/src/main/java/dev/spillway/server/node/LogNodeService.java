@@ -32,6 +32,7 @@ final class LogNodeService implements NodeService, LogListener {
   private final LogAccess access;
   private final CatalogService catalogs;
   private final ResultStreams results;
+  private final ProducerRejections rejections = new ProducerRejections();
   private final AtomicInteger pendingAppendCount = new AtomicInteger();
   private final List<Runnable> clusterListeners = new CopyOnWriteArrayList<>();
   private volatile ClusterView view;
@@ -51,6 +52,9 @@ final class LogNodeService implements NodeService, LogListener {
     view = createView();
     log.addListener(this);
     mainLoop.repeat(REFRESH_INTERVAL_MILLIS, this::refreshView);
+    mainLoop.repeat(
+        ProducerRejections.SHARE_INTERVAL_MILLIS,
+        () -> rejections.pollChange(log.getNodeId()).ifPresent(this::shareRejections));
   }
 
   /** Sets what the node still waits for, apart from its log. */
@@ -108,7 +112,24 @@ final class LogNodeService implements NodeService, LogListener {
   @Override
   public CompletableFuture<AppendResult> append(ProducerBatch batch) {
     pendingAppendCount.incrementAndGet();
-    return log.append(batch).whenComplete((_, _) -> pendingAppendCount.decrementAndGet());
+    return log.append(batch)
+        .whenComplete(
+            (verdict, _) -> {
+              pendingAppendCount.decrementAndGet();
+              if (verdict.retryAfterMillis() > 0) {
+                rejections.logProducerLimit(view.catalog(), batch.tableId(), verdict.message());
+              }
+            });
+  }
+
+  @Override
+  public void countNonIdempotentBatch(int tableId, String clientId) {
+    rejections.countNonIdempotentBatch(tableId, clientId);
+  }
+
+  /** Best effort: the next rejection repeats a lost write. */
+  private void shareRejections(Map<String, String> values) {
+    var _ = putValues(values);
   }
 
   @Override

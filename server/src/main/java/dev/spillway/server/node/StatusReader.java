@@ -10,6 +10,8 @@ import dev.spillway.log.state.ResultStream;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.server.api.ClusterStatus;
 import dev.spillway.server.api.ClusterStatus.NodeStatus;
+import dev.spillway.server.api.ClusterStatus.RejectedProducer;
+import dev.spillway.server.api.ClusterStatus.TableProducers;
 import java.util.List;
 import java.util.Optional;
 
@@ -33,7 +35,22 @@ final class StatusReader {
             .mapToLong(view -> getDelayMillis(state, view, nowMillis))
             .max()
             .orElse(0),
+        readProducers(state, nowMillis),
         state.getMembership().getMembers().stream().map(member -> readNode(log, member)).toList());
+  }
+
+  private static List<TableProducers> readProducers(SequencerState state, long nowMillis) {
+    List<RejectedProducer> rejected = ProducerRejections.readAll(state, nowMillis);
+    return state.getCatalog().tables().stream()
+        .map(
+            table ->
+                new TableProducers(
+                    table.name(),
+                    state.getDeduplication().getUsage(table.id(), nowMillis),
+                    rejected.stream()
+                        .filter(producer -> producer.tableId() == table.id())
+                        .toList()))
+        .toList();
   }
 
   private static NodeStatus readNode(ReplicatedLog log, Member member) {

@@ -8,6 +8,7 @@ import dev.spillway.log.Leadership;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.ClusterSettings;
+import dev.spillway.log.state.Deduplication;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.Membership;
 import dev.spillway.log.state.NodeAddresses;
@@ -91,6 +92,13 @@ final class FakeNode implements NodeService {
             99,
             2,
             150,
+            List.of(
+                new ClusterStatus.TableProducers(
+                    "events",
+                    new Deduplication.Usage(1, 2, 3, Optional.empty()),
+                    List.of(
+                        new ClusterStatus.RejectedProducer(
+                            1, "shop", 5, FakeResults.ORIGIN_MILLIS)))),
             List.of(node)));
   }
 
@@ -128,6 +136,9 @@ final class FakeNode implements NodeService {
   public CompletableFuture<Boolean> drainNode(int nodeId) {
     return completedFuture(false);
   }
+
+  @Override
+  public void countNonIdempotentBatch(int tableId, String clientId) {}
 
   @Override
   public OptionalLong allocateProducerId() {

@@ -147,6 +147,12 @@ class IngestTest extends EndpointFixture {
   }
 
   @Test
+  void retryAfterStatesHowLongARefusalLasts() throws Exception {
+    node.verdict = CompletableFuture.completedFuture(AppendResult.refuseFor(412_300, "the cause"));
+    assertThat(sendEvents(LINES).headers().firstValue("Retry-After")).contains("413");
+  }
+
+  @Test
   void unknownTableIsNotReportedFromAStaleCatalog() throws Exception {
     assertError(sendPost("/v1/tables/event/events", LINES), 404, "unknown_table", "events, logs");
     node.isServing = false;

@@ -198,6 +198,9 @@ final class FakeCluster implements AutoCloseable {
     }
 
     @Override
+    public void countNonIdempotentBatch(int tableId, String clientId) {}
+
+    @Override
     public OptionalLong allocateProducerId() {
       return OptionalLong.of(nextProducerId.incrementAndGet());
     }

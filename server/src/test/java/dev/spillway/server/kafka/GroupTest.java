@@ -104,22 +104,35 @@ class GroupTest {
   }
 
   @Test
-  void deletesOnlyGroupsWithoutMembersAndRecentCommits() throws Exception {
+  void deletesOnlyGroupsWithoutRecentMembersAndCommits() throws Exception {
     cluster.stopNode(1);
     try (var consumer = subscribe(RangeAssignor.class);
         var coordinator = cluster.createCoordinator(0)) {
       assertThat(consumer.poll(TIMEOUT)).hasSize(2);
       consumer.commitSync();
-      long nowMillis = System.currentTimeMillis() + Duration.ofDays(8).toMillis();
-      cluster.values.put("kafka/v1/recent/3/0", "1," + nowMillis + ",");
-      cluster.values.put("kafka/v1/expired/3/0", "1," + System.currentTimeMillis() + ",");
+      long oldMillis = System.currentTimeMillis();
+      long nowMillis = oldMillis + Duration.ofDays(8).toMillis();
+      storeEmptyGroup("recent-commit", nowMillis, oldMillis);
+      storeEmptyGroup("recent-member", oldMillis, nowMillis);
+      cluster.values.put("kafka/v1/unknown-departure/3/0", "1," + oldMillis + ",");
       var expected = new HashMap<>(cluster.values);
-      expected.remove("kafka/v1/expired/3/0");
+      expected.put("kafka/v1/unknown-departure/empty-since", Long.toString(nowMillis));
+      storeEmptyGroup("expired", oldMillis, oldMillis);
       coordinator.deleteExpiredGroups(nowMillis);
-      FakeCluster.waitUntil(() -> !cluster.values.containsKey("kafka/v1/expired/3/0"));
+      FakeCluster.waitUntil(() -> cluster.values.equals(expected));
       assertThat(consumer.committed(Set.of(PARTITION)).get(PARTITION).offset()).isEqualTo(2);
-      assertThat(cluster.values).isEqualTo(expected);
+
+      consumer.unsubscribe();
+      FakeCluster.waitUntil(
+          () ->
+              cluster.values.keySet().stream()
+                  .anyMatch(key -> key.endsWith("/empty-since") && !expected.containsKey(key)));
     }
+  }
+
+  private void storeEmptyGroup(String groupId, long commitMillis, long emptySinceMillis) {
+    cluster.values.put("kafka/v1/" + groupId + "/3/0", "1," + commitMillis + ",");
+    cluster.values.put("kafka/v1/" + groupId + "/empty-since", Long.toString(emptySinceMillis));
   }
 
   @Test

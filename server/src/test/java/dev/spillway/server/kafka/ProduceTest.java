@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.spillway.codec.BatchFormat;
+import dev.spillway.engine.batch.DecompressedSize;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.AppendResult.Status;
@@ -22,8 +23,11 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -31,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
@@ -98,14 +103,14 @@ class ProduceTest {
     "SEQUENCE_GAP, NOT_ENOUGH_REPLICAS",
     "OUT_OF_ORDER, OUT_OF_ORDER_SEQUENCE_NUMBER",
     "STALE_EPOCH, INVALID_PRODUCER_EPOCH",
-    "UNKNOWN_PRODUCER, UNKNOWN_PRODUCER_ID",
+    "OVERLAP, OUT_OF_ORDER_SEQUENCE_NUMBER",
     "CONFLICT, INVALID_RECORD",
     "UNKNOWN_TABLE, UNKNOWN_TOPIC_OR_PARTITION",
     "UNAVAILABLE, REQUEST_TIMED_OUT"
   })
   void mapsEachVerdictAndKeepsItsCause(Status status, Errors expected) throws Exception {
     cluster.sequencer = _ -> completedFuture(AppendResult.reject(status, "the cause"));
-    try (var client = new RawClient(cluster.getPort(0))) {
+    try (var client = new RawClient(cluster.getPort(0)).negotiateVersions()) {
       client.send(createProduce(createBatch(0, 0, 1, "a")), 9);
       var response = client.receiveProduce().getFirst();
       assertThat(Errors.forCode(response.errorCode())).isEqualTo(expected);
@@ -133,12 +138,58 @@ class ProduceTest {
   }
 
   @Test
-  void digestIgnoresCreateTimeForClientsThatEncodeRetriesAgain() throws Exception {
+  void valueDigestIgnoresCreateTimesOfClientsThatEncodeRetriesAgain() throws Exception {
     try (var client = new RawClient(cluster.getPort(0))) {
-      long digest = getDigest(client, createBatch(0, 9, 1000, "a"));
-      assertThat(getDigest(client, createBatch(0, 9, 2000, "a"))).isEqualTo(digest);
-      assertThat(getDigest(client, createBatch(0, 9, 1000, "b"))).isNotEqualTo(digest);
+      ProducerBatch first = append(client, createPair(1000, 1000, "a", "bc"));
+      ProducerBatch restamped = append(client, createPair(2000, 2300, "a", "bc"));
+      assertThat(restamped.valueDigest()).isEqualTo(first.valueDigest());
+      assertThat(append(client, createPair(2000, 2000, "a", "bc")).digest())
+          .isNotEqualTo(first.digest());
+      assertThat(append(client, createPair(1000, 1000, "ab", "c")).valueDigest())
+          .isNotEqualTo(first.valueDigest());
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "apache-kafka-java, 1, DUPLICATE_SEQUENCE_NUMBER",
+    "confluent-kafka-python, 1, DUPLICATE_SEQUENCE_NUMBER",
+    "kgo, 1, DUPLICATE_SEQUENCE_NUMBER",
+    "sarama, 0, DUPLICATE_SEQUENCE_NUMBER",
+    "sarama, 1, OUT_OF_ORDER_SEQUENCE_NUMBER",
+    ", 0, OUT_OF_ORDER_SEQUENCE_NUMBER"
+  })
+  void uncomparedRetryIsSuccessOnlyIfItsSequencesIdentifyRecords(
+      String software, int epoch, Errors expected) throws Exception {
+    cluster.sequencer = _ -> completedFuture(AppendResult.reject(Status.OLD_DUPLICATE, "stored"));
+    try (var client = new RawClient(cluster.getPort(0))) {
+      if (software != null) {
+        client.negotiateVersions(software);
+      }
+      client.send(createProduce(createBatch(epoch, 0, 1, "a")), 9);
+      assertThat(Errors.forCode(client.receiveProduce().getFirst().errorCode()))
+          .isEqualTo(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(CompressionType.class)
+  void rejectsOnlyABatchThatAnExecutorCannotDecompress(CompressionType codec) throws Exception {
+    int maxBytes =
+        codec == CompressionType.NONE ? ProducerBatch.MAX_BYTES : DecompressedSize.MAX_BYTES;
+    try (var client = new RawClient(cluster.getPort(0)).negotiateVersions()) {
+      for (int valueBytes : List.of(maxBytes - 100, maxBytes + (4 << 20), maxBytes)) {
+        var record = new SimpleRecord(new byte[valueBytes]);
+        client.send(
+            createProduce(
+                MemoryRecords.withIdempotentRecords(
+                    Compression.of(codec).build(), 7, (short) 0, 0, record)),
+            9);
+        assertThat(Errors.forCode(client.receiveProduce().getFirst().errorCode()))
+            .isEqualTo(valueBytes < maxBytes ? Errors.NONE : Errors.MESSAGE_TOO_LARGE);
+      }
+    }
+    assertThat(cluster.appends).hasSize(1);
   }
 
   @Test
@@ -278,9 +329,24 @@ class ProduceTest {
   }
 
   private long getDigest(RawClient client, MemoryRecords batch) throws IOException {
+    return append(client, batch).digest();
+  }
+
+  private ProducerBatch append(RawClient client, MemoryRecords batch) throws IOException {
     client.send(createProduce(batch), 7);
     client.receive();
-    return cluster.appends.getLast().batch().digest();
+    return cluster.appends.getLast().batch();
+  }
+
+  private static MemoryRecords createPair(
+      long firstMillis, long secondMillis, String first, String second) {
+    return MemoryRecords.withIdempotentRecords(
+        Compression.gzip().build(),
+        7,
+        (short) 0,
+        0,
+        new SimpleRecord(firstMillis, Utils.utf8(first)),
+        new SimpleRecord(secondMillis, Utils.utf8(second)));
   }
 
   private static MemoryRecords patchBatch(Consumer<ByteBuffer> patch) {

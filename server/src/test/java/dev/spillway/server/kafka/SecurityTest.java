@@ -12,6 +12,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,8 +22,11 @@ import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.errors.UnsupportedSaslMechanismException;
 import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
+import org.apache.kafka.common.message.SaslHandshakeResponseData;
 import org.apache.kafka.common.security.plain.PlainLoginModule;
 import org.apache.kafka.common.security.scram.ScramLoginModule;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -49,6 +53,32 @@ class SecurityTest {
     assertThatThrownBy(() -> produceEvent(createLogin(mechanism, user, "wrong")))
         .hasCauseInstanceOf(SaslAuthenticationException.class)
         .hasMessageContaining("user name or password");
+  }
+
+  @Test
+  void refusesAnOverlongScramUserName() throws Exception {
+    startNode(true, null);
+    assertThatThrownBy(() -> produceEvent(createLogin("SCRAM-SHA-256", "a".repeat(3900), "wrong")))
+        .hasCauseInstanceOf(SaslAuthenticationException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"writer-password", "wrong"})
+  void exchangesBareTokensAfterHandshakeVersion0(String password) throws Exception {
+    startNode(true, null);
+    try (var client = new RawClient(cluster.getPort(0))) {
+      client.send(new SaslHandshakeRequestData().setMechanism("PLAIN"), 0);
+      assertThat(((SaslHandshakeResponseData) client.receive()).errorCode()).isZero();
+      byte[] token = Utils.utf8("\0writer\0" + password);
+      client.sendBytes(ByteBuffer.allocate(4 + token.length).putInt(token.length).put(token));
+      if (password.equals("wrong")) {
+        assertThat(client.isClosedByServer()).isTrue();
+      } else {
+        assertThat(client.receiveFrame().remaining()).isZero();
+        client.send(RawClient.createProduce(RawClient.createBatch(0, 0, 1, "a")), 7);
+        assertThat(client.receiveProduce().getFirst().errorCode()).isZero();
+      }
+    }
   }
 
   @Test

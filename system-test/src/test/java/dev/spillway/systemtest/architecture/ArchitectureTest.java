@@ -96,10 +96,10 @@ class ArchitectureTest {
     "engine,    codec",
     "sql,       codec engine.plan",
     "transport, codec",
-    "log,       codec transport engine.plan",
+    "log,       codec transport engine.batch engine.plan",
     "worker,    codec transport.. engine engine.plan",
     "dataflow,  codec transport engine engine.batch engine.plan log log.state worker.protocol",
-    "server,    codec transport.. engine.plan sql log log.config log.state dataflow.. worker..",
+    "server,    codec transport.. engine.batch engine.plan sql log log.config log.state dataflow.. worker..",
     "testkit,   ''",
     "cli,       transport.. worker.launcher server.. testkit..",
   })

@@ -36,7 +36,7 @@ final class EventTable {
     return LocalCluster.builder(directory).withSql(createSql()).withOptions("--max-workers", "0");
   }
 
-  private static String createSql() {
+  static String createSql() {
     return """
       CREATE TABLE events (run STRING, id INT, arrival AS PROCTIME());
       CREATE VIEW event_counts AS SELECT window_start, run, id, COUNT(*) AS event_count

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.github.luben.zstd.ZstdOutputStream;
 import dev.spillway.codec.BatchFormat;
 import dev.spillway.systemtest.FrameSocket;
 import dev.spillway.systemtest.LocalCluster;
@@ -17,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.zip.GZIPOutputStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
@@ -32,7 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A batch with a valid header and invalid content is acknowledged, then dead-lettered whole. */
 class KafkaPoisonBatchIT {
-  private static final int BOMB_MEBIBYTES = 4096;
+  private static final int BOMB_MEBIBYTES = 2048;
 
   /** Retriable errors that do not depend on a batch's content, unlike CORRUPT_MESSAGE. */
   private static final Set<Errors> TRANSIENT_ERRORS =
@@ -49,11 +49,12 @@ class KafkaPoisonBatchIT {
       var init = new InitProducerIdRequestData().setTransactionalId(null);
       var header = new RequestHeader(ApiKeys.INIT_PRODUCER_ID, (short) 1, "test", 0);
       producerId = ((InitProducerIdResponseData) node.exchange(header, init)).producerId();
-      byte[] bomb = compressZeros();
+      ByteBuffer bomb = replaceRecords(createBatch("{}"), compressZeros());
+      bomb.putShort(BatchFormat.ATTRIBUTES, (short) BatchFormat.CODEC_GZIP);
       String excluded = createEvent("poison", 99);
 
       sendBatch(node, createBatch(createEvent("poison", 0)), 1);
-      sendBatch(node, replaceRecords(createBatch(excluded), bomb), 3);
+      sendBatch(node, bomb.putInt(BatchFormat.BASE_SEQUENCE, nextSequence), 3);
       sendBatch(node, createBatch(excluded, excluded), 1_000_000);
       sendBatch(node, createBatch(excluded, excluded, excluded), 2);
       sendBatch(node, replaceRecords(createBatch(excluded), "not zstd".getBytes(UTF_8)), 4);
@@ -86,13 +87,15 @@ class KafkaPoisonBatchIT {
         .flip();
   }
 
+  /** Many gzip members, whose total size no header states, so that the node cannot refuse them. */
   private static byte[] compressZeros() throws IOException {
+    var member = new ByteArrayOutputStream();
+    try (var output = new GZIPOutputStream(member)) {
+      output.write(new byte[1 << 20]);
+    }
     var compressed = new ByteArrayOutputStream();
-    try (var output = new ZstdOutputStream(compressed, 1)) {
-      byte[] zeros = new byte[1 << 20];
-      for (int count = 0; count < BOMB_MEBIBYTES; count++) {
-        output.write(zeros);
-      }
+    for (int count = 0; count < BOMB_MEBIBYTES; count++) {
+      member.writeTo(compressed);
     }
     return compressed.toByteArray();
   }

@@ -1,10 +1,13 @@
 package dev.spillway.server.http.cluster;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.NodeReport;
 import dev.spillway.server.api.ClusterStatus;
 import dev.spillway.server.api.ClusterStatus.NodeStatus;
+import dev.spillway.server.api.ClusterStatus.RejectedProducer;
+import dev.spillway.server.api.ClusterStatus.TableProducers;
 import dev.spillway.server.api.ClusterView;
 import dev.spillway.server.api.NodeService;
 import dev.spillway.server.http.protocol.ApiException;
@@ -81,7 +84,28 @@ public final class StatusApi {
             .put("event_count", status.eventCount())
             .put("dead_letter_count", status.deadLetterCount())
             .put("delay_ms", status.delayMillis());
+    json.putArray("producers")
+        .addAll(status.producers().stream().map(StatusApi::describeProducers).toList());
     json.putArray("nodes").addAll(status.nodes().stream().map(StatusApi::describeNode).toList());
+    return json;
+  }
+
+  private static ObjectNode describeProducers(TableProducers producers) {
+    ObjectNode json =
+        Json.createObject()
+            .put("table", producers.table())
+            .put("kafka_state_count", producers.usage().kafkaStateCount())
+            .put("http_producer_count", producers.usage().httpProducerCount())
+            .put("idempotency_key_count", producers.usage().idempotencyKeyCount())
+            .put("refusal_reason", producers.usage().refusalReason().orElse(null));
+    ArrayNode clients = json.putArray("non_idempotent_clients");
+    for (RejectedProducer producer : producers.rejected()) {
+      clients
+          .addObject()
+          .put("client_id", producer.clientId())
+          .put("rejected_batch_count", producer.batchCount())
+          .put("last_time", Json.formatTime(producer.lastMillis()));
+    }
     return json;
   }
 

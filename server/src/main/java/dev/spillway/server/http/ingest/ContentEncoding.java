@@ -9,7 +9,6 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Locale;
-import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** The compression of a request body. */
@@ -17,8 +16,6 @@ enum ContentEncoding {
   IDENTITY(BatchFormat.CODEC_NONE),
   GZIP(BatchFormat.CODEC_GZIP),
   ZSTD(BatchFormat.CODEC_ZSTD);
-
-  private static final int GZIP_BUFFER_BYTES = 8192;
 
   /** A zstd frame declares how much memory its decoder allocates; this caps that at 16 MiB. */
   private static final int MAX_ZSTD_WINDOW_LOG = 24;
@@ -47,7 +44,7 @@ enum ContentEncoding {
     InputStream raw = new ByteArrayInputStream(body);
     return switch (this) {
       case IDENTITY -> raw;
-      case GZIP -> new BoundedInputStream(new GZIPInputStream(raw, GZIP_BUFFER_BYTES), maxBytes);
+      case GZIP -> new BoundedInputStream(new StrictGzipInputStream(body), maxBytes);
       case ZSTD ->
           new BoundedInputStream(
               new ZstdInputStreamNoFinalizer(raw, RecyclingBufferPool.INSTANCE)

@@ -87,7 +87,7 @@ public final class IngestApi {
     }
   }
 
-  private static ProducerKey parseProducerKey(Request request, TableDefinition table) {
+  private ProducerKey parseProducerKey(Request request, TableDefinition table) {
     String idempotencyKey = getIdentifier(request, "Idempotency-Key");
     String producerId = getIdentifier(request, "Producer-Id");
     String sequence = request.getHeader("Producer-Sequence");
@@ -109,6 +109,8 @@ public final class IngestApi {
     if (table.atLeastOnce()) {
       return ProducerKey.ANONYMOUS;
     }
+    node.countNonIdempotentBatch(
+        table.id(), Objects.requireNonNullElse(request.getHeader(HttpHeaderNames.USER_AGENT), ""));
     throw new ApiException(
         400,
         "idempotency_required",
@@ -137,16 +139,20 @@ public final class IngestApi {
                   .put("arrival_time", Json.formatTime(result.arrivalMillis()))
                   .put("base_offset", result.baseOffset())
                   .put("duplicate", result.status() == AppendResult.Status.DUPLICATE));
-      case REFUSED -> ApiException.forOverload(message).toResponse();
+      case REFUSED ->
+          ApiException.forOverload(message)
+              .toResponse()
+              .withHeader(
+                  HttpHeaderNames.RETRY_AFTER,
+                  Long.toString(Math.max(1, Math.ceilDiv(result.retryAfterMillis(), 1000))));
       case TOO_LARGE -> ApiException.forOversizedRequest(message).toResponse();
       case UNAVAILABLE -> ApiException.forUnavailableNode(message).toResponse();
       case UNKNOWN_TABLE -> new ApiException(404, "unknown_table", message).toResponse();
       case CONFLICT -> new ApiException(409, "content_mismatch", message).toResponse();
       case SEQUENCE_GAP, OUT_OF_ORDER ->
           new ApiException(409, "sequence_gap", message).toResponse();
-      case OLD_DUPLICATE, STALE_EPOCH ->
+      case OLD_DUPLICATE, OVERLAP, STALE_EPOCH ->
           new ApiException(409, "sequence_too_old", message).toResponse();
-      case UNKNOWN_PRODUCER -> new ApiException(409, "unknown_producer", message).toResponse();
     };
   }
 }

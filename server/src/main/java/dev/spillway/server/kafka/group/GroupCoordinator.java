@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -90,27 +91,35 @@ public final class GroupCoordinator implements AutoCloseable {
             executor);
   }
 
-  /** Deletes the groups that have no member and no commit within the retention time. */
+  /** Deletes the groups that have had no member and no commit within the retention time. */
   public void deleteExpiredGroups(long nowMillis) {
-    long cutoffMillis = nowMillis - OFFSET_RETENTION.toMillis();
-    var _ = listGroupIds().thenAccept(ids -> ids.forEach(id -> deleteIfExpired(id, cutoffMillis)));
+    var _ = listGroupIds().thenAccept(ids -> ids.forEach(id -> deleteIfExpired(id, nowMillis)));
   }
 
-  private void deleteIfExpired(String groupId, long cutoffMillis) {
-    Function<Boolean, CompletableFuture<Boolean>> deleteIfEmpty =
-        expired ->
-            runOnGroup(
-                groupId,
-                group ->
-                    expired && group.isUnused()
-                        ? store.deleteGroup(groupId)
-                        : completedFuture(false),
-                _ -> false);
+  private void deleteIfExpired(String groupId, long nowMillis) {
     var _ =
         store
-            .loadOffsets(groupId)
-            .thenApply(all -> all.values().stream().allMatch(o -> o.commitMillis() < cutoffMillis))
-            .thenCompose(deleteIfEmpty);
+            .loadLastUseMillis(groupId)
+            .thenCompose(
+                lastUse ->
+                    runOnGroup(
+                        groupId,
+                        group ->
+                            group.isUnused()
+                                ? expireUnusedGroup(groupId, lastUse, nowMillis)
+                                : completedFuture(false),
+                        _ -> false));
+  }
+
+  /** A group whose departure time is unknown, as one that never had a member, starts to age now. */
+  private CompletableFuture<Boolean> expireUnusedGroup(
+      String groupId, OptionalLong lastUseMillis, long nowMillis) {
+    if (lastUseMillis.isEmpty()) {
+      return store.saveEmptyState(groupId, nowMillis);
+    }
+    return lastUseMillis.getAsLong() < nowMillis - OFFSET_RETENTION.toMillis()
+        ? store.deleteGroup(groupId)
+        : completedFuture(false);
   }
 
   private <T> CompletableFuture<T> runOnGroup(
@@ -152,7 +161,10 @@ public final class GroupCoordinator implements AutoCloseable {
 
   /** Best effort: a lost write costs one rebalance after a failover. */
   private void saveState(String groupId, ConsumerGroup group) {
-    var _ = store.saveState(groupId, group.hasMembers() ? group.encodeState() : new byte[0]);
+    var _ =
+        group.hasMembers()
+            ? store.saveState(groupId, group.encodeState())
+            : store.saveEmptyState(groupId, System.currentTimeMillis());
   }
 
   private boolean isCoordinator(String groupId) {

@@ -9,6 +9,7 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -19,11 +20,13 @@ import java.util.stream.Collectors;
  *
  * <p>Under {@code kafka/v1/GROUP/}, the key {@code state} holds the last stable generation in
  * Base64, and {@code STREAM/PARTITION} holds {@code OFFSET,COMMIT_MILLIS,METADATA}. Offsets are
- * stored by stream id, so a view that is dropped and created again does not inherit them.
+ * stored by stream id, so a view that is dropped and created again does not inherit them. While the
+ * group has no member, {@code empty-since} holds the time at which that began.
  */
 final class GroupStore {
   private static final String PREFIX = "kafka/v1/";
   private static final String STATE_KEY = "state";
+  private static final String EMPTY_SINCE_KEY = "empty-since";
   private static final String DELETED = "";
 
   record StreamPartition(int streamId, int partition) {}
@@ -49,10 +52,40 @@ final class GroupStore {
         .thenApply(values -> Optional.ofNullable(values.get(key)).map(Base64.getDecoder()::decode));
   }
 
-  /** An empty {@code state} deletes the stored one. */
   CompletableFuture<Boolean> saveState(String groupId, byte[] state) {
-    return node.putValues(
-        Map.of(getPrefix(groupId) + STATE_KEY, Base64.getEncoder().encodeToString(state)));
+    return putState(groupId, Base64.getEncoder().encodeToString(state), DELETED);
+  }
+
+  CompletableFuture<Boolean> saveEmptyState(String groupId, long nowMillis) {
+    return putState(groupId, DELETED, Long.toString(nowMillis));
+  }
+
+  private CompletableFuture<Boolean> putState(String groupId, String state, String emptySince) {
+    String prefix = getPrefix(groupId);
+    return node.putValues(Map.of(prefix + STATE_KEY, state, prefix + EMPTY_SINCE_KEY, emptySince));
+  }
+
+  /**
+   * Returns the later of the last commit and the last member's departure. That is the earliest time
+   * for a group without offsets, and nothing if no departure is recorded.
+   */
+  CompletableFuture<OptionalLong> loadLastUseMillis(String groupId) {
+    String prefix = getPrefix(groupId);
+    return node.getValues(prefix)
+        .thenApply(
+            values -> {
+              OptionalLong lastCommit =
+                  parseOffsets(prefix, values).values().stream()
+                      .mapToLong(CommittedOffset::commitMillis)
+                      .max();
+              if (lastCommit.isEmpty()) {
+                return OptionalLong.of(Long.MIN_VALUE);
+              }
+              String emptySince = values.get(prefix + EMPTY_SINCE_KEY);
+              return emptySince == null
+                  ? OptionalLong.empty()
+                  : OptionalLong.of(Math.max(lastCommit.getAsLong(), Long.parseLong(emptySince)));
+            });
   }
 
   CompletableFuture<Map<StreamPartition, CommittedOffset>> loadOffsets(String groupId) {

@@ -1,6 +1,8 @@
 package dev.spillway.server.kafka.produce;
 
+import dev.spillway.log.OverlapResolver;
 import dev.spillway.log.ProducerBatch;
+import dev.spillway.log.state.ProducerKey;
 import dev.spillway.server.api.ClientSecurity.Right;
 import dev.spillway.server.api.NodeService;
 import dev.spillway.server.kafka.metadata.ClusterMetadata;
@@ -36,7 +38,7 @@ public final class ProduceHandler {
   private static final AttributeKey<Boolean> REJECTION_LOGGED =
       AttributeKey.valueOf(ProduceHandler.class, "rejectionLogged");
 
-  private record ValidBatch(ProducerBatch batch, Entry entry) {}
+  private record ValidBatch(ProducerBatch batch, RetryBehavior retries, Entry entry) {}
 
   private final NodeService node;
   private final MetadataCache cache;
@@ -91,7 +93,7 @@ public final class ProduceHandler {
             partition.records() instanceof MemoryRecords present ? present : MemoryRecords.EMPTY;
         var entry = new Entry(topic.name(), records.buffer(), response);
         try {
-          batches.add(new ValidBatch(createBatch(metadata, session, entry), entry));
+          batches.add(validateBatch(metadata, request, entry));
         } catch (ApiException e) {
           rejection = e;
           operation.setVerdict(entry, Errors.forException(e), String.valueOf(e.getMessage()));
@@ -106,7 +108,7 @@ public final class ProduceHandler {
             batch.entry().response(), Errors.forException(rejection), "another batch was rejected");
       }
     } else {
-      submitBatches(operation, batches, metadata, session, body.acks() != 0);
+      submitBatches(operation, batches, metadata, request, body.acks() != 0);
     }
     return operation.finishSubmission();
   }
@@ -115,8 +117,10 @@ public final class ProduceHandler {
       ProduceOperation operation,
       List<ValidBatch> batches,
       ClusterMetadata metadata,
-      ClientSession session,
+      Request request,
       boolean isResponseExpected) {
+    ClientSession session = request.getSession();
+    var overlapResolver = new OverlapResolver(node::append, request.getEventLoop());
     for (ValidBatch valid : batches) {
       int partition = valid.batch().partition();
       if (isResponseExpected && RedirectPolicy.tryRedirect(session, metadata, partition)) {
@@ -125,13 +129,18 @@ public final class ProduceHandler {
             metadata.getTableLeader(partition),
             metadata.getLeaderEpoch());
       } else {
-        operation.awaitVerdict(valid.entry(), node.append(valid.batch()));
+        operation.awaitVerdict(
+            valid.entry(),
+            valid.retries(),
+            valid.retries() == RetryBehavior.SAME_SEQUENCES
+                ? overlapResolver.append(valid.batch())
+                : node.append(valid.batch()));
       }
     }
   }
 
-  private static ProducerBatch createBatch(
-      ClusterMetadata metadata, ClientSession session, Entry entry) {
+  private ValidBatch validateBatch(ClusterMetadata metadata, Request request, Entry entry) {
+    ClientSession session = request.getSession();
     String name = entry.topic();
     int partition = entry.response().index();
     if (!session.getUser().hasRight(Right.PRODUCE, name)) {
@@ -151,6 +160,7 @@ public final class ProduceHandler {
     }
     var batch = new ProducedBatch(entry.batch());
     if (!batch.isIdempotent() && topic.kind() != Topic.Kind.AT_LEAST_ONCE_TABLE) {
+      node.countNonIdempotentBatch(topic.id(), request.getClientId());
       throw Errors.POLICY_VIOLATION.exception(
           "table '"
               + name
@@ -158,13 +168,18 @@ public final class ProduceHandler {
               + " could be counted twice; or declare the table WITH ('delivery' ="
               + " 'at-least-once')");
     }
-    return new ProducerBatch(
-        topic.id(),
-        partition,
-        batch.getProducerKey(),
-        batch.getRecordCount(),
-        batch.computeDigest(session.isModernClient()),
-        entry.batch());
+    ProducerKey key = batch.getProducerKey();
+    RetryBehavior retries = RetryBehavior.identify(session, key);
+    return new ValidBatch(
+        ProducerBatch.forKafka(
+            topic.id(),
+            partition,
+            key,
+            batch.getRecordCount(),
+            entry.batch(),
+            retries != RetryBehavior.SAME_BYTES),
+        retries,
+        entry);
   }
 
   /** Responses before Produce 8 carry no message, so the log has it, once per connection. */

@@ -49,14 +49,14 @@ final class ProduceOperation {
     return topic;
   }
 
-  void awaitVerdict(Entry entry, CompletableFuture<AppendResult> verdict) {
+  void awaitVerdict(Entry entry, RetryBehavior retries, CompletableFuture<AppendResult> verdict) {
     pendingCount.incrementAndGet();
     var _ =
         verdict.thenAccept(
             result -> {
               entry.response.setBaseOffset(result.baseOffset());
               entry.response.setLogAppendTimeMs(result.arrivalMillis());
-              setVerdict(entry, toError(result.status()), result.message());
+              setVerdict(entry, toError(result.status(), retries), result.message());
               completeOne();
             });
   }
@@ -120,16 +120,19 @@ final class ProduceOperation {
   /**
    * NOT_ENOUGH_REPLICAS is the one code that every client retries and reads as "not stored", and
    * REQUEST_TIMED_OUT as "perhaps stored". Neither causes an epoch bump, as a gap error would.
+   * DUPLICATE_SEQUENCE_NUMBER is success to clients, so it needs sequences that identify records.
    */
-  private static Errors toError(AppendResult.Status status) {
+  private static Errors toError(AppendResult.Status status, RetryBehavior retries) {
     return switch (status) {
       case COMMITTED, DUPLICATE -> Errors.NONE;
-      case OLD_DUPLICATE -> Errors.DUPLICATE_SEQUENCE_NUMBER;
+      case OLD_DUPLICATE ->
+          retries == RetryBehavior.UNKNOWN
+              ? Errors.OUT_OF_ORDER_SEQUENCE_NUMBER
+              : Errors.DUPLICATE_SEQUENCE_NUMBER;
       case REFUSED, SEQUENCE_GAP -> Errors.NOT_ENOUGH_REPLICAS;
       case TOO_LARGE -> Errors.MESSAGE_TOO_LARGE;
-      case OUT_OF_ORDER -> Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
+      case OUT_OF_ORDER, OVERLAP -> Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
       case STALE_EPOCH -> Errors.INVALID_PRODUCER_EPOCH;
-      case UNKNOWN_PRODUCER -> Errors.UNKNOWN_PRODUCER_ID;
       case CONFLICT -> Errors.INVALID_RECORD;
       case UNKNOWN_TABLE -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
       case UNAVAILABLE -> Errors.REQUEST_TIMED_OUT;

@@ -1,21 +1,26 @@
 package dev.spillway.server.kafka.produce;
 
 import dev.spillway.codec.BatchFormat;
+import dev.spillway.engine.batch.DecompressedSize;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.state.ProducerKey;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
 
-/** The header of a record batch from a producer. The records are never decoded here. */
+/** The header of a record batch from a producer. The records are not parsed here. */
 final class ProducedBatch {
   static final String NO_TRANSACTIONS =
       "Spillway does not support transactions: remove transactional.id and keep idempotence on";
 
   private static final int TRANSACTIONAL_AND_CONTROL_FLAGS = 0x30;
-  private static final long GOLDEN_RATIO_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private final ByteBuffer bytes;
 
@@ -36,6 +41,7 @@ final class ProducedBatch {
     }
     validateAttributes(bytes.getShort(BatchFormat.ATTRIBUTES));
     validateCounts();
+    validateDecompressedSize();
   }
 
   boolean isIdempotent() {
@@ -53,26 +59,6 @@ final class ProducedBatch {
             bytes.getShort(BatchFormat.PRODUCER_EPOCH),
             bytes.getInt(BatchFormat.BASE_SEQUENCE))
         : ProducerKey.ANONYMOUS;
-  }
-
-  /**
-   * Hashes the content, without the producer id, epoch and sequence, which an epoch bump rewrites.
-   *
-   * @param includeTimestamps whether the header's create times are the same on a retry. They tell a
-   *     renumbered batch from a later one with equal values. Records store only timestamp deltas
-   */
-  long computeDigest(boolean includeTimestamps) {
-    long digest = Integer.toUnsignedLong(BatchFormat.computeRecordsCrc(bytes));
-    digest = mixHash(digest | (long) bytes.limit() << Integer.SIZE, getRecordCount());
-    if (includeTimestamps) {
-      digest = mixHash(digest, bytes.getLong(BatchFormat.BASE_TIMESTAMP));
-      digest = mixHash(digest, bytes.getLong(BatchFormat.MAX_TIMESTAMP));
-    }
-    return digest;
-  }
-
-  private static long mixHash(long hash, long value) {
-    return Long.rotateLeft(hash * GOLDEN_RATIO_MULTIPLIER, 31) ^ value;
   }
 
   private static void validateAttributes(short attributes) {
@@ -110,5 +96,25 @@ final class ProducedBatch {
             || bytes.getInt(BatchFormat.BASE_SEQUENCE) < 0)) {
       throw Errors.INVALID_RECORD.exception("the producer epoch or base sequence is negative");
     }
+  }
+
+  /** The Java client limits only the compressed size, and splits a batch that is too large. */
+  private void validateDecompressedSize() {
+    if (!DecompressedSize.mayExceedLimit(bytes)) {
+      return;
+    }
+    int codec = bytes.getShort(BatchFormat.ATTRIBUTES) & BatchFormat.CODEC_MASK;
+    ByteBuffer payload = bytes.duplicate().position(BatchFormat.HEADER_BYTES);
+    try (InputStream records =
+        Compression.of(CompressionType.forId(codec))
+            .build()
+            .wrapForInput(payload, RecordBatch.MAGIC_VALUE_V2, BufferSupplier.NO_CACHING)) {
+      records.skipNBytes(DecompressedSize.MAX_BYTES + 1L);
+    } catch (IOException | KafkaException _) {
+      // It ends within the limit, or it is corrupt and becomes a dead letter.
+      return;
+    }
+    throw Errors.MESSAGE_TOO_LARGE.exception(
+        "the batch exceeds " + DecompressedSize.MAX_BYTES + " bytes when decompressed");
   }
 }

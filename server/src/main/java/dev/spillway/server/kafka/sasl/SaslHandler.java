@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import javax.security.sasl.SaslException;
@@ -46,14 +47,17 @@ public final class SaslHandler {
   public SaslHandshakeResponseData selectMechanism(Request request) {
     var response = new SaslHandshakeResponseData().setMechanisms(List.copyOf(mechanisms.keySet()));
     var factory = mechanisms.get(request.parseBody(SaslHandshakeRequestData::new).mechanism());
-    // Version 0 continues with unframed tokens. It is advertised because librdkafka looks for it.
-    if (factory == null || request.getVersion() == 0) {
+    if (factory == null) {
       request.disconnectAfterResponse();
-      Errors error =
-          factory == null ? Errors.UNSUPPORTED_SASL_MECHANISM : Errors.UNSUPPORTED_VERSION;
-      return response.setErrorCode(error.code());
+      return response.setErrorCode(Errors.UNSUPPORTED_SASL_MECHANISM.code());
     }
-    request.getSession().getAttribute(EXCHANGE).set(factory.get());
+    ClientSession session = request.getSession();
+    SaslExchange exchange = factory.get();
+    if (request.getVersion() == 0) {
+      session.expectSaslTokens(token -> evaluateToken(session, exchange, token));
+    } else {
+      session.getAttribute(EXCHANGE).set(exchange);
+    }
     return response;
   }
 
@@ -63,19 +67,31 @@ public final class SaslHandler {
     if (exchange == null) {
       return refuseClient(request, Errors.ILLEGAL_SASL_STATE, "SaslHandshake must come first");
     }
-    byte[] message = request.parseBody(SaslAuthenticateRequestData::new).authBytes();
+    byte[] token = request.parseBody(SaslAuthenticateRequestData::new).authBytes();
+    return evaluateToken(session, exchange, token)
+        .map(challenge -> new SaslAuthenticateResponseData().setAuthBytes(challenge))
+        .orElseGet(
+            () ->
+                refuseClient(
+                    request,
+                    Errors.SASL_AUTHENTICATION_FAILED,
+                    "the user name or password is wrong"));
+  }
+
+  /** Returns the answer to {@code token}, or nothing if the authentication has failed. */
+  private static Optional<byte[]> evaluateToken(
+      ClientSession session, SaslExchange exchange, byte[] token) {
     try {
-      SaslExchange.Step step = exchange.evaluate(message);
+      SaslExchange.Step step = exchange.evaluate(token);
       User user = step.user();
       if (user != null) {
         session.getAttribute(EXCHANGE).set(null);
         session.setUser(user);
       }
-      return new SaslAuthenticateResponseData().setAuthBytes(step.challenge());
+      return Optional.of(step.challenge());
     } catch (SaslException | GeneralSecurityException | IllegalArgumentException e) {
       LOG.warn("Kafka client at {} failed to authenticate", session.getHost());
-      return refuseClient(
-          request, Errors.SASL_AUTHENTICATION_FAILED, "the user name or password is wrong");
+      return Optional.empty();
     }
   }
 

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * refuses older librdkafka releases, which repeat the client nonce in their final message.
  */
 final class ScramExchange implements SaslExchange {
+  /** The library parses with regular expressions that recurse for each character of a name. */
+  private static final int MAX_MESSAGE_BYTES = 512;
+
   private record FirstRound(
       ClientFirstMessage client, ServerFirstMessage server, ScramCredential credential) {}
 
@@ -35,6 +38,9 @@ final class ScramExchange implements SaslExchange {
 
   @Override
   public Step evaluate(byte[] clientMessage) throws SaslException, GeneralSecurityException {
+    if (clientMessage.length > MAX_MESSAGE_BYTES) {
+      throw new SaslException("the SCRAM message exceeds " + MAX_MESSAGE_BYTES + " bytes");
+    }
     var formatter = new ScramFormatter(mechanism);
     if (firstRound != null) {
       return verifyProof(formatter, firstRound, new ClientFinalMessage(clientMessage));

@@ -10,12 +10,15 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.utils.Utils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -174,12 +177,29 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     try {
       ByteBuffer frame;
       while (!closing && (frame = frames.readFrame()) != null) {
-        startRequest(frame);
+        var tokenHandler = session.findSaslTokenHandler();
+        if (tokenHandler == null) {
+          startRequest(frame);
+        } else {
+          answerSaslToken(frame, tokenHandler);
+        }
       }
       channel.config().setAutoRead(!frames.hasUnreadInput());
     } catch (RuntimeException e) {
       closeAfterFailure(e);
     }
+  }
+
+  private void answerSaslToken(ByteBuffer frame, Function<byte[], Optional<byte[]>> tokenHandler) {
+    connections.releaseRequestBytes(frame.capacity());
+    tokenHandler
+        .apply(Utils.toArray(frame))
+        .ifPresentOrElse(
+            answer -> {
+              writeFrame(Unpooled.buffer().writeInt(answer.length).writeBytes(answer));
+              channel.flush();
+            },
+            () -> close("authentication failed"));
   }
 
   private void startRequest(ByteBuffer frame) {
@@ -225,10 +245,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void writeResponse(Request request, ApiMessage response) {
-    if (!request.isResponseExpected()) {
-      return;
+    if (request.isResponseExpected()) {
+      writeFrame(ResponseEncoder.encode(channel.alloc(), request, response));
     }
-    ByteBuf frame = ResponseEncoder.encode(channel.alloc(), request, response);
+  }
+
+  private void writeFrame(ByteBuf frame) {
     int length = frame.readableBytes();
     if (unsentResponseCount++ == 0) {
       writeProgressNanos = System.nanoTime();

@@ -6,6 +6,8 @@ import io.netty.channel.EventLoop;
 import io.netty.util.Attribute;
 import io.netty.util.AttributeKey;
 import java.net.InetSocketAddress;
+import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What is known about the client of one connection. Only its event loop modifies it. */
@@ -13,6 +15,7 @@ public final class ClientSession {
   private final Channel channel;
   private final ConnectionSet connections;
   private @Nullable User user;
+  private @Nullable Function<byte[], Optional<byte[]>> saslTokenHandler;
   private boolean modernClient;
   private String softwareName = "";
 
@@ -28,6 +31,19 @@ public final class ClientSession {
 
   public void setUser(User user) {
     this.user = user;
+    saslTokenHandler = null;
+  }
+
+  /**
+   * Passes the frames up to {@link #setUser} to {@code handler}, which returns the answer or
+   * nothing to disconnect. After SaslHandshake 0 they are tokens without a Kafka header.
+   */
+  public void expectSaslTokens(Function<byte[], Optional<byte[]>> handler) {
+    saslTokenHandler = handler;
+  }
+
+  @Nullable Function<byte[], Optional<byte[]>> findSaslTokenHandler() {
+    return saslTokenHandler;
   }
 
   /** Before authentication, the user has no right. */
@@ -50,6 +66,11 @@ public final class ClientSession {
 
   public boolean isJavaClient() {
     return softwareName.equals("apache-kafka-java");
+  }
+
+  /** Returns the name from ApiVersions 3 or later, or an empty string. */
+  public String getSoftwareName() {
+    return softwareName;
   }
 
   void setSoftwareName(String softwareName) {

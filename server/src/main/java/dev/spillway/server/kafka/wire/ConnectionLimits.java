@@ -21,8 +21,19 @@ public record ConnectionLimits(
     Duration stallTimeout,
     Duration idleTimeout) {
 
+  /**
+   * Above the limit of a batch, so that a larger batch gets an error code. Kafka allows 100 MiB.
+   */
+  private static final int MAX_FRAME_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 16, 32 << 20, 100 << 20);
+
   /** The idle timeout is above the 9 minutes after which the Java client disconnects by itself. */
   public static final ConnectionLimits DEFAULT =
       new ConnectionLimits(
-          10_000, 16 << 20, 64 << 20, 128 << 20, Duration.ofSeconds(30), Duration.ofMinutes(10));
+          10_000,
+          MAX_FRAME_BYTES,
+          64 << 20,
+          128 << 20,
+          Duration.ofSeconds(30),
+          Duration.ofMinutes(10));
 }

@@ -3,13 +3,14 @@ package dev.spillway.server.http.ingest;
 import static dev.spillway.server.http.ingest.Bodies.compressGzip;
 import static dev.spillway.server.http.ingest.Bodies.decodeEvents;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.github.luben.zstd.Zstd;
 import dev.spillway.codec.BatchFormat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -47,20 +48,43 @@ class EventBatchTest {
 
   @ParameterizedTest
   @EnumSource(names = {"GZIP", "ZSTD"})
-  void anyAcceptedPrefixOfTwoFramesAndPaddingIsReadable(ContentEncoding encoding)
-      throws IOException {
-    byte[] frame = compress(encoding, LINES);
-    byte[] frames = ByteBuffer.allocate(2 * frame.length + 20).put(frame).put(frame).array();
-    List<Integer> eventCounts = new ArrayList<>();
-    for (int length = 1; length <= frames.length; length++) {
-      try {
-        EventBatch events = EventBatch.encode(Arrays.copyOf(frames, length), encoding, true);
-        eventCounts.add(decodeEvents(events.batch(), events.eventCount()).size());
-      } catch (IOException rejection) {
-        eventCounts.add(0);
+  void acceptsOnlyABodyOfWholeFrames(ContentEncoding encoding) throws IOException {
+    Random random = new Random(1);
+    // The second text is several read buffers long when compressed.
+    String longLines =
+        random.longs(1500).mapToObj(id -> "{\"id\":" + id + "}\n").collect(joining());
+    for (String lines : List.of(LINES, longLines)) {
+      byte[] frame = compress(encoding, lines);
+      byte[] frames = ByteBuffer.allocate(2 * frame.length + 20).put(frame).put(frame).array();
+      for (int length = 1; length <= frames.length; length++) {
+        int frameCount = length / frame.length;
+        int extraBytes = length % frame.length;
+        byte[] body = Arrays.copyOf(frames, length);
+        if (extraBytes == 0 && frameCount <= 2) {
+          EventBatch events = EventBatch.encode(body, encoding, true);
+          assertThat(decodeEvents(events.batch(), events.eventCount()))
+              .hasSize(frameCount * (int) lines.lines().count());
+        } else if (extraBytes <= 40 || extraBytes >= frame.length - 40) {
+          assertRejected(body, encoding);
+        }
       }
+      assertRejected(
+          ByteBuffer.allocate(2 * frame.length + 1).put(frame).put((byte) 0).put(frame).array(),
+          encoding);
     }
-    assertThat(eventCounts).containsOnly(0, 20, 40);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"GZIP", "ZSTD"})
+  void readsPastTheEndOfAJsonArray(ContentEncoding encoding) throws IOException {
+    byte[] frame = compress(encoding, "[{},\n{}]");
+    assertRejected(Arrays.copyOf(frame, frame.length + 1), encoding);
+  }
+
+  private static void assertRejected(byte[] body, ContentEncoding encoding) {
+    assertThatIOException()
+        .as("%d bytes", body.length)
+        .isThrownBy(() -> EventBatch.encode(body, encoding, false));
   }
 
   private static byte[] compress(ContentEncoding encoding, String text) throws IOException {

@@ -54,8 +54,7 @@ public final class ProducedBatchFuzzTest {
     assertThat(expected.isTransactional() || expected.isControlBatch()).isFalse();
     assertThat(batch.isIdempotent()).isEqualTo(expected.hasProducerId());
     var appended =
-        new ProducerBatch(
-            1, 0, batch.getProducerKey(), batch.getRecordCount(), batch.computeDigest(true), bytes);
+        ProducerBatch.forKafka(1, 0, batch.getProducerKey(), batch.getRecordCount(), bytes, true);
     assertThat(appended.recordCount()).isEqualTo(expected.countOrNull());
   }
 }

@@ -1,0 +1,80 @@
+package dev.spillway.log.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.spillway.log.state.AppendResult.Status;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ProducerTableTest {
+  private static final int CAPACITY = 10;
+  private static final int FLOODED_TABLE = 1;
+  private static final int OTHER_TABLE = 2;
+  private static final long MIN_AGE_MILLIS = ProducerTable.MIN_AGE.toMillis();
+
+  private final ProducerTable producers =
+      new ProducerTable(ProducerKey.Kind.KAFKA, "states", CAPACITY, Duration.ofDays(7));
+  private long nowMillis = 1_000;
+  private boolean isVersion3;
+
+  @Test
+  void floodRefusesOnlyNewProducersOfItsTableForTheStatedTime() {
+    floodTable();
+    nowMillis += 5_000;
+    AppendResult refusal = append(FLOODED_TABLE, 100, 0);
+    assertThat(refusal.status()).isEqualTo(Status.REFUSED);
+    assertThat(producers.findRefusal(FLOODED_TABLE, nowMillis)).contains(refusal);
+    assertThat(append(FLOODED_TABLE, 3, 1).status()).isEqualTo(Status.COMMITTED);
+    assertThat(append(OTHER_TABLE, 100, 0).status()).isEqualTo(Status.COMMITTED);
+
+    nowMillis += refusal.retryAfterMillis() - 1;
+    assertThat(append(FLOODED_TABLE, 100, 0).status()).isEqualTo(Status.REFUSED);
+    nowMillis++;
+    assertThat(append(FLOODED_TABLE, 100, 0).status()).isEqualTo(Status.COMMITTED);
+  }
+
+  @Test
+  void floodEvictsNoIdleStateOfATableWithinItsShare() {
+    append(OTHER_TABLE, 100, 0);
+    floodTable();
+    nowMillis += MIN_AGE_MILLIS + 1;
+    producers.expire(nowMillis, _ -> true, false);
+    assertThat(producers.getHistoryCount(FLOODED_TABLE)).isEqualTo(CAPACITY - 1);
+    assertThat(append(OTHER_TABLE, 100, 0).status()).isEqualTo(Status.DUPLICATE);
+  }
+
+  @Test
+  void producerOfADroppedTableResumesInAnother() {
+    append(FLOODED_TABLE, 5, 0);
+    producers.expire(nowMillis, tableId -> tableId == OTHER_TABLE, false);
+    assertThat(producers.getHistoryCount(FLOODED_TABLE)).isZero();
+    assertThat(IntStream.range(0, 3).mapToObj(_ -> append(OTHER_TABLE, 5, 1).status()))
+        .containsExactly(Status.SEQUENCE_GAP, Status.SEQUENCE_GAP, Status.COMMITTED);
+  }
+
+  @Test
+  void version3SharesTheCapacityAndResumesNoProducer() {
+    isVersion3 = true;
+    floodTable();
+    producers.expire(nowMillis, _ -> false, true);
+    assertThat(append(OTHER_TABLE, 100, 0).isAcknowledged()).isFalse();
+    nowMillis += MIN_AGE_MILLIS + 1;
+    assertThat(append(OTHER_TABLE, 100, 0).status()).isEqualTo(Status.COMMITTED);
+    assertThat(IntStream.range(0, 5).mapToObj(_ -> append(FLOODED_TABLE, 0, 1)))
+        .noneMatch(AppendResult::isAcknowledged);
+  }
+
+  private void floodTable() {
+    for (int producerId = 0; producerId < CAPACITY; producerId++) {
+      assertThat(append(FLOODED_TABLE, producerId, 0).status()).isEqualTo(Status.COMMITTED);
+    }
+  }
+
+  private AppendResult append(int tableId, long producerId, int sequence) {
+    var batch =
+        new BatchDescriptor(
+            tableId, 0, ProducerKey.forKafka(producerId, 0, sequence), 1, sequence, 100);
+    return producers.sequence(batch, 1, 0, nowMillis, isVersion3);
+  }
+}

@@ -1,0 +1,103 @@
+package dev.spillway.simulator.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.spillway.engine.batch.RecordBatchReader;
+import dev.spillway.engine.vector.ByteArena;
+import dev.spillway.log.ReplicatedLog;
+import dev.spillway.log.state.AppendResult;
+import dev.spillway.log.state.AppendResult.Status;
+import dev.spillway.log.state.InputBatch;
+import dev.spillway.log.state.InputChunk;
+import java.nio.ByteBuffer;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Each record of a {@link RegroupingProducer} is stored once, while nodes lose power. */
+class RegroupedRetryTest {
+  private static final int RECORD_COUNT = 300;
+
+  private record StoredRecord(int value, long arrivalMillis) {}
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, 20);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void storesEachRecordOnceAndAnswersTruthfully(int seed) {
+    LogCluster cluster = new LogCluster(3, seed);
+    RegroupingProducer producer = new RegroupingProducer(cluster);
+    while (producer.getAcknowledgedCount() < RECORD_COUNT) {
+      assertThat(producer.attempts).hasSizeLessThan(20 * RECORD_COUNT);
+      producer.sendAttempt(RECORD_COUNT);
+      if (cluster.random.nextInt(40) == 0) {
+        int nodeId = cluster.random.nextInt(3);
+        cluster.cutPower(nodeId);
+        cluster.start(nodeId);
+      }
+    }
+    cluster.waitUntilReady();
+    cluster.runForMillis(2_000);
+
+    Map<Long, StoredRecord> records = readRecords(cluster);
+    assertThat(records.values())
+        .map(StoredRecord::value)
+        .isEqualTo(IntStream.range(0, RECORD_COUNT).boxed().toList());
+    Set<Status> statuses = EnumSet.noneOf(Status.class);
+    for (RegroupingProducer.Attempt attempt : producer.attempts) {
+      if (attempt.verdict().isDone()) {
+        AppendResult verdict = attempt.verdict().join();
+        statuses.add(verdict.status());
+        for (int value = attempt.start();
+            verdict.isAcknowledged() && value < attempt.end();
+            value++) {
+          assertThat(records.get(verdict.baseOffset() + value - attempt.start()))
+              .isEqualTo(new StoredRecord(value, verdict.arrivalMillis()));
+        }
+      }
+    }
+    assertThat(statuses)
+        .contains(Status.DUPLICATE, Status.OLD_DUPLICATE)
+        .isSubsetOf(
+            Status.COMMITTED,
+            Status.DUPLICATE,
+            Status.OLD_DUPLICATE,
+            Status.REFUSED,
+            Status.UNAVAILABLE);
+  }
+
+  /** Returns the records by offset, as an executor reads them. */
+  private static Map<Long, StoredRecord> readRecords(LogCluster cluster) {
+    ReplicatedLog log = cluster.getAnyLog();
+    Map<Long, StoredRecord> records = new TreeMap<>();
+    List<InputChunk> chunks =
+        log.getState().getWindows().getSlices().stream()
+            .flatMap(slice -> slice.getUnits().stream())
+            .flatMap(unit -> unit.getChunks().stream())
+            .toList();
+    for (InputChunk chunk : chunks) {
+      ByteBuffer content = cluster.await(log.readChunk(chunk.chunkId()));
+      for (InputBatch batch : chunk.getBatches()) {
+        ByteArena arena = new ByteArena(0);
+        RecordBatchReader reader = new RecordBatchReader(arena);
+        reader.read(
+            content.slice(batch.byteOffset(), batch.length()),
+            batch.recordCount(),
+            0,
+            batch.recordCount());
+        for (int index = 0; index < batch.recordCount(); index++) {
+          int value = Integer.parseInt(arena.getString(reader.getValue(index)));
+          records.put(batch.baseOffset() + index, new StoredRecord(value, chunk.arrivalMillis()));
+        }
+      }
+    }
+    return records;
+  }
+}
