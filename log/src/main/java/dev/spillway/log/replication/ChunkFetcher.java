@@ -93,7 +93,7 @@ public final class ChunkFetcher {
     if (fetch == null) {
       fetch = new Fetch();
       fetches.put(chunkId, fetch);
-      enqueueRound(chunkId, fetch);
+      enqueueRound(chunkId);
     }
     return fetch.result;
   }
@@ -124,7 +124,7 @@ public final class ChunkFetcher {
   private void onTimeout(long chunkId, Fetch fetch, long timeoutNanos) {
     fetch.timer = null;
     if (fetch.untried.isEmpty()) {
-      enqueueRound(chunkId, fetch);
+      enqueueRound(chunkId);
     } else if (monitor.hasAnsweredWithin(fetch.source, timeoutNanos)
         && environment.clock().getMonotonicNanos() - fetch.requestNanos < ROUND_TIMEOUT_NANOS) {
       // The source is sending earlier chunks, so a second one would only share this node's link.
@@ -135,7 +135,7 @@ public final class ChunkFetcher {
   }
 
   /** Each round is queued anew, so that a chunk without a live replica blocks no other. */
-  private void enqueueRound(long chunkId, Fetch fetch) {
+  private void enqueueRound(long chunkId) {
     if (ProposalId.getKind(chunkId) == ProposalKind.INPUT) {
       askNext(chunkId);
       return;

@@ -9,8 +9,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
@@ -178,6 +180,30 @@ class FetchTest {
                   && consumer.partitionsFor(VIEW).getFirst().leader().id() == 1);
       cluster.streams.publishRows(0, 2999, "d");
       assertThat(consumer.poll(TIMEOUT)).map(ConsumerRecord::value).containsExactly("d");
+    }
+  }
+
+  @Test
+  void leaderSendsConsumersOfLargeResultsToTheReadReplica() throws Exception {
+    cluster.startNode(1);
+    byte[] incompressible = new byte[5 << 20];
+    new Random(1).nextBytes(incompressible);
+    String row = Base64.getEncoder().encodeToString(incompressible);
+    cluster.streams.publishRows(0, 2999, row);
+
+    client.send(createFetch(3, 0), 11);
+    PartitionData response = client.receiveFetch();
+    assertValues(response);
+    assertThat(response.preferredReadReplica()).isEqualTo(1);
+
+    client.send(createFetch(3, 0), 10);
+    assertThat(client.receiveFetch().records().sizeInBytes()).isGreaterThan(incompressible.length);
+    try (var consumer = cluster.createConsumer(Map.of())) {
+      consumer.assign(List.of(PARTITION));
+      consumer.seek(PARTITION, 3);
+      assertThat(consumer.poll(TIMEOUT))
+          .map(record -> record.value().length())
+          .containsExactly(row.length());
     }
   }
 

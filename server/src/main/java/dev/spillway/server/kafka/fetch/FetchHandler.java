@@ -5,6 +5,8 @@ import dev.spillway.server.kafka.metadata.ClusterMetadata;
 import dev.spillway.server.kafka.metadata.MetadataCache;
 import dev.spillway.server.kafka.wire.ApiHandler;
 import dev.spillway.server.kafka.wire.Request;
+import io.netty.util.Attribute;
+import io.netty.util.AttributeKey;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,13 +14,19 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Answers Fetch with the rows of any partition, whoever leads it, and redirects a consumer that
  * would wait at a former leader. Every fetch is full: there are no sessions.
  */
 public final class FetchHandler implements ApiHandler {
+  /** For a consumer that sends no leader epoch: the one at its first fetch or its last redirect. */
+  private static final AttributeKey<Integer> ASSUMED_EPOCH =
+      AttributeKey.valueOf(FetchHandler.class, "assumedEpoch");
+
   private final PublicationWaiters waiters = new PublicationWaiters();
+  private final ResponseBudget budget = new ResponseBudget(System.nanoTime());
   private final NodeService node;
   private final MetadataCache cache;
 
@@ -37,6 +45,8 @@ public final class FetchHandler implements ApiHandler {
     Request.checkEntryCount(partitionCount);
     int totalBytes = Math.min(body.maxBytes(), FetchOperation.MAX_RESPONSE_BYTES);
     int bytesPerPartition = Math.max(1, totalBytes / Math.max(1, partitionCount));
+    Attribute<Integer> assumedEpoch = request.getSession().getAttribute(ASSUMED_EPOCH);
+    assumedEpoch.setIfAbsent(metadata.getLeaderEpoch());
     Map<TopicPartition, PartitionRead> reads = new LinkedHashMap<>();
     for (var topic : body.topics()) {
       for (var partition : topic.partitions()) {
@@ -47,12 +57,29 @@ public final class FetchHandler implements ApiHandler {
                 topic.topic(),
                 index,
                 StreamAccess.resolve(metadata, request.getSession(), topic.topic(), index),
-                partition.currentLeaderEpoch(),
+                partition.currentLeaderEpoch() < 0
+                    ? assumedEpoch.get()
+                    : partition.currentLeaderEpoch(),
                 partition.fetchOffset(),
                 Math.clamp(partition.partitionMaxBytes(), 1, bytesPerPartition)));
       }
     }
-    return new FetchOperation(node, cache, request, body, List.copyOf(reads.values()))
-        .start(waiters);
+    CompletableFuture<FetchResponseData> response =
+        new FetchOperation(node, cache, budget, request, body, List.copyOf(reads.values()))
+            .start(waiters);
+    var _ =
+        response.thenAccept(
+            data -> {
+              if (hasRedirect(data)) {
+                assumedEpoch.set(cache.getMetadata().getLeaderEpoch());
+              }
+            });
+    return response;
+  }
+
+  private static boolean hasRedirect(FetchResponseData response) {
+    return response.responses().stream()
+        .flatMap(topic -> topic.partitions().stream())
+        .anyMatch(partition -> partition.errorCode() == Errors.NOT_LEADER_OR_FOLLOWER.code());
   }
 }

@@ -22,17 +22,19 @@ final class FetchOperation {
   static final int MAX_RESPONSE_BYTES = 8 << 20;
   private static final int MAX_WAIT_MILLIS = 30_000;
   private static final int FIRST_VERSION_WITH_ZSTD = 10;
+  private static final int FIRST_VERSION_WITH_READ_REPLICA = 11;
   private static final int FIRST_VERSION_WITH_LEADER = 12;
 
   private final CompletableFuture<FetchResponseData> response = new CompletableFuture<>();
   private final NodeService node;
   private final MetadataCache cache;
+  private final ResponseBudget budget;
   private final FetchRequestData body;
   private final List<PartitionRead> partitions;
   private final EventLoop eventLoop;
   private final ClientSession session;
   private final boolean decompress;
-  private final boolean canNameLeader;
+  private final short version;
   private boolean reading;
   private boolean publishedDuringRead;
   private boolean timedOut;
@@ -41,18 +43,19 @@ final class FetchOperation {
   FetchOperation(
       NodeService node,
       MetadataCache cache,
+      ResponseBudget budget,
       Request request,
       FetchRequestData body,
       List<PartitionRead> partitions) {
     this.node = node;
     this.cache = cache;
+    this.budget = budget;
     this.body = body;
     this.partitions = partitions;
     this.eventLoop = request.getEventLoop();
     this.session = request.getSession();
-    this.canNameLeader = request.getVersion() >= FIRST_VERSION_WITH_LEADER;
-    this.decompress =
-        request.getVersion() < FIRST_VERSION_WITH_ZSTD || !request.getSession().isModernClient();
+    this.version = request.getVersion();
+    this.decompress = version < FIRST_VERSION_WITH_ZSTD || !request.getSession().isModernClient();
   }
 
   CompletableFuture<FetchResponseData> start(PublicationWaiters waiters) {
@@ -138,8 +141,12 @@ final class FetchOperation {
       if (topics.isEmpty() || !topics.getLast().topic().equals(partition.topicName)) {
         topics.add(new FetchableTopicResponse().setTopic(partition.topicName));
       }
+      if (version >= FIRST_VERSION_WITH_READ_REPLICA && remainingBytes > 0) {
+        partition.redirectIfOverBudget(metadata, budget);
+      }
       var partitionData =
-          partition.createResponse(remainingBytes > 0, decompress, canNameLeader, metadata);
+          partition.createResponse(
+              remainingBytes > 0, decompress, version >= FIRST_VERSION_WITH_LEADER, metadata);
       remainingBytes -= partitionData.records().sizeInBytes();
       topics.getLast().partitions().add(partitionData);
     }

@@ -1,5 +1,6 @@
 package dev.spillway.server.kafka.fetch;
 
+import dev.spillway.log.state.Member;
 import dev.spillway.server.api.NodeService;
 import dev.spillway.server.api.ResultStreams.FetchResult;
 import dev.spillway.server.api.ResultStreams.OffsetRange;
@@ -32,8 +33,9 @@ final class PartitionRead {
 
   private FetchResult result = NO_RESULT;
   private Errors error;
+  private int readReplicaId = -1;
 
-  /** {@code leaderEpoch} is the one that the consumer knows, or -1. */
+  /** {@code leaderEpoch} is the one that the consumer knows. */
   PartitionRead(
       String topicName,
       int partition,
@@ -79,11 +81,28 @@ final class PartitionRead {
     return error != Errors.NONE || isLeaderOutdated(metadata);
   }
 
-  /** A consumer with a newer epoch may know that this node leads before the node does. */
+  /**
+   * A consumer with the current epoch was sent here as to a read replica. One with a newer epoch
+   * knows that this node leads before the node does.
+   */
   private boolean isLeaderOutdated(ClusterMetadata metadata) {
     return !metadata.isServing()
         || (!metadata.isLocal(metadata.getStreamLeader())
             && leaderEpoch < metadata.getLeaderEpoch());
+  }
+
+  /** Replaces the rows by the id of the read replica, if this leader has no budget for them. */
+  void redirectIfOverBudget(ClusterMetadata metadata, ResponseBudget budget) {
+    if (getByteCount() > 0
+        && metadata.isServing()
+        && metadata.isLocal(metadata.getStreamLeader())
+        && !budget.tryAcquire(getByteCount(), System.nanoTime())) {
+      Member replica = metadata.getReadReplica(access.streamId(), partition);
+      if (!metadata.isLocal(replica)) {
+        readReplicaId = replica.nodeId();
+        result = new FetchResult(result.range(), NO_RESULT.batches());
+      }
+    }
   }
 
   int getByteCount() {
@@ -111,6 +130,7 @@ final class PartitionRead {
       }
     }
     return response
+        .setPreferredReadReplica(readReplicaId)
         .setLogStartOffset(result.range().startOffset())
         .setHighWatermark(result.range().endOffset())
         .setLastStableOffset(result.range().endOffset())

@@ -2,7 +2,9 @@ package dev.spillway.server.kafka.metadata;
 
 import dev.spillway.log.state.Member;
 import dev.spillway.server.api.ClusterView;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,24 @@ public record ClusterMetadata(ClusterView view, Map<String, Topic> topics, long 
   /** Returns the leader of every partition of every stream. */
   public Member getStreamLeader() {
     return view.leadership().getStreamLeader(view.membership());
+  }
+
+  /**
+   * Returns the node that serves a stream's partition to the consumers for which the leader has no
+   * capacity. If possible it is the one that merges the partition, and has its rows in memory.
+   */
+  public Member getReadReplica(int streamId, int partition) {
+    int index = view.settings().getMergeOwnerIndex(streamId, partition, false);
+    Member owner = view.membership().getOwner(index);
+    return owner.equals(getStreamLeader()) ? view.membership().getOwner(index + 1) : owner;
+  }
+
+  /** A Java consumer accepts a read replica only if it is listed here. */
+  List<Integer> listReplicaIds(Topic topic, int partition) {
+    Member leader = getLeader(topic, partition);
+    Member other =
+        topic.kind() == Topic.Kind.STREAM ? getReadReplica(topic.id(), partition) : leader;
+    return Stream.of(leader.nodeId(), other.nodeId()).distinct().toList();
   }
 
   /** Returns the leader of {@code partition} of any table. */

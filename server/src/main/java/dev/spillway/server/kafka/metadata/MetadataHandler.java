@@ -93,6 +93,7 @@ public final class MetadataHandler implements ApiHandler {
         new MetadataResponseTopic().setName(topic.name()).setTopicId(metadata.getTopicId(topic));
     for (int partition = 0; partition < topic.partitionCount(); partition++) {
       int leaderId = metadata.getLeader(topic, partition).nodeId();
+      List<Integer> replicaIds = metadata.listReplicaIds(topic, partition);
       description
           .partitions()
           .add(
@@ -100,8 +101,8 @@ public final class MetadataHandler implements ApiHandler {
                   .setPartitionIndex(partition)
                   .setLeaderId(leaderId)
                   .setLeaderEpoch(metadata.getLeaderEpoch())
-                  .setReplicaNodes(List.of(leaderId))
-                  .setIsrNodes(List.of(leaderId)));
+                  .setReplicaNodes(replicaIds)
+                  .setIsrNodes(replicaIds));
     }
     return description;
   }
