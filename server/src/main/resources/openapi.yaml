@@ -428,21 +428,25 @@ components:
         views: {type: array, items: {$ref: "#/components/schemas/View"}}
         functions:
           type: array
-          items: {type: object, properties: {name: {type: string}, method: {type: string}}}
+          items: {type: object, properties: {name: {type: string}, method: {type: string},
+                  jars: {type: array, items: {type: string}, description: The SHA-256 of each jar.}}}
     SqlResult:
       type: object
       required: [effective_time, changes]
       properties:
-        effective_time: {type: string, format: date-time, description: Every new view counts events from here on.}
+        effective_time: {type: string, format: date-time, description: Every created or replaced view counts events from here on.}
         changes:
           type: array
           description: The difference between the catalog before and after the request.
           items:
             type: object
             properties:
-              action: {type: string, enum: [created, dropped]}
+              action: {type: string, enum: [created, replaced, dropped]}
               type: {type: string, enum: [table, view, function]}
               name: {type: string}
+              discarded_from: {type: string, format: date-time, description: The start of a dropped view's first unpublished window.}
+              discarded_window_count: {type: integer, description: A dropped view's unpublished windows that had input.}
+              discarded_event_count: {type: integer, description: The acknowledged events of those windows.}
     Status:
       type: object
       required: [node, serving, time, sequencer_leader, plan, plan_epoch, worker_count, key_group_count,

@@ -2,16 +2,16 @@ package dev.spillway.sql;
 
 import com.google.re2j.Pattern;
 import dev.spillway.engine.plan.Catalog;
-import dev.spillway.engine.plan.Expression;
-import dev.spillway.engine.plan.Expression.UdfCall;
 import dev.spillway.engine.plan.FunctionDefinition;
-import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -24,12 +24,17 @@ import org.apache.flink.sql.parser.ddl.SqlCreateFunction;
 import org.apache.flink.sql.parser.ddl.SqlCreateObject;
 import org.apache.flink.sql.parser.ddl.SqlDropFunction;
 import org.apache.flink.sql.parser.ddl.SqlDropObject;
+import org.apache.flink.sql.parser.ddl.table.SqlAlterTable;
 import org.apache.flink.sql.parser.ddl.table.SqlCreateTable;
 import org.apache.flink.sql.parser.ddl.table.SqlDropTable;
 import org.apache.flink.sql.parser.ddl.view.SqlCreateView;
 import org.apache.flink.sql.parser.ddl.view.SqlDropView;
 
-/** Applies the DDL statements of one script to a private copy of a catalog. */
+/**
+ * Applies the DDL statements of one script to a private copy of a catalog. A table or view whose
+ * name exists before and after the script keeps its id, and so its data, even if the script drops
+ * it.
+ */
 final class CatalogEditor {
   static final int MAX_DEFINITION_COUNT = 1000;
 
@@ -42,12 +47,13 @@ final class CatalogEditor {
   private final List<TableDefinition> tables;
   private final List<ViewDefinition> views;
   private final List<FunctionDefinition> functions;
+
+  /** By view name, the definition of its table against which the view was compiled. */
+  private final Map<String, TableDefinition> boundTables = new HashMap<>();
+
   private int nextId;
 
-  /**
-   * @param isIdempotent whether creating a definition that equals one in {@code initial} keeps that
-   *     one, with its id, and dropping a missing one is no error
-   */
+  /** For {@code isIdempotent}, see {@link SqlPlanner#applyIdempotently}. */
   CatalogEditor(UserFunctions userFunctions, Catalog initial, boolean isIdempotent) {
     this.userFunctions = userFunctions;
     this.initial = initial;
@@ -56,6 +62,8 @@ final class CatalogEditor {
     views = new ArrayList<>(initial.views());
     functions = new ArrayList<>(initial.functions());
     nextId = initial.nextId();
+    views.forEach(
+        view -> boundTables.put(view.name(), initial.findTable(view.tableId()).orElseThrow()));
   }
 
   Catalog getCatalog() {
@@ -65,23 +73,50 @@ final class CatalogEditor {
     return new Catalog(nextId, tables, views, hasSameFunctions ? initial.functions() : functions);
   }
 
+  /** Returns the final catalog. A definition with an unchanged plan keeps its statement's text. */
+  Catalog finish() {
+    for (TableDefinition table : tables) {
+      if (!functions.containsAll(listFunctions(table).toList())) {
+        throw new SqlException(
+            "a computed column of table %s calls a function whose types change; replace the table too"
+                .formatted(table.name()));
+      }
+    }
+    List.copyOf(views).stream().filter(this::isOutdated).forEach(this::recompileView);
+    tables.replaceAll(
+        table ->
+            initial
+                .findTable(table.id())
+                .filter(old -> old.equals(table.withIdentity(old.id(), old.sql())))
+                .orElse(table));
+    views.replaceAll(
+        view ->
+            initial
+                .findView(view.id())
+                .filter(old -> old.equals(view.withIdentity(old.id(), old.sql())))
+                .orElse(view));
+    return getCatalog();
+  }
+
   void apply(ScriptParser.Statement statement) {
     SqlNode node = statement.node();
-    if (node instanceof SqlCreateObject create && (create.isTemporary() || create.getReplace())) {
-      throw new SqlException(
-          node, "TEMPORARY and OR REPLACE are not supported; use DROP and CREATE");
+    if (node instanceof SqlCreateObject create && create.isTemporary()) {
+      throw new SqlException(node, "TEMPORARY is not supported");
     }
+    boolean mayReplace = isIdempotent || statement.isReplacement();
     switch (node) {
-      case SqlCreateTable create -> createTable(create, statement.text());
-      case SqlCreateView create -> createView(create, statement.text());
-      case SqlCreateFunction create -> createFunction(create);
+      case SqlCreateTable create -> createTable(create, statement.text(), mayReplace);
+      case SqlCreateView create -> createView(create, statement.text(), mayReplace);
+      case SqlCreateFunction create -> createFunction(create, mayReplace);
+      case SqlAlterTable alter -> alterTable(alter, statement.text());
       case SqlDropTable drop -> dropTable(drop);
       case SqlDropView drop ->
           findDropped(drop, "view", getCatalog()::findView).ifPresent(views::remove);
       case SqlDropFunction drop -> dropFunction(drop);
       default ->
           throw new SqlException(
-              node, "only CREATE and DROP of a TABLE, VIEW or FUNCTION are supported");
+              node,
+              "only CREATE and DROP of a TABLE, VIEW or FUNCTION, and ALTER TABLE, are supported");
     }
     if (tables.size() + views.size() + functions.size() > MAX_DEFINITION_COUNT) {
       throw new SqlException(
@@ -89,52 +124,84 @@ final class CatalogEditor {
     }
   }
 
-  private void createTable(SqlCreateTable statement, String sql) {
+  private void createTable(SqlCreateTable statement, String sql, boolean mayReplace) {
     String name = getStreamName(statement);
     Catalog catalog = getCatalog();
-    if (statement.isIfNotExists() && catalog.findTable(name).isPresent()) {
+    Optional<TableDefinition> existing = catalog.findTable(name);
+    if (statement.isIfNotExists() && existing.isPresent()) {
       return;
     }
     TableDefinition table = new TableBinder(catalog, userFunctions).bindTable(name, sql, statement);
-    Optional<TableDefinition> retained =
-        initial.findTable(name).filter(old -> isIdempotent && isEquivalent(old, table));
-    addStream(statement, tables, table, retained);
+    checkNoConflict(statement, "table", existing.isPresent() && !mayReplace);
+    checkNoConflict(statement, "view", catalog.findView(name).isPresent());
+    int id =
+        existing
+            .or(() -> initial.findTable(name))
+            .map(TableDefinition::id)
+            .orElseGet(() -> nextId++);
+    existing.ifPresent(tables::remove);
+    tables.add(table.withIdentity(id, sql));
   }
 
-  private void createView(SqlCreateView statement, String sql) {
+  private void alterTable(SqlAlterTable statement, String sql) {
+    String name = String.join(".", statement.fullTableName());
+    Catalog catalog = getCatalog();
+    TableDefinition table = catalog.findTable(name).orElse(null);
+    if (table == null) {
+      if (statement.ifTableExists()) {
+        return;
+      }
+      throw new SqlException(statement.getTableName(), "table " + name + " does not exist");
+    }
+    TableBinder binder = new TableBinder(catalog, userFunctions);
+    tables.set(tables.indexOf(table), binder.alterTable(table, sql, statement, isIdempotent));
+  }
+
+  private void createView(SqlCreateView statement, String sql, boolean mayReplace) {
     String name = getStreamName(statement);
     Catalog catalog = getCatalog();
-    if (statement.isIfNotExists() && catalog.findView(name).isPresent()) {
+    Optional<ViewDefinition> existing = catalog.findView(name);
+    if (statement.isIfNotExists() && existing.isPresent()) {
       return;
     }
+    addView(statement, sql);
+    checkNoConflict(statement, "table", catalog.findTable(name).isPresent());
+    checkNoConflict(statement, "view", existing.isPresent() && !mayReplace);
+  }
+
+  private void addView(SqlCreateView statement, String sql) {
+    String name = getStreamName(statement);
+    Catalog catalog = getCatalog();
     ViewDefinition view =
         new QueryBinder(catalog, userFunctions)
             .bindView(name, sql, statement.getFieldList(), statement.getQuery());
-    Optional<ViewDefinition> retained =
-        initial.findView(name).filter(old -> isIdempotent && isEquivalent(old, view));
-    addStream(statement, views, view, retained);
+    Optional<ViewDefinition> existing = catalog.findView(name);
+    int id =
+        existing.or(() -> initial.findView(name)).map(ViewDefinition::id).orElseGet(() -> nextId++);
+    existing.ifPresent(views::remove);
+    views.add(view.withIdentity(id, sql));
+    boundTables.put(name, catalog.findTable(view.tableId()).orElseThrow());
   }
 
-  private <T> void addStream(
-      SqlCreateObject statement, List<T> streams, T created, Optional<T> retained) {
-    if (retained.isPresent() && streams.contains(retained.get())) {
-      return;
-    }
-    String name = statement.getName().getSimple();
-    Catalog catalog = getCatalog();
-    if (catalog.findTable(name).isPresent()) {
-      throw createConflict(statement, "table");
-    }
-    if (catalog.findView(name).isPresent()) {
-      throw createConflict(statement, "view");
-    }
-    streams.add(retained.orElse(created));
-    if (retained.isEmpty()) {
-      nextId++;
+  private boolean isOutdated(ViewDefinition view) {
+    TableDefinition bound = Objects.requireNonNull(boundTables.get(view.name()));
+    TableDefinition table = getCatalog().findTable(view.tableId()).orElseThrow();
+    return !table.extendsColumnsOf(bound)
+        || !table.computedColumns().containsAll(bound.computedColumns())
+        || !view.listFunctions().allMatch(functions::contains);
+  }
+
+  private void recompileView(ViewDefinition view) {
+    try {
+      addView((SqlCreateView) ScriptParser.parse(view.sql()).getFirst().node(), view.sql());
+    } catch (SqlException e) {
+      throw new SqlException(
+          "view %s would become invalid (%s); replace or drop it in the same script"
+              .formatted(view.name(), e.getReason()));
     }
   }
 
-  private void createFunction(SqlCreateFunction statement) {
+  private void createFunction(SqlCreateFunction statement, boolean mayReplace) {
     String name = getSimpleName(statement).toLowerCase(Locale.ROOT);
     String upperName = name.toUpperCase(Locale.ROOT);
     if (BuiltinFunctions.find(upperName) != null || Aggregation.isAggregateName(upperName)) {
@@ -145,11 +212,16 @@ final class CatalogEditor {
       return;
     }
     FunctionDefinition function = userFunctions.define(name, statement);
+    checkNoConflict(statement, "function", existing.isPresent() && !mayReplace);
     if (existing.isEmpty()) {
       functions.add(function);
-    } else if (!isIdempotent || !existing.get().equals(function)) {
-      throw createConflict(statement, "function");
+      return;
     }
+    FunctionReplacement replacement = userFunctions.createReplacement(statement, function);
+    functions.replaceAll(replacement::applyTo);
+    tables.replaceAll(replacement::applyTo);
+    views.replaceAll(replacement::applyTo);
+    boundTables.replaceAll((_, table) -> replacement.applyTo(table));
   }
 
   private void dropTable(SqlDropTable statement) {
@@ -168,22 +240,14 @@ final class CatalogEditor {
     if (function.isEmpty()) {
       return;
     }
-    Predicate<Expression> callsFunction =
-        root ->
-            Expressions.contains(
-                root,
-                node -> node instanceof UdfCall call && call.function().equals(function.get()));
+    Predicate<FunctionDefinition> isDropped = other -> other.name().equals(function.get().name());
     Stream<String> tableNames =
         tables.stream()
-            .filter(
-                table ->
-                    table.computedColumns().stream()
-                        .map(NamedExpression::expression)
-                        .anyMatch(callsFunction))
+            .filter(table -> listFunctions(table).anyMatch(isDropped))
             .map(TableDefinition::name);
     Stream<String> viewNames =
         views.stream()
-            .filter(view -> Expressions.listRoots(view).stream().anyMatch(callsFunction))
+            .filter(view -> view.listFunctions().anyMatch(isDropped))
             .map(ViewDefinition::name);
     checkUnused(statement, Stream.concat(tableNames, viewNames));
     functions.remove(function.get());
@@ -208,12 +272,15 @@ final class CatalogEditor {
     }
   }
 
-  private SqlException createConflict(SqlCreateObject statement, String kind) {
-    return new SqlException(
-        statement.getName(),
-        "%s %s already exists%s"
-            .formatted(
-                kind, statement.getName(), isIdempotent ? " with a different definition" : ""));
+  private static Stream<FunctionDefinition> listFunctions(TableDefinition table) {
+    return table.computedColumns().stream().flatMap(column -> column.expression().listFunctions());
+  }
+
+  private static void checkNoConflict(SqlCreateObject statement, String kind, boolean isConflict) {
+    if (isConflict) {
+      throw new SqlException(
+          statement.getName(), kind + " " + statement.getName() + " already exists");
+    }
   }
 
   private static String getSimpleName(SqlCreateObject statement) {
@@ -241,29 +308,5 @@ final class CatalogEditor {
               .formatted(name));
     }
     return name;
-  }
-
-  /** Ignores the id and the spelling of the statement. */
-  private static boolean isEquivalent(TableDefinition old, TableDefinition table) {
-    return old.atLeastOnce() == table.atLeastOnce()
-        && old.columns().equals(table.columns())
-        && old.computedColumns().equals(table.computedColumns());
-  }
-
-  private static boolean isEquivalent(ViewDefinition old, ViewDefinition view) {
-    return old.equals(
-        new ViewDefinition(
-            old.id(),
-            view.name(),
-            old.sql(),
-            view.tableId(),
-            view.windowMillis(),
-            view.unnest(),
-            view.filter(),
-            view.groupKeys(),
-            view.aggregates(),
-            view.having(),
-            view.topK(),
-            view.outputs()));
   }
 }

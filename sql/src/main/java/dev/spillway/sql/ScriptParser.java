@@ -4,6 +4,7 @@ import dev.spillway.engine.vector.Decimals;
 import java.io.StringReader;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
@@ -35,12 +36,16 @@ final class ScriptParser {
           .withIdentifierMaxLength(256)
           .withConformance(SqlConformanceEnum.LENIENT);
 
-  /** {@code text} runs from the first token to the last, without the semicolon. */
-  record Statement(SqlNode node, String text) {}
+  /**
+   * @param text runs from the first token to the last, without the semicolon
+   * @param isReplacement whether it starts with CREATE OR REPLACE, which only some nodes record
+   */
+  record Statement(SqlNode node, String text, boolean isReplacement) {}
 
   private final String script;
   private final List<Integer> lineOffsets = new ArrayList<>(List.of(0));
   private final List<Token> tokens = new ArrayList<>();
+  private final BitSet replacementIndexes = new BitSet();
 
   private ScriptParser(String source) {
     script = source.replaceFirst("^\uFEFF", "").replaceAll("\r\n?", "\n");
@@ -73,7 +78,9 @@ final class ScriptParser {
       throw describeSyntaxError(e);
     }
     return IntStream.range(0, nodes.size())
-        .mapToObj(index -> new Statement(nodes.get(index), texts.get(index)))
+        .mapToObj(
+            index ->
+                new Statement(nodes.get(index), texts.get(index), replacementIndexes.get(index)))
         .toList();
   }
 
@@ -140,6 +147,10 @@ final class ScriptParser {
               "the statement has %d tokens; the limit is %d"
                   .formatted(index - firstIndex, MAX_STATEMENT_TOKENS));
         }
+        replacementIndexes.set(
+            texts.size(),
+            index > firstIndex + 1
+                && tokens.get(firstIndex + 1).kind == FlinkSqlParserImplConstants.OR);
         texts.add(script.substring(getStartOffset(first), getEndOffset(last)));
       }
       firstIndex = index + 1;
@@ -150,8 +161,15 @@ final class ScriptParser {
   /** Text pasted from a web page has no-break spaces. They are data only inside quotes. */
   private String getParserInput() {
     char[] input = replaceNoBreakSpaces(script).toCharArray();
+    boolean followsAdd = false;
     for (Token token : tokens) {
-      script.getChars(getStartOffset(token), getEndOffset(token), input, getStartOffset(token));
+      // Flink's grammar has ALTER TABLE ... ADD without the standard's optional COLUMN.
+      if (followsAdd && token.kind == FlinkSqlParserImplConstants.COLUMN) {
+        Arrays.fill(input, getStartOffset(token), getEndOffset(token), ' ');
+      } else {
+        script.getChars(getStartOffset(token), getEndOffset(token), input, getStartOffset(token));
+      }
+      followsAdd = token.kind == FlinkSqlParserImplConstants.ADD;
     }
     removeTimeZoneSuffixes(input);
     return new String(input);
@@ -235,7 +253,7 @@ final class ScriptParser {
     if (word.startsWith("MILLISECOND")) {
       return "; write milliseconds as a fraction, as in INTERVAL '0.1' SECOND";
     }
-    if (word.equals("CREATE") || word.equals("DROP")) {
+    if (word.equals("CREATE") || word.equals("ALTER") || word.equals("DROP")) {
       return "; end the previous statement with a semicolon";
     }
     if (SqlParser.create("", CONFIG).getMetadata().isReservedWord(word)) {

@@ -21,6 +21,11 @@ public final class SqlException extends RuntimeException {
     this(node.getParserPosition().getLineNum(), node.getParserPosition().getColumnNum(), reason);
   }
 
+  /** Refuses a script as a whole. */
+  public SqlException(String reason) {
+    this(1, 1, reason);
+  }
+
   /** Returns the line within the script, from 1. */
   public int getLine() {
     return line;

@@ -1,11 +1,16 @@
 package dev.spillway.sql;
 
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.FunctionDefinition;
+import dev.spillway.engine.plan.UdfLoader;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
 import org.apache.flink.sql.parser.ddl.view.SqlCreateView;
 
 /**
@@ -15,9 +20,23 @@ import org.apache.flink.sql.parser.ddl.view.SqlCreateView;
 public final class SqlPlanner {
   private final UserFunctions userFunctions;
 
-  /** {@code udfs} loads the classes that CREATE FUNCTION names. */
+  /** {@code udfs} loads the classes that CREATE FUNCTION names. Functions are not pinned. */
   public SqlPlanner(ClassLoader udfs) {
-    userFunctions = new UserFunctions(udfs);
+    this(_ -> udfs, List::of);
+  }
+
+  /** CREATE FUNCTION pins its function to {@code jarHashes}. */
+  public SqlPlanner(UdfLoader udfs, Supplier<List<String>> jarHashes) {
+    userFunctions = new UserFunctions(udfs, jarHashes);
+  }
+
+  /** Returns {@code catalog} with {@code function} pinned, and with no other change. */
+  public Catalog pinFunction(Catalog catalog, FunctionDefinition function) {
+    SqlNode source = SqlNodeList.EMPTY;
+    FunctionDefinition pinned =
+        userFunctions.pinToJars(
+            source, function.name(), function.className(), function.methodName());
+    return userFunctions.createReplacement(source, pinned).applyTo(catalog);
   }
 
   /** Returns {@code catalog} with every statement of {@code script} applied. */
@@ -26,8 +45,8 @@ public final class SqlPlanner {
   }
 
   /**
-   * As {@link #apply}, for a script that runs at every start. A definition that compiles to the
-   * same plan as an existing one keeps its id, and so its data, even if the script drops it first.
+   * As {@link #apply}, for a script that runs again after each edit. CREATE replaces an existing
+   * definition, and dropping a missing one or adding an existing column is no error.
    */
   public Catalog applyIdempotently(Catalog catalog, String script) {
     return applyScript(new CatalogEditor(userFunctions, catalog, true), script);
@@ -82,7 +101,7 @@ public final class SqlPlanner {
     return PlanningBudget.run(
         () -> {
           ScriptParser.parse(script).forEach(editor::apply);
-          return editor.getCatalog();
+          return editor.finish();
         });
   }
 }

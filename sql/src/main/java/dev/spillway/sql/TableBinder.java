@@ -14,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlCollectionTypeNameSpec;
 import org.apache.calcite.sql.SqlDataTypeSpec;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -23,10 +24,14 @@ import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlTypeNameSpec;
 import org.apache.flink.sql.parser.ddl.SqlTableColumn;
 import org.apache.flink.sql.parser.ddl.SqlTableOption;
+import org.apache.flink.sql.parser.ddl.position.SqlTableColumnPosition;
+import org.apache.flink.sql.parser.ddl.table.SqlAlterTable;
+import org.apache.flink.sql.parser.ddl.table.SqlAlterTableAdd;
+import org.apache.flink.sql.parser.ddl.table.SqlAlterTableOptions;
 import org.apache.flink.sql.parser.ddl.table.SqlCreateTable;
 import org.apache.flink.sql.parser.type.ExtendedSqlRowTypeNameSpec;
 
-/** Turns a CREATE TABLE into a {@link TableDefinition}. */
+/** Turns one CREATE TABLE or ALTER TABLE into a {@link TableDefinition}. */
 final class TableBinder {
   static final int MAX_COLUMN_COUNT = 4096;
   static final int MAX_ROW_DEPTH = 16;
@@ -37,6 +42,7 @@ final class TableBinder {
   private final Catalog catalog;
   private final UserFunctions userFunctions;
   private final List<Column> columns = new ArrayList<>();
+  private final List<NamedExpression> computedColumns = new ArrayList<>();
   private final Set<List<String>> declaredPaths = new HashSet<>();
 
   TableBinder(Catalog catalog, UserFunctions userFunctions) {
@@ -46,8 +52,84 @@ final class TableBinder {
 
   TableDefinition bindTable(String name, String sql, SqlCreateTable statement) {
     checkClauses(statement);
+    bindColumns(name, statement, statement.getColumnList());
+    boolean isAtLeastOnce = "at-least-once".equals(bindOptions(statement).get("delivery"));
+    return new TableDefinition(
+        catalog.nextId(), name, sql, isAtLeastOnce, columns, computedColumns);
+  }
+
+  /** Existing columns keep their indexes, so the views of {@code table} stay valid. */
+  TableDefinition alterTable(
+      TableDefinition table, String sql, SqlAlterTable statement, boolean isIdempotent) {
+    columns.addAll(table.columns());
+    computedColumns.addAll(table.computedColumns());
+    columns.forEach(column -> declaredPaths.add(column.path()));
+    computedColumns.forEach(column -> declaredPaths.add(List.of(column.name())));
+    boolean isAtLeastOnce = table.atLeastOnce();
+    switch (statement) {
+      case SqlAlterTableAdd add -> {
+        List<SqlTableColumn> declarations = listAddedColumns(add);
+        declarations.removeIf(declaration -> isIdempotent && hasColumn(table, declaration));
+        bindColumns(table.name(), add, declarations);
+      }
+      case SqlAlterTableOptions set when set.getPartitionSpec() == null -> {
+        String delivery = bindOptions(set).get("delivery");
+        isAtLeastOnce = delivery == null ? isAtLeastOnce : delivery.equals("at-least-once");
+      }
+      default ->
+          throw new SqlException(
+              statement,
+              "ALTER TABLE can ADD columns and SET options; for other changes use CREATE OR REPLACE"
+                  + " TABLE");
+    }
+    return new TableDefinition(
+        table.id(),
+        table.name(),
+        table.sql() + ";\n" + sql,
+        isAtLeastOnce,
+        columns,
+        computedColumns);
+  }
+
+  private boolean hasColumn(TableDefinition table, SqlTableColumn declaration) {
+    if (declaration instanceof SqlTableColumn.SqlRegularColumn column) {
+      TableBinder binder = new TableBinder(catalog, userFunctions);
+      binder.addColumn(List.of(), column.getName(), column.getType());
+      return table.columns().containsAll(binder.columns);
+    }
+    return declaration instanceof SqlTableColumn.SqlComputedColumn column
+        && declaredPaths.contains(List.of(column.getName().getSimple()))
+        && table.computedColumns().contains(bindComputedColumn(table.name(), column));
+  }
+
+  private NamedExpression bindComputedColumn(
+      String tableName, SqlTableColumn.SqlComputedColumn column) {
+    ExpressionBinder binder =
+        new ExpressionBinder(catalog, userFunctions, Scope.of(tableName, columns, List.of()));
+    return new NamedExpression(column.getName().getSimple(), binder.bindValue(column.getExpr()));
+  }
+
+  private static List<SqlTableColumn> listAddedColumns(SqlAlterTableAdd statement) {
+    if (statement.getWatermark().isPresent() || !statement.getConstraints().isEmpty()) {
+      throw new SqlException(statement, "WATERMARK, PRIMARY KEY and UNIQUE are not supported");
+    }
+    List<SqlTableColumn> declarations = new ArrayList<>();
+    for (SqlNode node : statement.getColumnPositions()) {
+      SqlTableColumnPosition position = (SqlTableColumnPosition) node;
+      if (position.getPositionSpec() != null || !position.getColumn().getName().isSimple()) {
+        throw new SqlException(
+            position.getColumn().getName(),
+            "ADD appends a top-level column; for FIRST, AFTER or a member of a ROW use CREATE OR"
+                + " REPLACE TABLE");
+      }
+      declarations.add(position.getColumn());
+    }
+    return declarations;
+  }
+
+  private void bindColumns(String name, SqlNode statement, List<? extends SqlNode> declarations) {
     List<SqlTableColumn.SqlComputedColumn> computedDeclarations = new ArrayList<>();
-    for (SqlNode node : statement.getColumnList()) {
+    for (SqlNode node : declarations) {
       switch (node) {
         case SqlTableColumn.SqlRegularColumn column ->
             addColumn(List.of(), column.getName(), column.getType());
@@ -58,20 +140,9 @@ final class TableBinder {
         default -> throw new SqlException(node, "METADATA columns are not supported");
       }
     }
-    ExpressionBinder binder =
-        new ExpressionBinder(catalog, userFunctions, Scope.of(name, columns, List.of()));
-    List<NamedExpression> computedColumns =
-        computedDeclarations.stream()
-            .map(
-                column ->
-                    new NamedExpression(
-                        column.getName().getSimple(), binder.bindValue(column.getExpr())))
-            .toList();
+    computedDeclarations.forEach(column -> computedColumns.add(bindComputedColumn(name, column)));
     SizeLimit.checkDefinition(
         statement, computedColumns.stream().map(NamedExpression::expression).toList());
-    boolean isAtLeastOnce = "at-least-once".equals(bindOptions(statement).get("delivery"));
-    return new TableDefinition(
-        catalog.nextId(), name, sql, isAtLeastOnce, columns, computedColumns);
   }
 
   private static void checkClauses(SqlCreateTable statement) {
@@ -174,7 +245,7 @@ final class TableBinder {
     return path;
   }
 
-  private static Map<String, String> bindOptions(SqlCreateTable statement) {
+  private static Map<String, String> bindOptions(SqlCall statement) {
     Map<String, String> options = new HashMap<>();
     // The statement's own accessor returns a map, without the positions that errors need.
     for (SqlNode operand : statement.getOperandList()) {

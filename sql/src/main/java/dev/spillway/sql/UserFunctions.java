@@ -5,6 +5,8 @@ import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Expression.UdfCall;
 import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.TypeKind;
+import dev.spillway.engine.plan.UdfLoader;
+import java.io.UncheckedIOException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.math.BigDecimal;
@@ -14,6 +16,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlCharStringLiteral;
 import org.apache.calcite.sql.SqlNode;
@@ -37,12 +41,22 @@ final class UserFunctions {
           Map.entry(BigDecimal.class, DECIMAL_RESULT),
           Map.entry(Instant.class, DataType.TIMESTAMP));
 
-  private record Signature(DataType result, List<DataType> parameters) {}
+  record Signature(DataType result, List<DataType> parameters) {
+    /** Returns whether {@code call} needs no other casts than it has. */
+    boolean matches(UdfCall call) {
+      List<TypeKind> argumentKinds =
+          call.arguments().stream().map(argument -> argument.type().kind()).toList();
+      return result.equals(call.type())
+          && argumentKinds.equals(parameters.stream().map(DataType::kind).toList());
+    }
+  }
 
-  private final ClassLoader classLoader;
+  private final UdfLoader udfs;
+  private final Supplier<List<String>> jarHashes;
 
-  UserFunctions(ClassLoader classLoader) {
-    this.classLoader = classLoader;
+  UserFunctions(UdfLoader udfs, Supplier<List<String>> jarHashes) {
+    this.udfs = udfs;
+    this.jarHashes = jarHashes;
   }
 
   FunctionDefinition define(String name, SqlCreateFunction statement) {
@@ -61,14 +75,32 @@ final class UserFunctions {
       throw new SqlException(source, "expected 'class.method', but found '" + target + "'");
     }
     FunctionDefinition function =
-        new FunctionDefinition(
-            name, target.substring(0, separator), target.substring(separator + 1), List.of());
-    resolveSignature(source, function);
+        pinToJars(source, name, target.substring(0, separator), target.substring(separator + 1));
+    Method method = findMethod(source, function);
+    getSignature(source, method);
+    Optional<String> missingClass =
+        UdfDependencies.findMissingClass(method.getDeclaringClass(), method.getName());
+    if (missingClass.isPresent()) {
+      throw new SqlException(source, missingClass.get() + "; pass its jar with --udf-jar");
+    }
     return function;
   }
 
+  /** Returns a definition with the present content of the configured jars. */
+  FunctionDefinition pinToJars(SqlNode source, String name, String className, String methodName) {
+    try {
+      return new FunctionDefinition(name, className, methodName, jarHashes.get());
+    } catch (UncheckedIOException e) {
+      throw new SqlException(source, "cannot read the UDF jars: " + e.getCause());
+    }
+  }
+
+  FunctionReplacement createReplacement(SqlNode source, FunctionDefinition function) {
+    return new FunctionReplacement(function, getSignature(source, findMethod(source, function)));
+  }
+
   Expression bindCall(SqlCall call, FunctionDefinition function, Arguments arguments) {
-    Signature signature = resolveSignature(call, function);
+    Signature signature = getSignature(call, findMethod(call, function));
     int arity = signature.parameters().size();
     BuiltinFunctions.checkArity(call, arity, arity);
     List<Expression> operands = new ArrayList<>();
@@ -84,11 +116,13 @@ final class UserFunctions {
     return new UdfCall(signature.result(), function, operands);
   }
 
-  private Signature resolveSignature(SqlNode source, FunctionDefinition function) {
+  private Method findMethod(SqlNode source, FunctionDefinition function) {
     List<Method> methods;
     try {
       methods =
-          Arrays.stream(loadClass(source, function.className()).getMethods())
+          Arrays.stream(
+                  loadClass(source, udfs.getClassLoader(function), function.className())
+                      .getMethods())
               .filter(method -> method.getName().equals(function.methodName()))
               .filter(method -> Modifier.isStatic(method.getModifiers()))
               .toList();
@@ -103,14 +137,18 @@ final class UserFunctions {
           "class %s has %d public static methods named %s, expected exactly 1"
               .formatted(function.className(), methods.size(), function.methodName()));
     }
-    Method method = methods.getFirst();
+    return methods.getFirst();
+  }
+
+  private static Signature getSignature(SqlNode source, Method method) {
     return new Signature(
         getSqlType(source, method.getReturnType()),
         Arrays.stream(method.getParameterTypes()).map(type -> getSqlType(source, type)).toList());
   }
 
   /** Refuses classes of the JDK and of the server: SQL must not reach System.getenv or exit. */
-  private Class<?> loadClass(SqlNode source, String className) throws ClassNotFoundException {
+  private static Class<?> loadClass(SqlNode source, ClassLoader classLoader, String className)
+      throws ClassNotFoundException {
     Class<?> type = Class.forName(className, false, classLoader);
     boolean isInherited =
         classLoader instanceof URLClassLoader jars

@@ -88,8 +88,9 @@ class SqlPlannerTest {
 
   @Test
   void droppedIdsAreNotReused() {
-    Catalog catalog =
-        PLANNER.apply(Catalog.EMPTY, SCRIPT + "DROP VIEW v; DROP TABLE events;" + SCRIPT);
+    Catalog dropped =
+        PLANNER.apply(PLANNER.apply(Catalog.EMPTY, SCRIPT), "DROP VIEW v; DROP TABLE events");
+    Catalog catalog = PLANNER.apply(dropped, SCRIPT);
     assertThat(catalog.tables()).extracting(TableDefinition::id).containsExactly(3);
     assertThat(catalog.views()).extracting(ViewDefinition::id).containsExactly(4);
     assertThat(PLANNER.apply(CATALOG, "DROP FUNCTION ADDDAY").findFunction("addDay")).isEmpty();
@@ -115,8 +116,10 @@ class SqlPlannerTest {
         .isEqualTo(catalog);
     assertThat(PLANNER.applyIdempotently(catalog, "DROP VIEW v; DROP TABLE events;" + script))
         .isEqualTo(catalog);
-    assertThatThrownBy(() -> PLANNER.applyIdempotently(catalog, script.replace("a;b", "c")))
-        .hasMessageContaining("view v already exists with a different definition");
+    assertThat(PLANNER.applyIdempotently(catalog, script.replace("a;b", "c")).views())
+        .singleElement()
+        .returns(catalog.views().getFirst().id(), ViewDefinition::id)
+        .isNotEqualTo(catalog.views().getFirst());
   }
 
   @Test

@@ -18,6 +18,7 @@ import dev.spillway.transport.ConnectionListener;
 import dev.spillway.transport.netty.NettyTransport;
 import dev.spillway.transport.netty.TransportSettings;
 import dev.spillway.transport.security.ClusterSecret;
+import dev.spillway.worker.jar.JarCache;
 import dev.spillway.worker.process.WorkerCommand;
 import dev.spillway.worker.protocol.RouterMessage;
 import dev.spillway.worker.protocol.WorkerMessage;
@@ -36,6 +37,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
 
 /**
  * Measures the time from a worker's spawn to useful speed, on the load generator's events. It plays
@@ -74,9 +76,11 @@ public final class WorkerStartUpBenchmark {
     Address address = new Address("127.0.0.1", Integer.parseInt(arguments[0]));
     String cpus = arguments[1];
     Path udfJar = Path.of(arguments[4]);
-    TablePlan plan = compilePlan(udfJar, List.of(arguments).subList(5, arguments.length));
-    ClusterSecret secret = ClusterSecret.LOOPBACK_DEFAULT;
     Path cacheDirectory = Files.createTempDirectory("worker-cache");
+    List<String> jarHashes = JarCache.createIn(cacheDirectory).importJars(List.of(udfJar));
+    TablePlan plan =
+        compilePlan(udfJar, jarHashes, List.of(arguments).subList(5, arguments.length));
+    ClusterSecret secret = ClusterSecret.LOOPBACK_DEFAULT;
     WorkerCommand command = new WorkerCommand(List.of(udfJar), cacheDirectory, secret, null);
     WorkerStartUpBenchmark benchmark = new WorkerStartUpBenchmark();
     TransportSettings settings = new TransportSettings(0, address, address, secret, null);
@@ -93,10 +97,11 @@ public final class WorkerStartUpBenchmark {
       }
       printRuns(runs);
     } finally {
-      for (var file : cacheDirectory.toFile().listFiles()) {
-        Files.delete(file.toPath());
+      try (Stream<Path> files = Files.walk(cacheDirectory)) {
+        for (Path file : files.toList().reversed()) {
+          Files.delete(file);
+        }
       }
-      Files.delete(cacheDirectory);
     }
   }
 
@@ -189,11 +194,14 @@ public final class WorkerStartUpBenchmark {
             runs.stream().mapToDouble(getter).max().orElseThrow());
   }
 
-  private static TablePlan compilePlan(Path udfJar, List<String> sqlFiles) throws IOException {
+  private static TablePlan compilePlan(Path udfJar, List<String> jarHashes, List<String> sqlFiles)
+      throws IOException {
     try (URLClassLoader udfs = new URLClassLoader(new URL[] {udfJar.toUri().toURL()})) {
       Catalog catalog = Catalog.EMPTY;
       for (String file : sqlFiles) {
-        catalog = new SqlPlanner(udfs).apply(catalog, Files.readString(Path.of(file)));
+        catalog =
+            new SqlPlanner(_ -> udfs, () -> jarHashes)
+                .apply(catalog, Files.readString(Path.of(file)));
       }
       return catalog.getTablePlan(catalog.tables().getFirst());
     }

@@ -2,8 +2,11 @@ package dev.spillway.worker;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.spillway.engine.plan.UdfLoader;
 import dev.spillway.transport.Connection;
 import dev.spillway.worker.WorkerSession.Evaluation;
+import dev.spillway.worker.jar.ExecutorUdfLoader;
+import dev.spillway.worker.jar.JarDownloader;
 import dev.spillway.worker.protocol.RouterMessage;
 import dev.spillway.worker.protocol.WorkerMessage;
 import java.lang.management.ManagementFactory;
@@ -34,13 +37,15 @@ final class Watchdog {
 
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final Thread taskThread = Thread.currentThread();
+  private final UdfLoader udfs;
 
   /** Time in blocking system calls, which the JVM does not count as waiting. */
   private final AtomicLong nativeWaitNanos = new AtomicLong();
 
   private volatile @Nullable WorkerSession session;
 
-  Watchdog() {
+  Watchdog(JarDownloader jars, boolean isTraining) {
+    udfs = new ExecutorUdfLoader(jars, () -> !isTraining && isRunningTask());
     threads.setThreadContentionMonitoringEnabled(true);
   }
 
@@ -54,7 +59,7 @@ final class Watchdog {
   WorkerSession createSession(WorkerMessage.Hello hello, Connection router) {
     return new WorkerSession(
         hello,
-        _ -> ClassLoader.getSystemClassLoader(),
+        udfs,
         // The first class that a JVM generates takes tens of milliseconds.
         task -> Thread.ofPlatform().daemon().name("shape-compiler").start(task),
         threads::getCurrentThreadCpuTime,
@@ -129,6 +134,12 @@ final class Watchdog {
         && Arrays.stream(taskThread.getStackTrace()).anyMatch(Watchdog::isExitCall)) {
       current.reportFailure(evaluation, "the evaluation called System.exit");
     }
+  }
+
+  private boolean isRunningTask() {
+    WorkerSession current = session;
+    Evaluation evaluation = current == null ? null : current.getEvaluation();
+    return evaluation != null && evaluation.isTask();
   }
 
   private static boolean isExitCall(StackTraceElement frame) {

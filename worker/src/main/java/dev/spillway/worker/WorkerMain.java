@@ -3,6 +3,8 @@ package dev.spillway.worker;
 import dev.spillway.transport.Address;
 import dev.spillway.transport.blocking.BlockingConnection;
 import dev.spillway.transport.security.Credential;
+import dev.spillway.worker.jar.JarCache;
+import dev.spillway.worker.jar.JarDownloader;
 import dev.spillway.worker.protocol.ExecutorRole;
 import dev.spillway.worker.protocol.RouterMessage;
 import dev.spillway.worker.protocol.WorkerMessage.Hello;
@@ -32,16 +34,19 @@ public final class WorkerMain {
   public static final String CREDENTIAL_VARIABLE = "SPILLWAY_WORKER_CREDENTIAL";
   public static final String TLS_CA_FILE_VARIABLE = "SPILLWAY_WORKER_TLS_CA_FILE";
 
-  private final Watchdog watchdog = new Watchdog();
+  private final Watchdog watchdog;
 
-  private WorkerMain() {}
+  private WorkerMain(List<String> nodes, boolean isTraining) {
+    JarCache cache = new JarCache(Path.of(System.getProperty(JarCache.DIRECTORY_PROPERTY)));
+    watchdog = new Watchdog(new JarDownloader(cache, nodes, WorkerMain::connect), isTraining);
+  }
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
     if (arguments.length < 3) {
       throw new IllegalArgumentException("expected a mode, an id or file, and a node address");
     }
     List<String> nodes = List.of(Arrays.copyOfRange(arguments, 2, arguments.length));
-    WorkerMain process = new WorkerMain();
+    WorkerMain process = new WorkerMain(nodes, arguments[0].equals("training"));
     process.watchdog.start();
     switch (arguments[0]) {
       case "worker" -> process.runWorker(Long.parseLong(arguments[1]), nodes);

@@ -63,6 +63,10 @@ public final class WorkerSession implements ConnectionListener {
       this.progress = progress;
     }
 
+    boolean isTask() {
+      return message instanceof RunTask;
+    }
+
     int getTimeoutMillis() {
       return message instanceof RunTask task ? task.timeoutMillis() : PLAN_TIMEOUT_MILLIS;
     }

@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,7 +47,7 @@ class WorkerProcessTest {
   @BeforeEach
   void startNode() throws IOException {
     node = new FakeNode();
-    command = FakeNode.createCommand(List.of(Path.of("target/test-classes")), directory);
+    command = FakeNode.createCommand(List.of(writeUdfJar()), directory);
   }
 
   @AfterEach
@@ -226,5 +227,13 @@ class WorkerProcessTest {
     Catalog catalog =
         new SqlPlanner(FaultyFunctions.class.getClassLoader()).apply(Catalog.EMPTY, script);
     return catalog.getTablePlan(catalog.tables().getFirst());
+  }
+
+  private Path writeUdfJar() {
+    Path jar = directory.resolve("udfs.jar");
+    ToolProvider.findFirst("jar")
+        .orElseThrow()
+        .run(System.out, System.err, "cf", jar.toString(), "-C", "target/test-classes", ".");
+    return jar;
   }
 }

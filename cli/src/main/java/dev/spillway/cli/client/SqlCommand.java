@@ -12,7 +12,7 @@ import picocli.CommandLine.Parameters;
 /** {@code spillway sql}: applies DDL to a running cluster. */
 @Command(
     name = "sql",
-    header = "Create and drop tables, views and functions.",
+    header = "Create, change and drop tables, views and functions.",
     description = {
       "Each argument and each file is one script, applied entirely or not at all. Files come first."
           + " With neither, the script is read from standard input.",
@@ -68,13 +68,28 @@ public final class SqlCommand extends ClientCommand {
     for (JsonNode change : changes) {
       getOutput()
           .printf(
-              "%s %s %s%n",
+              "%s %s %s%s%n",
               change.path("action").asText(),
               change.path("type").asText(),
-              change.path("name").asText());
+              change.path("name").asText(),
+              describeEffect(change, response));
     }
     if (changes.isEmpty()) {
       getOutput().println("no changes");
     }
+  }
+
+  private static String describeEffect(JsonNode change, JsonNode response) {
+    if (change.path("discarded_window_count").asInt() > 0) {
+      return ", discarding %s unpublished windows from %s with %s events"
+          .formatted(
+              change.path("discarded_window_count").asText(),
+              change.path("discarded_from").asText(),
+              change.path("discarded_event_count").asText());
+    }
+    boolean isReplacedView =
+        change.path("action").asText().equals("replaced")
+            && change.path("type").asText().equals("view");
+    return isReplacedView ? ", effective by " + response.path("effective_time").asText() : "";
   }
 }

@@ -5,6 +5,7 @@ import dev.spillway.server.config.NodeConfig;
 import dev.spillway.server.config.Settings;
 import dev.spillway.server.node.ClassArchive;
 import dev.spillway.server.node.Node;
+import dev.spillway.server.node.StartupScripts;
 import dev.spillway.transport.FatalErrors;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -67,7 +68,9 @@ public final class NodeCommand implements Callable<Integer> {
       description = "A SQL file that the cluster applies once. Repeatable.")
   private List<Path> sqlFiles = new ArrayList<>();
 
-  @Option(names = "--check", description = "Validate the configuration and exit.")
+  @Option(
+      names = "--check",
+      description = "Validate the configuration and the SQL files, and exit.")
   private boolean isCheckOnly;
 
   @Option(
@@ -93,6 +96,7 @@ public final class NodeCommand implements Callable<Integer> {
             .load();
     NodeConfig config = NodeConfig.read(configuration, isRecoveryForced);
     if (isCheckOnly) {
+      StartupScripts.checkScripts(config);
       System.out.println("the configuration is valid");
       return ExitCode.OK;
     }

@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * An input stream.
  *
- * @param sql the CREATE TABLE statement
+ * @param sql the CREATE TABLE statement, and the ALTER TABLE statements since
  * @param atLeastOnce whether producers without idempotence are accepted
  * @param columns the JSON members, flattened; {@link Expression.ColumnReference} indexes this list
  * @param computedColumns used by the planner only, which inlines them into views
@@ -28,6 +28,11 @@ public record TableDefinition(
   public boolean extendsColumnsOf(TableDefinition earlier) {
     int columnCount = earlier.columns.size();
     return columns.size() >= columnCount && columns.subList(0, columnCount).equals(earlier.columns);
+  }
+
+  /** Returns a copy with another id and statement. */
+  public TableDefinition withIdentity(int otherId, String otherSql) {
+    return new TableDefinition(otherId, name, otherSql, atLeastOnce, columns, computedColumns);
   }
 
   public void writeTo(WireWriter writer) {

@@ -3,6 +3,7 @@ package dev.spillway.server.api;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.state.AppendResult;
+import dev.spillway.log.state.DiscardedWindows;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -15,8 +16,17 @@ import java.util.concurrent.CompletableFuture;
  * cannot learn the outcome.
  */
 public interface NodeService {
-  /** The catalog after a script, and the time from which all of its views count events. */
-  record SqlResult(Catalog catalog, long effectiveMillis) {}
+  /**
+   * The outcome of a script.
+   *
+   * @param effectiveMillis the time from which each created or changed view counts events
+   * @param discardedWindows by the id of each dropped view
+   */
+  record SqlResult(
+      Catalog before,
+      Catalog after,
+      long effectiveMillis,
+      Map<Integer, DiscardedWindows> discardedWindows) {}
 
   /** Returns the current view. The call is cheap enough for every request. */
   ClusterView getCluster();

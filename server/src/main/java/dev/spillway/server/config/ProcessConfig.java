@@ -9,6 +9,7 @@ import static dev.spillway.server.config.Settings.WORKER_CACHE_DIRECTORY;
 
 import dev.spillway.transport.Address;
 import dev.spillway.transport.security.ClusterSecret;
+import dev.spillway.worker.jar.JarCache;
 import dev.spillway.worker.process.WorkerCommand;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -65,6 +66,10 @@ public record ProcessConfig(
 
   public WorkerCommand createWorkerCommand() throws IOException {
     return new WorkerCommand(udfJars, cacheDirectory, secret, internalCaFile);
+  }
+
+  public JarCache getJarCache() {
+    return JarCache.createIn(cacheDirectory);
   }
 
   /** Looks up no name, so the answer does not depend on a name server. */

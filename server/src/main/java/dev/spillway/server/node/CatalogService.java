@@ -1,33 +1,54 @@
 package dev.spillway.server.node;
 
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.FunctionDefinition;
+import dev.spillway.log.LogListener;
 import dev.spillway.log.UnavailableException;
 import dev.spillway.log.state.Command;
+import dev.spillway.log.state.DiscardedWindows;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.server.api.NodeService.SqlResult;
+import dev.spillway.sql.SqlException;
 import dev.spillway.sql.SqlPlanner;
+import dev.spillway.worker.jar.JarCache;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
-import java.util.function.Supplier;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Changes the catalog by compare-and-set: it plans against one version, and plans again if another
  * node commits first. Planning has its own thread, because loading the planner takes seconds.
  */
-final class CatalogService {
+final class CatalogService implements LogListener {
+  private static final Logger LOG = LoggerFactory.getLogger(CatalogService.class);
   private static final int MAX_QUEUED_REQUESTS = 64;
   private static final int MAX_ATTEMPTS = 32;
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
   private record Version(long number, Catalog catalog) {}
 
   private final LogAccess log;
-  private final ClassLoader udfs;
+  private final JarStore jars;
+  private final List<Path> udfJars;
+
+  /** By view id, the drops during the current edit. */
+  private final Map<Integer, DiscardedWindows> discardedWindows = new ConcurrentHashMap<>();
+
   private final Executor plannerThread =
       new ThreadPoolExecutor(
           1,
@@ -37,49 +58,132 @@ final class CatalogService {
           new ArrayBlockingQueue<>(MAX_QUEUED_REQUESTS),
           Thread.ofPlatform().name("sql-planner").daemon().factory());
 
-  CatalogService(LogAccess log, ClassLoader udfs) {
+  private volatile boolean isEditing;
+
+  CatalogService(LogAccess log, JarCache jarCache, List<Path> udfJars) {
     this.log = log;
-    this.udfs = udfs;
+    this.udfJars = udfJars;
+    jars = new JarStore(log, jarCache);
+  }
+
+  @Override
+  public void onViewDropped(DiscardedWindows windows) {
+    if (isEditing) {
+      discardedWindows.put(windows.viewId(), windows);
+    }
   }
 
   /** {@code edit} may run more than once. */
   CompletableFuture<SqlResult> update(BiFunction<SqlPlanner, Catalog, Catalog> edit) {
-    return runOnPlannerThread(() -> commitEdit(edit));
+    return runPlanner(
+        planner -> {
+          isEditing = true;
+          try {
+            return commitEdit(planner, edit);
+          } finally {
+            isEditing = false;
+            discardedWindows.clear();
+          }
+        });
   }
 
   CompletableFuture<String> explain(String viewNameOrSql) {
-    return runOnPlannerThread(
-        () ->
-            new SqlPlanner(udfs)
-                .explain(log.readLatest(SequencerState::getCatalog).join(), viewNameOrSql));
+    return runPlanner(
+        planner ->
+            planner.explain(log.readLatest(SequencerState::getCatalog).join(), viewNameOrSql));
   }
 
-  private SqlResult commitEdit(BiFunction<SqlPlanner, Catalog, Catalog> edit) {
-    SqlPlanner planner = new SqlPlanner(udfs);
+  /**
+   * Pins the functions that plan version 1 defined to this node's jars, and warns of functions that
+   * are pinned to other jars than this node's.
+   */
+  void pinFunctions() throws IOException, InterruptedException {
+    List<String> hashes = jars.cache().importJars(udfJars);
+    for (FunctionDefinition function : log.read(SequencerState::getCatalog).join().functions()) {
+      if (function.jarHashes().isEmpty()) {
+        while (!tryPinFunction(function)) {
+          Thread.sleep(RETRY_DELAY);
+        }
+      } else if (!hashes.isEmpty() && !function.jarHashes().equals(hashes)) {
+        LOG.warn(
+            "Function {} keeps the jars {}. CREATE OR REPLACE FUNCTION switches it to this node's, {}",
+            function.name(),
+            function.jarHashes(),
+            hashes);
+      }
+    }
+  }
+
+  /** Returns false if the sequencer is unavailable. */
+  private boolean tryPinFunction(FunctionDefinition function) {
+    try {
+      update(
+              (planner, catalog) ->
+                  catalog.functions().contains(function)
+                      ? planner.pinFunction(catalog, function)
+                      : catalog)
+          .join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof UnavailableException) {
+        return false;
+      } else if (e.getCause() instanceof SqlException invalid) {
+        LOG.warn(
+            "Cannot pin function {} to this node's jars: {}", function.name(), invalid.getReason());
+      } else {
+        throw e;
+      }
+    }
+    return true;
+  }
+
+  private SqlResult commitEdit(SqlPlanner planner, BiFunction<SqlPlanner, Catalog, Catalog> edit) {
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       Version base =
           log.readLatest(state -> new Version(state.getCatalogVersion(), state.getCatalog()))
               .join();
       Catalog edited = edit.apply(planner, base.catalog);
-      if (edited.equals(base.catalog)
-          || log.submit(new Command.UpdateCatalog(base.number, edited)).join()) {
-        return log.read(state -> new SqlResult(edited, getEffectiveMillis(state, edited))).join();
+      if (edited.equals(base.catalog) || commitCatalog(base.number, edited)) {
+        return log.read(
+                state ->
+                    new SqlResult(
+                        base.catalog,
+                        edited,
+                        getEffectiveMillis(state, base.catalog, edited),
+                        Map.copyOf(discardedWindows)))
+            .join();
       }
     }
     throw new UnavailableException(
         "the script was not applied: other scripts changed the catalog " + MAX_ATTEMPTS + " times");
   }
 
-  private static long getEffectiveMillis(SequencerState state, Catalog catalog) {
-    return catalog.views().stream()
+  private boolean commitCatalog(long baseVersion, Catalog edited) {
+    Optional<String> refusalReason =
+        log.read(state -> state.findCatalogRefusalReason(edited)).join();
+    if (refusalReason.isPresent()) {
+      throw new SqlException(refusalReason.get());
+    }
+    jars.storeJars(edited);
+    return log.submit(new Command.UpdateCatalog(baseVersion, edited)).join();
+  }
+
+  private static long getEffectiveMillis(SequencerState state, Catalog before, Catalog after) {
+    return after.views().stream()
+        .filter(view -> !before.views().contains(view))
         .map(view -> state.getWindows().findDefinitionStart(view.id()))
         .flatMap(Optional::stream)
         .reduce(state.getTimeMillis(), Math::max);
   }
 
-  private <T> CompletableFuture<T> runOnPlannerThread(Supplier<T> task) {
+  private <T> CompletableFuture<T> runPlanner(Function<SqlPlanner, T> task) {
     try {
-      return CompletableFuture.supplyAsync(task, plannerThread);
+      return CompletableFuture.supplyAsync(
+          () -> {
+            try (PlannerJars plannerJars = new PlannerJars(udfJars, jars.cache(), jars)) {
+              return task.apply(plannerJars.createPlanner());
+            }
+          },
+          plannerThread);
     } catch (RejectedExecutionException e) {
       return CompletableFuture.failedFuture(
           new UnavailableException(

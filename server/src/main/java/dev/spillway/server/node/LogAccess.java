@@ -34,7 +34,12 @@ final class LogAccess {
 
   /** Completes with whether the command was accepted, or with {@link UnavailableException}. */
   CompletableFuture<Boolean> submit(Command command) {
-    CompletableFuture<Boolean> outcome = new CompletableFuture<>();
+    return call(current -> current.submit(command));
+  }
+
+  /** Starts {@code operation}, and fails with {@link UnavailableException} after a timeout. */
+  <T> CompletableFuture<T> call(Function<ReplicatedLog, CompletableFuture<T>> operation) {
+    CompletableFuture<T> outcome = new CompletableFuture<>();
     mainLoop.execute(
         () -> {
           Cancellable timeout =
@@ -45,12 +50,13 @@ final class LogAccess {
                           new UnavailableException(
                               "the sequencer did not answer within " + TIMEOUT_SECONDS + " s")));
           var _ =
-              log.submit(command)
+              operation
+                  .apply(log)
                   .whenComplete(
-                      (isAccepted, error) -> {
+                      (result, error) -> {
                         timeout.cancel();
                         if (error == null) {
-                          outcome.complete(isAccepted);
+                          outcome.complete(result);
                         } else {
                           outcome.completeExceptionally(error);
                         }

@@ -31,14 +31,9 @@ import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.URL;
-import java.net.URLClassLoader;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -92,7 +87,10 @@ public final class Node implements AutoCloseable {
     Scheduler mainLoop = transport.getMainLoop();
     ReplicatedLog log = new ReplicatedLog(config.log(), createLogEnvironment(transport));
     LogAccess access = new LogAccess(log, mainLoop);
-    CatalogService catalogs = new CatalogService(access, createUdfLoader());
+    CatalogService catalogs =
+        new CatalogService(access, config.process().getJarCache(), config.process().udfJars());
+    log.addListener(catalogs);
+    new CatalogCopy(log, config.dataDirectory(), startThread("catalog-writer")).start(mainLoop);
     LogNodeService service = new LogNodeService(log, mainLoop, access, catalogs, registry);
     Router router = new Router(config.router(), log, Clock.SYSTEM, mainLoop, registry, residents);
     Dataflow dataflow =
@@ -123,9 +121,9 @@ public final class Node implements AutoCloseable {
             LOG.warn("Disconnecting {}: this node did not start it", identity);
             connection.close();
           }
-          return router.acceptWorker(connection, identity);
+          return new JarServer(log, connection, () -> router.acceptWorker(connection, identity));
         },
-        router::acceptLauncher);
+        connection -> new JarServer(log, connection, () -> router.acceptLauncher(connection)));
     addResource(residents).start();
     addResource(() -> handOverWork(log, mainLoop));
     addResource(() -> service.stopServing(DRAIN_TIMEOUT));
@@ -135,6 +133,7 @@ public final class Node implements AutoCloseable {
     waitUntil(log::isServing);
     new StartupSettings(config, access).apply();
     scripts.apply(nodeId, access, catalogs);
+    catalogs.pinFunctions();
     service.setUnreadyReason(Optional.of("the resident executor is starting"));
     waitUntil(() -> access.read(_ -> router.getStatus().readyResidentCount() > 0).join());
     service.setUnreadyReason(Optional.of("the merge is warming up"));
@@ -233,15 +232,6 @@ public final class Node implements AutoCloseable {
       LOG.warn(
           "Without TLS or security.allow-cleartext, only Kafka clients with SCRAM can authenticate");
     }
-  }
-
-  private ClassLoader createUdfLoader() throws IOException {
-    List<URL> urls = new ArrayList<>();
-    for (Path jar : config.process().udfJars()) {
-      urls.add(jar.toUri().toURL());
-    }
-    return new URLClassLoader(
-        "udfs", urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader());
   }
 
   private static Scheduler startThread(String name) {

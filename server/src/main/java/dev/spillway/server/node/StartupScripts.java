@@ -7,9 +7,12 @@ import dev.spillway.log.UnavailableException;
 import dev.spillway.log.state.Command;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.server.config.ConfigurationException;
+import dev.spillway.server.config.NodeConfig;
 import dev.spillway.server.config.TextFiles;
 import dev.spillway.sql.SqlException;
 import dev.spillway.sql.SqlPlanner;
+import dev.spillway.worker.jar.JarCache;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -26,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * The SQL files of a node's configuration. The cluster remembers the digest of each file that it
  * has applied and skips it from then on, so a view that is dropped later stays dropped.
  */
-final class StartupScripts {
+public final class StartupScripts {
   private static final Logger LOG = LoggerFactory.getLogger(StartupScripts.class);
   private static final String KEY_PREFIX = "startup-sql/";
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
@@ -40,6 +43,29 @@ final class StartupScripts {
 
   StartupScripts(List<Path> files) {
     scripts = files.stream().map(StartupScripts::readScript).toList();
+  }
+
+  /**
+   * Plans the SQL files against the catalog that the node saw last, and changes nothing.
+   *
+   * @throws ConfigurationException if a script is invalid
+   */
+  public static void checkScripts(NodeConfig config) throws IOException {
+    CatalogCopy.Content copy = CatalogCopy.read(config.dataDirectory());
+    List<Script> pending = new StartupScripts(config.sqlFiles()).findPending(copy.scriptKeys());
+    JarCache.Source noCluster =
+        request -> {
+          throw new ConfigurationException(
+              "cannot check sql.files: this host has no copy of the UDF jar " + request.hash());
+        };
+    try (PlannerJars jars =
+        new PlannerJars(config.process().udfJars(), config.process().getJarCache(), noCluster)) {
+      applyAll(pending, jars.createPlanner(), copy.catalog());
+    }
+  }
+
+  static List<String> listAppliedKeys(SequencerState state) {
+    return List.copyOf(state.getValues().getByPrefix(KEY_PREFIX).keySet());
   }
 
   /**
@@ -76,6 +102,9 @@ final class StartupScripts {
       if (e.getCause() instanceof ConfigurationException invalidScript) {
         throw invalidScript;
       }
+      if (e.getCause() instanceof SqlException refusal) {
+        throw new ConfigurationException("cannot apply sql.files: " + refusal.getReason());
+      }
       if (!(e.getCause() instanceof UnavailableException)) {
         throw e;
       }
@@ -84,8 +113,11 @@ final class StartupScripts {
   }
 
   private List<Script> findPending(SequencerState state) {
-    Map<String, String> markers = state.getValues().getByPrefix(KEY_PREFIX);
-    return scripts.stream().filter(script -> !markers.containsKey(script.key)).toList();
+    return findPending(listAppliedKeys(state));
+  }
+
+  private List<Script> findPending(List<String> appliedKeys) {
+    return scripts.stream().filter(script -> !appliedKeys.contains(script.key)).toList();
   }
 
   private static boolean isFirstMember(SequencerState state, int nodeId) {

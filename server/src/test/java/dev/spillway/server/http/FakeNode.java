@@ -122,8 +122,9 @@ final class FakeNode implements NodeService {
   public CompletableFuture<SqlResult> executeSql(String script) {
     return supplyAsync(
         () -> {
+          Catalog before = catalog;
           catalog = PLANNER.apply(catalog, script);
-          return new SqlResult(catalog, FakeResults.ORIGIN_MILLIS);
+          return new SqlResult(before, catalog, FakeResults.ORIGIN_MILLIS, Map.of());
         });
   }
 

@@ -60,6 +60,23 @@ public final class Schema {
       GROUP BY window_start, window_end, product;
       """;
 
+  /** The rows stay the same, but the window lengths, aggregate states and key groups change. */
+  private static final String REPLACE_VIEWS =
+      """
+      CREATE OR REPLACE VIEW by_product AS
+      SELECT product, COUNT(amount) AS event_count, SUM(amount) + 0 * MAX(amount) AS total
+      FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival_time), INTERVAL '0.4' SECOND))
+      GROUP BY window_start, window_end, product;
+
+      CREATE OR REPLACE VIEW totals AS
+      SELECT COUNT(*) AS event_count, SUM(amount) AS total
+      FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival_time), INTERVAL '3' SECOND))
+      GROUP BY window_start, window_end, MOD(product, 1);
+      """;
+
+  private static final String REPLACE_TABLE =
+      "CREATE OR REPLACE TABLE events (amount BIGINT, product BIGINT, arrival_time AS PROCTIME());";
+
   private static final String CREATE_LONG_VIEW =
       """
       CREATE VIEW long_window AS
@@ -97,7 +114,10 @@ public final class Schema {
     catalogVersions = planCatalogs(script);
   }
 
-  /** Returns the catalog at deployment, after another view is created, and after it is dropped. */
+  /**
+   * Returns the catalog at deployment; with another view and two replaced ones; and with that view
+   * dropped and the table's columns reordered.
+   */
   public List<Catalog> getCatalogVersions() {
     return catalogVersions;
   }
@@ -152,7 +172,8 @@ public final class Schema {
   private static List<Catalog> planCatalogs(String script) {
     SqlPlanner planner = new SqlPlanner(Schema.class.getClassLoader());
     Catalog deployed = planner.apply(Catalog.EMPTY, script);
-    Catalog extended = planner.apply(deployed, CREATE_TEMPORARY_VIEW);
-    return List.of(deployed, extended, planner.apply(extended, "DROP VIEW temporary_view"));
+    Catalog extended = planner.apply(deployed, CREATE_TEMPORARY_VIEW + REPLACE_VIEWS);
+    return List.of(
+        deployed, extended, planner.apply(extended, "DROP VIEW temporary_view;" + REPLACE_TABLE));
   }
 }

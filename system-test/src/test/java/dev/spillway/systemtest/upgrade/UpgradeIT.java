@@ -52,6 +52,10 @@ class UpgradeIT {
     try (LocalCluster cluster = OrderClient.defineCluster(directory).start()) {
       OrderClient client = new OrderClient(cluster);
       assertRecording(client, recording);
+      assertThat(cluster.getJson(0, "/v1/catalog").path("functions"))
+          .as("functions, which the upgrade pins to the configured jar")
+          .isNotEmpty()
+          .allMatch(function -> function.path("jars").size() == 1);
       assertTotals(client, "per_minute", 60_000, recording.acknowledgements());
 
       List<Acknowledgement> acknowledgements = new ArrayList<>(recording.acknowledgements());

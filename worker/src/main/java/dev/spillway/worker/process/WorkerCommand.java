@@ -1,12 +1,15 @@
 package dev.spillway.worker.process;
 
 import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.transport.Address;
 import dev.spillway.transport.Role;
 import dev.spillway.transport.WorkerIdentity;
 import dev.spillway.transport.blocking.BlockingConnection;
 import dev.spillway.transport.security.ClusterSecret;
 import dev.spillway.worker.WorkerMain;
+import dev.spillway.worker.jar.JarCache;
+import dev.spillway.worker.jar.JarDownloader;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -41,12 +44,18 @@ public final class WorkerCommand {
   /** No launched worker has this id. */
   private static final WorkerIdentity TRAINING_IDENTITY = new WorkerIdentity(0, false);
 
-  private final List<String> javaCommand = new ArrayList<>();
+  private final Path directory;
+  private final JarCache jarCache;
+  private final List<String> configuredJarHashes;
+  private final List<String> javaOptions = new ArrayList<>();
   private final List<String> udfOnlyC2Options;
-  private final AotCache aotCache;
   private final ClusterSecret secret;
   private final @Nullable Path tlsCaFile;
   private volatile boolean hasUdfCalls;
+  private volatile JavaRuntime runtime;
+
+  /** A command up to its class path, and the AOT cache, which is valid for that class path only. */
+  private record JavaRuntime(List<String> command, AotCache aotCache) {}
 
   /** Prepares {@code cacheDirectory}, which the processes of one host may share. */
   public WorkerCommand(
@@ -54,20 +63,18 @@ public final class WorkerCommand {
       throws IOException {
     this.secret = secret;
     this.tlsCaFile = tlsCaFile;
-    Path directory = Files.createDirectories(cacheDirectory.toAbsolutePath());
-    List<Path> classPath = WorkerClassPath.getEntries(udfJars);
-    javaCommand.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    javaCommand.addAll(JAVA_OPTIONS);
+    directory = Files.createDirectories(cacheDirectory.toAbsolutePath());
+    jarCache = JarCache.createIn(cacheDirectory);
+    configuredJarHashes = jarCache.importJars(udfJars);
+    javaOptions.addAll(JAVA_OPTIONS);
+    javaOptions.add("-D" + JarCache.DIRECTORY_PROPERTY + "=" + jarCache.directory());
     BundledFiles.unpackZstdLibrary(directory)
-        .ifPresent(library -> javaCommand.add("-DZstdNativePath=" + library));
+        .ifPresent(library -> javaOptions.add("-DZstdNativePath=" + library));
     String extraOptions = System.getenv().getOrDefault(JAVA_OPTIONS_VARIABLE, "").strip();
     if (!extraOptions.isEmpty()) {
-      javaCommand.addAll(List.of(extraOptions.split("\\s+", -1)));
+      javaOptions.addAll(List.of(extraOptions.split("\\s+", -1)));
     }
-    javaCommand.add("-cp");
-    javaCommand.add(
-        classPath.stream().map(Path::toString).collect(Collectors.joining(File.pathSeparator)));
-    aotCache = new AotCache(directory, classPath, javaCommand);
+    runtime = createRuntime(configuredJarHashes);
     udfOnlyC2Options =
         List.of(
             "-XX:+UnlockDiagnosticVMOptions",
@@ -106,27 +113,57 @@ public final class WorkerCommand {
   }
 
   /**
-   * Tunes later workers for {@code plans}, and builds their AOT cache unless it exists. Returns
-   * whether it built one.
+   * Tunes later workers for {@code plans}: downloads their UDF jars, puts those of the first
+   * function on the class path, and builds the AOT cache unless it exists. Returns whether it built
+   * one.
    */
   public boolean prepareWorkers(List<TablePlan> plans, Address node, @Nullable String cpus)
       throws IOException, InterruptedException {
     hasUdfCalls = plans.stream().anyMatch(TablePlan::callsUdf);
-    return aotCache.build(
-        plans,
-        (planFile, outputFile) ->
-            createProcess(
-                TRAINING_IDENTITY,
-                getPinning(cpus),
-                Stream.concat(
-                        SHORT_LIFE_OPTIONS.stream(), Stream.of("-XX:AOTCacheOutput=" + outputFile))
-                    .toList(),
-                List.of("training", planFile.toString(), node.toString())));
+    List<List<String>> jarSets =
+        plans.stream()
+            .flatMap(plan -> plan.views().stream())
+            .flatMap(ViewDefinition::listFunctions)
+            .map(
+                function ->
+                    function.jarHashes().isEmpty() ? configuredJarHashes : function.jarHashes())
+            .distinct()
+            .toList();
+    new JarDownloader(jarCache, List.of(node.toString()), _ -> connectAsLauncher(node))
+        .downloadJars(jarSets.stream().flatMap(List::stream).toList());
+    JavaRuntime next = createRuntime(jarSets.isEmpty() ? configuredJarHashes : jarSets.getFirst());
+    boolean isBuilt =
+        next.aotCache.build(
+            plans,
+            (planFile, outputFile) ->
+                createProcess(
+                    next,
+                    TRAINING_IDENTITY,
+                    getPinning(cpus),
+                    Stream.concat(
+                            SHORT_LIFE_OPTIONS.stream(),
+                            Stream.of("-XX:AOTCacheOutput=" + outputFile))
+                        .toList(),
+                    List.of("training", planFile.toString(), node.toString())));
+    runtime = next;
+    return isBuilt;
   }
 
   /** Connects to {@code node} as the launcher of these workers. */
   public BlockingConnection connectAsLauncher(Address node) throws IOException {
     return BlockingConnection.connect(node, secret.getCredential(Role.LAUNCHER), tlsCaFile);
+  }
+
+  private JavaRuntime createRuntime(List<String> jarHashes) throws IOException {
+    List<Path> classPath =
+        WorkerClassPath.getEntries(jarHashes.stream().map(jarCache::getFile).toList());
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(javaOptions);
+    command.add("-cp");
+    command.add(
+        classPath.stream().map(Path::toString).collect(Collectors.joining(File.pathSeparator)));
+    return new JavaRuntime(command, new AotCache(directory, classPath, command));
   }
 
   private Process startExecutor(
@@ -139,14 +176,19 @@ public final class WorkerCommand {
     List<String> arguments = new ArrayList<>(List.of(mode, Long.toString(identity.workerId())));
     nodes.forEach(node -> arguments.add(node.toString()));
     List<String> options = new ArrayList<>(compilerOptions);
-    aotCache.findFile().ifPresent(file -> options.add("-XX:AOTCache=" + file));
-    return createProcess(identity, prefix, options, arguments).start();
+    JavaRuntime current = runtime;
+    current.aotCache.findFile().ifPresent(file -> options.add("-XX:AOTCache=" + file));
+    return createProcess(current, identity, prefix, options, arguments).start();
   }
 
   private ProcessBuilder createProcess(
-      WorkerIdentity identity, List<String> prefix, List<String> options, List<String> arguments) {
+      JavaRuntime java,
+      WorkerIdentity identity,
+      List<String> prefix,
+      List<String> options,
+      List<String> arguments) {
     List<String> command = new ArrayList<>(prefix);
-    command.addAll(javaCommand);
+    command.addAll(java.command);
     command.addAll(options);
     command.add(WorkerMain.class.getName());
     command.addAll(arguments);

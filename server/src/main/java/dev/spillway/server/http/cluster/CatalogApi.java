@@ -33,14 +33,14 @@ public final class CatalogApi {
   }
 
   public CompletableFuture<Response> executeSql(Request request) {
-    Catalog before = getCurrentCatalog();
+    CatalogLookup.checkServing(node.getCluster());
     return node.executeSql(readSql(request))
         .thenApplyAsync(
             result -> {
               ObjectNode json =
                   Json.createObject()
                       .put("effective_time", Json.formatTime(result.effectiveMillis()));
-              CatalogJson.describeChanges(before, result.catalog(), json.putArray("changes"));
+              CatalogJson.describeChanges(result, json.putArray("changes"));
               return Response.ofJson(200, json);
             },
             request.getEventLoop())

@@ -9,10 +9,13 @@ import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.log.state.DiscardedWindows;
 import dev.spillway.server.api.ClientSecurity.Right;
 import dev.spillway.server.api.ClientSecurity.User;
+import dev.spillway.server.api.NodeService.SqlResult;
 import dev.spillway.server.http.protocol.Json;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 
 /** The JSON form of the catalog. */
@@ -36,10 +39,13 @@ final class CatalogJson {
     ArrayNode functions = json.putArray("functions");
     for (FunctionDefinition function :
         user.hasRight(Right.READ) ? catalog.functions() : List.<FunctionDefinition>of()) {
-      functions
-          .addObject()
-          .put("name", function.name())
-          .put("method", function.className() + "." + function.methodName());
+      ArrayNode jars =
+          functions
+              .addObject()
+              .put("name", function.name())
+              .put("method", function.className() + "." + function.methodName())
+              .putArray("jars");
+      function.jarHashes().forEach(jars::add);
     }
     return json;
   }
@@ -79,43 +85,50 @@ final class CatalogJson {
     return json;
   }
 
-  /** Lists the drops and creations that lead from one catalog to the other, in a valid order. */
-  static void describeChanges(Catalog before, Catalog after, ArrayNode changes) {
-    addChanges(changes, "dropped", "view", before.views(), after.views(), ViewDefinition::name);
-    addChanges(changes, "dropped", "table", before.tables(), after.tables(), TableDefinition::name);
-    addChanges(
-        changes,
-        "dropped",
-        "function",
-        before.functions(),
-        after.functions(),
-        FunctionDefinition::name);
-    addChanges(
-        changes,
-        "created",
-        "function",
-        after.functions(),
-        before.functions(),
-        FunctionDefinition::name);
-    addChanges(changes, "created", "table", after.tables(), before.tables(), TableDefinition::name);
-    addChanges(changes, "created", "view", after.views(), before.views(), ViewDefinition::name);
-  }
-
-  private static <T> void addChanges(
-      ArrayNode changes,
-      String action,
-      String type,
-      List<T> definitions,
-      List<T> excluded,
-      Function<T, String> getName) {
-    for (T definition : definitions) {
-      if (!excluded.contains(definition)) {
-        changes
-            .addObject()
-            .put("action", action)
-            .put("type", type)
-            .put("name", getName.apply(definition));
+  /** Lists the drops, and then the creations and replacements, in a valid order. */
+  static void describeChanges(SqlResult result, ArrayNode changes) {
+    Catalog before = result.before();
+    Catalog after = result.after();
+    for (ViewDefinition view : before.views()) {
+      if (after.findView(view.id()).isEmpty()) {
+        ObjectNode change = addChange(changes, "dropped", "view", view.name());
+        DiscardedWindows discarded = result.discardedWindows().get(view.id());
+        if (discarded != null) {
+          change
+              .put("discarded_from", Json.formatTime(discarded.startMillis()))
+              .put("discarded_window_count", discarded.windowCount())
+              .put("discarded_event_count", discarded.recordCount());
+        }
       }
     }
+    before.tables().stream()
+        .filter(table -> after.findTable(table.id()).isEmpty())
+        .forEach(table -> addChange(changes, "dropped", "table", table.name()));
+    before.functions().stream()
+        .filter(function -> after.findFunction(function.name()).isEmpty())
+        .forEach(function -> addChange(changes, "dropped", "function", function.name()));
+    addCreations(
+        changes, "function", after.functions(), FunctionDefinition::name, before::findFunction);
+    addCreations(changes, "table", after.tables(), TableDefinition::name, before::findTable);
+    addCreations(changes, "view", after.views(), ViewDefinition::name, before::findView);
+  }
+
+  private static <T> void addCreations(
+      ArrayNode changes,
+      String type,
+      List<T> definitions,
+      Function<T, String> getName,
+      Function<String, Optional<T>> findPrevious) {
+    for (T definition : definitions) {
+      String name = getName.apply(definition);
+      Optional<T> previous = findPrevious.apply(name);
+      if (!previous.equals(Optional.of(definition))) {
+        addChange(changes, previous.isEmpty() ? "created" : "replaced", type, name);
+      }
+    }
+  }
+
+  private static ObjectNode addChange(ArrayNode changes, String action, String type, String name) {
+    return changes.addObject().put("action", action).put("type", type).put("name", name);
   }
 }

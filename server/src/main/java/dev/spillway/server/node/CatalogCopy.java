@@ -1,0 +1,85 @@
+package dev.spillway.server.node;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.log.ReplicatedLog;
+import dev.spillway.log.state.SequencerState;
+import dev.spillway.transport.Scheduler;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a copy of the catalog in the data directory, so that {@code node --check} can plan the SQL
+ * files as the next start would, without a connection to the cluster.
+ */
+final class CatalogCopy {
+  private static final Logger LOG = LoggerFactory.getLogger(CatalogCopy.class);
+  private static final String FILE_NAME = "catalog";
+  private static final int VERSION = 1;
+  private static final long INTERVAL_MILLIS = 250;
+
+  /** {@code scriptKeys} are those of the SQL files that the cluster has applied. */
+  record Content(Catalog catalog, List<String> scriptKeys) {
+    static final Content EMPTY = new Content(Catalog.EMPTY, List.of());
+  }
+
+  private final ReplicatedLog log;
+  private final Path file;
+  private final Executor writerThread;
+  private Content written = Content.EMPTY;
+
+  CatalogCopy(ReplicatedLog log, Path dataDirectory, Executor writerThread) {
+    this.log = log;
+    this.file = dataDirectory.resolve(FILE_NAME);
+    this.writerThread = writerThread;
+  }
+
+  static Content read(Path dataDirectory) throws IOException {
+    Path file = dataDirectory.resolve(FILE_NAME);
+    if (!Files.exists(file)) {
+      return Content.EMPTY;
+    }
+    WireReader reader = new WireReader(Files.readAllBytes(file));
+    reader.readVersion("catalog copy", VERSION);
+    return new Content(Catalog.readFrom(reader), reader.readList(WireReader::readString));
+  }
+
+  void start(Scheduler mainLoop) {
+    mainLoop.repeat(INTERVAL_MILLIS, this::writeIfChanged);
+  }
+
+  private void writeIfChanged() {
+    SequencerState state = log.getState();
+    Content content = new Content(state.getCatalog(), StartupScripts.listAppliedKeys(state));
+    if (log.isServing() && !content.equals(written)) {
+      written = content;
+      writerThread.execute(() -> write(content));
+    }
+  }
+
+  private void write(Content content) {
+    WireWriter writer = new WireWriter().writeByte(VERSION);
+    content.catalog.writeTo(writer);
+    writer.writeList(content.scriptKeys, (key, output) -> output.writeString(key));
+    Path temporaryFile = file.resolveSibling(FILE_NAME + ".new");
+    try {
+      Files.write(
+          temporaryFile,
+          writer.toArray(),
+          StandardOpenOption.CREATE,
+          StandardOpenOption.TRUNCATE_EXISTING,
+          StandardOpenOption.SYNC);
+      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      LOG.warn("Cannot write {}, so --check will use an older catalog: {}", file, e.toString());
+    }
+  }
+}

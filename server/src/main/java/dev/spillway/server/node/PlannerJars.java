@@ -1,0 +1,69 @@
+package dev.spillway.server.node;
+
+import dev.spillway.engine.plan.FunctionDefinition;
+import dev.spillway.sql.SqlPlanner;
+import dev.spillway.worker.jar.JarCache;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URLClassLoader;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The UDF jars of one planning run. A new function is pinned to the content that the configured
+ * jars have now, and an existing one is read from the jars to which it is pinned.
+ */
+final class PlannerJars implements AutoCloseable {
+  private final List<Path> configuredJars;
+  private final JarCache cache;
+  private final JarCache.Source cluster;
+  private final Map<List<String>, URLClassLoader> loaders = new HashMap<>();
+  private @Nullable List<String> configuredHashes;
+
+  PlannerJars(List<Path> configuredJars, JarCache cache, JarCache.Source cluster) {
+    this.configuredJars = configuredJars;
+    this.cache = cache;
+    this.cluster = cluster;
+  }
+
+  SqlPlanner createPlanner() {
+    return new SqlPlanner(this::getClassLoader, this::importConfiguredJars);
+  }
+
+  @Override
+  public void close() {
+    try {
+      for (URLClassLoader loader : loaders.values()) {
+        loader.close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private List<String> importConfiguredJars() {
+    try {
+      if (configuredHashes == null) {
+        configuredHashes = cache.importJars(configuredJars);
+      }
+      return configuredHashes;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private ClassLoader getClassLoader(FunctionDefinition function) {
+    return loaders.computeIfAbsent(
+        function.jarHashes().isEmpty() ? importConfiguredJars() : function.jarHashes(),
+        hashes -> {
+          try {
+            return JarCache.createClassLoader(cache.fetchJars(hashes, cluster));
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+  }
+}

@@ -1,0 +1,60 @@
+package dev.spillway.sql;
+
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.Expression.Call;
+import dev.spillway.engine.plan.Expression.UdfCall;
+import dev.spillway.engine.plan.FunctionDefinition;
+import dev.spillway.engine.plan.NamedExpression;
+import dev.spillway.engine.plan.TableDefinition;
+import dev.spillway.engine.plan.ViewDefinition;
+import java.util.List;
+
+/**
+ * Redirects the calls of a function to its new definition, and changes nothing else in a plan. A
+ * call whose types do not match {@code signature} stays as it is.
+ */
+record FunctionReplacement(FunctionDefinition function, UserFunctions.Signature signature) {
+  Catalog applyTo(Catalog catalog) {
+    return new Catalog(
+        catalog.nextId(),
+        catalog.tables().stream().map(this::applyTo).toList(),
+        catalog.views().stream().map(this::applyTo).toList(),
+        catalog.functions().stream().map(this::applyTo).toList());
+  }
+
+  FunctionDefinition applyTo(FunctionDefinition other) {
+    return other.name().equals(function.name()) ? function : other;
+  }
+
+  TableDefinition applyTo(TableDefinition table) {
+    List<NamedExpression> computedColumns =
+        table.computedColumns().stream()
+            .map(column -> new NamedExpression(column.name(), replaceCalls(column.expression())))
+            .toList();
+    return new TableDefinition(
+        table.id(),
+        table.name(),
+        table.sql(),
+        table.atLeastOnce(),
+        table.columns(),
+        computedColumns);
+  }
+
+  ViewDefinition applyTo(ViewDefinition view) {
+    return view.mapRecordExpressions(this::replaceCalls);
+  }
+
+  private Expression replaceCalls(Expression root) {
+    List<Expression> arguments = root.arguments().stream().map(this::replaceCalls).toList();
+    return switch (root) {
+      case Call call -> new Call(call.type(), call.function(), arguments);
+      case UdfCall call ->
+          new UdfCall(
+              call.type(),
+              signature.matches(call) ? applyTo(call.function()) : call.function(),
+              arguments);
+      default -> root;
+    };
+  }
+}
