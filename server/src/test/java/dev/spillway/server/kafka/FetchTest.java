@@ -139,6 +139,7 @@ class FetchTest {
 
   @ParameterizedTest
   @CsvSource({"12, 1", "11, -1"})
+  @Timeout(20) // Shorter than the fetch's wait.
   void deposedLeaderRedirectsAPendingFetch(int version, int expectedLeaderId) throws Exception {
     cluster.startNode(1);
     client.send(createFetch(3, LONG_WAIT_MILLIS), version);
@@ -149,7 +150,6 @@ class FetchTest {
     PartitionData response = client.receiveFetch();
     assertThat(response.errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
     assertThat(response.currentLeader().leaderId()).isEqualTo(expectedLeaderId);
-    assertThat(cluster.streams.fetchCount).as("the election woke the fetch").hasValue(2);
   }
 
   @Test
