@@ -120,7 +120,7 @@ final class FeedFollower {
       voterIds = message.voterIds();
       areVotersSettled = message.areVotersSettled();
     }
-    link.onFeed(envelope.leaderId(), message.term(), message.entryCount() > state.getEntryCount());
+    link.onFeed(envelope.leaderId(), message, message.entryCount() > state.getEntryCount());
   }
 
   private void installSnapshot(ByteBuffer snapshot) {
@@ -166,22 +166,25 @@ final class FeedFollower {
 
   private void updateMembership() {
     Optional<Member> oldOwn = findOwnMember();
+    logRampSteps(membership, state.getMembership());
 
     membership = state.getMembership();
     consensus.recordCluster(state.getClusterId(), membership);
     for (Member member : membership.getLiveMembers()) {
       if (member.nodeId() != nodeId) {
-        peers.put(member.nodeId(), member.addresses().internal());
+        if (incarnation != 0 && member.incarnation() > incarnation) {
+          peers.put(member.nodeId(), member.addresses().internal());
+        } else {
+          // The address may predate a restart of all nodes. Its node learns this one's, and
+          // connects.
+          peers.putIfAbsent(member.nodeId(), member.addresses().internal());
+        }
         // An election should not wait for handshakes.
         environment.network().connect(member.nodeId(), PeerChannel.CONSENSUS);
         environment.network().connect(member.nodeId(), PeerChannel.SEQUENCER);
       }
     }
     Member own = findOwnMember().orElse(null);
-    if (own != null && oldOwn.filter(old -> old.rampStep() != own.rampStep()).isPresent()) {
-      LOGGER.info(
-          "node {} now takes {} of {} steps of its work", nodeId, own.rampStep(), Member.WARM_STEP);
-    }
     if (own == null && oldOwn.isPresent() && hasRegistered) {
       LOGGER.info("node {} has left the cluster", nodeId);
       removal.complete(null);
@@ -193,6 +196,23 @@ final class FeedFollower {
         hasRegistered = true;
       } else {
         reset("the node was suspected of failure while it registered");
+      }
+    }
+  }
+
+  private static void logRampSteps(Membership previous, Membership current) {
+    for (Member member : current.getLiveMembers()) {
+      if (previous
+          .findByIncarnation(member.incarnation())
+          .filter(old -> old.rampStep() != member.rampStep())
+          .isPresent()) {
+        LOGGER.info(
+            "node {} {}",
+            member.nodeId(),
+            member.isSilent()
+                ? "is silent"
+                : "takes %d of %d steps of its work"
+                    .formatted(member.rampStep(), Member.WARM_STEP));
       }
     }
   }

@@ -86,7 +86,7 @@ final class InputAppender {
   private final StageMetrics stages;
   private final BooleanSupplier isServing;
   private final ChunkTimer timer;
-  private final InputLatency latency;
+
   private final ReorderBuffer reorderBuffer;
   private final DeferredArrivals deferred;
   private final Queue<Arrival> newArrivals = new ConcurrentLinkedQueue<>();
@@ -120,7 +120,7 @@ final class InputAppender {
     this.isServing = isServing;
     timer = new ChunkTimer(environment.clock(), config.timing().chunkIntervalMillis());
     nextSealNanos = environment.clock().getMonotonicNanos();
-    latency = new InputLatency(nextSealNanos);
+
     reorderBuffer = new ReorderBuffer(nextSealNanos, this::requeueArrival);
     deferred = new DeferredArrivals(this::requeueArrival);
   }
@@ -142,13 +142,13 @@ final class InputAppender {
     return sequencedRecordCount;
   }
 
-  long getLatencyMillis() {
-    long nowNanos = environment.clock().getMonotonicNanos();
-    return latency.getMillis(
-        nowNanos,
-        pendingChunks.isEmpty()
-            ? 0
-            : nowNanos - pendingChunks.values().iterator().next().sealNanos);
+  /** Returns the age of the oldest chunk that waits for replicas or the sequencer, or 0. */
+  long getOldestPendingMillis() {
+    return pendingChunks.isEmpty()
+        ? 0
+        : TimeUnit.NANOSECONDS.toMillis(
+            environment.clock().getMonotonicNanos()
+                - pendingChunks.values().iterator().next().sealNanos);
   }
 
   /** Wakes the main loop only after an interval without input. The endpoints bound the queue. */
@@ -310,7 +310,7 @@ final class InputAppender {
     pendingBatchCount -= chunk.batches.size();
     long nowNanos = environment.clock().getMonotonicNanos();
     stages.record(Stage.INPUT_COMMIT, nowNanos - chunk.proposedNanos);
-    latency.record(nowNanos - chunk.sealNanos);
+
     for (int index = 0; index < verdicts.size(); index++) {
       AppendResult verdict = verdicts.get(index);
       Arrival arrival = chunk.arrivals.get(index);

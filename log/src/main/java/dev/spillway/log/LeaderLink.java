@@ -2,8 +2,11 @@ package dev.spillway.log;
 
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
+import dev.spillway.log.consensus.ConsensusMessage.FeedReceipt;
 import dev.spillway.log.consensus.ConsensusMessage.Heartbeat;
 import dev.spillway.log.consensus.ConsensusMessage.Registration;
+import dev.spillway.log.consensus.FeedMessage;
+import dev.spillway.log.consensus.NodePhase;
 import dev.spillway.log.consensus.PeerDirectory;
 import dev.spillway.log.consensus.VoterStatus;
 import dev.spillway.log.state.Command;
@@ -20,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -27,10 +31,12 @@ import java.util.function.Supplier;
  */
 final class LeaderLink {
   /** A new leader announces itself, so a node need not give up on the old one quickly. */
-  private static final int LEADER_TIMEOUT_FACTOR = 6;
+  private static final int LEADER_TIMEOUT_FACTOR = 8;
 
   private static final long RESEND_MILLIS = 200;
   private static final long CATCH_UP_REQUEST_MILLIS = 20;
+
+  private static final double STALL_MEMORY_MILLIS = 250;
 
   private final LogConfig config;
   private final LogEnvironment environment;
@@ -39,13 +45,18 @@ final class LeaderLink {
   private final Supplier<VoterStatus> voterStatus;
   private final BooleanSupplier isDiskFull;
   private Supplier<NodeReport> report = () -> NodeReport.IDLE;
-  private BooleanSupplier isReady = () -> true;
+  private BooleanSupplier isWarmedUp = () -> true;
+  private LongSupplier inputDelayMillis = () -> 0;
+  private NodePhase phase = NodePhase.WARMING_UP;
   private NodeReport lastReport = NodeReport.IDLE;
   private List<ProposalQueue> queues = List.of();
   private long token;
   private int term;
   private volatile int leaderId = -1;
   private volatile long lastFeedMillis;
+  private long feedSentMillis;
+  private long lastTickMillis;
+  private double stallShare;
   private long lastSendMillis;
   private long lastCatchUpRequestMillis;
   private boolean needsResend;
@@ -67,6 +78,7 @@ final class LeaderLink {
     token = environment.random().nextLong();
     lastSendMillis = environment.clock().getMonotonicMillis();
     lastCatchUpRequestMillis = lastSendMillis;
+    lastTickMillis = lastSendMillis;
   }
 
   long getToken() {
@@ -96,12 +108,22 @@ final class LeaderLink {
     this.report = report;
   }
 
-  void setStartCondition(BooleanSupplier isReady) {
-    this.isReady = isReady;
+  void setInputDelay(LongSupplier inputDelayMillis) {
+    this.inputDelayMillis = inputDelayMillis;
+  }
+
+  void setWarmUpCondition(BooleanSupplier isWarmedUp) {
+    this.isWarmedUp = isWarmedUp;
+  }
+
+  /** Asks the leader to move this node's work and leadership to the others, permanently. */
+  void announceTermination() {
+    phase = NodePhase.TERMINATING;
+    send();
   }
 
   void openQueues(int incarnation) {
-    isReady = () -> true;
+
     queues =
         Arrays.stream(ProposalKind.values())
             .map(kind -> new ProposalQueue(incarnation, kind))
@@ -147,14 +169,20 @@ final class LeaderLink {
   }
 
   /** Notes a feed message that has been applied as far as it could be. */
-  void onFeed(int senderId, int senderTerm, boolean isBehind) {
+  void onFeed(int senderId, FeedMessage message, boolean isBehind) {
+    int senderTerm = message.term();
     boolean hadLeader = hasLeader();
     if (senderTerm < term && hadLeader) {
       return;
     }
     boolean isNewLeader = senderTerm != term || !hadLeader;
     long nowMillis = environment.clock().getMonotonicMillis();
+    if (!isNewLeader && message.sentMillis() < feedSentMillis) {
+      // A later message has arrived by another path.
+      return;
+    }
     term = senderTerm;
+    feedSentMillis = message.sentMillis();
     lastFeedMillis = nowMillis;
     leaderId = senderId;
     needsResend = isBehind;
@@ -169,7 +197,11 @@ final class LeaderLink {
   /** Called at least twice per heartbeat interval. */
   void tick() {
     long nowMillis = environment.clock().getMonotonicMillis();
+    measureStall(nowMillis);
     lastReport = report.get();
+    if (phase == NodePhase.WARMING_UP && isWarmedUp.getAsBoolean()) {
+      phase = NodePhase.READY;
+    }
     for (ProposalQueue queue : queues) {
       if (queue.isStalledSince(nowMillis - RESEND_MILLIS)) {
         queue.rewind();
@@ -180,12 +212,19 @@ final class LeaderLink {
     }
   }
 
+  /** Keeps a moving average of the share of time by which the ticks are late. */
+  private void measureStall(long nowMillis) {
+    double gapMillis = Math.max(1, nowMillis - lastTickMillis);
+    double share = Math.max(0, 1 - config.timing().getTickMillis() / gapMillis);
+    stallShare += (share - stallShare) * -Math.expm1(-gapMillis / STALL_MEMORY_MILLIS);
+    lastTickMillis = nowMillis;
+  }
+
   /** Sends a heartbeat now. */
   void send() {
-    long sendGapMillis = environment.clock().getMonotonicMillis() - lastSendMillis;
-    lastSendMillis += sendGapMillis;
+    lastSendMillis = environment.clock().getMonotonicMillis();
     boolean hasLeader = hasLeader();
-    long feedAgeMillis = hasLeader ? lastSendMillis - lastFeedMillis : 0;
+    FeedReceipt receipt = new FeedReceipt(term, feedSentMillis, lastSendMillis - lastFeedMillis);
     List<Proposal> proposals = new ArrayList<>();
     if (hasLeader) {
       queues.forEach(queue -> queue.takeSendable(proposals, lastSendMillis));
@@ -194,11 +233,12 @@ final class LeaderLink {
         new Heartbeat(
                 token,
                 environment.clock().getWallMillis(),
-                sendGapMillis,
-                hasLeader,
-                feedAgeMillis,
+                Optional.of(receipt).filter(_ -> hasLeader),
                 state.get().getEntryCount(),
                 needsResend,
+                phase,
+                inputDelayMillis.getAsLong(),
+                (int) (100 * stallShare),
                 voterStatus.get(),
                 lastReport,
                 isDiskFull.getAsBoolean(),
@@ -210,10 +250,7 @@ final class LeaderLink {
       needsResend = false;
       lastCatchUpRequestMillis = lastSendMillis;
     }
-    // If only this node's consensus loop has stalled, the next leader should not fence the node.
-    boolean isOwnFeedLate =
-        leaderId == config.nodeId() && feedAgeMillis > 2 * config.timing().getIdleMillis();
-    if (hasLeader && !isOwnFeedLate) {
+    if (hasLeader) {
       environment.network().send(leaderId, PeerChannel.CONSENSUS, heartbeat);
     } else {
       peers.broadcast(PeerChannel.CONSENSUS, heartbeat);
@@ -221,7 +258,7 @@ final class LeaderLink {
   }
 
   private Optional<Registration> getRegistration() {
-    if (!queues.isEmpty()) {
+    if (!queues.isEmpty() || phase == NodePhase.TERMINATING) {
       return Optional.empty();
     }
     int previous =
@@ -231,6 +268,6 @@ final class LeaderLink {
             .findByNodeId(config.nodeId())
             .map(Member::incarnation)
             .orElse(0);
-    return Optional.of(new Registration(previous, isReady.getAsBoolean(), config.addresses()));
+    return Optional.of(new Registration(previous, config.addresses()));
   }
 }

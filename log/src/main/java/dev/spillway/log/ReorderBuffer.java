@@ -1,6 +1,7 @@
 package dev.spillway.log;
 
 import dev.spillway.log.state.BatchDescriptor;
+import dev.spillway.log.state.Member;
 import dev.spillway.log.state.Membership;
 import dev.spillway.log.state.ProducerKey;
 import java.util.ArrayList;
@@ -106,19 +107,26 @@ final class ReorderBuffer {
     arrivalsByStream.values().removeIf(List::isEmpty);
   }
 
-  /** Suspends holding if an incarnation has been fenced since the last call. */
+  /**
+   * Suspends holding if an incarnation has been fenced or has become silent since the last call.
+   */
   void followMembership(Membership current, long nowNanos) {
     if (current.getEpoch() != membership.getEpoch()
-        && membership.getLiveMembers().stream()
-            .anyMatch(member -> current.findByIncarnation(member.incarnation()).isEmpty())) {
+        && membership.getResponsiveMembers().stream()
+            .anyMatch(
+                member ->
+                    current
+                        .findByIncarnation(member.incarnation())
+                        .filter(Member::isResponsive)
+                        .isEmpty())) {
       suspendHolding(nowNanos);
     }
     membership = current;
   }
 
   /**
-   * Holds nothing for one timeout. A refusal or a fence leaves gaps that only the client can close,
-   * and it may not resend before the held batches are answered.
+   * Holds nothing for one timeout. A refusal or a failed node leaves gaps that only the client can
+   * close, and it may not resend before the held batches are answered.
    */
   void suspendHolding(long nowNanos) {
     resumeNanos = nowNanos + TIMEOUT_NANOS;

@@ -14,6 +14,8 @@ import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.ChunkDescriptor;
 import dev.spillway.log.state.ChunkTable;
 import dev.spillway.log.state.Command;
+import dev.spillway.log.state.Member;
+import dev.spillway.log.state.Membership;
 import dev.spillway.log.state.NodeReport;
 import dev.spillway.log.state.ProposalId;
 import dev.spillway.log.state.ProposalKind;
@@ -32,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -44,7 +47,7 @@ public final class ReplicatedLog {
   /**
    * Clients wait out an election. After this many election timeouts they are told to go elsewhere.
    */
-  private static final int SERVING_TIMEOUT_FACTOR = 10;
+  private static final int SERVING_TIMEOUT_FACTOR = 14;
 
   private static final int MAX_PENDING_COMMANDS = 10_000;
 
@@ -64,7 +67,7 @@ public final class ReplicatedLog {
   private final FeedFollower follower;
   private final AtomicInteger producerCount = new AtomicInteger();
   private boolean wasServing;
-  private volatile Optional<String> startUpObstacle = Optional.of("the node is starting");
+  private volatile Optional<String> startUpUnreadyReason = Optional.of("the node is starting");
 
   public ReplicatedLog(LogConfig config, LogEnvironment environment) {
     this.config = config;
@@ -94,6 +97,7 @@ public final class ReplicatedLog {
             config, environment, peers, this::getState, consensus::getStatus, store::isFull);
     appender =
         new InputAppender(config, environment, link, store, replicator, stages, this::isServing);
+    link.setInputDelay(appender::getOldestPendingMillis);
     results =
         new ResultCommitter(environment.clock(), link, store, replicator, stages, this::getState);
     follower = new FeedFollower(nodeId, environment, peers, consensus, link, appender, replicator);
@@ -146,7 +150,7 @@ public final class ReplicatedLog {
    */
   public Optional<String> getUnreadyReason() {
     return isServing()
-        ? startUpObstacle
+        ? startUpUnreadyReason
         : Optional.of("the node is not in contact with the sequencer");
   }
 
@@ -228,52 +232,48 @@ public final class ReplicatedLog {
     return store.isFull();
   }
 
-  /** Delays the node's first incarnation, and so its first work, until {@code isReady} holds. */
-  public void setStartCondition(BooleanSupplier isReady) {
-    link.setStartCondition(isReady);
+  /** Keeps work away from the node until {@code isWarmedUp} holds, if the others can carry it. */
+  public void setStartCondition(BooleanSupplier isWarmedUp) {
+    link.setWarmUpCondition(isWarmedUp);
   }
 
-  /**
-   * Gives up the incarnation, which the leader then fences. The node registers again once {@code
-   * isReady} holds.
-   */
+  /** Gives up the incarnation and registers a new one. */
   public void resign(String cause, BooleanSupplier isReady) {
-    link.setStartCondition(isReady);
     follower.reset(cause);
   }
 
   /**
-   * Resigns permanently, so that the others take over the node's work before it exits. The future
-   * completes once the incarnation is fenced, and at once if the node is not serving.
+   * Has the node's partitions, key groups and leadership moved, permanently. It keeps serving. The
+   * future completes once they have moved, or if no other node can take them.
    */
   public CompletableFuture<Void> shutDown() {
-    int incarnation = getIncarnation();
-    boolean isServing = isServing() && !getRemoval().isDone();
-    resign("the node is shutting down", () -> false);
-    if (!isServing) {
+    link.announceTermination();
+    return waitWhileNeeded(own -> own.hasWork() || getLeaderId() == config.nodeId());
+  }
+
+  /** Returns a future that completes once an exit of this node would discard no aggregation. */
+  public CompletableFuture<Void> awaitFinishedUnits() {
+    return waitWhileNeeded(own -> getState().hasUnfinishedUnit(own));
+  }
+
+  private CompletableFuture<Void> waitWhileNeeded(Predicate<Member> isNeeded) {
+    Membership membership = getState().getMembership();
+    boolean mustWait =
+        isServing()
+            && !getRemoval().isDone()
+            && membership.findByIncarnation(getIncarnation()).filter(isNeeded).isPresent()
+            && membership.getWarmMembers().stream()
+                .anyMatch(other -> other.nodeId() != config.nodeId());
+    if (!mustWait) {
       return CompletableFuture.completedFuture(null);
     }
-    CompletableFuture<Void> fence = new CompletableFuture<>();
-    addListener(
-        new LogListener() {
-          @Override
-          public void onEntryApplied() {
-            if (getState().getNodes().findLive(incarnation).isEmpty()) {
-              fence.complete(null);
-            }
-          }
-        });
-    link.send();
-    return fence;
+    CompletableFuture<Void> tick = new CompletableFuture<>();
+    environment.mainLoop().scheduleTick(config.timing().getTickMillis(), () -> tick.complete(null));
+    return tick.thenCompose(_ -> waitWhileNeeded(isNeeded));
   }
 
   public void setReport(Supplier<NodeReport> report) {
-    link.setReport(
-        () ->
-            report
-                .get()
-                .withInputLatency(appender.getLatencyMillis())
-                .withFreeDiskBytes(store.getFreeBytes()));
+    link.setReport(() -> report.get().withFreeDiskBytes(store.getFreeBytes()));
   }
 
   /** Appends in call order. The future never fails. May be called from any thread. */
@@ -349,15 +349,15 @@ public final class ReplicatedLog {
       link.getQueue(ProposalKind.COMMAND).failAll(new UnavailableException(cause));
     }
     wasServing = isServing;
-    if (isServing && startUpObstacle.isPresent()) {
+    if (isServing && startUpUnreadyReason.isPresent()) {
       if (!repair.isRestored()) {
         stepRepair();
       }
-      startUpObstacle = findStartUpObstacle();
+      startUpUnreadyReason = findStartUpUnreadyReason();
     }
   }
 
-  private Optional<String> findStartUpObstacle() {
+  private Optional<String> findStartUpUnreadyReason() {
     VoterStatus voter = consensus.getStatus();
     boolean isVoter = getVoterIds().contains(config.nodeId());
     if (!follower.areVotersSettled()

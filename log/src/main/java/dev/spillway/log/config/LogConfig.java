@@ -41,14 +41,19 @@ public record LogConfig(
    * @param entryIntervalMillis the longest time that input waits for other nodes' input to share
    *     its entry
    * @param electionTimeoutMillis the silence after which voters replace the leader
-   * @param nodeTimeoutMillis the silence after which the leader fences a node
+   * @param nodeTimeoutMillis the silence or slowness after which a node's work moves to the others
    */
   public record Timing(
       long chunkIntervalMillis,
       long entryIntervalMillis,
       long electionTimeoutMillis,
       long nodeTimeoutMillis) {
-    public static final Timing DEFAULT = new Timing(10, 5, 200, 200);
+    public static final Timing DEFAULT = new Timing(10, 5, 150, 300);
+
+    /** Returns the silence after which the leader fences a node, whose work has long moved. */
+    public long getFenceTimeoutMillis() {
+      return 32 * nodeTimeoutMillis;
+    }
 
     /** Returns the longest time between a node's messages to the leader. */
     public long getHeartbeatMillis() {

@@ -46,12 +46,7 @@ final class CandidateOrder {
 
   /** Notes that this voter has voted for another, which needs time to announce its leadership. */
   void recordVote() {
-    abstain(yieldMillis);
-  }
-
-  /** Makes this voter yield to any candidate for the next {@code millis}. */
-  void abstain(long millis) {
-    abstentionEndMillis = Math.max(abstentionEndMillis, clock.getMonotonicMillis() + millis);
+    abstentionEndMillis = clock.getMonotonicMillis() + yieldMillis;
   }
 
   /**

@@ -14,6 +14,8 @@ import dev.spillway.transport.PeerChannel;
 import dev.spillway.transport.PeerListener;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -41,6 +43,7 @@ public final class Consensus implements PeerListener {
   private final BooleanSupplier hasLeader;
   private final LogComparison comparison;
   private final ClusterFile clusterFile;
+  private final Map<Integer, Integer> exitedIncarnationByNodeId = new HashMap<>();
   private Optional<RaftImage> image = Optional.empty();
   private @Nullable RaftReplica replica;
   private @Nullable SequencerLeader leader;
@@ -120,9 +123,7 @@ public final class Consensus implements PeerListener {
         heartbeat
             .registration()
             .ifPresent(request -> peers.put(senderId, request.addresses().internal()));
-        if (replica != null) {
-          replica.getElections().getDetector().recordHeartbeat(senderId);
-        }
+
         if (leader != null) {
           leader.onHeartbeat(senderId, heartbeat);
         }
@@ -137,7 +138,20 @@ public final class Consensus implements PeerListener {
       }
       case StepDown stepDown -> {
         if (replica != null && replica.getTerm() == stepDown.term()) {
-          replica.getElections().onStepDown(senderId, stepDown);
+          replica.getElections().suspect(senderId, "hears too few voters");
+        }
+      }
+      case ConsensusMessage.Probe probe -> {
+        if (replica != null) {
+          environment
+              .network()
+              .send(
+                  senderId, PeerChannel.CONSENSUS, replica.getProbes().createReply(probe).encode());
+        }
+      }
+      case ConsensusMessage.ProbeReply reply -> {
+        if (replica != null) {
+          replica.getProbes().record(senderId, reply);
         }
       }
       case Dismissal(VoterId id) -> dismiss(id);
@@ -146,23 +160,25 @@ public final class Consensus implements PeerListener {
     }
   }
 
-  /** A live node reconnects, and has time for two more heartbeats. */
   @Override
   public void onDisconnect(int nodeId) {
-    suspect(nodeId, 2 * config.timing().getHeartbeatMillis(), "has closed its connection");
+    if (replica != null) {
+      replica.getElections().suspect(nodeId, "has closed its connection");
+    }
   }
 
+  /** The evidence is kept, because this node may become the leader that fences {@code nodeId}. */
   @Override
   public void onExit(int nodeId) {
-    suspect(nodeId, 0, "refuses connections");
-  }
-
-  private void suspect(int nodeId, long graceMillis, String evidence) {
     if (replica != null) {
-      replica.getElections().suspect(nodeId, graceMillis, evidence);
+      replica
+          .getState()
+          .getMembership()
+          .findByNodeId(nodeId)
+          .ifPresent(member -> exitedIncarnationByNodeId.put(nodeId, member.incarnation()));
     }
     if (leader != null) {
-      leader.suspect(nodeId, graceMillis);
+      leader.onExit();
     }
   }
 
@@ -272,7 +288,14 @@ public final class Consensus implements PeerListener {
 
   private void lead(RaftReplica elected) {
     if (elected.equals(replica)) {
-      leader = new SequencerLeader(config, environment, random, peers, elected);
+      leader =
+          new SequencerLeader(
+              config,
+              environment,
+              random,
+              peers,
+              elected,
+              exitedIncarnationByNodeId::containsValue);
       leader.start();
     }
   }

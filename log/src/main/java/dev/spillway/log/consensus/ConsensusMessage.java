@@ -16,7 +16,7 @@ import java.util.Optional;
 
 /** A message on {@link PeerChannel#CONSENSUS}. */
 public sealed interface ConsensusMessage {
-  int FORMAT_VERSION = 4;
+  int FORMAT_VERSION = 5;
 
   void writeTo(WireWriter writer);
 
@@ -42,7 +42,9 @@ public sealed interface ConsensusMessage {
               reader.readVarInt(),
               Address.readFrom(reader));
       case 6 -> LogReply.readFrom(reader);
-      case 7 -> new StepDown(reader.readVarInt(), reader.readBoolean());
+      case 7 -> new StepDown(reader.readVarInt());
+      case 8 -> new Probe(reader.readLong());
+      case 9 -> new ProbeReply(reader.readLong(), reader.readVarLong());
       default -> throw new FormatException("unknown consensus message " + tag);
     };
   }
@@ -60,21 +62,22 @@ public sealed interface ConsensusMessage {
    * From every node to the leader, with the node's new proposals.
    *
    * @param token identifies the node's current or requested incarnation
-   * @param sendGapMillis the time since the node's previous heartbeat
-   * @param hasLeader whether the node is receiving the feed
-   * @param feedAgeMillis the time since the last message of the feed, or 0 without a leader
+   * @param receipt the latest message of the feed, unless the node has no leader
    * @param entryCount the number of entries that the node has applied
    * @param needsResend whether the node has missed entries
+   * @param inputDelayMillis the age of the node's oldest uncommitted input chunk, or 0
+   * @param stallPercent the share of the recent time in which the node's main loop did not run
    * @param registration the node's request for an incarnation, with the addresses to answer to
    */
   record Heartbeat(
       long token,
       long wallMillis,
-      long sendGapMillis,
-      boolean hasLeader,
-      long feedAgeMillis,
+      Optional<FeedReceipt> receipt,
       long entryCount,
       boolean needsResend,
+      NodePhase phase,
+      long inputDelayMillis,
+      int stallPercent,
       VoterStatus voter,
       NodeReport report,
       boolean isDiskFull,
@@ -82,8 +85,13 @@ public sealed interface ConsensusMessage {
       List<Proposal> proposals)
       implements ConsensusMessage {
 
+    boolean hasLeader() {
+      return receipt.isPresent();
+    }
+
     /** Returns by how much the feed is overdue at the sender. */
     long getFeedDelayMillis(LogConfig.Timing timing) {
+      long feedAgeMillis = receipt.map(FeedReceipt::ageMillis).orElse(0L);
       return Math.max(0, feedAgeMillis - timing.getIdleMillis() - timing.getTickMillis());
     }
 
@@ -91,11 +99,12 @@ public sealed interface ConsensusMessage {
       return new Heartbeat(
           reader.readLong(),
           reader.readSignedVarLong(),
+          reader.readOptional(FeedReceipt::readFrom),
           reader.readVarLong(),
           reader.readBoolean(),
+          reader.readEnum(NodePhase.values()),
           reader.readVarLong(),
-          reader.readVarLong(),
-          reader.readBoolean(),
+          reader.readVarInt(),
           VoterStatus.readFrom(reader),
           NodeReport.readFrom(reader),
           reader.readBoolean(),
@@ -106,9 +115,9 @@ public sealed interface ConsensusMessage {
     @Override
     public void writeTo(WireWriter writer) {
       writer.writeByte(2).writeLong(token).writeSignedVarLong(wallMillis);
-      writer.writeVarLong(sendGapMillis).writeBoolean(hasLeader);
-      voter.writeTo(
-          writer.writeVarLong(feedAgeMillis).writeVarLong(entryCount).writeBoolean(needsResend));
+      writer.writeOptional(receipt, FeedReceipt::writeTo).writeVarLong(entryCount);
+      writer.writeBoolean(needsResend).writeEnum(phase).writeVarLong(inputDelayMillis);
+      voter.writeTo(writer.writeVarInt(stallPercent));
       report.writeTo(writer);
       writer.writeBoolean(isDiskFull).writeOptional(registration, Registration::writeTo);
       writer.writeList(proposals, Proposal::writeTo);
@@ -116,33 +125,53 @@ public sealed interface ConsensusMessage {
   }
 
   /**
-   * Part of the heartbeats of a node that has no incarnation.
+   * Names a message of the feed, so that its leader can compute the round trip.
    *
-   * @param isReady false while the node only requests the feed, and no work yet
+   * @param sentMillis the leader's monotonic time in the message
+   * @param ageMillis the time since the node applied the message
    */
-  record Registration(int previousIncarnation, boolean isReady, NodeAddresses addresses) {
-    private static Registration readFrom(WireReader reader) {
-      return new Registration(
-          reader.readVarInt(), reader.readBoolean(), NodeAddresses.readFrom(reader));
+  record FeedReceipt(int term, long sentMillis, long ageMillis) {
+    private static FeedReceipt readFrom(WireReader reader) {
+      return new FeedReceipt(reader.readVarInt(), reader.readLong(), reader.readVarLong());
     }
 
     private void writeTo(WireWriter writer) {
-      addresses.writeTo(writer.writeVarInt(previousIncarnation).writeBoolean(isReady));
+      writer.writeVarInt(term).writeLong(sentMillis).writeVarLong(ageMillis);
     }
   }
 
-  /**
-   * From the leader of {@code term} to the other voters, when it no longer hears a quorum or its
-   * links are lossy.
-   */
-  record StepDown(int term, boolean hasUnstableLinks) implements ConsensusMessage {
-    String describeCause() {
-      return hasUnstableLinks ? "has unstable links" : "hears too few voters";
+  /** Part of the heartbeats of a node that has no incarnation. */
+  record Registration(int previousIncarnation, NodeAddresses addresses) {
+    private static Registration readFrom(WireReader reader) {
+      return new Registration(reader.readVarInt(), NodeAddresses.readFrom(reader));
     }
 
+    private void writeTo(WireWriter writer) {
+      addresses.writeTo(writer.writeVarInt(previousIncarnation));
+    }
+  }
+
+  /** From the leader of {@code term} to the other voters, when it no longer hears a quorum. */
+  record StepDown(int term) implements ConsensusMessage {
     @Override
     public void writeTo(WireWriter writer) {
-      writer.writeByte(7).writeVarInt(term).writeBoolean(hasUnstableLinks);
+      writer.writeByte(7).writeVarInt(term);
+    }
+  }
+
+  /** From each voter to the others, with its monotonic time. */
+  record Probe(long sentMillis) implements ConsensusMessage {
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeByte(8).writeLong(sentMillis);
+    }
+  }
+
+  /** The answer to a {@link Probe}, with the answering voter's own quorum round trip. */
+  record ProbeReply(long sentMillis, long quorumMillis) implements ConsensusMessage {
+    @Override
+    public void writeTo(WireWriter writer) {
+      writer.writeByte(9).writeLong(sentMillis).writeVarLong(quorumMillis);
     }
   }
 

@@ -47,35 +47,11 @@ final class ElectionDriver {
     return answeringCount >= getQuorumSize();
   }
 
-  /**
-   * Starts an election at once if {@code nodeId} is the leader. The successor fences that node
-   * unless it is heard within {@code graceMillis}.
-   */
-  void suspect(int nodeId, long graceMillis, String evidence) {
+  /** Starts an election at once if {@code nodeId} is the leader. */
+  void suspect(int nodeId, String evidence) {
     if (detector.isLastLeader(nodeId)) {
-      detector.limitLeaderGrace(graceMillis);
       replaceLeader(evidence);
     }
-  }
-
-  void onStepDown(int leaderId, StepDown stepDown) {
-    if (stepDown.hasUnstableLinks()) {
-      detector.recordUnstableLeader(leaderId);
-      // Requests that the leader had queued follow this message, and would end the election.
-      replica.raiseTerm(stepDown.term() + 1);
-    }
-    suspect(leaderId, stepDown.hasUnstableLinks() ? Long.MAX_VALUE : 0, stepDown.describeCause());
-  }
-
-  /** Has a leader with unstable links step down, unless the others cannot commit without it. */
-  boolean tryHandOver() {
-    if (detector.countResponders(replica.listVoters(), detector.getMaxTimeoutMillis())
-        < getQuorumSize()) {
-      return false;
-    }
-    candidates.abstain(detector.getMaxTimeoutMillis());
-    stepDown(new StepDown(replica.getTerm(), true));
-    return true;
   }
 
   void recordPreVoteRequest(PreVoteRequest request) {
@@ -109,8 +85,8 @@ final class ElectionDriver {
   /** Starts the next election at once if {@code response} completes a split vote. */
   void repeatSplitVote(VoteResponse response) {
     long answerCount =
-        replica.listVoters().stream()
-            .filter(id -> !id.equals(replica.getId()) && !detector.isLastLeader(id.nodeId()))
+        replica.listOtherVoters().stream()
+            .filter(id -> !detector.isLastLeader(id.nodeId()))
             .count();
     if (candidates.recordVoteResponse(response, answerCount) && !isYielding()) {
       time.execute(() -> MicroRaftInternals.repeatElection(replica.getNode(), response.getTerm()));
@@ -121,15 +97,20 @@ final class ElectionDriver {
     if (replica.isTerminated()) {
       return;
     }
-    long delayMillis = detector.tick(replica.getState());
-    long timeoutMillis = detector.getTimeoutMillis(replica.getState());
+    long delayMillis = detector.tick();
+    long timeoutMillis = detector.getTimeoutMillis();
+    replica.getProbes().sendIfDue();
     int term = replica.getTerm();
     if (!replica.isLeader(term)) {
       if (detector.getLeaderSilenceMillis() >= timeoutMillis) {
         replaceLeader("has been silent for " + detector.getLeaderSilenceMillis() + " ms");
       }
-    } else if (!hasHeardQuorumWithin(timeoutMillis * 3 / 2)) {
-      stepDown(new StepDown(term, false));
+    } else if (hasHeardQuorumWithin(timeoutMillis)) {
+      detector.trustLeader();
+    } else if (hasHeardQuorumWithin(2 * timeoutMillis)) {
+      detector.distrustLeader();
+    } else {
+      stepDown(term);
     }
     environment.consensusLoop().scheduleTick(delayMillis, this::tick);
   }
@@ -142,13 +123,10 @@ final class ElectionDriver {
    * A leader that cannot commit would keep restarted voters from resuming indefinitely, and one
    * that can still send would keep the others from electing a successor.
    */
-  private void stepDown(StepDown stepDown) {
-    LOGGER.warn(
-        "giving up the leadership of term {}: this node {}",
-        stepDown.term(),
-        stepDown.describeCause());
-    replica.raiseTerm(stepDown.term() + 1);
-    replica.sendToOtherVoters(stepDown);
+  private void stepDown(int term) {
+    LOGGER.warn("giving up the leadership of term {}: this node hears too few voters", term);
+    replica.raiseTerm(term + 1);
+    replica.sendToOtherVoters(new StepDown(term));
   }
 
   private void replaceLeader(String evidence) {

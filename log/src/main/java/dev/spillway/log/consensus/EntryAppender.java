@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Packs proposals into timestamped Raft entries. Input waits for the entry in flight, so its
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class EntryAppender {
   static final int MAX_IN_FLIGHT_COUNT = 3;
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(EntryAppender.class);
   private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MIN_TIMER_NANOS = 200_000;
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -41,6 +44,7 @@ final class EntryAppender {
   private final InputRound round;
   private final ClusterClock clusterClock;
   private final ArrayDeque<Proposal> queue = new ArrayDeque<>();
+  private @Nullable VoterId successor;
   private boolean hasUrgentProposal;
   private int inFlightCount;
   private long lastTimeMillis;
@@ -82,8 +86,36 @@ final class EntryAppender {
     hasUrgentProposal |= !(command instanceof Command.Report);
   }
 
+  /**
+   * Appends nothing more, and transfers the leadership once the entries in flight have committed.
+   * The nodes send their other proposals again to {@code voter}. If the transfer fails, appending
+   * resumes.
+   */
+  void handOver(VoterId voter) {
+    if (successor == null) {
+      LOGGER.info("handing over the leadership of term {} to node {}", term, voter.nodeId());
+      successor = voter;
+      transferIfDrained();
+    }
+  }
+
+  private void transferIfDrained() {
+    if (successor != null && inFlightCount == 0) {
+      var _ =
+          replica
+              .getNode()
+              .transferLeadership(successor)
+              .whenCompleteAsync(
+                  (_, _) -> {
+                    successor = null;
+                    appendIfDue();
+                  },
+                  environment.consensusLoop());
+    }
+  }
+
   void appendIfDue() {
-    if (inFlightCount == MAX_IN_FLIGHT_COUNT || !replica.isLeader(term)) {
+    if (inFlightCount == MAX_IN_FLIGHT_COUNT || successor != null || !replica.isLeader(term)) {
       return;
     }
     int majority = replica.getNode().getCommittedMembers().getMajorityQuorumSize();
@@ -179,6 +211,7 @@ final class EntryAppender {
       sessions.getAll().forEach(NodeSession::forgetQueued);
       earliestAppendNanos = environment.clock().getMonotonicNanos() + RETRY_NANOS;
     }
+    transferIfDrained();
     appendIfDue();
   }
 }

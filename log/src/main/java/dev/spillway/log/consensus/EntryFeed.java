@@ -3,8 +3,11 @@ package dev.spillway.log.consensus;
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.consensus.StateEncoder.EncodedState;
+import dev.spillway.log.state.Member;
+import dev.spillway.log.state.Membership;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,12 +24,21 @@ final class EntryFeed {
   /** Up to this many nodes, the extra hop through a relay would cost more than it saves. */
   private static final int MAX_DIRECT_COUNT = 12;
 
+  /** Each node gets each entry from this many relays, so that one slow relay delays nobody. */
+  private static final int RELAYS_PER_GROUP = 2;
+
+  /** A node's queued heartbeats all ask for the same entries, which one answer covers. */
+  private static final long CATCH_UP_INTERVAL_MILLIS = 100;
+
+  private record CatchUp(long entryCount, long sentMillis) {}
+
   private final LogConfig config;
   private final LogEnvironment environment;
   private final RaftReplica replica;
   private final NodeSessions sessions;
   private final VoterManager voters;
   private final Map<Integer, Long> nextSnapshotMillis = new HashMap<>();
+  private final Map<Integer, CatchUp> lastCatchUps = new HashMap<>();
   private final int term;
   private long lastSendMillis;
 
@@ -72,9 +84,16 @@ final class EntryFeed {
       send(nodeId, encodeStatus());
       return;
     }
+    long nowMillis = environment.clock().getMonotonicMillis();
+    CatchUp last = lastCatchUps.get(nodeId);
+    if (last != null
+        && entryCount < last.entryCount()
+        && nowMillis - last.sentMillis() < CATCH_UP_INTERVAL_MILLIS) {
+      return;
+    }
+    lastCatchUps.put(nodeId, new CatchUp(replica.getState().getEntryCount(), nowMillis));
     Optional<List<ByteBuffer>> entries =
         replica.getStateMachine().getHistory().findAfter(entryCount);
-    long nowMillis = environment.clock().getMonotonicMillis();
     if (entries.isPresent()) {
       send(nodeId, encode(entries.get()));
     } else if (nowMillis >= nextSnapshotMillis.getOrDefault(nodeId, nowMillis)) {
@@ -98,29 +117,43 @@ final class EntryFeed {
   private ByteBuffer encode(
       long entryCount, List<ByteBuffer> entries, Optional<ByteBuffer> snapshot) {
     return new FeedMessage(
-            term, voters.getVoterNodeIds(), voters.isSettled(), entryCount, entries, snapshot)
+            term,
+            environment.clock().getMonotonicMillis(),
+            voters.getVoterNodeIds(),
+            voters.isSettled(),
+            entryCount,
+            entries,
+            snapshot)
         .encode();
   }
 
   private void sendToAll(ByteBuffer message) {
     lastSendMillis = environment.clock().getMonotonicMillis();
+    Membership membership = replica.getState().getMembership();
     List<Integer> relayedIds = new ArrayList<>();
-    boolean isRelaying = sessions.getAll().size() > MAX_DIRECT_COUNT;
+    if (membership.getWarmMembers().size() > MAX_DIRECT_COUNT) {
+      membership.getWarmMembers().stream()
+          .map(Member::nodeId)
+          .filter(nodeId -> nodeId != config.nodeId())
+          .forEach(relayedIds::add);
+    }
     for (NodeSession session : sessions.getAll()) {
-      if (isRelaying
-          && session.getNodeId() != config.nodeId()
-          && session.getIncarnationSilenceMillis() <= 2 * config.timing().getHeartbeatMillis()) {
-        relayedIds.add(session.getNodeId());
-      } else if (session.getSilenceMillis() <= SUBSCRIPTION_TIMEOUT_MILLIS) {
+      if (Collections.binarySearch(relayedIds, session.getNodeId()) < 0
+          && session.getSilenceMillis() <= SUBSCRIPTION_TIMEOUT_MILLIS) {
         send(session.getNodeId(), message);
       }
     }
-    int groupSize = (int) Math.ceil(Math.sqrt(relayedIds.size()));
-    for (int start = 0; start < relayedIds.size(); start += groupSize) {
-      List<Integer> forwardIds =
-          relayedIds.subList(start + 1, Math.min(start + groupSize, relayedIds.size()));
-      new FeedEnvelope(config.nodeId(), forwardIds, message)
-          .send(environment.network(), relayedIds.get(start));
+    // This number of groups gives the leader about as many messages to send as a relay.
+    int groupCount = (int) Math.sqrt((double) relayedIds.size() / RELAYS_PER_GROUP);
+    for (int index = 0; index < groupCount; index++) {
+      List<Integer> group =
+          relayedIds.subList(
+              index * relayedIds.size() / groupCount, (index + 1) * relayedIds.size() / groupCount);
+      FeedEnvelope envelope =
+          new FeedEnvelope(config.nodeId(), group.subList(RELAYS_PER_GROUP, group.size()), message);
+      group
+          .subList(0, RELAYS_PER_GROUP)
+          .forEach(relayId -> envelope.send(environment.network(), relayId));
     }
   }
 

@@ -9,8 +9,10 @@ import java.util.Optional;
 
 /** The latest applied entries, from which a node that missed some catches up without a snapshot. */
 final class EntryHistory {
-  private static final int MAX_ENTRY_COUNT = 1_024;
-  private static final long MAX_BYTES = 32 << 20;
+  /** Covers the fence timeout, so a node that was silent but is not fenced keeps its state. */
+  private static final int MAX_ENTRY_COUNT = 4_096;
+
+  private static final long MAX_BYTES = 64 << 20;
 
   private final ArrayDeque<ByteBuffer> entries = new ArrayDeque<>();
   private long lastNumber;

@@ -1,27 +1,27 @@
 package dev.spillway.log.consensus;
 
 import dev.spillway.log.config.LogConfig;
-import dev.spillway.log.state.SequencerState;
 import dev.spillway.transport.Clock;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Tells a follower when its leader has failed, and a leader when its quorum has. Silence counts
  * only time in which this replica ran, so its own pause causes no suspicion.
  */
 final class FailureDetector {
-  private static final Logger LOGGER = LoggerFactory.getLogger(FailureDetector.class);
+  private static final int MAX_DOUBLINGS = 3;
+  private static final long SUSPICION_MEMORY_MILLIS = 10_000;
+  private static final long ELECTION_MEMORY_MILLIS = 60_000;
 
   private final Clock clock;
-  private final FailureTimeout timeout;
+  private final long baseTimeoutMillis;
   private final long tickMillis;
-  private final Deque<Long> electionMillis = new ArrayDeque<>();
+  private final RecentEvents elections;
+  private final RecentEvents suspicions;
   private final Map<VoterId, Long> lastResponseMillis = new HashMap<>();
   private long lastTickMillis;
   private long runningMillisAtTick;
@@ -29,26 +29,22 @@ final class FailureDetector {
   private int leaderId = -1;
   private boolean isLeaderTrusted;
   private long lastAppendMillis;
-
-  /** The leader's node may outlive its leadership, as when only its Raft log has stalled. */
-  private long lastLeaderNodeMillis;
-
-  private long leaderNodeGraceMillis = Long.MAX_VALUE;
-
-  private boolean isLeaderUnstable;
+  private long lastTrustMillis;
 
   FailureDetector(Clock clock, LogConfig.Timing timing) {
     this.clock = clock;
-    timeout = new FailureTimeout(clock, timing.electionTimeoutMillis());
+    elections = new RecentEvents(clock, ELECTION_MEMORY_MILLIS);
+    suspicions = new RecentEvents(clock, SUSPICION_MEMORY_MILLIS);
+    baseTimeoutMillis = timing.electionTimeoutMillis();
     tickMillis = timing.getTickMillis();
     lastTickMillis = clock.getMonotonicMillis();
   }
 
   /** Returns the delay until the next call, which is timed to meet the leader's timeout. */
-  long tick(SequencerState state) {
+  long tick() {
     runningMillisAtTick = getRunningMillis();
     lastTickMillis = clock.getMonotonicMillis();
-    long remainingMillis = getTimeoutMillis(state) - getLeaderSilenceMillis();
+    long remainingMillis = getTimeoutMillis() - getLeaderSilenceMillis();
     return remainingMillis > 0 ? Math.min(remainingMillis, tickMillis) : tickMillis;
   }
 
@@ -56,27 +52,26 @@ final class FailureDetector {
   void recordAppend(int senderId, int term) {
     if (term != leaderTerm) {
       recordElection(term);
-      isLeaderUnstable = false;
-    } else if (timeout.recordGap(getLeaderSilenceMillis())) {
-      LOGGER.info("the leader, node {}, was silent for {} ms", senderId, getLeaderSilenceMillis());
     }
     leaderId = senderId;
-    isLeaderTrusted = true;
-    leaderNodeGraceMillis = Long.MAX_VALUE;
     lastAppendMillis = getRunningMillis();
-    recordHeartbeat(senderId);
+    trustLeader();
+  }
+
+  /** Notes that the leader works, which may be this replica. */
+  void trustLeader() {
+    isLeaderTrusted = true;
+    lastTrustMillis = getRunningMillis();
   }
 
   void recordElection(int term) {
     leaderTerm = term;
-    electionMillis.add(clock.getMonotonicMillis());
+    elections.record();
   }
 
-  /** Notes a message that shows {@code nodeId} to be running. */
-  void recordHeartbeat(int nodeId) {
-    if (isLastLeader(nodeId)) {
-      lastLeaderNodeMillis = getRunningMillis();
-    }
+  /** Returns how many leaders have begun a term in the last minute. */
+  int countRecentLeaders() {
+    return elections.count();
   }
 
   void recordResponse(VoterId sender) {
@@ -84,7 +79,7 @@ final class FailureDetector {
     if (lastResponseMillis.put(sender, nowMillis) == null) {
       lastResponseMillis
           .values()
-          .removeIf(millis -> nowMillis - millis > 2 * timeout.getMaxMillis());
+          .removeIf(millis -> nowMillis - millis > 2 * (baseTimeoutMillis << MAX_DOUBLINGS));
     }
   }
 
@@ -100,48 +95,34 @@ final class FailureDetector {
     return nodeId == leaderId;
   }
 
-  /** Has the successor fence the last leader's node unless it is heard within {@code millis}. */
-  void limitLeaderGrace(long millis) {
-    leaderNodeGraceMillis = Math.min(leaderNodeGraceMillis, millis);
-  }
-
-  /** Notes that {@code nodeId} has stepped down because of its links. */
-  void recordUnstableLeader(int nodeId) {
-    isLeaderUnstable = isLastLeader(nodeId);
-  }
-
-  long getMaxTimeoutMillis() {
-    return timeout.getMaxMillis();
-  }
-
   /** Gives up the leader until its next request. Returns false if that had been done already. */
   boolean distrustLeader() {
     boolean wasTrusted = isLeaderTrusted;
     isLeaderTrusted = false;
+    if (wasTrusted) {
+      suspicions.record();
+    }
     return wasTrusted;
   }
 
-  long getTimeoutMillis(SequencerState state) {
-    long sinceMillis = clock.getMonotonicMillis() - FailureTimeout.MEMORY_MILLIS;
-    while (!electionMillis.isEmpty() && electionMillis.getFirst() < sinceMillis) {
-      electionMillis.removeFirst();
-    }
-    return timeout.getMillis(state, electionMillis.size());
+  /**
+   * One stall leaves the timeout as it is. A series, as with slow disks or loss everywhere,
+   * lengthens it.
+   */
+  long getTimeoutMillis() {
+    return baseTimeoutMillis << Math.clamp(suspicions.count() - 1, 0, MAX_DOUBLINGS);
   }
 
   long getLeaderSilenceMillis() {
-    return getRunningMillis() - lastAppendMillis;
+    return getRunningMillis() - lastTrustMillis;
   }
 
-  /** Hands what is known about the last leader's node to its successor's sessions, once. */
-  void transferSuspicion(NodeSessions sessions, UnstableLinkPolicy links) {
+  /** Hands the last leader's silence to its successor's sessions, once. */
+  void transferSilence(NodeSessions sessions) {
     if (leaderId >= 0) {
-      NodeSession session = sessions.get(leaderId);
-      session.inheritSilence(getRunningMillis() - lastLeaderNodeMillis);
-      session.limitGrace(leaderNodeGraceMillis);
-      if (isLeaderUnstable) {
-        links.inheritInstability(leaderId);
-      }
+      sessions
+          .get(leaderId)
+          .inheritSilence(Math.min(getRunningMillis() - lastAppendMillis, getTimeoutMillis()));
       leaderId = -1;
     }
   }
@@ -149,5 +130,31 @@ final class FailureDetector {
   private long getRunningMillis() {
     return runningMillisAtTick
         + Math.min(clock.getMonotonicMillis() - lastTickMillis, tickMillis * 3 / 2);
+  }
+
+  /** Counts the events of the last {@code memoryMillis}. */
+  private static final class RecentEvents {
+    private final Clock clock;
+    private final long memoryMillis;
+    private final Deque<Long> timesMillis = new ArrayDeque<>();
+
+    RecentEvents(Clock clock, long memoryMillis) {
+      this.clock = clock;
+      this.memoryMillis = memoryMillis;
+    }
+
+    void record() {
+      removeExpired();
+      timesMillis.add(clock.getMonotonicMillis());
+    }
+
+    int count() {
+      removeExpired();
+      return timesMillis.size();
+    }
+
+    private void removeExpired() {
+      timesMillis.removeIf(millis -> clock.getMonotonicMillis() - millis > memoryMillis);
+    }
   }
 }

@@ -12,7 +12,7 @@ import java.util.List;
  * to a few relays only, and each passes it on to the nodes that its envelope names.
  */
 public record FeedEnvelope(int leaderId, List<Integer> forwardIds, ByteBuffer message) {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   public static FeedEnvelope decode(ByteBuffer bytes) {
     WireReader reader = new WireReader(bytes);

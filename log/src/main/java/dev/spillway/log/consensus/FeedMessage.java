@@ -10,11 +10,13 @@ import java.util.Optional;
  * From the leader to every node, on {@link PeerChannel#SEQUENCER}: committed entries, a snapshot,
  * or only a sign of life.
  *
+ * @param sentMillis the leader's monotonic time, which heartbeats return to it
  * @param areVotersSettled whether no voter is waiting to be replaced or promoted
  * @param entryCount the number of entries applied once this message is
  */
 public record FeedMessage(
     int term,
+    long sentMillis,
     List<Integer> voterIds,
     boolean areVotersSettled,
     long entryCount,
@@ -26,6 +28,7 @@ public record FeedMessage(
 
     return new FeedMessage(
         reader.readVarInt(),
+        reader.readLong(),
         reader.readList(WireReader::readVarInt),
         reader.readBoolean(),
         reader.readVarLong(),
@@ -36,7 +39,7 @@ public record FeedMessage(
   ByteBuffer encode() {
     WireWriter writer =
         new WireWriter(64 + (entries.isEmpty() ? 0 : entries.getFirst().remaining()));
-    writer.writeVarInt(term);
+    writer.writeVarInt(term).writeLong(sentMillis);
     writer.writeList(voterIds, (nodeId, target) -> target.writeVarInt(nodeId));
     writer.writeBoolean(areVotersSettled).writeVarLong(entryCount);
     writer.writeList(entries, (entry, target) -> target.writeBytes(entry));

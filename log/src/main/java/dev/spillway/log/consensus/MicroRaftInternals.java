@@ -6,6 +6,7 @@ import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.RaftState;
 import io.microraft.impl.task.LeaderElectionTask;
+import io.microraft.model.log.BaseLogEntry;
 
 /** The operations that MicroRaft's API lacks. Review each of them when its version changes. */
 final class MicroRaftInternals {
@@ -39,6 +40,30 @@ final class MicroRaftInternals {
         raft.leaderState() == null ? null : raft.leaderState().getFollowerStateOrNull(id);
     if (follower != null && follower.nextIndex() <= raft.log().lastLogOrSnapshotIndex()) {
       implementation.sendAppendEntriesRequest(id);
+    }
+  }
+
+  /**
+   * Asks {@code id} again to campaign, if it is the target of a transfer. It ignores a request
+   * while it lacks entries, and MicroRaft repeats one only after a heartbeat period.
+   */
+  static void repeatTransferRequest(RaftNode node, VoterId id) {
+    RaftNodeImpl implementation = (RaftNodeImpl) node;
+    RaftState raft = implementation.state();
+    BaseLogEntry last = raft.log().lastLogOrSnapshotEntry();
+    if (raft.leadershipTransferState() != null
+        && raft.leadershipTransferState().endpoint().equals(id)) {
+      implementation.send(
+          id,
+          implementation
+              .getModelFactory()
+              .createTriggerLeaderElectionRequestBuilder()
+              .setGroupId(node.getGroupId())
+              .setSender(node.getLocalEndpoint())
+              .setTerm(raft.term())
+              .setLastLogTerm(last.getTerm())
+              .setLastLogIndex(last.getIndex())
+              .build());
     }
   }
 

@@ -13,7 +13,7 @@ final class NodeSession {
   private static final int CLOCK_SAMPLE_COUNT = 8;
 
   private final int nodeId;
-  private final LinkMonitor link;
+
   private final long[] clockOffsets = new long[CLOCK_SAMPLE_COUNT];
   private final long[] queuedIds = new long[ProposalKind.COUNT];
   private @Nullable Heartbeat heartbeat;
@@ -25,17 +25,10 @@ final class NodeSession {
   /** The time since the node last showed that its incarnation both sends and receives. */
   private long incarnationSilenceMillis;
 
-  /** The time that is left to disprove evidence of a failure, or {@link Long#MAX_VALUE}. */
-  private long graceMillis = Long.MAX_VALUE;
+  private long roundTripMillis;
 
-  /** The highest silence since the last heartbeat whose feed was on time. */
-  private long longestSilenceMillis;
-
-  private boolean isSilenceInherited;
-
-  NodeSession(int nodeId, LinkMonitor link) {
+  NodeSession(int nodeId) {
     this.nodeId = nodeId;
-    this.link = link;
     Arrays.fill(clockOffsets, Long.MIN_VALUE);
   }
 
@@ -43,8 +36,9 @@ final class NodeSession {
     return nodeId;
   }
 
-  LinkMonitor getLink() {
-    return link;
+  /** Returns the latest time from the leader through the node's main loop and back. */
+  long getRoundTripMillis() {
+    return roundTripMillis;
   }
 
   /** Returns the latest heartbeat, if it is at most {@code maxAgeMillis} old. */
@@ -71,52 +65,33 @@ final class NodeSession {
     return highest;
   }
 
-  void record(Heartbeat received, long monotonicMillis) {
+  void record(Heartbeat received, int term, long monotonicMillis) {
     heartbeat = received;
-    link.record(received);
+    received
+        .receipt()
+        .filter(receipt -> receipt.term() == term)
+        .ifPresent(
+            receipt ->
+                roundTripMillis = monotonicMillis - receipt.sentMillis() - receipt.ageMillis());
     silenceMillis = 0;
     clockOffsets[nextSample] = received.wallMillis() - monotonicMillis;
     nextSample = (nextSample + 1) % CLOCK_SAMPLE_COUNT;
   }
 
-  /**
-   * Notes a heartbeat of the incarnation, whose feed is {@code feedDelayMillis} overdue. Returns
-   * the length of the silence that this ends, or 0.
-   */
-  long confirmIncarnation(long feedDelayMillis) {
-    longestSilenceMillis = Math.max(longestSilenceMillis, incarnationSilenceMillis);
+  /** Notes a heartbeat of the incarnation, whose feed is {@code feedDelayMillis} overdue. */
+  void confirmIncarnation(long feedDelayMillis) {
     incarnationSilenceMillis = Math.min(incarnationSilenceMillis, feedDelayMillis);
-    if (feedDelayMillis > 0) {
-      return 0;
-    }
-    long gapMillis = isSilenceInherited ? 0 : longestSilenceMillis;
-    longestSilenceMillis = 0;
-    graceMillis = Long.MAX_VALUE;
-    isSilenceInherited = false;
-    return gapMillis;
   }
 
   void addSilence(long millis) {
 
     silenceMillis += millis;
     incarnationSilenceMillis += millis;
-    if (graceMillis != Long.MAX_VALUE) {
-      graceMillis -= millis;
-    }
   }
 
   /** Counts the silence that led to the election, so that one failure costs one timeout. */
   void inheritSilence(long millis) {
     incarnationSilenceMillis = millis;
-    isSilenceInherited = true;
-  }
-
-  void limitGrace(long millis) {
-    graceMillis = Math.min(graceMillis, millis);
-  }
-
-  boolean hasIncarnationFailed(long timeoutMillis) {
-    return incarnationSilenceMillis >= timeoutMillis || graceMillis <= 0;
   }
 
   /**

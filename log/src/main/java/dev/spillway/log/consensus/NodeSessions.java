@@ -1,10 +1,11 @@
 package dev.spillway.log.consensus;
 
-import dev.spillway.log.config.LogConfig;
-import dev.spillway.transport.Clock;
+import dev.spillway.log.consensus.ConsensusMessage.Heartbeat;
+import dev.spillway.log.state.Member;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 
@@ -15,17 +16,15 @@ final class NodeSessions {
 
   private final Map<Integer, NodeSession> sessions = new TreeMap<>();
 
-  private final Clock clock;
-  private final LogConfig.Timing timing;
-
-  NodeSessions(Clock clock, LogConfig.Timing timing) {
-    this.clock = clock;
-    this.timing = timing;
+  NodeSession get(int nodeId) {
+    return sessions.computeIfAbsent(nodeId, NodeSession::new);
   }
 
-  NodeSession get(int nodeId) {
-    return sessions.computeIfAbsent(
-        nodeId, _ -> new NodeSession(nodeId, new LinkMonitor(clock, timing)));
+  /** Returns the latest heartbeat of the member's node, if the member's incarnation sent it. */
+  Optional<Heartbeat> findHeartbeat(Member member) {
+    return get(member.nodeId())
+        .findHeartbeat(Long.MAX_VALUE)
+        .filter(heartbeat -> heartbeat.token() == member.token());
   }
 
   Collection<NodeSession> getAll() {

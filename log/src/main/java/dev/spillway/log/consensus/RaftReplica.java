@@ -35,6 +35,7 @@ final class RaftReplica {
   private final ScaledTime time;
   private final RaftStateMachine stateMachine;
   private final ElectionDriver elections;
+  private final VoterProbes probes;
   private final RaftTransport transport;
   private final RaftNode node;
   private final MajorityGate majorityGate = new MajorityGate();
@@ -62,6 +63,7 @@ final class RaftReplica {
     store = new RaftFileStore(environment.consensusDisk(), snapshotFiles, image);
     time = new ScaledTime(environment.clock(), environment.consensusLoop(), heartbeatPeriodMillis);
     elections = new ElectionDriver(config.timing(), environment, this, time);
+    probes = new VoterProbes(environment.clock(), this, heartbeatPeriodMillis);
     transport = new RaftTransport(environment, floor, heartbeatPeriodMillis, elections::recordVote);
     node =
         RaftNode.newBuilder()
@@ -104,6 +106,10 @@ final class RaftReplica {
     return elections;
   }
 
+  VoterProbes getProbes() {
+    return probes;
+  }
+
   SequencerState getState() {
     return stateMachine.getState();
   }
@@ -123,6 +129,10 @@ final class RaftReplica {
   /** Returns the voters of the newest configuration, committed or not. */
   List<VoterId> listVoters() {
     return VoterId.castAll(node.getEffectiveMembers().getVotingMembers());
+  }
+
+  List<VoterId> listOtherVoters() {
+    return listVoters().stream().filter(id -> !id.equals(getId())).toList();
   }
 
   boolean isTerminated() {
@@ -197,11 +207,7 @@ final class RaftReplica {
   }
 
   void sendToOtherVoters(ConsensusMessage message) {
-    for (VoterId id : listVoters()) {
-      if (!id.equals(getId())) {
-        transport.sendToNode(id, message);
-      }
-    }
+    listOtherVoters().forEach(id -> transport.sendToNode(id, message));
   }
 
   /** Refuses every leader below {@code term} from now on. */
@@ -231,6 +237,7 @@ final class RaftReplica {
         () -> {
           if (isLeader(response.getTerm())) {
             MicroRaftInternals.sendMissingEntries(node, (VoterId) response.getSender());
+            MicroRaftInternals.repeatTransferRequest(node, (VoterId) response.getSender());
           }
         });
   }

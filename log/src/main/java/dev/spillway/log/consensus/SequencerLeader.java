@@ -18,11 +18,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The leader's duties for one term: it sequences proposals, and registers and fences nodes. */
+/**
+ * The leader's duties for one term: it sequences proposals, and registers, supervises and fences
+ * nodes.
+ */
 final class SequencerLeader {
   private static final Logger LOGGER = LoggerFactory.getLogger(SequencerLeader.class);
 
@@ -40,22 +44,28 @@ final class SequencerLeader {
   private final int term;
   private final long tickMillis;
   private final NodeSessions sessions;
-  private final UnstableLinkPolicy unstableLinks;
+  private final HealthMonitor health;
+  private final HandoverPolicy handover;
   private final VoterManager voters;
   private final EntryAppender appender;
   private final EntryFeed feed;
-  private final FailureTimeout timeout;
+  private final IntPredicate hasExited;
   private final Map<String, Long> nextCommandMillis = new HashMap<>();
   private long lastTickMillis;
   private int knownEpoch;
   private long epochEntryCount;
 
+  /**
+   * @param hasExited whether the process of an incarnation is known to have exited
+   */
   SequencerLeader(
       LogConfig config,
       LogEnvironment environment,
       RandomGenerator random,
       PeerDirectory peers,
-      RaftReplica replica) {
+      RaftReplica replica,
+      IntPredicate hasExited) {
+    this.hasExited = hasExited;
     this.config = config;
     this.environment = environment;
     this.random = random;
@@ -63,9 +73,9 @@ final class SequencerLeader {
     this.replica = replica;
     term = replica.getTerm();
     tickMillis = config.timing().getTickMillis();
-    timeout = new FailureTimeout(environment.clock(), config.timing().nodeTimeoutMillis());
-    sessions = new NodeSessions(environment.clock(), config.timing());
-    unstableLinks = new UnstableLinkPolicy(config.nodeId(), sessions);
+    sessions = new NodeSessions();
+    health = new HealthMonitor(config.timing(), sessions, replica.getState());
+    handover = new HandoverPolicy(config, replica, sessions);
     voters = new VoterManager(config, environment, replica, sessions);
     appender = new EntryAppender(config, environment, replica, sessions);
     feed = new EntryFeed(config, environment, replica, sessions, voters);
@@ -75,7 +85,7 @@ final class SequencerLeader {
     LOGGER.info("node {} leads the sequencer in term {}", config.nodeId(), term);
     replica.getStateMachine().setOnApplied(this::onApplied);
     learnAddresses();
-    replica.getElections().getDetector().transferSuspicion(sessions, unstableLinks);
+    replica.getElections().getDetector().transferSilence(sessions);
     replica
         .getState()
         .getMembership()
@@ -92,7 +102,7 @@ final class SequencerLeader {
       return;
     }
     NodeSession session = sessions.get(nodeId);
-    session.record(heartbeat, environment.clock().getMonotonicMillis());
+    session.record(heartbeat, term, environment.clock().getMonotonicMillis());
     if (heartbeat.needsResend() || !heartbeat.hasLeader()) {
       feed.catchUp(nodeId, heartbeat.entryCount());
     } else if (heartbeat.getFeedDelayMillis(config.timing()) > 0) {
@@ -106,31 +116,19 @@ final class SequencerLeader {
           .getNodes()
           .findLive(member.incarnation())
           .ifPresent(incarnation -> accept(session, heartbeat, incarnation));
-    } else if (member != null && hasGivenUpIncarnation(heartbeat, member)) {
-      fence(member, "the node has given it up");
+
     } else if (heartbeat.hasLeader() && !heartbeat.needsResend() && state.getClusterId() != 0) {
       heartbeat.registration().ifPresent(request -> register(session, heartbeat, request));
     }
     appender.appendIfDue();
   }
 
-  /** Fences the incarnation of {@code nodeId} unless it is heard within {@code graceMillis}. */
-  void suspect(int nodeId, long graceMillis) {
+  /** Fences the incarnations that have exited, without waiting for the next tick. */
+  void onExit() {
     if (replica.isLeader(term)) {
-      sessions.get(nodeId).limitGrace(graceMillis);
       superviseMembers();
       appender.appendIfDue();
     }
-  }
-
-  /** A node that is ready again needs no fence of its own, because its registration is one. */
-  private static boolean hasGivenUpIncarnation(Heartbeat heartbeat, Member member) {
-    return member.isLive()
-        && heartbeat
-            .registration()
-            .filter(request -> request.previousIncarnation() == member.incarnation())
-            .filter(request -> !request.isReady())
-            .isPresent();
   }
 
   private void fence(Member member, String cause) {
@@ -143,9 +141,7 @@ final class SequencerLeader {
   /** A request that predates the last change of membership could bring back a removed node. */
   private void register(NodeSession session, Heartbeat heartbeat, Registration request) {
     int nodeId = session.getNodeId();
-    if (request.isReady()
-        && heartbeat.entryCount() >= epochEntryCount
-        && !unstableLinks.shouldExclude(nodeId, replica.getState().getMembership())) {
+    if (heartbeat.entryCount() >= epochEntryCount) {
       session.confirmIncarnation(0);
       issue(
           "register " + nodeId,
@@ -156,10 +152,7 @@ final class SequencerLeader {
 
   private void accept(NodeSession session, Heartbeat heartbeat, Incarnation incarnation) {
     if (heartbeat.hasLeader()) {
-      long gapMillis = session.confirmIncarnation(heartbeat.getFeedDelayMillis(config.timing()));
-      if (timeout.recordGap(gapMillis)) {
-        LOGGER.info("node {} was silent for {} ms", session.getNodeId(), gapMillis);
-      }
+      session.confirmIncarnation(heartbeat.getFeedDelayMillis(config.timing()));
     }
     for (Proposal proposal : heartbeat.proposals()) {
       if (session.enqueue(proposal.id(), incarnation)) {
@@ -195,17 +188,19 @@ final class SequencerLeader {
       return;
     }
     long nowMillis = environment.clock().getMonotonicMillis();
-    long elapsedMillis = Math.min(nowMillis - lastTickMillis, tickMillis * 3 / 2);
+    long elapsedMillis = nowMillis - lastTickMillis;
+    long runningMillis = Math.min(elapsedMillis, tickMillis * 3 / 2);
     lastTickMillis = nowMillis;
-    sessions.getAll().forEach(session -> session.addSilence(elapsedMillis));
+    sessions.getAll().forEach(session -> session.addSilence(runningMillis));
     voters.step();
     if (replica.getState().getClusterId() == 0 && voters.isComplete()) {
       initialize();
     }
-    if (unstableLinks.shouldStepDown(replica.getState().getMembership())
-        && replica.getElections().tryHandOver()) {
-      return;
-    }
+    // A disk that blocks this loop must count, but one pause of the whole host must not suffice.
+    handover
+        .update(Math.min(elapsedMillis, config.timing().nodeTimeoutMillis() / 4))
+        .ifPresent(appender::handOver);
+    updateRampSteps(nowMillis, runningMillis);
     superviseMembers();
     feed.sendStatusIfIdle(config.timing().getIdleMillis());
     appender.appendIfDue();
@@ -222,18 +217,23 @@ final class SequencerLeader {
     issue("initialize", new Command.Initialize(random.nextLong() | 1, config.settings(), seeds));
   }
 
-  private void superviseMembers() {
-    long timeoutMillis = timeout.getMillis(replica.getState(), 0);
-    Membership membership = replica.getState().getMembership();
-    for (Member member : membership.getMembers()) {
-      if (member.isLive() && unstableLinks.shouldExclude(member.nodeId(), membership)) {
-        fence(member, "its link to the leader stalls repeatedly");
+  private void updateRampSteps(long nowMillis, long runningMillis) {
+    SequencerState state = replica.getState();
+    long timeMillis =
+        nowMillis + replica.getStateMachine().getClockOffsetMillis().orElse(-nowMillis);
+    // A leader that only sends would leave a demotion of every node for its successor to commit.
+    if (replica.getElections().hasHeardQuorumWithin(config.timing().nodeTimeoutMillis() / 2)) {
+      for (Command.SetRampStep change : health.update(state, timeMillis, runningMillis)) {
+        issue("step " + change.step() + " of " + change.incarnation(), change);
       }
-      supervise(member, timeoutMillis);
     }
   }
 
-  private void supervise(Member member, long timeoutMillis) {
+  private void superviseMembers() {
+    replica.getState().getMembership().getMembers().forEach(this::supervise);
+  }
+
+  private void supervise(Member member) {
     int nodeId = member.nodeId();
     if (member.isDraining()
         && isDue("check " + nodeId, REMOVAL_CHECK_MILLIS)
@@ -251,23 +251,14 @@ final class SequencerLeader {
       }
       return;
     }
-    NodeSession session = sessions.get(nodeId);
-    if (session.hasIncarnationFailed(timeoutMillis)) {
-      // A leader that only sends would leave a fence of every node for its successor to commit.
-      if (replica.getElections().hasHeardQuorumWithin(timeoutMillis / 2)) {
-        long silenceMillis = session.getIncarnationSilenceMillis();
-        fence(
-            member,
-            silenceMillis < timeoutMillis
-                ? "its connection is lost"
-                : "silent for %d ms, with a timeout of %d ms"
-                    .formatted(silenceMillis, timeoutMillis));
-      }
-      return;
+    long silenceMillis = sessions.get(nodeId).getIncarnationSilenceMillis();
+    if (hasExited.test(member.incarnation())) {
+      fence(member, "it refuses connections");
+    } else if (silenceMillis >= config.timing().getFenceTimeoutMillis()) {
+      fence(member, "silent for " + silenceMillis + " ms");
     }
-    session
-        .findHeartbeat(timeoutMillis)
-        .filter(heartbeat -> heartbeat.token() == member.token())
+    sessions
+        .findHeartbeat(member)
         .filter(
             heartbeat ->
                 !heartbeat.report().equals(incarnation.getReport())
@@ -292,6 +283,7 @@ final class SequencerLeader {
     long nowMillis = environment.clock().getMonotonicMillis();
     boolean isDue = nowMillis >= nextCommandMillis.getOrDefault(subject, nowMillis);
     if (isDue) {
+      nextCommandMillis.values().removeIf(millis -> millis <= nowMillis);
       nextCommandMillis.put(subject, nowMillis + intervalMillis);
     }
     return isDue;

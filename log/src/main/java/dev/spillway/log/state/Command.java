@@ -18,6 +18,9 @@ public sealed interface Command {
   /** Ends an incarnation permanently: its later proposals are ignored and its work moves. */
   record Fence(int incarnation) implements Command {}
 
+  /** Changes the share of the work that an incarnation has. See {@link Member#rampStep}. */
+  record SetRampStep(int incarnation, int step) implements Command {}
+
   /** Publishes an incarnation's load. */
   record Report(int incarnation, NodeReport report, boolean isDiskFull) implements Command {}
 

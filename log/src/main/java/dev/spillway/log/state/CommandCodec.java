@@ -26,6 +26,8 @@ final class CommandCodec {
         report.writeTo(writer.writeByte(4).writeVarInt(incarnation));
         writer.writeBoolean(isDiskFull);
       }
+      case Command.SetRampStep(int incarnation, int step) ->
+          writer.writeByte(45).writeVarInt(incarnation).writeVarInt(step);
       case Command.Drain(int nodeId) -> writer.writeByte(5).writeVarInt(nodeId);
       case Command.Remove(int nodeId) -> writer.writeByte(6).writeVarInt(nodeId);
       case Command.CommitInput(ChunkDescriptor chunk, List<BatchDescriptor> batches) -> {
@@ -118,6 +120,7 @@ final class CommandCodec {
               reader.readOptional(WireReader::readVarLong),
               reader.readOptional(WireReader::readVarLong));
       case 22 -> new Command.SetDiskSize(reader.readVarInt(), reader.readVarLong());
+      case 45 -> new Command.SetRampStep(reader.readVarInt(), reader.readVarInt());
       default -> throw new FormatException("unknown sequencer command " + tag);
     };
   }

@@ -11,9 +11,6 @@ public final class Incarnation {
   private boolean isDiskFull;
   private long eventCount;
 
-  /** The earliest time at which the {@link RampPolicy} gives the node more work. */
-  long nextStepMillis;
-
   /** Returns the counter of the last proposal of {@code kind} that was applied, or 0. */
   public long getLastCounter(ProposalKind kind) {
     return lastCounters[kind.getIndex()];
@@ -56,13 +53,15 @@ public final class Incarnation {
     Arrays.setAll(incarnation.lastCounters, _ -> reader.readVarLong());
     incarnation.setReport(NodeReport.readFrom(reader), reader.readBoolean());
     incarnation.eventCount = reader.readVarLong();
-    incarnation.nextStepMillis = reader.readVarLong();
+    if (reader.getVersion() == 3) {
+      reader.readVarLong(); // The time of the next ramp step.
+    }
     return incarnation;
   }
 
   void writeTo(WireWriter writer) {
     Arrays.stream(lastCounters).forEach(writer::writeVarLong);
     report.writeTo(writer);
-    writer.writeBoolean(isDiskFull).writeVarLong(eventCount).writeVarLong(nextStepMillis);
+    writer.writeBoolean(isDiskFull).writeVarLong(eventCount);
   }
 }

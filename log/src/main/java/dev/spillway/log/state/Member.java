@@ -11,7 +11,8 @@ import dev.spillway.codec.WireWriter;
  * @param isLive false once the incarnation is fenced, which is permanent
  * @param isDraining whether the node is handing over its work in order to leave
  * @param sinceMillis when {@code isLive} last changed
- * @param rampStep the quarters of its partitions that the node leads, or {@link #WARM_STEP}
+ * @param rampStep the quarters of its partitions that the node leads, {@link #WARM_STEP} or {@link
+ *     #SILENT_STEP}
  */
 public record Member(
     int nodeId,
@@ -26,6 +27,9 @@ public record Member(
   /** The step at which a node has all its partitions, and also its key groups and lanes. */
   public static final int WARM_STEP = 5;
 
+  /** The step of a node that the leader does not hear. It has no work, but keeps its state. */
+  public static final int SILENT_STEP = -1;
+
   /** Returns a seed that has not registered yet. */
   public static Member forSeed(int nodeId, NodeAddresses addresses, long sinceMillis) {
     return new Member(nodeId, 0, 0, addresses, false, false, sinceMillis, WARM_STEP);
@@ -38,6 +42,20 @@ public record Member(
 
   public boolean isWarm() {
     return rampStep == WARM_STEP;
+  }
+
+  /** Returns whether the node is live and leads partitions. */
+  public boolean hasWork() {
+    return isLive && rampStep > 0;
+  }
+
+  public boolean isSilent() {
+    return isLive && rampStep == SILENT_STEP;
+  }
+
+  /** Returns whether the node is neither fenced nor silent. */
+  public boolean isResponsive() {
+    return isLive && !isSilent();
   }
 
   Member toFenced(long nowMillis) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** An immutable view of the cluster's nodes, safe to share between threads. */
 public final class Membership {
@@ -14,7 +15,9 @@ public final class Membership {
   private final int epoch;
   private final List<Member> members;
   private final List<Member> liveMembers;
+  private final List<Member> responsiveMembers;
   private final List<Member> activeMembers;
+  private final List<Member> ownerCandidates;
   private final List<Member> warmMembers;
   private final List<Member> permanentMembers;
 
@@ -25,6 +28,15 @@ public final class Membership {
     activeMembers = this.members.stream().filter(Member::isActive).toList();
     warmMembers = activeMembers.stream().filter(Member::isWarm).toList();
     permanentMembers = this.members.stream().filter(member -> !member.isDraining()).toList();
+    responsiveMembers = liveMembers.stream().filter(Member::isResponsive).toList();
+    ownerCandidates =
+        Stream.of(
+                warmMembers,
+                responsiveMembers.stream().filter(Member::isActive).toList(),
+                responsiveMembers)
+            .filter(candidates -> !candidates.isEmpty())
+            .findFirst()
+            .orElse(liveMembers);
   }
 
   /** Returns a number that rises with every change. It serves as the Kafka leader epoch. */
@@ -41,12 +53,17 @@ public final class Membership {
     return liveMembers;
   }
 
+  /** Returns the live members that are not silent. */
+  public List<Member> getResponsiveMembers() {
+    return responsiveMembers;
+  }
+
   /** Returns the live members that are not draining. */
   public List<Member> getActiveMembers() {
     return activeMembers;
   }
 
-  /** Returns the active members that have all their work. */
+  /** Returns the active members that have all their work: none is slow, silent or starting. */
   public List<Member> getWarmMembers() {
     return warmMembers;
   }
@@ -97,11 +114,7 @@ public final class Membership {
   }
 
   private Member getOwner(int index, int requiredStep) {
-    List<Member> candidates =
-        !warmMembers.isEmpty()
-            ? warmMembers
-            : activeMembers.isEmpty() ? liveMembers : activeMembers;
-    if (candidates.isEmpty()) {
+    if (ownerCandidates.isEmpty()) {
       throw new IllegalStateException("no live node can own index " + index);
     }
     int homeCount = Math.max(1, permanentMembers.size());
@@ -112,7 +125,7 @@ public final class Membership {
       }
     }
     int spread = Math.floorMod(index, homeCount) + Math.floorDiv(index, homeCount);
-    return candidates.get(Math.floorMod(spread, candidates.size()));
+    return ownerCandidates.get(Math.floorMod(spread, ownerCandidates.size()));
   }
 
   Membership withMember(Member member) {

@@ -8,7 +8,6 @@ import dev.spillway.codec.WireWriter;
  *
  * @param isReshaped whether the node's router runs the burst plan
  * @param overloadReason why the whole cluster should refuse input, or an empty string
- * @param inputLatencyMillis how long the node's chunks take to commit, or 0 if that is short
  * @param freeDiskBytes rounded down, so that it rarely changes the report
  */
 public record NodeReport(
@@ -16,7 +15,6 @@ public record NodeReport(
     boolean isReshaped,
     long backlogMillis,
     String overloadReason,
-    long inputLatencyMillis,
     long freeDiskBytes) {
   public static final NodeReport IDLE = new NodeReport(0, false, 0, "");
 
@@ -25,23 +23,13 @@ public record NodeReport(
   /** The dataflow's part, to which the log adds its measurements. */
   public NodeReport(
       int workerCount, boolean isReshaped, long backlogMillis, String overloadReason) {
-    this(workerCount, isReshaped, backlogMillis, overloadReason, 0, 0);
-  }
-
-  public NodeReport withInputLatency(long millis) {
-    return new NodeReport(
-        workerCount, isReshaped, backlogMillis, overloadReason, millis, freeDiskBytes);
+    this(workerCount, isReshaped, backlogMillis, overloadReason, 0);
   }
 
   public NodeReport withFreeDiskBytes(long byteCount) {
     long stepBytes = Math.max(1, Long.highestOneBit(byteCount) / DISK_STEPS_PER_DOUBLING);
     return new NodeReport(
-        workerCount,
-        isReshaped,
-        backlogMillis,
-        overloadReason,
-        inputLatencyMillis,
-        byteCount - byteCount % stepBytes);
+        workerCount, isReshaped, backlogMillis, overloadReason, byteCount - byteCount % stepBytes);
   }
 
   public static NodeReport readFrom(WireReader reader) {
@@ -50,12 +38,18 @@ public record NodeReport(
         reader.readBoolean(),
         reader.readVarLong(),
         reader.readString(),
-        reader.readVarLong(),
-        reader.readVarLong());
+        readFreeDiskBytes(reader));
+  }
+
+  private static long readFreeDiskBytes(WireReader reader) {
+    if (reader.getVersion() == 3) {
+      reader.readVarLong(); // The input latency.
+    }
+    return reader.readVarLong();
   }
 
   public void writeTo(WireWriter writer) {
     writer.writeVarInt(workerCount).writeBoolean(isReshaped).writeVarLong(backlogMillis);
-    writer.writeString(overloadReason).writeVarLong(inputLatencyMillis).writeVarLong(freeDiskBytes);
+    writer.writeString(overloadReason).writeVarLong(freeDiskBytes);
   }
 }

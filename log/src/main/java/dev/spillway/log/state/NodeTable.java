@@ -9,9 +9,12 @@ import java.util.TreeMap;
 
 /** Membership, the live incarnations and what they report. */
 public final class NodeTable {
+  /** Above any epoch that a cluster reached with version 3 entries. */
+  private static final int VERSION_3_EPOCH = 1 << 24;
+
   private Membership membership = Membership.EMPTY;
   private final NavigableMap<Integer, Incarnation> liveIncarnations = new TreeMap<>();
-  private final RampPolicy ramp = new RampPolicy();
+
   private int lastIncarnation;
 
   /** Odd while any node runs the burst plan. */
@@ -30,9 +33,11 @@ public final class NodeTable {
     return lastIncarnation;
   }
 
-  /** Returns the latest report of each live node. */
+  /** Returns the latest report of each live node that is not silent. */
   public List<NodeReport> getReports() {
-    return liveIncarnations.values().stream().map(Incarnation::getReport).toList();
+    return membership.getResponsiveMembers().stream()
+        .map(member -> findLive(member.incarnation()).orElseThrow().getReport())
+        .toList();
   }
 
   /** Returns the free space that a majority of the live nodes have at least. */
@@ -73,13 +78,13 @@ public final class NodeTable {
       return false;
     }
     fence(command.previousIncarnation(), nowMillis);
-    Incarnation incarnation = new Incarnation();
-    liveIncarnations.put(++lastIncarnation, incarnation);
+    liveIncarnations.put(++lastIncarnation, new Incarnation());
     boolean isDraining = old.map(Member::isDraining).orElse(false);
+    // The node is cold, so it gets no work until the leader raises its step, unless it is needed.
+    int warmCount = membership.getWarmMembers().size();
+    boolean isSeed = old.isPresent() && command.previousIncarnation() == 0;
     int rampStep =
-        command.previousIncarnation() == 0
-            ? Member.WARM_STEP
-            : ramp.chooseFirstStep(incarnation, membership, getReports(), nowMillis);
+        !isSeed && membership.canCarryLoad(warmCount) && warmCount > 0 ? 0 : Member.WARM_STEP;
     membership =
         membership.withMember(
             new Member(
@@ -94,19 +99,28 @@ public final class NodeTable {
     return true;
   }
 
-  /** Moves work away from slow nodes, and back to those that have returned or recovered. */
-  void advanceRamps(long nowMillis, long eventCount) {
-    if (!ramp.advance(nowMillis, eventCount)) {
-      return;
-    }
-    List<NodeReport> reports = getReports();
-    for (Member member : membership.getLiveMembers()) {
-      Incarnation incarnation = findLive(member.incarnation()).orElseThrow();
-      int step = ramp.chooseNextStep(member, incarnation, membership, reports, nowMillis);
-      if (step != member.rampStep()) {
-        membership = membership.withMember(member.withRampStep(step));
-      }
-    }
+  boolean setRampStep(Command.SetRampStep command) {
+    Optional<Member> member =
+        membership
+            .findByIncarnation(command.incarnation())
+            .filter(old -> old.rampStep() != command.step());
+    member.ifPresent(old -> membership = membership.withMember(old.withRampStep(command.step())));
+    updatePlanEpoch();
+    return member.isPresent();
+  }
+
+  /**
+   * Version 3 changed ramp steps, and with them the epoch, without a command. Its steps decided
+   * nothing that is stored, but replicas that replay from different snapshots must agree, and Kafka
+   * clients ignore a lower epoch.
+   */
+  void normalizeVersion3() {
+    membership =
+        new Membership(
+            VERSION_3_EPOCH,
+            membership.getMembers().stream()
+                .map(member -> member.withRampStep(Member.WARM_STEP))
+                .toList());
   }
 
   boolean fence(int incarnation, long nowMillis) {
@@ -155,7 +169,13 @@ public final class NodeTable {
     membership = Membership.readFrom(reader);
     lastIncarnation = reader.readVarInt();
     planEpoch = reader.readVarLong();
-    ramp.restore(reader);
+    if (reader.getVersion() == 3) {
+      // The second, event count and event rate from which ramp steps were derived.
+      for (int index = 0; index < 3; index++) {
+        reader.readVarLong();
+      }
+      normalizeVersion3();
+    }
     for (int count = reader.readCount(); count > 0; count--) {
       liveIncarnations.put(reader.readVarInt(), Incarnation.readFrom(reader));
     }
@@ -164,7 +184,7 @@ public final class NodeTable {
   void writeTo(WireWriter writer) {
     membership.writeTo(writer);
     writer.writeVarInt(lastIncarnation).writeVarLong(planEpoch);
-    ramp.writeTo(writer);
+
     writer.writeVarInt(liveIncarnations.size());
     liveIncarnations.forEach(
         (number, incarnation) -> incarnation.writeTo(writer.writeVarInt(number)));

@@ -129,12 +129,17 @@ public final class SequencerState {
     return !chunks.contains(chunkId) && nodes.isDecided(chunkId);
   }
 
+  /** Returns whether a live member has ingested input that a window still needs. */
+  public boolean hasUnfinishedUnit(Member member) {
+    return member.isLive()
+        && windows.getSlices().stream()
+            .anyMatch(slice -> slice.findUnit(member.incarnation()).isPresent());
+  }
+
   /** Returns whether a draining node holds no replica and no unfinished cover unit. */
   public boolean isRemovable(Member member) {
     return member.isDraining()
-        && (!member.isLive()
-            || windows.getSlices().stream()
-                .allMatch(slice -> slice.findUnit(member.incarnation()).isEmpty()))
+        && !hasUnfinishedUnit(member)
         && chunks.stream().noneMatch(chunk -> chunk.replicas().contains(member.nodeId()));
   }
 
@@ -148,7 +153,7 @@ public final class SequencerState {
     entryVersion = entry.version();
     advanceTime(entry.timeMillis());
     windows.closeSlices(timeMillis);
-    nodes.advanceRamps(timeMillis, eventCount);
+
     int membershipEpoch = getMembership().getEpoch();
     for (Proposal proposal : entry.proposals()) {
       long id = proposal.id();
@@ -163,6 +168,9 @@ public final class SequencerState {
     }
     if (getMembership().getEpoch() != membershipEpoch) {
       windows.releaseAbandonedChunks(nodes);
+    }
+    if (isReplayingVersion3()) {
+      nodes.normalizeVersion3();
     }
     windows.publishWindows(timeMillis, listener);
     jars.deleteUnused(timeMillis, this::listUsedFunctions);
@@ -183,6 +191,7 @@ public final class SequencerState {
       case Command.Initialize command -> initialize(command);
       case Command.Register command -> clusterId != 0 && nodes.register(command, timeMillis);
       case Command.Fence(int incarnation) -> nodes.fence(incarnation, timeMillis);
+      case Command.SetRampStep command -> nodes.setRampStep(command);
       case Command.Report command -> nodes.report(command);
       case Command.Drain(int nodeId) -> nodes.drain(nodeId);
       case Command.Remove(int nodeId) -> removeNode(nodeId);

@@ -40,6 +40,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,7 +50,7 @@ import org.slf4j.LoggerFactory;
 public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration HAND_OVER_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration HAND_OVER_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   /** One Kafka event loop serves the connections of this many cores. */
@@ -125,8 +126,9 @@ public final class Node implements AutoCloseable {
         },
         connection -> new JarServer(log, connection, () -> router.acceptLauncher(connection)));
     addResource(residents).start();
-    addResource(() -> handOverWork(log, mainLoop));
+    addResource(() -> awaitShutdownStep(log::awaitFinishedUnits, mainLoop));
     addResource(() -> service.stopServing(DRAIN_TIMEOUT));
+    addResource(() -> awaitShutdownStep(log::shutDown, mainLoop));
     LOG.info("Node {} listens on {}", nodeId, config.listeners().advertised());
 
     service.setUnreadyReason(Optional.of("the SQL files are not applied yet"));
@@ -156,10 +158,11 @@ public final class Node implements AutoCloseable {
     }
   }
 
-  /** Has this node fenced, so that its work moves without a timeout and before any election. */
-  private static void handOverWork(ReplicatedLog log, Scheduler mainLoop) {
-    CompletableFuture.completedFuture(log)
-        .thenComposeAsync(ReplicatedLog::shutDown, mainLoop)
+  /** After the timeout, the others recover from the exit as from a crash. */
+  private static void awaitShutdownStep(
+      Supplier<CompletableFuture<Void>> step, Scheduler mainLoop) {
+    CompletableFuture.completedFuture(step)
+        .thenComposeAsync(Supplier::get, mainLoop)
         .completeOnTimeout(null, HAND_OVER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
         .join();
   }

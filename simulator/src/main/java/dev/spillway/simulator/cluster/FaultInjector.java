@@ -116,7 +116,7 @@ public final class FaultInjector {
     }
   }
 
-  /** One in four is a SIGTERM, on which the node first has itself fenced. */
+  /** One in four is a SIGTERM, on which the node first has its work moved. */
   private void kill(NodeProcess node) {
     if (random.nextInt(4) == 0) {
       node.call(ReplicatedLog::shutDown, _ -> {});

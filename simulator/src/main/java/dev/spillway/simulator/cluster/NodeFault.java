@@ -1,6 +1,5 @@
 package dev.spillway.simulator.cluster;
 
-import dev.spillway.log.ReplicatedLog;
 import dev.spillway.simulator.environment.Host;
 import dev.spillway.simulator.environment.SimulatedProcess;
 import java.util.concurrent.TimeUnit;
@@ -27,7 +26,7 @@ public enum NodeFault {
   public static final int DURATION_MILLIS = 5000;
 
   private static final int MIN_STALL_MILLIS = 100;
-  private static final int HAND_OVER_TIMEOUT_MILLIS = 1000;
+  private static final int HAND_OVER_TIMEOUT_MILLIS = 2000;
   private static final int CPU_PERIOD_MILLIS = 100;
   private static final long EXTRA_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final double LOSS_PROBABILITY = 0.03;
@@ -46,7 +45,8 @@ public enum NodeFault {
       }
       case KILL -> process.kill();
       case TERMINATE -> {
-        node.call(ReplicatedLog::shutDown, _ -> process.kill());
+        node.call(
+            log -> log.shutDown().thenCompose(_ -> log.awaitFinishedUnits()), _ -> process.kill());
         world.runAfter(HAND_OVER_TIMEOUT_MILLIS, HAND_OVER_TIMEOUT_MILLIS, process::kill);
       }
       case CUT_OFF ->

@@ -36,7 +36,7 @@ public record Scenario(
     Schema schema) {
   private static final long MILLISECOND = 1_000_000;
 
-  /** A run is too short for the timeouts to recover from their backoff after the start. */
+  /** These cause elections, moves of work and fences even in a short run. */
   private static final LogConfig.Timing SHORT_TIMEOUTS = new LogConfig.Timing(10, 5, 60, 60);
 
   /**

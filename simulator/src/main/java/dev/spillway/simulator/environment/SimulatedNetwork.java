@@ -10,6 +10,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -65,6 +66,11 @@ public final class SimulatedNetwork {
   /** Makes each packet to or from {@code nodeId} need a retransmission with {@code probability}. */
   public void setPacketLoss(int nodeId, double probability) {
     packetLossByNodeId.put(nodeId, probability);
+  }
+
+  /** Delays what {@code nodeId} sends on {@code channel} by {@code nanos} more. */
+  public void setChannelDelayNanos(int nodeId, PeerChannel channel, long nanos) {
+    Objects.requireNonNull(endpoints.get(nodeId)).extraDelayNanos.put(channel, nanos);
   }
 
   public void healPartitions() {
@@ -156,6 +162,8 @@ public final class SimulatedNetwork {
     private final SimulatedProcess process;
     private final Map<PeerChannel, Subscription> subscriptions = new EnumMap<>(PeerChannel.class);
 
+    private final Map<PeerChannel, Long> extraDelayNanos = new EnumMap<>(PeerChannel.class);
+
     /** Per known peer and channel, the time of the last delivery that keeps its order. */
     private final Map<Integer, long[]> lastDeliveryNanos = new HashMap<>();
 
@@ -196,6 +204,7 @@ public final class SimulatedNetwork {
               nowNanos
                   + sampleDelayNanos()
                   + process.getHost().getSendDelayNanos()
+                  + extraDelayNanos.getOrDefault(channel, 0L)
                   + sampleRetransmissionNanos(nodeId, receiverId),
               lastDeliveries[indexOf(channel)]);
       if (sampleEvent(conditions.reorderProbability())) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.AppendResult.Status;
+import dev.spillway.log.state.Command;
 import dev.spillway.log.state.ProducerKey;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -76,20 +77,40 @@ class PartitionMoveTest {
     cluster.runForMillis(100);
     assertThat(result).isNotDone();
 
-    cluster.logs.get(OLD_LEADER_ID).resign("test", () -> true);
+    cluster.kill(OLD_LEADER_ID);
     cluster.runForMillis(200);
 
     assertStatus(result, Status.SEQUENCE_GAP);
   }
 
   @Test
-  void answersAHeldBatchAfterItsNodeResigns() {
+  void batchInFlightOnASilentNodeCommitsOnceAndInOrder() {
+    var stalled = appendBatch(OLD_LEADER_ID, 0);
+    cluster.processes.get(OLD_LEADER_ID).pause();
+    var overtaking = appendBatch(NEW_LEADER_ID, 1);
+    cluster.runForMillis(450);
+    assertStatus(overtaking, Status.SEQUENCE_GAP);
+    AppendResult retry = cluster.await(appendBatch(NEW_LEADER_ID, 0));
+    assertThat(cluster.await(appendBatch(NEW_LEADER_ID, 1)).baseOffset()).isOne();
+
+    cluster.processes.get(OLD_LEADER_ID).resume();
+
+    AppendResult late = cluster.await(stalled);
+    assertThat(late.isAcknowledged()).isTrue();
+    assertThat(late.baseOffset()).isEqualTo(retry.baseOffset()).isZero();
+    assertThat(cluster.logs.get(OLD_LEADER_ID).getState().getEventCount()).isEqualTo(2);
+  }
+
+  @Test
+  void answersAHeldBatchAfterItsNodeIsFenced() {
     var result = appendBatch(NEW_LEADER_ID, 1);
     cluster.runForMillis(100);
 
-    cluster.logs.get(NEW_LEADER_ID).resign("test", () -> false);
+    int incarnation = cluster.logs.get(NEW_LEADER_ID).getIncarnation();
+    cluster.await(cluster.logs.get(OLD_LEADER_ID).submit(new Command.Fence(incarnation)));
+    cluster.runForMillis(200);
 
-    assertThat(cluster.await(result).status()).isEqualTo(Status.UNAVAILABLE);
+    assertThat(result).isCompletedWithValueMatching(answer -> !answer.isAcknowledged());
   }
 
   private CompletableFuture<AppendResult> appendBatch(int nodeId, int sequence) {

@@ -46,8 +46,11 @@ public final class MetricsApi {
     addGauge("burst_plan", "1 while the plan is reshaped.", status -> status.isReshaped() ? 1 : 0);
     addGauge("plan_epoch", "Number of plan changes.", status -> (double) status.planEpoch());
     addGauge("sequencer_leader", "The leader's node index, or -1.", ClusterStatus::sequencerLeader);
-    addNodeGauge("live_nodes", "Live nodes.", member -> member.member().isLive());
-    addNodeGauge("down_nodes", "Nodes that are fenced.", member -> !member.member().isLive());
+    addNodeGauge("live_nodes", "Live nodes.", member -> member.member().isResponsive());
+    addNodeGauge(
+        "down_nodes",
+        "Nodes that are silent or fenced.",
+        member -> !member.member().isResponsive());
     addNodeGauge("full_disks", "Nodes whose disk takes no more input.", NodeStatus::isDiskFull);
     addNodeGauge(
         "overloaded_nodes",

@@ -129,7 +129,7 @@ public final class StatusApi {
   }
 
   static String getStateName(Member member) {
-    if (!member.isLive()) {
+    if (!member.isResponsive()) {
       return "down";
     }
     return member.isDraining() ? "draining" : "live";

@@ -17,7 +17,7 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePart
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
 
-/** Answers Metadata: the live nodes, the topics and their leaders. */
+/** Answers Metadata: the responsive nodes, the topics and their leaders. */
 public final class MetadataHandler implements ApiHandler {
   private static final int FIRST_VERSION_WITH_NULL_NAMES = 12;
 
@@ -38,7 +38,7 @@ public final class MetadataHandler implements ApiHandler {
         new MetadataResponseData()
             .setClusterId("spillway-" + Long.toHexString(metadata.view().clusterId()))
             .setControllerId(metadata.view().nodeId());
-    for (Member member : metadata.view().membership().getLiveMembers()) {
+    for (Member member : metadata.view().membership().getResponsiveMembers()) {
       Address address = member.addresses().kafka();
       response
           .brokers()

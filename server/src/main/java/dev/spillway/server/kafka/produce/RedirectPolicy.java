@@ -1,5 +1,6 @@
 package dev.spillway.server.kafka.produce;
 
+import dev.spillway.log.state.Member;
 import dev.spillway.server.kafka.metadata.ClusterMetadata;
 import dev.spillway.server.kafka.wire.ClientSession;
 import io.netty.util.Attribute;
@@ -31,7 +32,15 @@ final class RedirectPolicy {
       return false;
     }
     long nowNanos = System.nanoTime();
-    if (nowNanos - metadata.epochSinceNanos() <= REDIRECT_DELAY.toNanos()) {
+    // A node without work is slow or leaving, and no other node redirects to it.
+    boolean hasWork =
+        metadata
+            .view()
+            .membership()
+            .findByNodeId(metadata.view().nodeId())
+            .filter(Member::hasWork)
+            .isPresent();
+    if (hasWork && nowNanos - metadata.epochSinceNanos() <= REDIRECT_DELAY.toNanos()) {
       return false;
     }
     // Only the Java client is known to accept an acknowledgement that follows a redirected batch.

@@ -1,0 +1,80 @@
+package dev.spillway.log.consensus;
+
+import dev.spillway.log.config.LogConfig;
+import dev.spillway.log.state.Member;
+import dev.spillway.log.state.Membership;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** Decides when a leader that is slow or terminating hands over its leadership, and to whom. */
+final class HandoverPolicy {
+  /**
+   * The least time in office is this, doubled for each recent leader. It limits the handovers if
+   * the leader's own duties are what makes it slow.
+   */
+  private static final long MIN_TENURE_MILLIS = 250;
+
+  private static final int MAX_TENURE_DOUBLINGS = 7;
+
+  private final int nodeId;
+  private final RaftReplica replica;
+  private final NodeSessions sessions;
+  private final SlownessDetector slowness;
+  private final long timeoutMillis;
+  private long remainingTenureMillis;
+
+  HandoverPolicy(LogConfig config, RaftReplica replica, NodeSessions sessions) {
+    this.replica = replica;
+    this.sessions = sessions;
+    nodeId = config.nodeId();
+    timeoutMillis = config.timing().nodeTimeoutMillis();
+    slowness = new SlownessDetector(timeoutMillis, false);
+    int leaderCount = replica.getElections().getDetector().countRecentLeaders();
+    remainingTenureMillis = MIN_TENURE_MILLIS << Math.min(leaderCount, MAX_TENURE_DOUBLINGS);
+  }
+
+  /** Measures the last {@code elapsedMillis}, and returns the voter that should lead instead. */
+  Optional<VoterId> update(long elapsedMillis) {
+    VoterProbes probes = replica.getProbes();
+    List<VoterId> others =
+        replica.listOtherVoters().stream()
+            .filter(id -> probes.getQuorumMillis(id) < timeoutMillis)
+            .toList();
+    long limitMillis =
+        SlownessDetector.computeLimit(others.stream().mapToLong(probes::getQuorumMillis));
+    boolean isOutlier = probes.getOwnQuorumMillis() > limitMillis;
+    slowness.record(isOutlier, elapsedMillis);
+    remainingTenureMillis -= elapsedMillis;
+
+    Membership membership = replica.getState().getMembership();
+    boolean isCommitSlow = slowness.isSlow() && isOutlier;
+    boolean isSuccessorHealthy = others.stream().anyMatch(id -> isWarm(membership, id));
+    boolean hasLostWork = membership.findByNodeId(nodeId).filter(own -> !own.hasWork()).isPresent();
+    boolean isDue =
+        isTerminating(nodeId)
+            || (remainingTenureMillis <= 0
+                && (isCommitSlow || (hasLostWork && isSuccessorHealthy)));
+    return others.stream()
+        .filter(id -> isDue && !isTerminating(id.nodeId()))
+        .min(
+            Comparator.comparing((VoterId id) -> !isWarm(membership, id))
+                .thenComparingLong(probes::getQuorumMillis));
+  }
+
+  private boolean isTerminating(int candidateId) {
+    return sessions
+        .get(candidateId)
+        .findHeartbeat(timeoutMillis)
+        .filter(heartbeat -> heartbeat.phase() == NodePhase.TERMINATING)
+        .isPresent();
+  }
+
+  private static boolean isWarm(Membership membership, VoterId id) {
+    return membership
+        .findByNodeId(id.nodeId())
+        .filter(Member::isActive)
+        .filter(Member::isWarm)
+        .isPresent();
+  }
+}

@@ -1,0 +1,82 @@
+package dev.spillway.log.consensus;
+
+import dev.spillway.log.consensus.ConsensusMessage.Probe;
+import dev.spillway.log.consensus.ConsensusMessage.ProbeReply;
+import dev.spillway.transport.Clock;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Measures each voter's quorum round trip: the time in which a majority answers it, and so the time
+ * that its commits would take. Probes wait on the consensus loops, so they cover the disks too.
+ */
+final class VoterProbes {
+  /** The round trip to a voter that has never answered. */
+  private static final long UNKNOWN_MILLIS = Integer.MAX_VALUE;
+
+  private record Sample(ProbeReply reply, long roundTripMillis) {}
+
+  private final Clock clock;
+  private final RaftReplica replica;
+  private final long intervalMillis;
+  private final Map<Integer, Sample> sampleByNodeId = new HashMap<>();
+  private long lastProbeMillis;
+
+  VoterProbes(Clock clock, RaftReplica replica, long intervalMillis) {
+    this.clock = clock;
+    this.replica = replica;
+    this.intervalMillis = intervalMillis;
+    lastProbeMillis = clock.getMonotonicMillis();
+  }
+
+  void sendIfDue() {
+    if (clock.getMonotonicMillis() - lastProbeMillis >= intervalMillis) {
+      lastProbeMillis = clock.getMonotonicMillis();
+      replica.sendToOtherVoters(new Probe(lastProbeMillis));
+    }
+  }
+
+  ProbeReply createReply(Probe probe) {
+    return new ProbeReply(probe.sentMillis(), getOwnQuorumMillis());
+  }
+
+  void record(int nodeId, ProbeReply reply) {
+    long roundTripMillis = clock.getMonotonicMillis() - reply.sentMillis();
+    // A reply to an earlier run of this node refers to another clock.
+    if (roundTripMillis >= 0 && roundTripMillis < UNKNOWN_MILLIS) {
+      sampleByNodeId.put(nodeId, new Sample(reply, roundTripMillis));
+    }
+  }
+
+  long getOwnQuorumMillis() {
+    List<VoterId> others = replica.listOtherVoters();
+    return others.stream()
+        .mapToLong(this::getRoundTripMillis)
+        .sorted()
+        .limit((others.size() + 1) / 2)
+        .max()
+        .orElse(0);
+  }
+
+  /** Returns what {@code id} last reported, or its silence since then if that is longer. */
+  long getQuorumMillis(VoterId id) {
+    Sample sample = sampleByNodeId.get(id.nodeId());
+    return sample == null
+        ? UNKNOWN_MILLIS
+        : Math.max(
+            sample.reply().quorumMillis(), getOverdueMillis(sample) - sample.roundTripMillis());
+  }
+
+  private long getRoundTripMillis(VoterId id) {
+    Sample sample = sampleByNodeId.get(id.nodeId());
+    return sample == null
+        ? UNKNOWN_MILLIS
+        : Math.max(sample.roundTripMillis(), getOverdueMillis(sample));
+  }
+
+  /** Returns a lower bound on the age of the first probe that has no reply. */
+  private long getOverdueMillis(Sample sample) {
+    return clock.getMonotonicMillis() - sample.reply().sentMillis() - 2 * intervalMillis;
+  }
+}
