@@ -144,6 +144,7 @@ final class FeedFollower {
 
   private void finishUpdate() {
     clockOffsetMillis = state.getTimeMillis() - environment.clock().getMonotonicMillis();
+    appender.recordEntryTime(state.getTimeMillis());
     checkClusterId();
     if (state.getMembership().getEpoch() != membership.getEpoch()) {
       updateMembership();

@@ -130,6 +130,10 @@ final class InputAppender {
     scheduleSeal(environment.clock().getMonotonicNanos());
   }
 
+  void recordEntryTime(long timeMillis) {
+    timer.recordEntry(timeMillis);
+  }
+
   void setAdmission(Admission admission) {
     this.admission = admission;
   }

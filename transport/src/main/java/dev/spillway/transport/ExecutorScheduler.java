@@ -57,8 +57,7 @@ public final class ExecutorScheduler implements Scheduler {
   }
 
   /**
-   * Ticks at multiples of the interval on the wall clock. Nodes seal their chunks at those times,
-   * so all periodic tasks share that wake-up.
+   * Ticks at multiples of the interval on the wall clock, so that periodic tasks share a wake-up.
    */
   @Override
   public void scheduleTick(long intervalMillis, Runnable task) {
