@@ -80,7 +80,7 @@ public final class ReplicatedLog {
     ResponseMonitor monitor = new ResponseMonitor(environment.clock());
     chunkProtocol =
         new ChunkProtocol(nodeId, environment.network(), store, monitor, new ChunkReplies());
-    replicator = new ChunkReplicator(nodeId, environment, chunkProtocol, monitor, this::getState);
+    replicator = new ChunkReplicator(config, environment, chunkProtocol, monitor, this::getState);
     fetcher = new ChunkFetcher(nodeId, environment, chunkProtocol, monitor, this::getState);
     repair =
         new ChunkRepair(

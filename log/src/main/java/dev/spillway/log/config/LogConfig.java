@@ -14,6 +14,8 @@ import java.util.TreeMap;
  *     node that is not among them joins through them
  * @param settings used only if this node creates the cluster
  * @param reservedDiskBytes free space that input may not use, kept for results, repair and Raft
+ * @param maxEagerCopyBytes the size up to which a chunk's third copy is sent at once. That of a
+ *     larger chunk is made only if the second is late, or the chunk lives for over a second
  * @param isRecoveryForced makes this node the only voter, from whatever its disk holds. Commits
  *     that the disk lacks are lost
  */
@@ -24,11 +26,13 @@ public record LogConfig(
     ClusterSettings settings,
     Timing timing,
     long reservedDiskBytes,
+    long maxEagerCopyBytes,
     int segmentBytes,
     int snapshotInterval,
     boolean isRecoveryForced) {
 
   public static final long DEFAULT_RESERVED_DISK_BYTES = 512L << 20;
+  public static final long DEFAULT_MAX_EAGER_COPY_BYTES = 64 << 10;
   public static final int DEFAULT_SEGMENT_BYTES = 8 << 20;
 
   /** Raft entries between snapshots: about a minute under load. */
@@ -84,6 +88,7 @@ public record LogConfig(
         ClusterSettings.forNodeCount(seeds.size()),
         Timing.DEFAULT,
         DEFAULT_RESERVED_DISK_BYTES,
+        DEFAULT_MAX_EAGER_COPY_BYTES,
         DEFAULT_SEGMENT_BYTES,
         DEFAULT_SNAPSHOT_INTERVAL,
         false);

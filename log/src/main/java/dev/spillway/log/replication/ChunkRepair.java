@@ -42,7 +42,10 @@ public final class ChunkRepair {
   private final TransferQueue copies = new TransferQueue(MAX_ACTIVE_BYTES, this::startCopy);
   private final Map<Long, Long> deadlineMillisByChunk = new HashMap<>();
 
-  /** The chunks that the previous scan missed. One seen for the first time may be on its way. */
+  /**
+   * The chunks that the previous scan missed. One seen for the first time may be on its way, or be
+   * input that is deleted before it needs a third copy.
+   */
   private Set<Long> missing = Set.of();
 
   /** The chunks that every scan has missed since the start. */
@@ -135,10 +138,11 @@ public final class ChunkRepair {
     for (int nodeId : chunk.replicas()) {
       keptCount += keptNodeIds.contains(nodeId) ? 1 : 0;
     }
-    if (keptCount >= Math.min(ChunkTable.REPLICA_COUNT, membership.getPermanentCount())) {
+    if (keptCount > 0
+        && keptCount >= Math.min(ChunkTable.REPLICA_COUNT, membership.getPermanentCount())) {
+      // The last replica may not have the chunk yet, so only it can tell that the list is safe.
       return keptCount < chunk.replicas().size()
-          && chunk.replicas().contains(localId)
-          && keptNodeIds.contains(localId);
+          && chunk.replicas().stream().filter(keptNodeIds::contains).toList().getLast() == localId;
     }
     List<Member> candidates =
         membership.getActiveMembers().stream()

@@ -1,5 +1,6 @@
 package dev.spillway.log.replication;
 
+import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.state.ChunkDescriptor;
 import dev.spillway.log.state.ChunkTable;
@@ -24,12 +25,12 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Makes this node's chunks durable: sends each to this node and its two successors, and waits for
- * two syncs. A chunk that waits too long goes to one more node, and a late node is skipped.
+ * Makes this node's chunks durable: sends each to this node and its successor, a small one also to
+ * the next, and waits for two syncs. A chunk that waits too long goes to one more node, and a late
+ * node is skipped. See journal/chunk-hedging.md.
  */
 public final class ChunkReplicator {
   private static final int DURABLE_COPY_COUNT = 2;
-  private static final int SENT_COPY_COUNT = ChunkTable.REPLICA_COUNT;
   private static final long MAX_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** The same node is asked again, in case a message was lost, only after this long. */
@@ -52,6 +53,7 @@ public final class ChunkReplicator {
   }
 
   private final int localId;
+  private final long maxEagerCopyBytes;
   private final LogEnvironment environment;
   private final ResponseMonitor monitor;
   private final ChunkProtocol protocol;
@@ -59,12 +61,13 @@ public final class ChunkReplicator {
   private final Map<Long, Transfer> transfers = new LinkedHashMap<>();
 
   public ChunkReplicator(
-      int localId,
+      LogConfig config,
       LogEnvironment environment,
       ChunkProtocol protocol,
       ResponseMonitor monitor,
       Supplier<SequencerState> state) {
-    this.localId = localId;
+    localId = config.nodeId();
+    maxEagerCopyBytes = config.maxEagerCopyBytes();
     this.environment = environment;
     this.monitor = monitor;
     this.protocol = protocol;
@@ -89,8 +92,10 @@ public final class ChunkReplicator {
     transfer.retryNanos = monitor.getTimeoutNanos(chunk.getSize());
     transfers.put(chunk.getKey(), transfer);
     startTimer(transfer);
-    List<Integer> usualTargets = rankTargets(transfer, _ -> false).limit(SENT_COPY_COUNT).toList();
-    for (int nodeId : rankTargets(transfer, monitor::isLate).limit(SENT_COPY_COUNT).toList()) {
+    int copyCount =
+        chunk.getSize() <= maxEagerCopyBytes ? ChunkTable.REPLICA_COUNT : DURABLE_COPY_COUNT;
+    List<Integer> usualTargets = rankTargets(transfer, _ -> false).limit(copyCount).toList();
+    for (int nodeId : rankTargets(transfer, monitor::isLate).limit(copyCount).toList()) {
       if (transfer.waiting.size() < getRequiredCopyCount() || !monitor.isLate(nodeId)) {
         transfer.waiting.add(nodeId);
       }

@@ -2,6 +2,7 @@ package dev.spillway.log.storage;
 
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
+import dev.spillway.log.state.ChunkTable;
 import dev.spillway.log.state.ProposalId;
 import dev.spillway.log.state.ProposalKind;
 import java.io.IOException;
@@ -50,7 +51,8 @@ public final class ChunkStore {
             environment.inputWriter(),
             "input-",
             config.segmentBytes(),
-            new SegmentLog.Linger(config.seeds().size(), INPUT_LINGER_NANOS),
+            new SegmentLog.Linger(
+                Math.min(config.seeds().size(), ChunkTable.REPLICA_COUNT), INPUT_LINGER_NANOS),
             MAX_QUEUED_INPUT_BYTES);
     results =
         new SegmentLog(

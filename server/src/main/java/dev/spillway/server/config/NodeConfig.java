@@ -66,6 +66,8 @@ public record NodeConfig(
             readClusterSettings(configuration, process.seeds().size()),
             readTiming(configuration),
             configuration.get(Settings.RESERVED_DISK_BYTES, LogConfig.DEFAULT_RESERVED_DISK_BYTES),
+            configuration.get(
+                Settings.MAX_EAGER_COPY_BYTES, LogConfig.DEFAULT_MAX_EAGER_COPY_BYTES),
             LogConfig.DEFAULT_SEGMENT_BYTES,
             LogConfig.DEFAULT_SNAPSHOT_INTERVAL,
             isRecoveryForced),

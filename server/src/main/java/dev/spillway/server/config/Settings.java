@@ -72,6 +72,7 @@ public final class Settings {
   public static final Setting<Long> NODE_TIMEOUT_MILLIS =
       define("log.node-timeout-ms", createLongParser(50, 60_000));
   public static final Setting<Long> RESERVED_DISK_BYTES = defineSize("log.reserved-disk-bytes");
+  public static final Setting<Long> MAX_EAGER_COPY_BYTES = defineSize("log.max-eager-copy-bytes");
 
   public static final Setting<Long> MAX_DELAY_MILLIS =
       define("limits.max-delay-ms", createLongParser(1_000, DAY_MILLIS));

@@ -141,6 +141,8 @@ public final class Cluster {
         new ClusterSettings(scenario.keyGroupCount(), PARTITION_COUNT, retentionMillis, 1L << 30),
         world.scenario().timing(),
         RESERVED_DISK_BYTES,
+        // All simulated chunks are small, so half of the seeds treat them as large.
+        scenario.seed() % 2 == 0 ? LogConfig.DEFAULT_MAX_EAGER_COPY_BYTES : 0,
         scenario.segmentBytes(),
         scenario.snapshotInterval(),
         false);

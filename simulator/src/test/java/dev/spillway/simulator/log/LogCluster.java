@@ -87,6 +87,7 @@ final class LogCluster {
                 ClusterSettings.forNodeCount(seeds.size()),
                 LogConfig.Timing.DEFAULT,
                 0,
+                LogConfig.DEFAULT_MAX_EAGER_COPY_BYTES,
                 4_096,
                 64,
                 isRecoveryForced),

@@ -127,6 +127,7 @@ class ResultSegmentTest {
                 ClusterSettings.forNodeCount(1),
                 LogConfig.Timing.DEFAULT,
                 0,
+                0,
                 SEGMENT_BYTES,
                 64,
                 false),
