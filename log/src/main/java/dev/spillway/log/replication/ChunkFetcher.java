@@ -181,8 +181,8 @@ public final class ChunkFetcher {
   }
 
   /**
-   * Input is read by another node when its origin is slow, so the origin comes last. Later rounds
-   * ask every live node: one that is not listed may still hold a copy.
+   * Input is read by another node when its origin is slow, so only late nodes come after the
+   * origin. Later rounds ask every live node: one that is not listed may still hold a copy.
    */
   private Set<Integer> listSources(ChunkDescriptor chunk, int round) {
     Membership membership = state.get().getMembership();
@@ -196,7 +196,7 @@ public final class ChunkFetcher {
     Map<Integer, Integer> penalties = new LinkedHashMap<>();
     for (int nodeId : chunk.replicas()) {
       if (round > 0 || membership.findByNodeId(nodeId).filter(Member::isLive).isPresent()) {
-        penalties.put(nodeId, nodeId == originId ? 2 : monitor.isLate(nodeId) ? 1 : 0);
+        penalties.put(nodeId, (monitor.isLate(nodeId) ? 2 : 0) + (nodeId == originId ? 1 : 0));
       }
     }
     Set<Integer> sources = new LinkedHashSet<>(List.of(localId));
