@@ -3,6 +3,8 @@ package dev.spillway.engine.plan;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * An input stream.
@@ -19,15 +21,31 @@ public record TableDefinition(
     boolean atLeastOnce,
     List<Column> columns,
     List<NamedExpression> computedColumns) {
+  /** A table that declares one of these reads the envelope itself, not the event in it. */
+  private static final List<String> ENVELOPE_MEMBERS =
+      List.of("schema", "payload", "before", "after", "op");
+
   public TableDefinition {
     columns = List.copyOf(columns);
     computedColumns = List.copyOf(computedColumns);
   }
 
-  /** Returns whether each column of {@code earlier} has the same index here. */
+  /**
+   * Returns whether each column of {@code earlier} has the same index here, and reads the same
+   * member.
+   */
   public boolean extendsColumnsOf(TableDefinition earlier) {
     int columnCount = earlier.columns.size();
-    return columns.size() >= columnCount && columns.subList(0, columnCount).equals(earlier.columns);
+    if (columns.size() < columnCount || !columns.subList(0, columnCount).equals(earlier.columns)) {
+      return false;
+    }
+    Set<String> conflictingNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    conflictingNames.addAll(ENVELOPE_MEMBERS);
+    earlier.columns.forEach(column -> conflictingNames.add(column.getName()));
+    return columns.stream()
+        .skip(columnCount)
+        .map(Column::getName)
+        .noneMatch(conflictingNames::contains);
   }
 
   /** Returns a copy with another id and statement. */

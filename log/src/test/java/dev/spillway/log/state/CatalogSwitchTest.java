@@ -19,6 +19,7 @@ import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class CatalogSwitchTest {
@@ -68,6 +69,32 @@ class CatalogSwitchTest {
     sequencer.setViews(createView(VIEW_ID, 500));
 
     assertThat(windows.findDefinitionStart(VIEW_ID)).contains(START + 1_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"note, 2", "userId, 1", "payload, 1"})
+  void addedColumnWaitsForABoundaryIfItChangesWhatOthersRead(String name, int expectedCount) {
+    TableDefinition table = defineTable(TABLE_ID, "userid");
+    setTable(table);
+    sequencer.append(ANONYMOUS, 1, 0);
+    List<Column> columns =
+        List.of(table.columns().getFirst(), new Column(List.of(name), DataType.INT));
+    setTable(new TableDefinition(TABLE_ID, table.name(), "", false, columns, List.of()));
+    for (long offsetMillis : List.of(900, 1_000)) {
+      sequencer.timeMillis = START + offsetMillis;
+      sequencer.append(ANONYMOUS, 1, 0);
+    }
+
+    assertThat(windows.getSlices())
+        .extracting(slice -> slice.plan().table().columns().size())
+        .containsExactly(1, expectedCount, 2);
+  }
+
+  private void setTable(TableDefinition table) {
+    Catalog catalog =
+        new Catalog(99, List.of(table), sequencer.state.getCatalog().views(), List.of());
+    sequencer.applyAsLeader(
+        new Command.UpdateCatalog(sequencer.state.getCatalogVersion(), catalog));
   }
 
   @Test
