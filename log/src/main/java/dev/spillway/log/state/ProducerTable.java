@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 
@@ -27,8 +28,7 @@ final class ProducerTable {
   private final long maxAgeMillis;
 
   /** The histories of a table are never empty, and the least recently used is first. */
-  private final Map<Integer, LinkedHashMap<Key, ProducerHistory>> historiesByTable =
-      new TreeMap<>();
+  private final Map<Integer, SequencedMap<Key, ProducerHistory>> historiesByTable = new TreeMap<>();
 
   private int historyCount;
   private long highestExpiredId = Long.MIN_VALUE;
@@ -155,7 +155,7 @@ final class ProducerTable {
     return true;
   }
 
-  private LinkedHashMap<Key, ProducerHistory> getOrCreateHistories(int tableId) {
+  private SequencedMap<Key, ProducerHistory> getOrCreateHistories(int tableId) {
     return historiesByTable.computeIfAbsent(tableId, _ -> new LinkedHashMap<>(16, 0.75f, true));
   }
 

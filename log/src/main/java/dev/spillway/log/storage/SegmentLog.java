@@ -58,6 +58,9 @@ final class SegmentLog {
   private @Nullable Cancellable lingerTimer;
   private OptionalLong lastFailureMillis = OptionalLong.empty();
 
+  /** Writer only. Failures are logged once until a write succeeds. */
+  private boolean isFailureLogged;
+
   SegmentLog(
       LogEnvironment environment,
       Executor writer,
@@ -205,9 +208,13 @@ final class SegmentLog {
           file.sync();
         }
       }
+      isFailureLogged = false;
       return true;
     } catch (IOException e) {
-      LOGGER.debug("cannot write {} chunks", batch.size(), e);
+      if (!isFailureLogged) {
+        LOGGER.warn("cannot write or sync {} chunks: {}", batch.size(), e.toString());
+        isFailureLogged = true;
+      }
       return false;
     }
   }

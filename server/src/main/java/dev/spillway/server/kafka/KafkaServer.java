@@ -39,6 +39,9 @@ public final class KafkaServer implements AutoCloseable {
   /** Large enough that one system call reads a typical request. */
   private static final int READ_BUFFER_BYTES = 64 * 1024;
 
+  /** The rest of a response waits in the node, where {@link ConnectionLimits} bounds it. */
+  private static final int MAX_UNSENT_SOCKET_BYTES = 32 * 1024;
+
   private final GroupCoordinator coordinator;
   private final GroupLagMetrics lagMetrics;
   private final ConnectionInitializer connections;
@@ -80,6 +83,7 @@ public final class KafkaServer implements AutoCloseable {
             .childOption(
                 ChannelOption.RECVBUF_ALLOCATOR, new ReadBufferAllocator(READ_BUFFER_BYTES, 1))
             .childHandler(connections);
+    EventLoops.limitUnsentBytes(bootstrap, MAX_UNSENT_SOCKET_BYTES);
     listener = EventLoops.bind(bootstrap, address);
   }
 

@@ -11,6 +11,7 @@ import dev.spillway.server.kafka.wire.ConnectionLimits;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -161,6 +162,24 @@ class ConnectionTest {
           .map(topic -> topic.name())
           .containsExactly("events", "logs", "totals", "dead_letters", "window_receipts");
     }
+  }
+
+  /** The kernel's default send buffer would take this response whole, outside every limit. */
+  @Test
+  void disconnectsAClientWhoseOnlyResponseIsStuckInItsSocket() throws Exception {
+    byte[] row = new byte[600 << 10];
+    new Random(1).nextBytes(row);
+    cluster.streams.publishRows(0, 1, Base64.getEncoder().encodeToString(row));
+    client.negotiateVersions().send(RawClient.createFetch(0, 0), 11);
+    waitUntil(
+        () -> {
+          try {
+            client.send(new MetadataRequestData(), 12);
+            return false;
+          } catch (IOException reset) {
+            return true;
+          }
+        });
   }
 
   @Test

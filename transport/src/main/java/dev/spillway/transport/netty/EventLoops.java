@@ -4,9 +4,11 @@ import dev.spillway.transport.Address;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -36,6 +38,18 @@ public final class EventLoops {
 
   public static Class<? extends SocketChannel> getChannelClass() {
     return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
+  }
+
+  /**
+   * Limits what the kernel accepts for a peer that does not read. On Linux that leaves the bytes in
+   * flight unlimited, so a distant peer is not slowed.
+   */
+  public static void limitUnsentBytes(ServerBootstrap bootstrap, int maxBytes) {
+    if (Epoll.isAvailable()) {
+      bootstrap.childOption(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) maxBytes);
+    } else {
+      bootstrap.childOption(ChannelOption.SO_SNDBUF, maxBytes);
+    }
   }
 
   /** Blocks until {@code bootstrap} listens, or throws an error that names {@code address}. */

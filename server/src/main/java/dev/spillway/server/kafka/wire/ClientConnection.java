@@ -6,6 +6,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelProgressiveFuture;
+import io.netty.channel.ChannelProgressiveFutureListener;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -126,6 +129,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         && nowNanos - frameStartNanos > stallTimeoutNanos) {
       close("a request frame stayed incomplete");
     } else if (unsentResponseCount > 0 && nowNanos - writeProgressNanos > writeTimeout.toNanos()) {
+      // A reset frees the socket's unsent bytes, which a normal close would keep.
+      channel.config().setOption(ChannelOption.SO_LINGER, 0);
       close("the client does not read its responses");
     } else if (exchanges.isEmpty() && nowNanos - frameStartNanos > limits.idleTimeout().toNanos()) {
       close("the connection is idle");
@@ -256,13 +261,27 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       writeProgressNanos = System.nanoTime();
     }
     connections.addResponseBytes(length);
-    channel.write(frame).addListener(_ -> onResponseSent(length));
+    var _ =
+        channel.write(
+            frame, channel.newProgressivePromise().addListener(new WriteListener(length)));
   }
 
-  private void onResponseSent(int length) {
-    connections.addResponseBytes(-length);
-    if (--unsentResponseCount > 0) {
+  private final class WriteListener implements ChannelProgressiveFutureListener {
+    private final int length;
+
+    WriteListener(int length) {
+      this.length = length;
+    }
+
+    @Override
+    public void operationProgressed(ChannelProgressiveFuture future, long progress, long total) {
       writeProgressNanos = System.nanoTime();
+    }
+
+    @Override
+    public void operationComplete(ChannelProgressiveFuture future) {
+      connections.addResponseBytes(-length);
+      unsentResponseCount--;
     }
   }
 }

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /** Admits accepted sockets up to the connection limit, and enforces their timeouts. */
 public final class ConnectionInitializer extends ChannelInitializer<Channel> {
   private static final Logger LOG = LoggerFactory.getLogger(ConnectionInitializer.class);
-  private static final long TIMEOUT_CHECK_MILLIS = 500;
+  private static final long TIMEOUT_CHECK_MILLIS = 100;
 
   private final IdentityHashMap<EventExecutor, ConnectionSet> connectionSets =
       new IdentityHashMap<>();

@@ -9,8 +9,9 @@ import java.time.Duration;
  * @param maxFrameBytes a larger request closes its connection
  * @param maxRequestBytes total size of unanswered requests; at the limit producers' sockets are not
  *     read
- * @param maxResponseBytes total size of unsent responses; above it stalled readers are disconnected
- * @param stallTimeout time allowed to authenticate, to send one frame or to receive one response
+ * @param maxResponseBytes total size of unsent responses; above a quarter of it, stalled readers
+ *     are disconnected
+ * @param stallTimeout time allowed to authenticate, to send one frame or to read more of a response
  * @param idleTimeout time without a request after which a connection is closed
  */
 public record ConnectionLimits(

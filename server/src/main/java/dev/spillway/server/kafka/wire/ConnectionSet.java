@@ -9,6 +9,7 @@ import java.util.Set;
 /** The connections of one event loop and their share of the memory limits. Single-threaded. */
 final class ConnectionSet {
   private static final Duration STALL_TIMEOUT_UNDER_PRESSURE = Duration.ofSeconds(1);
+  private static final Duration STALL_TIMEOUT_AT_LIMIT = Duration.ofMillis(250);
 
   /** A response may always have this size, so that no reader waits for another. */
   private static final int MIN_RESPONSE_BYTES = 128 << 10;
@@ -72,10 +73,18 @@ final class ConnectionSet {
   void closeExpiredConnections() {
     long nowNanos = System.nanoTime();
     for (ClientConnection connection : List.copyOf(connections)) {
-      connection.closeIfExpired(
-          nowNanos,
-          responseBytes > maxResponseBytes ? STALL_TIMEOUT_UNDER_PRESSURE : limits.stallTimeout());
+      connection.closeIfExpired(nowNanos, getWriteTimeout());
     }
+  }
+
+  /** Stalled readers are disconnected before their memory shrinks the responses of others. */
+  private Duration getWriteTimeout() {
+    if (responseBytes > maxResponseBytes) {
+      return STALL_TIMEOUT_AT_LIMIT;
+    }
+    return responseBytes > maxResponseBytes / 4
+        ? STALL_TIMEOUT_UNDER_PRESSURE
+        : limits.stallTimeout();
   }
 
   void closeConnections() {
