@@ -1,0 +1,64 @@
+# Retries that are not the same batch
+
+## Problem
+
+The sequencer compared a retry by its first sequence and one digest. Tests from outside found where that is not enough:
+
+- sarama 1.46 regroups its records after a lost response. A batch that overlapped stored sequences got `DUPLICATE_SEQUENCE_NUMBER`,
+  which is success, and 820 of 2,000 acknowledged events were never counted.
+- The same client gives a retry new create times, and got `INVALID_RECORD` for counted events.
+- An expired Java producer retried `UNKNOWN_PRODUCER_ID` for ever, and librdkafka died when its table was created again.
+- A Java producer packed more than 64 MiB into one zstd batch, which was acknowledged and dead-lettered.
+
+## What clients do
+
+Read in `TransactionManager` and `ProducerAppendInfo` of Kafka, `rdkafka_request.c`, sarama's `async_producer.go` and franz-go's `sink.go`.
+The Go clients were not run: the tests imitate sarama with raw requests and a simulated producer.
+
+| Code | Java | librdkafka | franz-go | sarama |
+|---|---|---|---|---|
+| `DUPLICATE_SEQUENCE_NUMBER` | Success | Success | Success | Success |
+| `OUT_OF_ORDER_SEQUENCE_NUMBER`, oldest batch | Bumps, resends | Fatal | Reports data loss, bumps, resends | Fails the batch, bumps |
+| `UNKNOWN_PRODUCER_ID` | Bumps; without `logStartOffset` it only retries | Bumps; fatal if the batch was ever retried | As above | Fails the batch, bumps |
+
+## Overlap
+
+| Option | Outcome |
+|---|---|
+| Answer `OUT_OF_ORDER_SEQUENCE_NUMBER`, as Kafka does | No false success, but stored records are reported as failed, and an application that resends them is counted twice. Kept for clients whose sequences cannot be trusted |
+| Commit a range of the batch | No decompression, but every consumer of input would need a first-record index, for a rare case |
+| A digest per record | It would verify any regrouping, at several bytes per event through Raft |
+| **The node cuts off the stored records and appends the rest** | Chosen. One more commit for such a batch. Its records have two arrival times, so the answer carries none |
+
+Cutting trusts that a sequence names one record. kafkajs rewinds its sequences after an error, and after a bump sarama labels old sequences
+with the new epoch. So it needs ApiVersions 3, which kafkajs does not send, and epoch 0.
+
+## Create times
+
+One digest cannot serve both comparisons. Under the same sequence, times must not count. Under a new epoch they must, or a new event with
+an equal value is dropped. A descriptor now has both, which adds 4 bytes. Time deltas lie inside the compressed records, so a node decompresses
+the batches of clients that are not known to resend the same bytes. That cost is not measured.
+
+## Lost state
+
+Setting `logStartOffset` would have fixed only the Java client. Accepting any first sequence at once, as Kafka does, loses the order when a
+second batch overtakes the first. Keeping state under the table's name would fix only `DROP`. Instead, a producer that may have had state resumes at
+the lowest sequence that reaches the sequencer three times, because clients retry their oldest batch first. `UNKNOWN_PRODUCER_ID` is no longer sent.
+
+## Limits per table
+
+A shared pool with a small guarantee per table would let a flood refuse a neighbor that is busy itself. Each table therefore has the whole limit for
+states younger than 10 minutes, and only idle states compete. Memory now grows with the number of flooded tables; in return, a history
+allocates slots only for the batches that it has.
+
+## Stalled consumers
+
+One node on 3 cores of a busy machine, 6,000 connections that send 20 fetches each and never read, and one healthy consumer. One run each.
+
+| | Kernel send queues, highest sample | Peak growth of the node's RSS | The healthy consumer's slowest fetch |
+|---|---|---|---|
+| Before | 6,828 MiB, still growing | 150 MiB | 1,103 ms |
+| `TCP_NOTSENT_LOWAT` of 32 KiB; reset after 1 s without progress under pressure | 82 MiB | 760 MiB | 90 ms |
+| Also after 250 ms at the limit, checked every 100 ms | 34 MiB | 290 MiB | 34 ms |
+
+A fixed `SO_SNDBUF` was not tried: it would also cap the throughput of a distant consumer.
