@@ -104,3 +104,31 @@ With a timeout of 1,000 and an age of 100, some windows waited for the end of th
 
 The monitor disturbed what it measured. A node's first `/metrics` response loads classes, and on one-core nodes the first timed window took
 360 to 390 ms instead of about 150. The monitor now scrapes once when the warm-up starts.
+
+## The oracle on all machines
+
+After a 220 s `fraud` burst, the generators' 48 cores scored events for over 5 minutes while 160 cores stood idle.
+
+| Option | Verdict |
+|---|---|
+| Release the other machines first | Not built: the next run would have to start them again |
+| One window per task | Not built: 300 tasks of about a minute each leave most of 216 cores idle in the second round (estimate) |
+| Tasks of 500,000 events, pulled by one connection per core | **Chosen** |
+
+On the reference cluster, 194 million events were checked 36 s after the load ended (one run). Nodes and worker hosts computed 65% of them, although their JVMs
+start only after the last window, so that they cannot delay it. Scoring alone would take about 15 s on those cores.
+
+## Pre-encoded batches
+
+Stock producers fell 762 ms behind at 12 million events/s. The stock producer cannot take a compressed batch, so `PartitionWriter` uses the client's network layer.
+
+| Option | Verdict |
+|---|---|
+| One pool of batches for all producers | Not built: a small pool has far fewer keys per window than real input, which makes the merge cheaper |
+| One batch size | Not built: a batch of the peak's size takes 300 ms to fill at the base rate, which would count as delay |
+| Per producer and batch size, a ring with 1 s of its own events | **Chosen** |
+
+Four generators of 8 cores sent 12 million events/s to 24 nodes for 15 s at 32 to 37% CPU, network included, and were at most 15 ms behind. That is 0.9 µs per
+event; the stock producers of the `fraud` run before it took 8.4. 24 million events/s has not been run.
+
+Link and disk faults on one machine were dropped: the kernel at hand has no `netem`, so they could not have been tested.

@@ -94,3 +94,18 @@ no node sends more than 1,900 and 3.2 MB.
 A seed fixes the scenario, but any change of the code changes the schedule. So `RegressionTest` is weak
 protection, and the defects that a script can reach have their own tests in `LogRecoveryTest` and
 `LogComparisonTest`.
+
+## Delay at the subscriber
+
+The ordinary subscriber polls a random node every 200 ms, which says nothing about delay. The timed one follows partition leaders with a Kafka client's timeouts,
+so a design gains only what a stock consumer would see. The worst window of three seeds before nodes were hedged, in ms, with a median of 36 without a fault:
+
+| Fault of the | Stall | Kill | SIGTERM | Cut off | Half CPU | +50 ms | 3% loss | Slow disk |
+|---|---|---|---|---|---|---|---|---|
+| Follower | 445 | 119 | 57 | 471 | 142 | 269 | 255 | 55 |
+| Leader | 468 | 70 | 73 | 468 | 149 | 410 | 463 | 56 |
+
+- We expected these to exceed 500 ms, as on separate machines. They do not: nodes spend no CPU time here, and links have no bandwidth limit. The slow leader matches
+  the real one (340 to 424 ms), and was still at 410 ms after 2 s.
+- In stalls and partitions, results were published within 241 to 320 ms. The rest is probably the client's request timeout, when it asks the silent node for metadata.
+- The first stalls took 1,450 ms, because they came within 10 s of the start, when failure timeouts were eight times as long. A run now idles first.
