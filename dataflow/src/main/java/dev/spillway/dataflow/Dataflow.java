@@ -4,6 +4,10 @@ import dev.spillway.codec.FormatException;
 import dev.spillway.dataflow.admission.AdmissionController;
 import dev.spillway.dataflow.admission.MemoryUsage;
 import dev.spillway.dataflow.routing.JobRunner;
+import dev.spillway.dataflow.runtime.ComputeQueue;
+import dev.spillway.dataflow.runtime.ComputeThreads;
+import dev.spillway.dataflow.runtime.DataflowMetrics;
+import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.log.LogListener;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.state.BatchDescriptor;
@@ -11,7 +15,6 @@ import dev.spillway.log.state.CoverUnit;
 import dev.spillway.log.state.InputChunk;
 import dev.spillway.log.state.Slice;
 import dev.spillway.transport.Clock;
-import dev.spillway.transport.Disk;
 import dev.spillway.transport.PeerChannel;
 import dev.spillway.transport.PeerNetwork;
 import dev.spillway.transport.Scheduler;
@@ -42,7 +45,6 @@ public final class Dataflow {
   private final DataflowMetrics metrics;
   private final AdmissionController admission;
   private final WarmUp warmUp;
-  private final Resignation resignation;
 
   private @Nullable Pipeline pipeline;
 
@@ -59,9 +61,7 @@ public final class Dataflow {
       PeerNetwork network,
       Clock clock,
       Scheduler mainLoop,
-      ComputeThreads compute,
-      Scheduler spillThread,
-      Disk spillDisk) {}
+      ComputeThreads compute) {}
 
   public Dataflow(DataflowConfig config, Environment environment, PrometheusRegistry registry) {
     this.config = config;
@@ -76,7 +76,6 @@ public final class Dataflow {
             environment.clock(),
             this::speculate,
             registry);
-    resignation = new Resignation(log, environment.jobRunner(), environment.clock());
     warmUp = new WarmUp(environment.compute().merge().getFirst(), config.warmUpRoundCount());
   }
 
@@ -115,17 +114,16 @@ public final class Dataflow {
     }
     if (pipeline == null && incarnation != 0) {
       ComputeQueue queue = new ComputeQueue(environment.mainLoop(), config.getMaxQueuedBytes());
-      Speculator speculator = new Speculator(environment.jobRunner(), metrics);
-      pipeline =
-          new Pipeline(
-              new NodeContext(
-                  environment,
-                  metrics,
-                  queue,
-                  admission.getReservations(),
-                  speculator,
-                  incarnation),
-              config);
+      NodeContext context =
+          new NodeContext(
+              log,
+              environment.clock(),
+              environment.mainLoop(),
+              environment.compute(),
+              queue,
+              metrics,
+              incarnation);
+      pipeline = new Pipeline(context, environment, admission.getReservations(), config);
       pipeline.applyState();
     }
     return pipeline;
@@ -150,7 +148,6 @@ public final class Dataflow {
   }
 
   private void runMaintenance() {
-    resignation.resignIfStalled();
     warmUp.includeCatalog(log.getState().getCatalog());
     if (admission.getOldestWindowDelayMillis() > MAX_WARM_UP_WINDOW_DELAY_MILLIS) {
       warmUp.cancel();
@@ -180,7 +177,7 @@ public final class Dataflow {
     public void onInputCommitted(Slice slice, CoverUnit unit, InputChunk chunk) {
       Pipeline current = getOrCreatePipeline();
       if (current != null) {
-        current.addInput(slice, unit);
+        current.addInput(slice, unit, chunk);
       }
     }
 

@@ -82,11 +82,6 @@ public record DataflowConfig(
     return flowControlBytes / 2;
   }
 
-  /** Returns the limit of the recomputed contributions that a node retains. */
-  long getMaxLaneBytes() {
-    return flowControlBytes / 4;
-  }
-
   private static void checkAtLeast(String name, long value, long minimum) {
     if (value < minimum) {
       throw new IllegalArgumentException(name + " is " + value + ", expected at least " + minimum);

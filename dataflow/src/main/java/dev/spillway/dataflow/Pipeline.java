@@ -1,84 +1,90 @@
 package dev.spillway.dataflow;
 
 import dev.spillway.dataflow.admission.MemoryUsage;
+import dev.spillway.dataflow.admission.Reservations;
+import dev.spillway.dataflow.combine.CombineStage;
+import dev.spillway.dataflow.exchange.Assignment;
+import dev.spillway.dataflow.exchange.Contribution;
+import dev.spillway.dataflow.exchange.ContributionId;
+import dev.spillway.dataflow.exchange.Exchange;
+import dev.spillway.dataflow.exchange.MergeTarget;
+import dev.spillway.dataflow.exchange.Outbox;
+import dev.spillway.dataflow.exchange.Source;
+import dev.spillway.dataflow.merge.MergeStage;
+import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.log.state.BatchDescriptor;
 import dev.spillway.log.state.CoverUnit;
-import dev.spillway.log.state.Member;
-import dev.spillway.log.state.Membership;
+import dev.spillway.log.state.InputChunk;
+import dev.spillway.log.state.PendingWindow;
 import dev.spillway.log.state.Slice;
+import dev.spillway.transport.PeerChannel;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** All dataflow state of one incarnation. It is discarded whole when the incarnation ends. */
 final class Pipeline implements Exchange.Receiver {
-  /** Past this, early pushes are dropped, and pulled once this node has caught up. */
+  /** Past this, early pushes are dropped, and requested once this node has caught up. */
   private static final long MAX_DEFERRED_BYTES = 64 << 20;
-
-  private static final long QUEUE_POLL_NANOS = 5_000_000;
 
   private final NodeContext context;
   private final long flowControlBytes;
-  private final Relay relay;
   private final Exchange exchange;
   private final Outbox outbox;
   private final CombineStage combineStage;
   private final MergeStage mergeStage;
-  private final DeliveredUnits delivered = new DeliveredUnits();
 
   /** Pushes from nodes that have applied more of the log than this node has. */
   private final List<Push> deferredPushes = new ArrayList<>();
 
   private long deferredBytes;
   private int appliedEpoch = -1;
-  private boolean isPullScheduled;
 
   private record Push(
       int senderId, int epoch, List<Contribution> contributions, boolean isBackup) {}
 
-  Pipeline(NodeContext context, DataflowConfig config) {
+  Pipeline(
+      NodeContext context,
+      Dataflow.Environment environment,
+      Reservations reservations,
+      DataflowConfig config) {
     this.context = context;
     flowControlBytes = config.flowControlBytes();
-    Dataflow.Environment environment = context.environment();
-    relay = new Relay(environment.network(), environment.clock(), context::getLeaderId);
-    exchange = new Exchange(relay::send, config.maxMessageBytes());
-    outbox = new Outbox(context, exchange, config.getMaxLaneBytes());
-    combineStage = new CombineStage(context, outbox, config);
-    mergeStage =
-        new MergeStage(
-            context,
-            outbox,
-            exchange,
-            new ResultSender(environment.log(), config.resultChunkBytes()));
+    exchange =
+        new Exchange(
+            (nodeId, parts) -> environment.network().send(nodeId, PeerChannel.EXCHANGE, parts),
+            config.maxMessageBytes());
+    outbox = new Outbox(context, exchange);
+    var limits = new CombineStage.Limits(config.maxKeysPerWindow(), config.maxMemoryBytes());
+    combineStage = new CombineStage(context, environment.jobRunner(), outbox, reservations, limits);
+    mergeStage = new MergeStage(context, outbox, exchange, config.resultChunkBytes());
   }
 
   int getIncarnation() {
     return context.incarnation();
   }
 
-  /** Offers a chunk that has not committed yet to the {@link Speculator}. */
   void speculate(long chunkId, List<BatchDescriptor> batches) {
-    for (Slice slice : combineStage.listSlicesWithoutDeadLetters()) {
-      context.speculator().startIfDue(slice, context.getTimeMillis(), chunkId, batches);
-    }
+    combineStage.speculate(chunkId, batches);
   }
 
-  void addInput(Slice slice, CoverUnit unit) {
-    combineStage.addInput(slice, unit);
+  void addInput(Slice slice, CoverUnit unit, InputChunk chunk) {
+    combineStage.addInput(slice, unit, chunk);
   }
 
   /** Brings every stage in line with the sequencer's state. */
   void applyState() {
-    mergeStage.removeCommitted();
-    int epoch = context.getState().getMembership().getEpoch();
-    if (epoch != appliedEpoch) {
-      appliedEpoch = epoch;
-      outbox.pushToNewOwners();
-      combineStage.openAssignedJobs(delivered);
-      mergeStage.applyOwnership();
-    }
+    int epoch = context.getMembership().getEpoch();
+    boolean isNewMembership = epoch != appliedEpoch;
+    appliedEpoch = epoch;
     combineStage.closeCompleteJobs();
-    mergeStage.closeEndedWindows();
+    mergeStage.applyState(isNewMembership);
+    if (isNewMembership) {
+      outbox.pushToNewOwners();
+      combineStage.cancelMovedShards();
+    }
     if (!deferredPushes.isEmpty()) {
       List<Push> pushes = List.copyOf(deferredPushes);
       deferredPushes.clear();
@@ -87,21 +93,15 @@ final class Pipeline implements Exchange.Receiver {
     }
   }
 
-  /** Frees what has committed, and requests what is overdue. */
+  /** Frees what has committed, and keeps the rest within the memory limit. */
   void runMaintenance() {
-
-    context.speculator().cancelDecided(context.getState().getNodes()::isDecided);
-    combineStage.removeCommitted();
+    combineStage.runMaintenance();
     outbox.removeCommitted();
-    delivered.removeOlderThan(context.getState().getWindows().getSlices());
     mergeStage.limitMemory(flowControlBytes);
-    pullOverdueSources();
-    Membership membership = context.getState().getMembership();
-    relay.sendProbes(nodeId -> membership.findByNodeId(nodeId).filter(Member::isLive).isPresent());
   }
 
   void receive(int senderId, ByteBuffer message) {
-    relay.receive(senderId, message, (originId, body) -> exchange.receive(originId, body, this));
+    exchange.receive(senderId, message, this);
   }
 
   @Override
@@ -115,10 +115,31 @@ final class Pipeline implements Exchange.Receiver {
   }
 
   @Override
-  public void onPull(int senderId, List<ContributionId> ids) {
-    outbox.resend(senderId, ids);
-    ids.forEach(combineStage::openRequestedJob);
-    combineStage.closeCompleteJobs();
+  public void onRequest(int senderId, List<ContributionId> ids) {
+    Set<ContributionId> declinedIds = new HashSet<>();
+    for (ContributionId id : outbox.answer(senderId, ids)) {
+      if (!compute(id)) {
+        declinedIds.add(id);
+      }
+    }
+    Assignment assignment = new Assignment(context.getState());
+    List<ContributionId> acceptedIds =
+        ids.stream()
+            .filter(id -> !declinedIds.contains(id) && assignment.isPending(id.target()))
+            .toList();
+    if (!acceptedIds.isEmpty()) {
+      exchange.acknowledge(senderId, acceptedIds);
+    }
+  }
+
+  @Override
+  public void onAcknowledgement(int senderId, List<ContributionId> ids) {
+    ids.forEach(id -> mergeStage.acknowledge(senderId, id));
+  }
+
+  @Override
+  public void onHeartbeat(int senderId, long timeMillis) {
+    mergeStage.recordHeartbeat(senderId, timeMillis);
   }
 
   /** Adds all memory that this incarnation holds to {@code usage}. */
@@ -131,8 +152,18 @@ final class Pipeline implements Exchange.Receiver {
 
   void close() {
     context.computeQueue().close();
-    context.speculator().cancelDecided(_ -> true);
     combineStage.cancelAll();
+  }
+
+  /** Starts to compute a contribution. Returns whether that is under way. */
+  private boolean compute(ContributionId id) {
+    PendingWindow window = new Assignment(context.getState()).findPendingWindow(id.target());
+    return window != null
+        && switch (id.source()) {
+          case Source.UnitPart part -> combineStage.compute(window, part);
+          case Source.Candidates(int keyGroup) ->
+              mergeStage.hedge(id.target().withGroup(MergeTarget.Kind.CANDIDATES, keyGroup));
+        };
   }
 
   private void receivePush(Push push) {
@@ -142,40 +173,12 @@ final class Pipeline implements Exchange.Receiver {
         deferredBytes += Contribution.sumRowBytes(push.contributions);
       }
     } else if (push.isBackup) {
-      outbox.addBackups(push.contributions);
+      outbox.add(push.contributions);
     } else if (context.computeQueue().canAcceptContributions()) {
-      for (Contribution contribution : push.contributions) {
-        delivered.add(contribution);
-        mergeStage.add(push.senderId, contribution);
-      }
+      push.contributions.forEach(contribution -> mergeStage.add(push.senderId, contribution));
     } else {
-      push.contributions.forEach(entry -> mergeStage.expirePullTimer(entry.id().target()));
-      scheduleRepeatedPull();
+      push.contributions.forEach(contribution -> mergeStage.repeatRequest(contribution.id()));
     }
-  }
-
-  private void scheduleRepeatedPull() {
-    if (!isPullScheduled) {
-      isPullScheduled = true;
-      context.environment().mainLoop().schedule(QUEUE_POLL_NANOS, this::repeatPull);
-    }
-  }
-
-  /** Requests the dropped contributions again, as soon as the compute queue has space. */
-  private void repeatPull() {
-    isPullScheduled = false;
-    if (context.computeQueue().isClosed()) {
-      return;
-    }
-    if (context.computeQueue().canStartTasks()) {
-      pullOverdueSources();
-    } else {
-      scheduleRepeatedPull();
-    }
-  }
-
-  private void pullOverdueSources() {
-    mergeStage.pullOverdueSources().forEach(relay::suspectLink);
   }
 
   /** Returns whether the sender has seen a membership or a slice that this node has not. */

@@ -96,18 +96,18 @@ final class WarmUp {
   private static void runWindow(TablePlan plan, List<ByteBuffer> partials) {
     Combiner combiner = new Combiner(plan);
     partials.forEach(combiner::add);
-    for (Output output : Output.listAll(plan)) {
-      ByteBuffer rows = combiner.split(output.id(), output.getKeyGroupCount(KEY_GROUP_COUNT))[0];
-      WindowMerger merger = new WindowMerger(plan, output.id());
+    for (ViewDefinition view : plan.views()) {
+      ByteBuffer rows = combiner.split(view.id(), KEY_GROUP_COUNT)[0];
+      WindowMerger merger = new WindowMerger(plan, view.id());
       // The first contribution inserts every key, and the second finds every key.
       merger.add(rows);
       merger.add(rows);
-      if (output.distribution().isRanked()) {
-        ByteBuffer candidates = merger.selectCandidates(0, output.windowMillis(), 1).getFirst();
-        merger = new WindowMerger(plan, output.id());
+      if (view.getDistribution().isRanked()) {
+        ByteBuffer candidates = merger.selectCandidates(0, view.windowMillis(), 1).getFirst();
+        merger = new WindowMerger(plan, view.id());
         merger.addCandidates(candidates);
       }
-      merger.finish(0, output.windowMillis()).encodeAll();
+      merger.finish(0, view.windowMillis()).encodeAll();
     }
   }
 }

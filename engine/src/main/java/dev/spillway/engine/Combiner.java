@@ -1,37 +1,49 @@
 package dev.spillway.engine;
 
-import dev.spillway.codec.FormatException;
 import dev.spillway.engine.aggregate.GroupTables;
 import dev.spillway.engine.aggregate.OutputState;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Folds the partials of one cover unit as they arrive. An output id is a view's id, or the negated
- * table id for the dead letters. Not thread-safe.
+ * id of the table or a view for its dead letters. Not thread-safe.
  */
 public final class Combiner {
-  private final List<Integer> outputIds = new ArrayList<>();
-  private final List<OutputState> states = new ArrayList<>();
-  private final List<ResultBound> resultBounds = new ArrayList<>();
+  private final TablePlan plan;
   private final GroupTables tables;
-  private final long[] deadLetterCounts;
+  private final Map<Integer, Totals> totalsByOutputId = new LinkedHashMap<>();
   private long recordCount;
 
-  public Combiner(TablePlan plan) {
-    tables = new GroupTables(plan.views());
-    for (ViewDefinition view : plan.views()) {
-      outputIds.add(view.id());
-      states.add(tables.getTable(states.size()));
-      resultBounds.add(ResultBound.of(view));
+  private static final class Totals {
+    final OutputState state;
+    final ResultBound resultBound;
+    long deadLetterCount;
+    long deadLetterDigest;
+
+    Totals(OutputState state, ResultBound resultBound) {
+      this.state = state;
+      this.resultBound = resultBound;
     }
-    outputIds.add(-plan.table().id());
-    states.add(new DeadLetterBlocks());
-    resultBounds.add(ResultBound.NONE);
-    deadLetterCounts = new long[states.size()];
+  }
+
+  public Combiner(TablePlan plan) {
+    this.plan = plan;
+    tables = new GroupTables(plan.views());
+    for (int index = 0; index < plan.views().size(); index++) {
+      ViewDefinition view = plan.views().get(index);
+      totalsByOutputId.put(view.id(), new Totals(tables.getTable(index), ResultBound.of(view)));
+      totalsByOutputId.put(-view.id(), createDeadLetterTotals());
+    }
+    totalsByOutputId.put(-plan.table().id(), createDeadLetterTotals());
+  }
+
+  private static Totals createDeadLetterTotals() {
+    return new Totals(new DeadLetterBlocks(), ResultBound.NONE);
   }
 
   /**
@@ -40,17 +52,30 @@ public final class Combiner {
    * @throws FormatException before any change, if it is truncated or belongs to another plan
    */
   public void add(ByteBuffer partial) {
-    List<Contribution> contributions = Partials.readContributions(partial);
-    List<Integer> actualIds = contributions.stream().map(Contribution::outputId).toList();
-    if (!actualIds.equals(outputIds)) {
-      throw new FormatException("partial has outputs " + actualIds + ", expected " + outputIds);
-    }
-    tables.mergeSections(contributions.stream().map(Contribution::state).toList());
-    states.getLast().merge(contributions.getLast().state());
-    for (int index = 0; index < states.size(); index++) {
-      deadLetterCounts[index] += contributions.get(index).deadLetterCount();
+    List<EncodedState> sections = Partials.readSections(partial);
+    Partials.checkOutputIds(plan, sections);
+    tables.mergeSections(sections.stream().map(EncodedState::state).toList());
+    for (EncodedState section : sections) {
+      Totals totals = getTotals(section.outputId());
+      if (section.outputId() < 0) {
+        totals.state.merge(section.state());
+      }
+      totals.deadLetterCount += section.deadLetterCount();
+      totals.deadLetterDigest += section.deadLetterDigest();
     }
     recordCount += Partials.readRecordCount(partial);
+  }
+
+  /** Makes the views' own dead letters part of the table's. */
+  public void moveDeadLettersToTable() {
+    Totals table = getTotals(-plan.table().id());
+    for (ViewDefinition view : plan.views()) {
+      Totals moved = getTotals(-view.id());
+      table.state.merge(moved.state.split(1)[0]);
+      table.deadLetterCount += moved.deadLetterCount;
+      totalsByOutputId.put(-view.id(), createDeadLetterTotals());
+      getTotals(view.id()).deadLetterDigest = 0;
+    }
   }
 
   public long getRecordCount() {
@@ -60,15 +85,15 @@ public final class Combiner {
   /** Returns the size of the state so far, with its {@link ResultBound}. */
   public StateSize computeSize(int keyGroupCount) {
     StateSize size = StateSize.ZERO;
-    for (int index = 0; index < states.size(); index++) {
-      size = size.addOutput(resultBounds.get(index).computeSize(states.get(index), keyGroupCount));
+    for (Totals totals : totalsByOutputId.values()) {
+      size = size.addOutput(totals.resultBound.computeSize(totals.state, keyGroupCount));
     }
     return size;
   }
 
   /** Returns the number of groups, over all views. */
   public long getKeyCount() {
-    return states.stream().mapToLong(OutputState::getKeyCount).sum();
+    return totalsByOutputId.values().stream().mapToLong(totals -> totals.state.getKeyCount()).sum();
   }
 
   /**
@@ -77,16 +102,28 @@ public final class Combiner {
    * view without keys, go to key group 0. The combiner does not change.
    */
   public ByteBuffer[] split(int outputId, int keyGroupCount) {
-    int index = outputIds.indexOf(outputId);
-    if (index < 0) {
-      throw new IllegalArgumentException("outputId " + outputId + " is not among " + outputIds);
-    }
-    ByteBuffer[] parts = states.get(index).split(keyGroupCount);
+    Totals totals = getTotals(outputId);
+    ByteBuffer[] parts = totals.state.split(keyGroupCount);
     for (int keyGroup = 0; keyGroup < parts.length; keyGroup++) {
       parts[keyGroup] =
-          new Contribution(outputId, recordCount, deadLetterCounts[index], 0, parts[keyGroup])
+          new EncodedState(
+                  outputId,
+                  recordCount,
+                  totals.deadLetterCount,
+                  totals.deadLetterDigest,
+                  0,
+                  parts[keyGroup])
               .encode();
     }
     return parts;
+  }
+
+  private Totals getTotals(int outputId) {
+    Totals totals = totalsByOutputId.get(outputId);
+    if (totals == null) {
+      throw new IllegalArgumentException(
+          "outputId " + outputId + " is not among " + totalsByOutputId.keySet());
+    }
+    return totals;
   }
 }

@@ -25,36 +25,22 @@ public final class PartialValidator {
     if (actualCount != recordCount) {
       throw new FormatException("partial has " + actualCount + " records, expected " + recordCount);
     }
-    List<Contribution> contributions = Partials.readContributions(partial);
-    int viewCount = plan.views().size();
-    if (contributions.size() != viewCount + 1) {
-      throw new FormatException(
-          "partial has " + contributions.size() + " outputs, expected " + (viewCount + 1));
-    }
-    for (int index = 0; index < viewCount; index++) {
-      validateHeader(contributions.get(index), plan.views().get(index).id(), recordCount);
-    }
-    emptyTables.validateSections(contributions.stream().map(Contribution::state).toList());
-    Contribution deadLetters = contributions.getLast();
-    validateHeader(deadLetters, -plan.table().id(), recordCount * Math.max(1, viewCount));
-    long rowCount = DeadLetterBlocks.validate(deadLetters.state());
-    if (rowCount > deadLetters.deadLetterCount()) {
-      throw new FormatException(
-          "partial has %d rows for %d dead letters"
-              .formatted(rowCount, deadLetters.deadLetterCount()));
-    }
+    List<EncodedState> sections = Partials.readSections(partial);
+    Partials.checkOutputIds(plan, sections);
+    emptyTables.validateSections(sections.stream().map(EncodedState::state).toList());
+    sections.forEach(section -> validateDeadLetters(section, recordCount));
   }
 
-  private static void validateHeader(
-      Contribution contribution, int outputId, long maxDeadLetterCount) {
-    if (contribution.outputId() != outputId) {
-      throw new FormatException(
-          "partial has output " + contribution.outputId() + ", expected " + outputId);
-    }
-    if (contribution.deadLetterCount() < 0 || contribution.deadLetterCount() > maxDeadLetterCount) {
+  private static void validateDeadLetters(EncodedState section, long recordCount) {
+    if (section.deadLetterCount() < 0 || section.deadLetterCount() > recordCount) {
       throw new FormatException(
           "output %d has %d dead letters, expected at most %d"
-              .formatted(outputId, contribution.deadLetterCount(), maxDeadLetterCount));
+              .formatted(section.outputId(), section.deadLetterCount(), recordCount));
+    }
+    long rowCount = section.outputId() < 0 ? DeadLetterBlocks.validate(section.state()) : 0;
+    if (rowCount > section.deadLetterCount()) {
+      throw new FormatException(
+          "partial has %d rows for %d dead letters".formatted(rowCount, section.deadLetterCount()));
     }
   }
 }

@@ -1,11 +1,17 @@
 package dev.spillway.engine;
 
+import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.plan.TablePlan;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 
-/** The encoding of a task's result: a contribution for each view, then one for the dead letters. */
+/**
+ * The encoding of a task's result: a section for each view, one for the table's dead letters, and
+ * one for the own dead letters of each view that has some.
+ */
 public final class Partials {
   private Partials() {}
 
@@ -16,30 +22,43 @@ public final class Partials {
 
   /** Returns whether any view rejected any of the partial's records. */
   public static boolean hasDeadLetters(ByteBuffer partial) {
-    return readContributions(partial).stream().anyMatch(section -> section.deadLetterCount() > 0);
+    return readSections(partial).stream().anyMatch(section -> section.deadLetterCount() > 0);
   }
 
-  static ByteBuffer encode(long recordCount, List<Contribution> contributions) {
+  static ByteBuffer encode(long recordCount, List<EncodedState> sections) {
     int capacity = 32;
-    for (Contribution contribution : contributions) {
-      capacity += contribution.getMaxEncodedBytes();
+    for (EncodedState section : sections) {
+      capacity += section.getMaxEncodedBytes();
     }
-    WireWriter writer = new WireWriter(capacity).writeByte(Contribution.FORMAT_VERSION);
-    return writer
-        .writeVarLong(recordCount)
-        .writeList(contributions, Contribution::writeTo)
-        .toBuffer();
+    WireWriter writer = new WireWriter(capacity).writeByte(EncodedState.FORMAT_VERSION);
+    return writer.writeVarLong(recordCount).writeList(sections, EncodedState::writeTo).toBuffer();
   }
 
-  static List<Contribution> readContributions(ByteBuffer partial) {
+  static List<EncodedState> readSections(ByteBuffer partial) {
     WireReader reader = openReader(partial);
     reader.readVarLong();
-    return reader.readList(Contribution::readFrom);
+    return reader.readList(EncodedState::readFrom);
+  }
+
+  /** Throws {@link FormatException} unless {@code sections} are those of a partial of the plan. */
+  static void checkOutputIds(TablePlan plan, List<EncodedState> sections) {
+    List<Integer> actualIds = sections.stream().map(EncodedState::outputId).toList();
+    List<Integer> expectedIds = new ArrayList<>();
+    plan.views().forEach(view -> expectedIds.add(view.id()));
+    expectedIds.add(-plan.table().id());
+    for (int index = 0; index < Math.min(sections.size(), plan.views().size()); index++) {
+      if (sections.get(index).deadLetterDigest() != 0) {
+        expectedIds.add(-plan.views().get(index).id());
+      }
+    }
+    if (!actualIds.equals(expectedIds)) {
+      throw new FormatException("partial has outputs " + actualIds + ", expected " + expectedIds);
+    }
   }
 
   private static WireReader openReader(ByteBuffer partial) {
     WireReader reader = new WireReader(partial);
-    reader.readVersion("partial", Contribution.FORMAT_VERSION);
+    reader.readVersion("partial", EncodedState.FORMAT_VERSION);
     return reader;
   }
 }

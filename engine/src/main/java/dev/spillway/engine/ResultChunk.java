@@ -7,10 +7,11 @@ import java.nio.ByteBuffer;
  *
  * @param index counts the result's chunks from 0
  * @param batches concatenated zstd Kafka record batches with offsets from 0; empty only if the
- *     whole result has no rows
+ *     whole result has no rows. For a pane, an argument of {@link WindowMerger#add}
  * @param recordCount the input records that the whole result covers, dead letters included
  * @param deadLetterCount how many of them this view did not count; for the dead-letter output, the
  *     sum of {@code record_count} over the whole result
+ * @param deadLetterDigest identifies the records that failed in this view only; 0 if none did
  */
 public record ResultChunk(
     int index,
@@ -18,4 +19,5 @@ public record ResultChunk(
     ByteBuffer batches,
     int rowCount,
     long recordCount,
-    long deadLetterCount) {}
+    long deadLetterCount,
+    long deadLetterDigest) {}

@@ -2,36 +2,50 @@ package dev.spillway.engine;
 
 import dev.spillway.engine.batch.RecordBatchWriter;
 import dev.spillway.engine.result.RowSource;
+import java.nio.ByteBuffer;
 
-/** Encodes one result on demand, so that only its table and one chunk are in memory. */
+/** Encodes one result or pane on demand, so that only its table and one chunk are in memory. */
 public final class ResultEncoder {
-  private final RowSource rows;
-  private final long timestampMillis;
+  private final Content content;
   private final long recordCount;
   private final long deadLetterCount;
+  private final long deadLetterDigest;
   private int chunkCount;
 
-  ResultEncoder(RowSource rows, long timestampMillis, long recordCount, long deadLetterCount) {
-    this.rows = rows;
-    this.timestampMillis = timestampMillis;
-    this.recordCount = recordCount;
-    this.deadLetterCount = deadLetterCount;
+  /** The rows or groups that are not encoded yet. */
+  interface Content {
+    Piece encodeNext(int targetBytes);
   }
 
-  /**
-   * Returns the next chunk, which ends with the batch that reaches {@code targetBytes}, compressed.
-   * Do not call it after the last chunk.
-   */
+  record Piece(ByteBuffer bytes, int rowCount, boolean isLast) {}
+
+  ResultEncoder(Content content, long recordCount, long deadLetterCount, long deadLetterDigest) {
+    this.content = content;
+    this.recordCount = recordCount;
+    this.deadLetterCount = deadLetterCount;
+    this.deadLetterDigest = deadLetterDigest;
+  }
+
+  /** Each piece ends with the record batch that reaches the target size, compressed. */
+  static Content createBatchContent(RowSource rows, long timestampMillis) {
+    return targetBytes -> {
+      RecordBatchWriter writer = new RecordBatchWriter(timestampMillis, targetBytes);
+      boolean isLast = rows.writeRows(writer);
+      return new Piece(writer.finish(), writer.getRecordCount(), isLast);
+    };
+  }
+
+  /** Returns the next chunk, of about {@code targetBytes}. Do not call it after the last chunk. */
   public ResultChunk encodeChunk(int targetBytes) {
-    RecordBatchWriter writer = new RecordBatchWriter(timestampMillis, targetBytes);
-    boolean isLast = rows.writeRows(writer);
+    Piece piece = content.encodeNext(targetBytes);
     return new ResultChunk(
         chunkCount++,
-        isLast,
-        writer.finish(),
-        writer.getRecordCount(),
+        piece.isLast,
+        piece.bytes,
+        piece.rowCount,
         recordCount,
-        deadLetterCount);
+        deadLetterCount,
+        deadLetterDigest);
   }
 
   /** Returns all rows as one chunk. Only for results that are known to be small. */

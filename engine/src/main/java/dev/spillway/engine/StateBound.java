@@ -123,8 +123,10 @@ public final class StateBound {
 
   /** Bounds the state of the records of a valid {@code partial}, by their actual groups. */
   public StateSize measurePartial(ByteBuffer partial) {
-    List<Contribution> outputs = Partials.readContributions(partial);
-    StateSize size = ResultBound.NONE.computeSize(outputs.getLast().state().remaining(), 0, 0);
+    List<EncodedState> outputs = Partials.readSections(partial);
+    long deadLetterBytes =
+        outputs.stream().skip(views.size()).mapToLong(output -> output.state().remaining()).sum();
+    StateSize size = ResultBound.NONE.computeSize(deadLetterBytes, 0, 0);
     for (int index = 0; index < views.size(); index++) {
       ViewDefinition view = views.get(index);
       ByteBuffer groups = outputs.get(index).state();

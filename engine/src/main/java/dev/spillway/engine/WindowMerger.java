@@ -10,6 +10,7 @@ import dev.spillway.engine.result.RowSource;
 import dev.spillway.engine.result.ViewFinalizer;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * receives those through {@link #addCandidates}. No method fails on users' data. Not thread-safe.
  */
 public final class WindowMerger {
+
+  /** The digest of candidates that differ in theirs. No set of dead letters matches it. */
+  private static final long CONFLICT_DIGEST = -1;
 
   private final int outputId;
 
@@ -28,29 +32,42 @@ public final class WindowMerger {
   private final ResultBound resultBound;
   private long recordCount;
   private long deadLetterCount;
+  private long deadLetterDigest;
   private long omittedGroupCount;
   private boolean hasCandidates;
 
-  public WindowMerger(TablePlan plan, int outputId) {
+  /** {@code view} is empty for dead letters. */
+  public WindowMerger(int outputId, Optional<ViewDefinition> view) {
     this.outputId = outputId;
-    view = plan.views().stream().filter(other -> other.id() == outputId).findAny().orElse(null);
-    if (view == null && outputId != -plan.table().id()) {
-      throw new IllegalArgumentException(
-          "table " + plan.table().name() + " has no outputId " + outputId);
-    }
-    state = view == null ? new DeadLetterBlocks() : new GroupTable(view);
-    resultBound = view == null ? ResultBound.NONE : ResultBound.of(view);
+    this.view = view.orElse(null);
+    state = this.view == null ? new DeadLetterBlocks() : new GroupTable(this.view);
+    resultBound = view.map(ResultBound::of).orElse(ResultBound.NONE);
   }
 
-  /** Adds an element of {@link Combiner#split}, and keeps no reference to it. */
+  public WindowMerger(TablePlan plan, int outputId) {
+    this(outputId, plan.views().stream().filter(other -> other.id() == outputId).findAny());
+  }
+
+  /** Returns whether an element of {@link Combiner#split} states any dead letter. */
+  public static boolean hasDeadLetters(ByteBuffer encodedContribution) {
+    return EncodedState.readFrom(new WireReader(encodedContribution)).deadLetterCount() > 0;
+  }
+
+  /** Adds an element of {@link Combiner#split} or a chunk of a pane, without retaining it. */
   public void add(ByteBuffer encodedContribution) {
-    Contribution contribution = readContribution(encodedContribution);
+    EncodedState contribution = readState(encodedContribution);
     if (hasCandidates) {
       throw new IllegalStateException("a merger takes contributions or candidates, not both");
     }
     state.merge(contribution.state());
-    recordCount += contribution.recordCount();
-    deadLetterCount += contribution.deadLetterCount();
+    addCounts(contribution.recordCount(), contribution.deadLetterCount());
+    deadLetterDigest += contribution.deadLetterDigest();
+  }
+
+  /** Adds the counts of a pane, which its chunks do not hold. */
+  public void addCounts(long addedRecordCount, long addedDeadLetterCount) {
+    recordCount += addedRecordCount;
+    deadLetterCount += addedDeadLetterCount;
   }
 
   /** Returns how many of the window's records the added contributions or candidates cover. */
@@ -76,10 +93,11 @@ public final class WindowMerger {
         .selectCandidates(resultGroupCount).stream()
             .map(
                 candidates ->
-                    new Contribution(
+                    new EncodedState(
                             outputId,
                             recordCount,
                             deadLetterCount,
+                            deadLetterDigest,
                             candidates.unlistedOmissionCount(),
                             candidates.groups())
                         .encode())
@@ -90,7 +108,7 @@ public final class WindowMerger {
    * Adds one key group's candidates. Each states the whole window's counts, which are not summed.
    */
   public void addCandidates(ByteBuffer encodedCandidates) {
-    Contribution candidates = readContribution(encodedCandidates);
+    EncodedState candidates = readState(encodedCandidates);
     long expectedCount = hasCandidates ? candidates.recordCount() : 0;
     if (recordCount != expectedCount) {
       throw new IllegalStateException(
@@ -98,6 +116,8 @@ public final class WindowMerger {
               .formatted(candidates.recordCount(), recordCount));
     }
     state.merge(candidates.state());
+    boolean isConflict = hasCandidates && deadLetterDigest != candidates.deadLetterDigest();
+    deadLetterDigest = isConflict ? CONFLICT_DIGEST : candidates.deadLetterDigest();
     hasCandidates = true;
     recordCount = candidates.recordCount();
     deadLetterCount = candidates.deadLetterCount();
@@ -106,8 +126,17 @@ public final class WindowMerger {
 
   /** Ends the merge. The rows are the same however the records were split and merged. */
   public ResultEncoder finish(long windowStart, long windowEnd) {
-    return new ResultEncoder(
-        openRows(windowStart, windowEnd), windowEnd - 1, recordCount, deadLetterCount);
+    return createEncoder(
+        ResultEncoder.createBatchContent(openRows(windowStart, windowEnd), windowEnd - 1));
+  }
+
+  /** Ends the merge of a pane, whose groups stay unfinalized. */
+  public ResultEncoder finishPane() {
+    return createEncoder(new PaneEncoder(outputId, (GroupTable) state));
+  }
+
+  private ResultEncoder createEncoder(ResultEncoder.Content content) {
+    return new ResultEncoder(content, recordCount, deadLetterCount, deadLetterDigest);
   }
 
   private RowSource openRows(long windowStart, long windowEnd) {
@@ -120,8 +149,8 @@ public final class WindowMerger {
             .openRows(omittedGroupCount);
   }
 
-  private Contribution readContribution(ByteBuffer encoded) {
-    Contribution contribution = Contribution.readFrom(new WireReader(encoded));
+  private EncodedState readState(ByteBuffer encoded) {
+    EncodedState contribution = EncodedState.readFrom(new WireReader(encoded));
     if (contribution.outputId() != outputId) {
       throw new FormatException(
           "contribution is for output " + contribution.outputId() + ", expected " + outputId);

@@ -9,8 +9,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -91,11 +94,14 @@ final class Pipeline {
     return ranges;
   }
 
-  /** Returns the chunks of all result groups. */
+  /** Returns the chunks of all result groups. The table's dead letters include its views'. */
   List<ResultChunk> finishOutput(int outputId, int keyGroupCount) {
     List<WindowMerger> mergers =
         Stream.generate(() -> new WindowMerger(plan, outputId)).limit(keyGroupCount).toList();
     for (Combiner combiner : combiners) {
+      if (outputId == Plans.DEAD_LETTERS) {
+        combiner.moveDeadLettersToTable();
+      }
       ByteBuffer[] contributions = combiner.split(outputId, keyGroupCount);
       for (int keyGroup = 0; keyGroup < keyGroupCount; keyGroup++) {
         mergers.get(keyGroup).add(contributions[keyGroup]);
@@ -125,6 +131,12 @@ final class Pipeline {
     return chunks;
   }
 
+  private static long[] parsePosition(String deadLetter) {
+    Matcher matcher = Pattern.compile("'partition':(\\d+),'offset':(\\d+)").matcher(deadLetter);
+    assertThat(matcher.find()).isTrue();
+    return new long[] {Long.parseLong(matcher.group(1)), Long.parseLong(matcher.group(2))};
+  }
+
   List<String> getRows(int outputId) {
     return getRows(outputId, 1);
   }
@@ -139,6 +151,9 @@ final class Pipeline {
         rows.add(Utils.utf8(record.value()).replace('"', '\''));
       }
       assertThat(rows).hasSize(expectedSize);
+    }
+    if (outputId == Plans.DEAD_LETTERS) {
+      rows.sort(Comparator.comparing(row -> parsePosition(row), Arrays::compare));
     }
     return rows;
   }

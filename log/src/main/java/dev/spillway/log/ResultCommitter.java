@@ -51,7 +51,7 @@ final class ResultCommitter {
     // The leader serves the subscribers. It reads the later chunks of a large result on demand.
     return commit(
         batches,
-        header.outputId() > 0 && header.chunkIndex() == 0,
+        header.outputId() > 0 && header.paneEndMillis() == 0 && header.chunkIndex() == 0,
         chunk -> new Command.CommitResult(header, Optional.of(chunk)));
   }
 

@@ -24,7 +24,6 @@ class DelayTest {
     assertThat(result.faulty().getMaxDelayMillis(0)).isGreaterThan(NodeFault.DURATION_MILLIS - 200);
   }
 
-  @Disabled("A window still waits for every node")
   @ParameterizedTest
   @EnumSource
   void faultOfAFollowerKeepsTheDelayLimit(NodeFault fault) {

@@ -12,9 +12,9 @@ import dev.spillway.simulator.cluster.Scenario;
 import dev.spillway.simulator.environment.DelayDistribution;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Nodes whose resident executors do not work for a minute, in virtual time. Each run also checks
@@ -39,32 +39,27 @@ class ExecutorDefectTest implements Checker {
 
   @ParameterizedTest
   @EnumSource(mode = EXCLUDE, names = "NONE")
-  void nodeWithoutWorkersGivesUpItsIncarnation(ExecutorDefect defect) {
+  void otherNodesComputeTheInputOfANodeWithoutWorkers(ExecutorDefect defect) {
     run(NODE_COUNT, defect, 1, 0);
 
-    assertThat(maxDelayMillis).isLessThan(15_000);
-  }
-
-  @Test
-  void majorityStaysIfNoNodeCanRunThePlan() {
-    run(NODE_COUNT, ExecutorDefect.PLAN_FAILURE, NODE_COUNT, 0);
-
-    assertThat(liveCountDuringDefect).isEqualTo(NODE_COUNT - 1);
+    assertThat(maxDelayMillis).isLessThan(5_000);
+    assertThat(liveCountDuringDefect).isEqualTo(NODE_COUNT);
   }
 
   @ParameterizedTest
   @EnumSource(mode = EXCLUDE, names = "NONE")
-  void oneOfTwoNodesGivesUpItsIncarnation(ExecutorDefect defect) {
+  void oneOfTwoNodesComputesTheInputOfBoth(ExecutorDefect defect) {
     run(2, defect, 1, 0);
 
-    assertThat(maxDelayMillis).isLessThan(15_000);
+    assertThat(maxDelayMillis).isLessThan(5_000);
   }
 
-  @Test
-  void oneOfTwoNodesStaysIfNeitherCanRunThePlan() {
-    run(2, ExecutorDefect.PLAN_FAILURE, 2, 0);
+  @ParameterizedTest
+  @ValueSource(ints = {2, NODE_COUNT})
+  void allNodesStayIfNoneCanRunThePlan(int nodeCount) {
+    run(nodeCount, ExecutorDefect.PLAN_FAILURE, nodeCount, 0);
 
-    assertThat(liveCountDuringDefect).isOne();
+    assertThat(liveCountDuringDefect).isEqualTo(nodeCount);
   }
 
   private void run(int nodeCount, ExecutorDefect defect, int defectiveCount, int slotsPerNode) {

@@ -11,12 +11,12 @@ import dev.spillway.simulator.environment.DelayDistribution;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Two of five nodes fail while a node may hold only one table and one lane. */
+/** Two of five nodes fail while a node may hold only one table and one shard. */
 class FlowControlTest implements Checker {
   private final Simulation simulation = new Simulation(createScenario(5));
   private List<NodeProcess> nodes = List.of();
 
-  /** Each node has memory for one table and one lane. */
+  /** Each node has memory for one table and one shard. */
   static Scenario createScenario(int nodeCount) {
     return Scenario.withoutFaults(
         nodeCount,

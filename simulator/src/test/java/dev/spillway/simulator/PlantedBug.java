@@ -31,9 +31,9 @@ enum PlantedBug {
 
   /** An owner merges a contribution that it already has. */
   CONTRIBUTION_ACCEPTED_TWICE(
-      "dataflow.CoverLedger",
-      "accept",
-      appendToCall("add", code -> code.pop().iconst_1()),
+      "dataflow.merge.CoverLedger",
+      "isMissing",
+      prepend(code -> code.iconst_1().ireturn()),
       "records, but its manifest has"),
 
   /** Windows are published 50 ms before their end. */

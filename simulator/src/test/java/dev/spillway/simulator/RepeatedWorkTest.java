@@ -11,13 +11,11 @@ import dev.spillway.simulator.environment.DelayDistribution;
 import dev.spillway.simulator.environment.NetworkConditions;
 import dev.spillway.simulator.workload.OpenLoopProducer;
 import java.util.function.Consumer;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bounds the aggregation that a fault repeats, with a 1-minute view, in virtual time. */
-@Disabled("Recovery still replays the longest open window")
 class RepeatedWorkTest {
   private static final int NODE_COUNT = 4;
   private static final int BATCHES_PER_SECOND = 80;
@@ -32,6 +30,10 @@ class RepeatedWorkTest {
       (long) (2.5e9 * NODE_COUNT / RECORDS_PER_SECOND);
 
   private final WorkCounter work = new WorkCounter();
+  private OpenLoopProducer producer;
+
+  /** Discarded speculations repeat about 1% of the records without any fault. */
+  private long repeatedCountBeforeFaults = Long.MAX_VALUE;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -55,14 +57,16 @@ class RepeatedWorkTest {
 
   @Test
   void secondPowerLossInABacklogKeepsWhatWasFinished() {
-    Simulation simulation = createSimulation(OVERLOAD_NANOS_PER_RECORD, 14_000);
+    // The run must last until shortly before the end of the minute, although the input ends.
+    Simulation simulation = createSimulation(OVERLOAD_NANOS_PER_RECORD, 30_000);
+    schedule(simulation, 14_000, _ -> producer.stop());
     schedule(simulation, 13_000, RepeatedWorkTest::cutAllPower);
     schedule(simulation, 28_000, RepeatedWorkTest::cutAllPower);
 
     assertThat(runAndGetRepeatedSeconds(simulation)).isLessThan(2 * MAX_SECONDS_PER_FAULT);
   }
 
-  private static Simulation createSimulation(long nanosPerRecord, int loadMillis) {
+  private Simulation createSimulation(long nanosPerRecord, int loadMillis) {
     var workers = new Scenario.Workers(nanosPerRecord, 0, 0, DelayDistribution.NONE);
     Simulation simulation =
         new Simulation(
@@ -76,26 +80,38 @@ class RepeatedWorkTest {
                 workers,
                 DataflowConfig.DEFAULT,
                 loadMillis));
-    simulation.addClient(
-        new OpenLoopProducer(
-            simulation.getWorld(), simulation.getCluster(), BATCHES_PER_SECOND, 0));
+    producer =
+        new OpenLoopProducer(simulation.getWorld(), simulation.getCluster(), BATCHES_PER_SECOND, 0);
+    simulation.addClient(producer);
     return simulation;
   }
 
   /** A minute starts at time 0 of the simulation. */
-  private static void schedule(Simulation simulation, int millis, Consumer<Cluster> fault) {
-    simulation.getWorld().runAfter(millis, millis, () -> fault.accept(simulation.getCluster()));
+  private void schedule(Simulation simulation, int millis, Consumer<Cluster> fault) {
+    simulation
+        .getWorld()
+        .runAfter(
+            millis,
+            millis,
+            () -> {
+              repeatedCountBeforeFaults =
+                  Math.min(repeatedCountBeforeFaults, work.getRepeatedCount());
+              fault.accept(simulation.getCluster());
+            });
   }
 
   private static void cutAllPower(Cluster cluster) {
     cluster.listNodes().forEach(node -> node.getProcess().cutPower());
   }
 
-  /** Returns the records that were computed again, in seconds of the cluster's input. */
+  /**
+   * Returns the records that were computed again from the first fault on, in seconds of the
+   * cluster's input.
+   */
   private double runAndGetRepeatedSeconds(Simulation simulation) {
     simulation.getWorld().history().addChecker(work);
     simulation.run(null);
     assertThat(work.getDistinctCount()).isGreaterThan((long) (10 * RECORDS_PER_SECOND));
-    return work.getRepeatedCount() / RECORDS_PER_SECOND;
+    return (work.getRepeatedCount() - repeatedCountBeforeFaults) / RECORDS_PER_SECOND;
   }
 }

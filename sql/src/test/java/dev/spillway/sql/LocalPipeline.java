@@ -114,6 +114,7 @@ final class LocalPipeline {
   }
 
   Result finishDeadLetters() {
+    nodes.forEach(Combiner::moveDeadLettersToTable);
     return finish(merge(-plan.table().id(), 1), WINDOW_START + 1000);
   }
 

@@ -6,12 +6,8 @@ import java.util.List;
 
 /** The input that one incarnation ingested during one {@link Slice}. */
 public final class CoverUnit {
-  /** The number of parts in which survivors recompute the unit of a fenced incarnation. */
-  public static final int LANE_COUNT = 14;
-
   private final int incarnation;
   private final List<InputChunk> chunks = new ArrayList<>();
-  private final long[] laneRecordCounts = new long[LANE_COUNT];
   private long recordCount;
 
   CoverUnit(int incarnation) {
@@ -30,13 +26,8 @@ public final class CoverUnit {
     return recordCount;
   }
 
-  public long getRecordCount(int lane) {
-    return laneRecordCounts[lane];
-  }
-
   void add(InputChunk chunk) {
     chunks.add(chunk);
-    laneRecordCounts[chunk.getLane()] += chunk.recordCount();
     recordCount += chunk.recordCount();
   }
 }

@@ -22,11 +22,6 @@ public record InputChunk(
     return new InputChunk(chunkId, arrivalMillis, recordCount, writer.toBuffer());
   }
 
-  /** Returns the part of its cover unit that this chunk is recomputed in after a failure. */
-  public int getLane() {
-    return (int) (ProposalId.getCounter(chunkId) % CoverUnit.LANE_COUNT);
-  }
-
   /** Decodes the batches, in chunk order. */
   public List<InputBatch> getBatches() {
     return new WireReader(encodedBatches).readList(InputBatch::readFrom);

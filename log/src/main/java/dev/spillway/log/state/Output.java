@@ -15,7 +15,7 @@ import java.util.TreeMap;
 
 /** The window progress of one view, or of one table's dead letters. */
 final class Output {
-  private static final long DEAD_LETTER_WINDOW_MILLIS = 1_000;
+  private static final long DEAD_LETTER_WINDOW_MILLIS = PendingWindow.PANE_MILLIS;
 
   private final int id;
   private final String name;
@@ -135,10 +135,12 @@ final class Output {
     return getWindowStart(timeMillis) + getVersion(timeMillis).windowMillis;
   }
 
-  PendingWindow getOrCreateWindow(long timeMillis) {
+  PendingWindow getOrCreateWindow(long timeMillis, int keyGroupCount) {
     return pendingWindows.computeIfAbsent(
         getWindowStart(timeMillis),
-        start -> new PendingWindow(id, start, getWindowEnd(start), getVersion(start).groupCount));
+        start ->
+            new PendingWindow(
+                new PendingWindow.Definition(id, name, getVersion(start), start, keyGroupCount)));
   }
 
   void advance(long windowCount) {
@@ -147,7 +149,7 @@ final class Output {
     versions.headMap(Objects.requireNonNull(versions.floorKey(nextWindowStart))).clear();
   }
 
-  static Output readFrom(WireReader reader, Catalog catalog) {
+  static Output readFrom(WireReader reader, Catalog catalog, int keyGroupCount) {
     int id = reader.readVarInt();
     String name = reader.readString();
     Output output;
@@ -165,10 +167,13 @@ final class Output {
       }
     }
     output.nextWindowStart = reader.readVarLong();
+    for (int count = reader.getVersion() == 3 ? 0 : reader.readCount(); count > 0; count--) {
+      output.getOrCreateWindow(reader.readVarLong(), keyGroupCount).restore(reader);
+    }
     return output;
   }
 
-  /** Writes all but the pending windows, which follow from the slices. */
+  /** Writes all but the slices of the pending windows. */
   void writeTo(WireWriter writer) {
     writer.writeVarInt(id).writeString(name).writeVarInt(versions.size());
     versions.forEach(
@@ -177,5 +182,8 @@ final class Output {
           writer.writeVarLong(startMillis);
         });
     writer.writeVarLong(nextWindowStart);
+    writer.writeList(
+        pendingWindows.values(),
+        (window, output) -> window.writeTo(output.writeVarLong(window.startMillis())));
   }
 }

@@ -1,43 +1,87 @@
 package dev.spillway.log.state;
 
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.plan.Distribution;
+import dev.spillway.engine.plan.ViewDefinition;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** The manifest of a window that has input and is not published yet. It may still be open. */
+/**
+ * The manifest of a window that has input and is not published yet, or of one of its panes. It may
+ * still be open.
+ *
+ * <p>A <em>pane</em> is the part of a window up to a whole second before its end. Its result is the
+ * view's unfinalized state. A window is the merge of its panes and of the slices after them.
+ *
+ * <p>The result groups are those of the rows, and then those of the dead letters: for a view, the
+ * records that failed in that view only. The window of a table's dead letters has no rows.
+ */
 public final class PendingWindow {
-  private final int outputId;
+  static final long PANE_MILLIS = 1000;
+
+  private final Definition definition;
   private final long startMillis;
   private final long endMillis;
-  private final int groupCount;
   private final List<Slice> slices = new ArrayList<>();
-  private final NavigableMap<Integer, List<Command.CommitResult>> results = new TreeMap<>();
+  private final List<PendingWindow> panes = new ArrayList<>();
+  private final WindowResults results = new WindowResults();
 
-  /**
-   * The chunks of results that are not complete. After a change of owner, a group can have several.
-   */
-  private final Map<Attempt, List<Command.CommitResult>> stagedResults = new LinkedHashMap<>();
+  /** For a table's dead letters, those of its views in the same second. */
+  private final List<Command.CommitResult> viewDeadLetters = new ArrayList<>();
 
-  private record Attempt(int group, int incarnation) {}
+  private long releasedRecordCount;
+  private int generation;
+  private boolean isComplete;
 
-  PendingWindow(int outputId, long startMillis, long endMillis, int groupCount) {
-    this.outputId = outputId;
+  /** What a window shares with its panes. */
+  record Definition(
+      int outputId,
+      String name,
+      Output.Version version,
+      long startMillis,
+      int clusterKeyGroupCount) {}
+
+  PendingWindow(Definition definition) {
+    this(
+        definition,
+        definition.startMillis,
+        definition.startMillis + definition.version.windowMillis());
+  }
+
+  private PendingWindow(Definition definition, long startMillis, long endMillis) {
+    this.definition = definition;
     this.startMillis = startMillis;
     this.endMillis = endMillis;
-    this.groupCount = groupCount;
   }
 
   /** Returns a view's id, or the negated id of the table whose dead letters this window holds. */
   public int outputId() {
-    return outputId;
+    return definition.outputId;
+  }
+
+  public String getName() {
+    return (view().isPresent() ? "" : "dead letters of ") + definition.name;
+  }
+
+  public int tableId() {
+    return definition.version.tableId();
+  }
+
+  /** Is empty for a table's dead letters. */
+  public Optional<ViewDefinition> view() {
+    return definition.version.view();
   }
 
   public long startMillis() {
@@ -48,12 +92,86 @@ public final class PendingWindow {
     return endMillis;
   }
 
-  /** Returns at least one slice, in time order. */
+  /** For a pane, returns the start of its window. */
+  public long windowStartMillis() {
+    return definition.startMillis;
+  }
+
+  /** For a pane, returns the end of its window. */
+  public long windowEndMillis() {
+    return definition.startMillis + definition.version.windowMillis();
+  }
+
+  public boolean isPane() {
+    return endMillis < windowEndMillis();
+  }
+
+  /** Returns whether the key groups produce top-k candidates instead of results. */
+  public boolean isRanked() {
+    return !isPane() && view().filter(view -> view.getDistribution().isRanked()).isPresent();
+  }
+
+  /** Returns the slices that are not in one of its panes, in time order. */
   public List<Slice> getSlices() {
     return Collections.unmodifiableList(slices);
   }
 
-  /** Returns the number of records that the merge of {@code group} must cover. */
+  /** Returns the panes that have input, in time order. */
+  public List<PendingWindow> getPanes() {
+    return Collections.unmodifiableList(panes);
+  }
+
+  public int getCompletePaneCount() {
+    return (int) panes.stream().filter(PendingWindow::isComplete).count();
+  }
+
+  /** Returns the number of merges that share the groups of a cover unit. */
+  public int getKeyGroupCount() {
+    return view()
+        .map(
+            view ->
+                view.getDistribution() == Distribution.SINGLE ? 1 : definition.clusterKeyGroupCount)
+        .orElse(0);
+  }
+
+  public int getRowGroupCount() {
+    return isRanked() ? definition.version.groupCount() : getKeyGroupCount();
+  }
+
+  /** Counts the groups of dead letters too, so it is final only when the window has closed. */
+  public int getResultGroupCount() {
+    return getRowGroupCount()
+        + Math.min(definition.clusterKeyGroupCount, listIncarnations().size());
+  }
+
+  /**
+   * Returns the result group of an incarnation's dead letters. They have no key, and one owner
+   * could not hold those of every node. It is final once that incarnation's first slice has closed.
+   */
+  public int getDeadLetterGroup(int incarnation) {
+    return getDeadLetterGroup(listIncarnations(), incarnation);
+  }
+
+  private int getDeadLetterGroup(List<Integer> incarnations, int incarnation) {
+    return getRowGroupCount() + incarnations.indexOf(incarnation) % definition.clusterKeyGroupCount;
+  }
+
+  private List<Integer> listIncarnations() {
+    Set<Integer> incarnations = new LinkedHashSet<>();
+    slices.forEach(slice -> slice.getUnits().forEach(unit -> incarnations.add(unit.incarnation())));
+    return List.copyOf(incarnations);
+  }
+
+  /** Selects the units that contribute to result group {@code group}. To rows, all do. */
+  public Predicate<CoverUnit> getUnitFilter(int group) {
+    if (group < getRowGroupCount()) {
+      return _ -> true;
+    }
+    List<Integer> incarnations = listIncarnations();
+    return unit -> getDeadLetterGroup(incarnations, unit.incarnation()) == group;
+  }
+
+  /** Returns the number of records that the result of {@code group} must cover. */
   public long getRecordCount(int group) {
     Predicate<CoverUnit> isCovered = getUnitFilter(group);
     long recordCount = 0;
@@ -62,92 +180,172 @@ public final class PendingWindow {
         recordCount += isCovered.test(unit) ? unit.getRecordCount() : 0;
       }
     }
-    return recordCount;
+    return group < getRowGroupCount()
+        ? recordCount
+            + releasedRecordCount
+            + panes.stream().mapToLong(pane -> pane.getRecordCount(0)).sum()
+        : recordCount;
   }
 
-  /** Selects the units that contribute to {@code group}. In a view, all do. */
-  public Predicate<CoverUnit> getUnitFilter(int group) {
-    if (outputId > 0) {
-      return _ -> true;
-    }
-    Map<Integer, Integer> groups = assignDeadLetterGroups();
-    return unit -> groups.getOrDefault(unit.incarnation(), -1) == group;
-  }
-
-  /**
-   * Returns the result group of each incarnation's dead letters. They have no key, and one owner
-   * could not hold those of every node. An entry is final once its first slice has closed.
-   */
-  public Map<Integer, Integer> assignDeadLetterGroups() {
-    Map<Integer, Integer> groups = new HashMap<>();
-    for (Slice slice : slices) {
-      for (CoverUnit unit : slice.getUnits()) {
-        groups.putIfAbsent(unit.incarnation(), groups.size() % groupCount);
-      }
-    }
-    return groups;
-  }
-
-  /** For dead letters, the count is final only when the window has closed. */
-  public int getResultGroupCount() {
-    return outputId > 0 ? groupCount : Math.min(groupCount, assignDeadLetterGroups().size());
-  }
-
-  public boolean hasAllResults() {
-    return !results.isEmpty() && results.size() == getResultGroupCount();
+  /** Returns how often its results were discarded, because they disagreed on the dead letters. */
+  public int getGeneration() {
+    return generation;
   }
 
   public boolean hasResult(int group) {
-    return results.containsKey(group);
+    return results.getCommitted().containsKey(group);
+  }
+
+  /** Returns the chunks of a committed result. */
+  public List<Command.CommitResult> getResult(int group) {
+    return Objects.requireNonNull(results.getCommitted().get(group));
+  }
+
+  public boolean hasAllRows() {
+    return results.getCommitted().headMap(getRowGroupCount()).size() == getRowGroupCount();
+  }
+
+  /** Returns whether it has all the results that it needs, which are then final. */
+  public boolean isComplete() {
+    return isComplete;
+  }
+
+  /** Returns the pane that contains {@code timeMillis}, or the window itself after its panes. */
+  PendingWindow getOrCreatePart(long timeMillis) {
+    long paneEnd = (Math.floorDiv(timeMillis, PANE_MILLIS) + 1) * PANE_MILLIS;
+    if (paneEnd >= endMillis) {
+      return this;
+    }
+    return findPane(paneEnd)
+        .orElseGet(
+            () -> {
+              panes.add(
+                  new PendingWindow(
+                      definition, Math.max(startMillis, paneEnd - PANE_MILLIS), paneEnd));
+              return panes.getLast();
+            });
+  }
+
+  Optional<PendingWindow> findPane(long paneEndMillis) {
+    return panes.reversed().stream().filter(pane -> pane.endMillis == paneEndMillis).findFirst();
+  }
+
+  /** Returns its panes and then itself. */
+  Stream<PendingWindow> streamParts() {
+    return Stream.concat(panes.stream(), Stream.of(this));
   }
 
   void addSlice(Slice slice) {
     slices.add(slice);
-    slice.retain();
+    slice.retain(this);
   }
 
-  /** Adds a chunk to a group without a result. Returns false unless it is its sender's next one. */
-  boolean addResultChunk(Command.CommitResult command) {
-    ResultHeader header = command.header();
-    int incarnation =
-        command.chunk().map(chunk -> ProposalId.getIncarnation(chunk.chunkId())).orElse(0);
-    Attempt attempt = new Attempt(header.group(), incarnation);
-    List<Command.CommitResult> chunks = stagedResults.getOrDefault(attempt, new ArrayList<>());
-    if (header.chunkIndex() != chunks.size()) {
-      return false;
-    }
-    chunks.add(command);
-    if (header.isLastChunk()) {
-      stagedResults.remove(attempt);
-      results.put(header.group(), chunks);
-    } else {
-      stagedResults.put(attempt, chunks);
-    }
-    return true;
-  }
-
-  /** Removes and returns the staged chunks whose group has a result or whose sender is fenced. */
-  List<Command.CommitResult> removeAbandonedChunks(NodeTable nodes) {
-    List<Command.CommitResult> removed = new ArrayList<>();
-    for (Attempt attempt : List.copyOf(stagedResults.keySet())) {
-      if (hasResult(attempt.group()) || nodes.findLive(attempt.incarnation()).isEmpty()) {
-        removed.addAll(stagedResults.remove(attempt));
-      }
-    }
+  /** Removes and returns its slices, whose records it goes on counting. */
+  List<Slice> removeSlices() {
+    List<Slice> removed = List.copyOf(slices);
+    releasedRecordCount += removed.stream().mapToLong(Slice::getRecordCount).sum();
+    slices.clear();
     return removed;
   }
 
-  /** Returns the chunks of each committed result, by ascending group. */
-  Collection<List<Command.CommitResult>> getResults() {
-    return results.values();
+  WindowResults getResults() {
+    return results;
   }
 
   /**
-   * Returns the committed and the staged chunks, in an order that {@link #addResultChunk} accepts.
+   * Decides after a new result whether the window is complete, and returns the chunks that it no
+   * longer needs. Owners can merge different copies of a unit, in only one of which a UDF failed.
+   * So all groups of rows must state the same dead letters, and the groups of dead letters must
+   * hold exactly those. Otherwise all results are discarded.
    */
-  List<Command.CommitResult> listResultChunks() {
-    return Stream.concat(results.values().stream(), stagedResults.values().stream())
-        .flatMap(List::stream)
-        .toList();
+  List<Command.CommitResult> checkResults() {
+    if (!hasAllRows()) {
+      return List.of();
+    }
+    int rowGroupCount = getRowGroupCount();
+    boolean hasAllGroups = results.getCommitted().size() == getResultGroupCount();
+    long[] rowDigests =
+        streamDigests(results.getCommitted().headMap(rowGroupCount)).distinct().toArray();
+    long deadLetterDigest = streamDigests(results.getCommitted().tailMap(rowGroupCount)).sum();
+    List<Command.CommitResult> unneeded = new ArrayList<>();
+    if (view().isEmpty()) {
+      isComplete = hasAllGroups;
+    } else if (rowDigests.length == 1 && rowDigests[0] == 0) {
+      isComplete = true;
+      unneeded.addAll(results.removeCommitted(rowGroupCount));
+    } else if (rowDigests.length == 1 && rowDigests[0] == deadLetterDigest) {
+      isComplete = true;
+    } else if (rowDigests.length > 1 || hasAllGroups) {
+      generation++;
+      unneeded.addAll(results.removeCommitted(0));
+      unneeded.addAll(results.removeStaged(_ -> false));
+    }
+    if (isComplete) {
+      unneeded.addAll(results.removeStaged(_ -> false));
+    }
+    return unneeded;
+  }
+
+  private static LongStream streamDigests(Map<Integer, List<Command.CommitResult>> groups) {
+    return groups.values().stream()
+        .mapToLong(chunks -> chunks.getLast().header().deadLetterDigest());
+  }
+
+  /** Moves the dead letters of a complete window or pane of a view to those of its table. */
+  void moveDeadLettersTo(Supplier<PendingWindow> tableWindow) {
+    for (Command.CommitResult chunk : results.removeCommitted(getRowGroupCount())) {
+      if (chunk.chunk().isPresent()) {
+        tableWindow.get().viewDeadLetters.add(chunk);
+      }
+    }
+  }
+
+  /**
+   * Returns the chunks of each result to publish. Those of a view's dead letters cover no input.
+   */
+  List<List<Command.CommitResult>> listPublishedResults() {
+    List<List<Command.CommitResult>> published = new ArrayList<>(results.getCommitted().values());
+    viewDeadLetters.stream()
+        .sorted(Comparator.comparingInt(chunk -> chunk.header().outputId()))
+        .forEachOrdered(
+            chunk ->
+                published.add(
+                    List.of(
+                        new Command.CommitResult(
+                            chunk.header().toAppendedChunk(), chunk.chunk()))));
+    return published;
+  }
+
+  /** Writes all but its slices. */
+  void writeTo(WireWriter writer) {
+    writer.writeList(
+        panes, (pane, output) -> pane.writeProgress(output.writeVarLong(pane.startMillis)));
+    writeProgress(writer);
+  }
+
+  private void writeProgress(WireWriter writer) {
+    writer.writeVarLong(releasedRecordCount).writeVarInt(generation).writeBoolean(isComplete);
+    writer
+        .writeList(results.listChunks(), CommandCodec::write)
+        .writeList(viewDeadLetters, CommandCodec::write);
+  }
+
+  void restore(WireReader reader) {
+    for (int count = reader.readCount(); count > 0; count--) {
+      getOrCreatePart(reader.readVarLong()).readProgress(reader);
+    }
+    readProgress(reader);
+  }
+
+  private void readProgress(WireReader reader) {
+    releasedRecordCount = reader.readVarLong();
+    generation = reader.readVarInt();
+    isComplete = reader.readBoolean();
+    readChunks(reader).forEach(results::add);
+    viewDeadLetters.addAll(readChunks(reader));
+  }
+
+  static List<Command.CommitResult> readChunks(WireReader reader) {
+    return reader.readList(input -> (Command.CommitResult) CommandCodec.read(input));
   }
 }

@@ -4,37 +4,62 @@ import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 
 /**
- * Names one chunk of the result of one group in one window, and its counts.
+ * Names one chunk of the result of one group in one window or pane, and its counts.
  *
+ * @param paneEndMillis 0 for the window itself
  * @param chunkIndex counts the result's chunks from 0
  * @param rowCount of this chunk; 0 only if the whole result has no rows
  * @param recordCount the input records that the result covers, dead letters included
+ * @param deadLetterDigest identifies the records outside panes that failed in this view only
  */
 public record ResultHeader(
     int outputId,
     long windowStartMillis,
+    long paneEndMillis,
     int group,
     int chunkIndex,
     boolean isLastChunk,
     int rowCount,
     long recordCount,
-    long deadLetterCount) {
+    long deadLetterCount,
+    long deadLetterDigest) {
+
+  /**
+   * Returns the header of this chunk as a result of its own, after results that cover its input.
+   */
+  ResultHeader toAppendedChunk() {
+    return new ResultHeader(
+        outputId,
+        windowStartMillis,
+        paneEndMillis,
+        group,
+        0,
+        true,
+        rowCount,
+        0,
+        isLastChunk ? deadLetterCount : 0,
+        0);
+  }
 
   static ResultHeader readFrom(WireReader reader) {
+    boolean isVersion3 = reader.getVersion() == 3;
     return new ResultHeader(
         reader.readVarInt(),
         reader.readVarLong(),
+        isVersion3 ? 0 : reader.readVarLong(),
         reader.readVarInt(),
         reader.readVarInt(),
         reader.readBoolean(),
         reader.readVarInt(),
         reader.readVarLong(),
-        reader.readVarLong());
+        reader.readVarLong(),
+        isVersion3 ? 0 : reader.readVarLong());
   }
 
   void writeTo(WireWriter writer) {
-    writer.writeVarInt(outputId).writeVarLong(windowStartMillis).writeVarInt(group);
-    writer.writeVarInt(chunkIndex).writeBoolean(isLastChunk);
+    writer.writeVarInt(outputId).writeVarLong(windowStartMillis).writeVarLong(paneEndMillis);
+    writer.writeVarInt(group).writeVarInt(chunkIndex).writeBoolean(isLastChunk);
     writer.writeVarInt(rowCount).writeVarLong(recordCount).writeVarLong(deadLetterCount);
+    writer.writeVarLong(deadLetterDigest);
   }
 }

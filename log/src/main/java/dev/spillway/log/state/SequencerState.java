@@ -310,7 +310,7 @@ public final class SequencerState {
           InputChunk chunk = InputChunk.create(chunkId, timeMillis, batches);
           origin.addEvents(chunk.recordCount());
           eventCount += chunk.recordCount();
-          windows.addInput(tableId, chunk, catalog, listener);
+          windows.addInput(tableId, chunk, catalog, isReplayingVersion3(), listener);
         });
     listener.onBatchesSequenced(chunkId, command.batches(), verdicts);
     return true;
@@ -382,7 +382,7 @@ public final class SequencerState {
     state.chunks.restore(reader);
     state.jars.restore(reader);
     state.results.restore(reader);
-    state.windows.restore(reader, state.catalog, state.timeMillis);
+    state.windows.restore(reader, state.catalog, state.settings, state.timeMillis);
     state.deduplication.restore(reader);
     state.poisonedRecords.restore(reader);
     state.values.putAll(KeyValueStore.readEntries(reader));

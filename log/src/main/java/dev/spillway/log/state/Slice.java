@@ -1,28 +1,33 @@
 package dev.spillway.log.state;
 
 import dev.spillway.engine.plan.TablePlan;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * The input of one table in an interval of at most a second that lies inside one window of every
- * view. (tableId, startMillis) identifies it. It exists from its first batch until all windows that
- * contain it are published.
+ * view. (tableId, startMillis) identifies it. It exists from its first batch until it is in a
+ * complete pane or a published window of every output.
  */
 public final class Slice {
   private final TablePlan plan;
   private final long startMillis;
   private final long endMillis;
   private final NavigableMap<Integer, CoverUnit> units = new TreeMap<>();
+  private final boolean hasJointDeadLetters;
+  private final List<PendingWindow> windows = new ArrayList<>();
   private long recordCount;
   private boolean isClosed;
-  private int pendingWindowCount;
 
-  Slice(TablePlan plan, long startMillis, long endMillis) {
+  Slice(TablePlan plan, long startMillis, long endMillis, boolean hasJointDeadLetters) {
+    this.hasJointDeadLetters = hasJointDeadLetters;
     this.plan = plan;
     this.startMillis = startMillis;
     this.endMillis = endMillis;
@@ -66,6 +71,31 @@ public final class Slice {
     return recordCount;
   }
 
+  /**
+   * Returns whether the views' own dead letters are results of the table instead of the views. That
+   * holds for input of entry version 3, some of whose results may have committed in that form.
+   */
+  public boolean hasJointDeadLetters() {
+    return hasJointDeadLetters;
+  }
+
+  /** Returns the windows and panes that contain the slice and lack results. */
+  public List<PendingWindow> listIncompleteWindows() {
+    return windows.stream().filter(window -> !window.isComplete()).toList();
+  }
+
+  /** Returns the output ids of {@link #listIncompleteWindows}. */
+  public Set<Integer> listPendingOutputIds() {
+    return listIncompleteWindows().stream()
+        .map(PendingWindow::outputId)
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns whether a view can still add to the dead letters of the slice's table. */
+  boolean awaitsViewDeadLetters() {
+    return !hasJointDeadLetters && windows.stream().anyMatch(window -> window.view().isPresent());
+  }
+
   CoverUnit add(InputChunk chunk) {
     CoverUnit unit =
         units.computeIfAbsent(ProposalId.getIncarnation(chunk.chunkId()), CoverUnit::new);
@@ -82,12 +112,13 @@ public final class Slice {
     isClosed = timeMillis >= endMillis;
   }
 
-  void retain() {
-    pendingWindowCount++;
+  void retain(PendingWindow window) {
+    windows.add(window);
   }
 
   /** Returns whether no window needs the slice any more. */
-  boolean release() {
-    return --pendingWindowCount == 0;
+  boolean release(PendingWindow window) {
+    windows.remove(window);
+    return windows.isEmpty();
   }
 }

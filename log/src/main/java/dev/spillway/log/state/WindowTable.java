@@ -37,13 +37,14 @@ public final class WindowTable {
   private final Set<Slice> slices = new LinkedHashSet<>();
   private final List<Slice> openSlices = new ArrayList<>();
   private Map<Integer, Integer> partitionCounts = Map.of();
+  private int keyGroupCount;
 
   WindowTable(ChunkTable chunks, ResultIndex results) {
     this.chunks = chunks;
     this.results = results;
   }
 
-  /** Returns the slices that an unpublished window contains, in the order of their first batch. */
+  /** Returns the slices that a window or pane still needs, in the order of their first batch. */
   public Collection<Slice> getSlices() {
     return Collections.unmodifiableCollection(slices);
   }
@@ -55,8 +56,20 @@ public final class WindowTable {
     return windows;
   }
 
-  public Optional<PendingWindow> findPendingWindow(int outputId, long startMillis) {
-    return findOutput(outputId).map(output -> output.getPendingWindows().get(startMillis));
+  /** Returns the windows and panes that lack results, by ascending output id and then end. */
+  public List<PendingWindow> listIncompleteWindows() {
+    return getPendingWindows().stream()
+        .flatMap(PendingWindow::streamParts)
+        .filter(part -> !part.isComplete())
+        .toList();
+  }
+
+  /** Finds a pane of a window, or the window itself if {@code paneEndMillis} is 0. */
+  public Optional<PendingWindow> findPendingWindow(
+      int outputId, long startMillis, long paneEndMillis) {
+    Optional<PendingWindow> window =
+        findOutput(outputId).map(output -> output.getPendingWindows().get(startMillis));
+    return paneEndMillis == 0 ? window : window.flatMap(whole -> whole.findPane(paneEndMillis));
   }
 
   /** Returns the start of an output's first window that is not published. */
@@ -116,6 +129,7 @@ public final class WindowTable {
   /** Starts the outputs that {@code catalog} adds, and stops those that it drops. */
   void applyCatalog(
       Catalog catalog, ClusterSettings settings, long nowMillis, StateListener listener) {
+    keyGroupCount = settings.keyGroupCount();
     for (TableDefinition table : catalog.tables()) {
       if (tables.putIfAbsent(table.id(), new TableInput(settings.partitionCount())) == null) {
         addOutput(
@@ -167,10 +181,12 @@ public final class WindowTable {
             output.getNextWindowStart(),
             windows.size(),
             windows.stream().mapToLong(window -> window.getRecordCount(0)).sum()));
-    for (PendingWindow window : windows) {
-      releaseSlices(window);
-      releaseChunks(window.listResultChunks());
-    }
+    windows.stream().flatMap(PendingWindow::streamParts).forEach(this::discard);
+  }
+
+  private void discard(PendingWindow window) {
+    releaseSlices(window);
+    releaseChunks(window.getResults().listChunks());
   }
 
   private void releaseChunks(List<Command.CommitResult> commands) {
@@ -180,20 +196,27 @@ public final class WindowTable {
 
   /** Frees the staged chunks of incarnations that are no longer live. */
   void releaseAbandonedChunks(NodeTable nodes) {
-    getPendingWindows().forEach(window -> releaseChunks(window.removeAbandonedChunks(nodes)));
+    listIncompleteWindows().forEach(window -> releaseAbandonedChunks(window, nodes));
   }
 
-  void addInput(int tableId, InputChunk chunk, Catalog catalog, StateListener listener) {
+  private void releaseAbandonedChunks(PendingWindow window, NodeTable nodes) {
+    releaseChunks(
+        window.getResults().removeStaged(incarnation -> nodes.findLive(incarnation).isPresent()));
+  }
+
+  void addInput(
+      int tableId, InputChunk chunk, Catalog catalog, boolean isVersion3, StateListener listener) {
     TableInput table = Objects.requireNonNull(tables.get(tableId));
     Slice slice = table.findOpenSlice();
     if (slice == null) {
-      slice = createSlice(tableId, table, catalog, chunk.arrivalMillis());
+      slice = createSlice(tableId, table, catalog, chunk.arrivalMillis(), isVersion3);
       addSlice(slice);
     }
     listener.onInputCommitted(slice, slice.add(chunk), chunk);
   }
 
-  private Slice createSlice(int tableId, TableInput input, Catalog catalog, long nowMillis) {
+  private Slice createSlice(
+      int tableId, TableInput input, Catalog catalog, long nowMillis, boolean isVersion3) {
     long start = input.getLastSliceEnd();
     long end = Long.MAX_VALUE;
     List<ViewDefinition> activeViews = new ArrayList<>();
@@ -208,7 +231,7 @@ public final class WindowTable {
     }
     TableDefinition table =
         input.findReplacedDefinition(nowMillis).or(() -> catalog.findTable(tableId)).orElseThrow();
-    return new Slice(new TablePlan(table, activeViews), start, end);
+    return new Slice(new TablePlan(table, activeViews), start, end, isVersion3);
   }
 
   private static long getSliceEnd(Output output, long nowMillis) {
@@ -224,7 +247,7 @@ public final class WindowTable {
     return windowEnd;
   }
 
-  /** Adds {@code slice} to each unpublished window that contains it. */
+  /** Adds {@code slice} to each unpublished window or incomplete pane that contains it. */
   private void addSlice(Slice slice) {
     slices.add(slice);
     openSlices.add(slice);
@@ -234,32 +257,55 @@ public final class WindowTable {
     }
     for (Output output : outputs.values()) {
       if (output.takesInput(slice.tableId(), slice.startMillis())) {
-        output.getOrCreateWindow(slice.startMillis()).addSlice(slice);
+        PendingWindow part =
+            output
+                .getOrCreateWindow(slice.startMillis(), keyGroupCount)
+                .getOrCreatePart(slice.startMillis());
+        if (!part.isPane() || !part.isComplete()) {
+          part.addSlice(slice);
+        }
       }
     }
   }
 
   /**
-   * Accepts chunks of results that cover a closed window exactly, until their group has a complete
-   * one.
+   * Accepts chunks of results that cover a closed window or pane exactly, until their group has a
+   * complete one.
    */
   boolean addResultChunk(Command.CommitResult result, NodeTable nodes, long nowMillis) {
     ResultHeader header = result.header();
     PendingWindow window =
-        findPendingWindow(header.outputId(), header.windowStartMillis()).orElse(null);
+        findPendingWindow(header.outputId(), header.windowStartMillis(), header.paneEndMillis())
+            .orElse(null);
     if (window == null
+        || window.isComplete()
         || window.endMillis() > nowMillis
         || header.group() >= window.getResultGroupCount()
         || window.hasResult(header.group())
         || header.recordCount() != window.getRecordCount(header.group())
-        || !window.addResultChunk(result)) {
+        || !window.getResults().add(result)) {
       return false;
     }
     result.chunk().ifPresent(chunk -> chunks.add(chunk, 1));
     if (window.hasResult(header.group())) {
-      releaseChunks(window.removeAbandonedChunks(nodes));
+      releaseAbandonedChunks(window, nodes);
+      releaseChunks(window.checkResults());
+    }
+    if (window.isPane() && window.isComplete()) {
+      moveDeadLetters(window);
+      releaseSlices(window);
     }
     return true;
+  }
+
+  /** The dead letters of a view are published with those of its table in the same second. */
+  private void moveDeadLetters(PendingWindow window) {
+    if (window.view().isPresent()) {
+      window.moveDeadLettersTo(
+          () ->
+              Objects.requireNonNull(outputs.get(-window.tableId()))
+                  .getOrCreateWindow(window.endMillis() - 1, keyGroupCount));
+    }
   }
 
   void closeSlices(long nowMillis) {
@@ -268,8 +314,11 @@ public final class WindowTable {
   }
 
   void publishWindows(long nowMillis, StateListener listener) {
-    for (Output output : outputs.values()) {
-      publishWindows(output, nowMillis, listener);
+    for (Output view : outputs.tailMap(0).values()) {
+      publishWindows(view, nowMillis, listener);
+    }
+    for (Output deadLetters : outputs.headMap(0).values()) {
+      publishWindows(deadLetters, nowMillis, listener);
     }
     // A dropped table's dead letters are still published.
     outputs
@@ -292,47 +341,61 @@ public final class WindowTable {
         continue;
       }
       PendingWindow window = first.getValue();
-      if (!window.hasAllResults()) {
+      if (!window.isComplete()
+          || (window.view().isEmpty()
+              && window.getSlices().stream().anyMatch(Slice::awaitsViewDeadLetters))) {
         return;
       }
-      results.publish(output, 1, window.getResults(), nowMillis, listener);
+      moveDeadLetters(window);
+      results.publish(output, 1, window.listPublishedResults(), nowMillis, listener);
       output.advance(1);
+      window.getPanes().forEach(this::discard);
       releaseSlices(window);
     }
   }
 
   private void releaseSlices(PendingWindow window) {
-    for (Slice slice : window.getSlices()) {
-      if (slice.release()) {
+    for (Slice slice : window.removeSlices()) {
+      if (slice.release(window)) {
         slices.remove(slice);
         slice.listChunks().forEach(chunk -> chunks.release(chunk.chunkId()));
       }
     }
   }
 
-  void restore(WireReader reader, Catalog catalog, long nowMillis) {
+  void restore(WireReader reader, Catalog catalog, ClusterSettings settings, long nowMillis) {
+    keyGroupCount = settings.keyGroupCount();
+    boolean isVersion3 = reader.getVersion() == 3;
     for (int count = reader.readCount(); count > 0; count--) {
       tables.put(reader.readVarInt(), TableInput.readFrom(reader));
     }
     reader
-        .readList(input -> Output.readFrom(input, catalog))
+        .readList(input -> Output.readFrom(input, catalog, keyGroupCount))
         .forEach(output -> outputs.put(output.getId(), output));
     updatePartitionCounts();
     List<TablePlan> plans = reader.readList(TablePlan::readFrom);
     for (int count = reader.readCount(); count > 0; count--) {
       Slice slice =
-          new Slice(plans.get(reader.readVarInt()), reader.readVarLong(), reader.readVarLong());
+          new Slice(
+              plans.get(reader.readVarInt()),
+              reader.readVarLong(),
+              reader.readVarLong(),
+              isVersion3 || reader.readBoolean());
       reader.readList(InputChunk::readFrom).forEach(slice::add);
       addSlice(slice);
     }
     closeSlices(nowMillis);
-    for (Command command : reader.readList(CommandCodec::read)) {
-      Command.CommitResult result = (Command.CommitResult) command;
-      ResultHeader header = result.header();
-      findPendingWindow(header.outputId(), header.windowStartMillis())
-          .orElseThrow()
-          .addResultChunk(result);
+    if (isVersion3) {
+      PendingWindow.readChunks(reader).forEach(this::restoreVersion3Chunk);
     }
+  }
+
+  private void restoreVersion3Chunk(Command.CommitResult result) {
+    ResultHeader header = result.header();
+    PendingWindow window =
+        findPendingWindow(header.outputId(), header.windowStartMillis(), 0).orElseThrow();
+    window.getResults().add(result);
+    releaseChunks(window.checkResults());
   }
 
   void writeTo(WireWriter writer) {
@@ -343,10 +406,8 @@ public final class WindowTable {
     writer.writeList(plans, TablePlan::writeTo).writeVarInt(slices.size());
     for (Slice slice : slices) {
       writer.writeVarInt(plans.indexOf(slice.plan())).writeVarLong(slice.startMillis());
-      writer.writeVarLong(slice.endMillis()).writeList(slice.listChunks(), InputChunk::writeTo);
+      writer.writeVarLong(slice.endMillis()).writeBoolean(slice.hasJointDeadLetters());
+      writer.writeList(slice.listChunks(), InputChunk::writeTo);
     }
-    writer.writeList(
-        getPendingWindows().stream().flatMap(window -> window.listResultChunks().stream()).toList(),
-        CommandCodec::write);
   }
 }

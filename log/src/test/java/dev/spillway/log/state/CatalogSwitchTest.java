@@ -205,17 +205,18 @@ class CatalogSwitchTest {
       if (window.outputId() < 0 || window.endMillis() > sequencer.timeMillis) {
         continue;
       }
-      ViewDefinition view = getView(window.getSlices().getFirst(), window.outputId());
+      ViewDefinition view = window.view().orElseThrow();
       assertThat(view.windowMillis()).isEqualTo(window.endMillis() - window.startMillis());
-      for (Slice slice : window.getSlices()) {
+      for (Slice slice : window.streamParts().flatMap(part -> part.getSlices().stream()).toList()) {
         assertThat(getView(slice, window.outputId())).isEqualTo(view);
         assertThat(slice.plan().table().columns())
             .allMatch(column -> column.getName().equals(view.sql()));
       }
-      for (int group = 0; group < window.getResultGroupCount(); group++) {
+      for (int group = 0; group < window.getRowGroupCount(); group++) {
         long recordCount = window.getRecordCount(group);
         sequencer.commitChunk(
-            new ResultHeader(view.id(), window.startMillis(), group, 0, true, 1, recordCount, 0),
+            new ResultHeader(
+                view.id(), window.startMillis(), 0, group, 0, true, 1, recordCount, 0, 0),
             0);
       }
     }

@@ -1,8 +1,8 @@
 package dev.spillway.server.node;
 
-import dev.spillway.dataflow.ComputeThreads;
 import dev.spillway.dataflow.Dataflow;
 import dev.spillway.dataflow.routing.Router;
+import dev.spillway.dataflow.runtime.ComputeThreads;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.server.config.ListenerConfig;
@@ -103,9 +103,8 @@ public final class Node implements AutoCloseable {
                 transport.getPeerNetwork(),
                 Clock.SYSTEM,
                 mainLoop,
-                ComputeThreads.start(Runtime.getRuntime().availableProcessors(), Node::startThread),
-                startThread("spill"),
-                new FileDisk(directory.resolve("spill"))),
+                ComputeThreads.start(
+                    Runtime.getRuntime().availableProcessors(), Node::startThread)),
             registry);
     // Whatever can fail comes before the log starts, so that a failed start fences no incarnation.
     startEndpoints(service);

@@ -2,6 +2,7 @@ package dev.spillway.simulator.checker;
 
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.InputChunk;
+import dev.spillway.log.state.PendingWindow;
 import dev.spillway.log.state.PublishedWindows;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.simulator.cluster.Schema;
@@ -13,11 +14,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks that until every view has published a batch's window, no node regards its chunk as
- * garbage, and the last synced copy of the batch is neither deleted nor overwritten.
+ * Checks that until every view has published a batch's window or committed all groups of its pane,
+ * no node regards its chunk as garbage, and the last synced copy of the batch is neither deleted
+ * nor overwritten.
  */
 final class RetainedInput implements Checker {
   private final Map<Integer, Long> publishedEndByView = new HashMap<>();
@@ -28,12 +31,12 @@ final class RetainedInput implements Checker {
   /** The ids of the synced batches in each file, by position. */
   private final Map<FileId, TreeMap<Integer, Integer>> batchesByFile = new HashMap<>();
 
-  /** Input that arrived before its table's time is not needed any more. */
-  private final Map<Integer, Long> completeUntilByTable = new HashMap<>();
-
+  private final Set<Pane> committedPanes = new HashSet<>();
   private List<Map.Entry<Long, Arrival>> garbageChunks = List.of();
 
   private record FileId(int nodeId, String path) {}
+
+  private record Pane(int viewId, long second) {}
 
   private record Arrival(int tableId, long millis) {}
 
@@ -59,24 +62,33 @@ final class RetainedInput implements Checker {
   @Override
   public void onPublished(PublishedWindows windows) {
     publishedEndByView.merge(windows.outputId(), windows.getEndMillis(), Math::max);
-    int tableId = schema.getTableId(windows);
-    long completeUntilMillis =
-        schema.getCatalog().views().stream()
-            .filter(view -> view.tableId() == tableId)
-            .mapToLong(view -> publishedEndByView.getOrDefault(view.id(), 0L))
-            .min()
-            .orElseThrow();
-    completeUntilByTable.put(tableId, completeUntilMillis);
     neededChunks.removeIf(chunk -> !isNeeded(chunk.getValue()));
   }
 
   private boolean isNeeded(@Nullable Arrival arrival) {
     return arrival != null
-        && arrival.millis() >= completeUntilByTable.getOrDefault(arrival.tableId(), 0L);
+        && schema.getCatalog().views().stream()
+            .anyMatch(
+                view ->
+                    view.tableId() == arrival.tableId()
+                        && arrival.millis() >= publishedEndByView.getOrDefault(view.id(), 0L)
+                        && !committedPanes.contains(new Pane(view.id(), arrival.millis() / 1000)));
+  }
+
+  private void recordPanes(SequencerState state) {
+    for (PendingWindow window : state.getWindows().getPendingWindows()) {
+      for (PendingWindow pane : window.getPanes()) {
+        if (IntStream.range(0, pane.getKeyGroupCount()).allMatch(pane::hasResult)
+            && committedPanes.add(new Pane(pane.outputId(), pane.startMillis() / 1000))) {
+          neededChunks.removeIf(chunk -> !isNeeded(chunk.getValue()));
+        }
+      }
+    }
   }
 
   @Override
   public void onEntryApplied(int nodeId, SequencerState state, boolean isServing) {
+    recordPanes(state);
     // An entry's publications are reported after the entry, so its garbage is judged at the next.
     for (Map.Entry<Long, Arrival> chunk : garbageChunks) {
       if (neededChunks.contains(chunk)) {

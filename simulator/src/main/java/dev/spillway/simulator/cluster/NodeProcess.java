@@ -1,9 +1,9 @@
 package dev.spillway.simulator.cluster;
 
-import dev.spillway.dataflow.ComputeThreads;
 import dev.spillway.dataflow.Dataflow;
 import dev.spillway.dataflow.routing.Router;
 import dev.spillway.dataflow.routing.RouterConfig;
+import dev.spillway.dataflow.runtime.ComputeThreads;
 import dev.spillway.log.LogListener;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.config.LogConfig;
@@ -73,9 +73,7 @@ public final class NodeProcess {
             network,
             machine.getClock(),
             mainLoop,
-            ComputeThreads.start(1, _ -> process.createScheduler(COMPUTE_DELAY)),
-            process.createDiskScheduler(world.scenario().diskDelay()),
-            machine.getDisk().mount(process, "spill"));
+            ComputeThreads.start(1, _ -> process.createScheduler(COMPUTE_DELAY)));
     dataflow = new Dataflow(world.scenario().dataflow(), environment, registry);
   }
 

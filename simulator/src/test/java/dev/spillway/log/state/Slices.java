@@ -7,6 +7,6 @@ public final class Slices {
   private Slices() {}
 
   public static Slice createOpenSlice(TablePlan plan, long startMillis, long endMillis) {
-    return new Slice(plan, startMillis, endMillis);
+    return new Slice(plan, startMillis, endMillis, false);
   }
 }

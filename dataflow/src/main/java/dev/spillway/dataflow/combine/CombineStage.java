@@ -1,0 +1,245 @@
+package dev.spillway.dataflow.combine;
+
+import dev.spillway.dataflow.admission.MemoryUsage;
+import dev.spillway.dataflow.admission.Reservations;
+import dev.spillway.dataflow.exchange.Assignment;
+import dev.spillway.dataflow.exchange.Outbox;
+import dev.spillway.dataflow.exchange.Source;
+import dev.spillway.dataflow.routing.JobRunner;
+import dev.spillway.dataflow.runtime.NodeContext;
+import dev.spillway.log.state.BatchDescriptor;
+import dev.spillway.log.state.CoverUnit;
+import dev.spillway.log.state.InputChunk;
+import dev.spillway.log.state.PendingWindow;
+import dev.spillway.log.state.Slice;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Set;
+
+/** Runs the {@link UnitJob}s for this node's own input, and for shards that owners ask for. */
+public final class CombineStage {
+  /** A job that runs this long after its input was complete is late. */
+  private static final long LATE_MILLIS = 200;
+
+  /** A unit that is still missing this long after its slice is hedged whatever the budget. */
+  private static final long UNLIMITED_HEDGE_MILLIS = 1000;
+
+  /** Without a partial for this long, the node lets its requesters ask other nodes. */
+  private static final long STALL_MILLIS = 1000;
+
+  private final NodeContext context;
+  private final UnitJob.Dependencies dependencies;
+  private final ScanPlanner scans;
+  private final HedgeBudget budget = new HedgeBudget();
+  private final List<UnitJob> jobs = new ArrayList<>();
+
+  /** The own jobs whose slice is open. */
+  private final List<UnitJob> openJobs = new ArrayList<>();
+
+  /**
+   * The limits of the input that may wait until it fills a task.
+   *
+   * @param maxKeyCount the keys that one table may hold for an open window
+   * @param maxMemoryBytes the memory of this node's tables
+   */
+  public record Limits(long maxKeyCount, long maxMemoryBytes) {}
+
+  public CombineStage(
+      NodeContext context,
+      JobRunner runner,
+      Outbox outbox,
+      Reservations reservations,
+      Limits limits) {
+    this.context = context;
+    Speculator speculator = new Speculator(runner, context.metrics());
+    dependencies =
+        new UnitJob.Dependencies(
+            context, runner, outbox, reservations, speculator, limits, new HashMap<>());
+    scans = new ScanPlanner(context.clock());
+  }
+
+  /** Starts work on this node's own input as soon as it commits. */
+  public void addInput(Slice slice, CoverUnit unit, InputChunk chunk) {
+    int nodeCount = Math.max(1, context.getMembership().getLiveMembers().size());
+    budget.addInput(chunk.recordCount(), nodeCount, context.getMonotonicMillis());
+    if (unit.incarnation() != context.incarnation()) {
+      return;
+    }
+    boolean hasJob = false;
+    for (UnitJob job : openJobs) {
+      if (job.getSlice() == slice) {
+        job.addNewChunks();
+        hasJob = true;
+      }
+    }
+    if (!hasJob) {
+      Source.UnitPart part = Source.UnitPart.forWholeUnit(slice, unit);
+      scans.listScans(slice).forEach(scan -> openJob(slice, unit, part, scan));
+    }
+  }
+
+  /** Offers a chunk that has not committed yet to the {@link Speculator}. */
+  public void speculate(long chunkId, List<BatchDescriptor> batches) {
+    for (UnitJob job : openJobs) {
+      Slice slice = job.getSlice();
+      if (!job.hasDeadLetters() && job.getScan().plan().equals(slice.plan())) {
+        dependencies.speculator().startIfDue(slice, context.getTimeMillis(), chunkId, batches);
+      }
+    }
+  }
+
+  public void closeCompleteJobs() {
+    openJobs.forEach(UnitJob::closeIfComplete);
+    openJobs.removeIf(UnitJob::isClosed);
+  }
+
+  /** Starts to compute what {@code window} lacks of a unit. Returns whether that is under way. */
+  public boolean compute(PendingWindow window, Source.UnitPart part) {
+    Slice slice =
+        window.getSlices().stream()
+            .filter(other -> other.startMillis() == part.sliceStartMillis() && other.isClosed())
+            .findAny()
+            .orElse(null);
+    CoverUnit unit = slice == null ? null : slice.findUnit(part.incarnation()).orElse(null);
+    if (slice == null || unit == null) {
+      return false;
+    }
+    int outputId = window.outputId();
+    for (UnitJob job : jobs) {
+      if (job.computes(slice, part, outputId)) {
+        return isProgressing(job);
+      }
+    }
+    if (part.isWhole()
+        ? part.incarnation() != context.incarnation()
+        : !admitShard(window, slice, unit, part)) {
+      return false;
+    }
+    for (ScanPlanner.Scan scan : scans.listScans(slice)) {
+      if (scan.outputIds().contains(outputId)) {
+        openJob(slice, unit, part, scan);
+      }
+    }
+    return true;
+  }
+
+  /** A job that waits behind others of its table counts as progressing while they do. */
+  private boolean isProgressing(UnitJob job) {
+    long progressMillis =
+        Math.max(
+            job.getCloseMillis(),
+            dependencies
+                .lastPartialMillisByTableId()
+                .getOrDefault(job.getSlice().tableId(), job.getCloseMillis()));
+    return context.getMonotonicMillis() - progressMillis < STALL_MILLIS;
+  }
+
+  /**
+   * The first node to return after a restart is asked for all shards, until the others are back.
+   */
+  public void cancelMovedShards() {
+    Assignment assignment = new Assignment(context.getState());
+    for (UnitJob job : List.copyOf(jobs)) {
+      if (!job.getPart().isWhole()
+          && !job.hasPartials()
+          && assignment.listShardProducers(job.getPart()).getFirst().incarnation()
+              != context.incarnation()) {
+        cancel(job);
+      }
+    }
+  }
+
+  /** Recomputation is always admitted. A hedge must not delay this node's own input. */
+  private boolean admitShard(
+      PendingWindow window, Slice slice, CoverUnit unit, Source.UnitPart part) {
+    boolean isHedge =
+        window.getGeneration() == 0
+            && context.getMembership().findByIncarnation(part.incarnation()).isPresent();
+    if (!isHedge) {
+      return true;
+    }
+    for (UnitJob job : jobs) {
+      if (job.getPart().isWhole()
+          && isLate(job)
+          && job.getScan().outputIds().contains(window.outputId())) {
+        return false;
+      }
+    }
+    return context.getState().getTimeMillis() - slice.endMillis() > UNLIMITED_HEDGE_MILLIS
+        || budget.trySpend(part.getRecordCount(unit));
+  }
+
+  /** Cancels the work that no output needs, and separates the scans that are late. */
+  public void runMaintenance() {
+    dependencies.speculator().cancelDecided(context.getState().getNodes()::isDecided);
+    jobs.removeIf(UnitJob::isFinished);
+    dependencies
+        .lastPartialMillisByTableId()
+        .values()
+        .removeIf(millis -> context.getMonotonicMillis() - millis > STALL_MILLIS);
+    for (UnitJob job : jobs) {
+      if (isLate(job) && !job.getScan().expensiveViewIds().isEmpty()) {
+        scans.separate(job.getSlice().tableId());
+      }
+    }
+    List.copyOf(jobs).forEach(this::replanJob);
+  }
+
+  private void replanJob(UnitJob job) {
+    Slice slice = job.getSlice();
+    ScanPlanner.Scan scan = job.getScan();
+    Set<Integer> pendingIds = slice.listPendingOutputIds();
+    if (Collections.disjoint(scan.outputIds(), pendingIds)) {
+      cancel(job);
+      return;
+    }
+    if (pendingIds.containsAll(scan.expensiveViewIds())
+        && (scan.expensiveViewIds().isEmpty() || !scans.isSeparated(slice.tableId()))) {
+      return;
+    }
+    List<ScanPlanner.Scan> parts = scans.listScans(slice);
+    parts.removeIf(part -> Collections.disjoint(part.outputIds(), scan.outputIds()));
+    // The job keeps its progress if its expensive views stay together. Its cheap ones run again.
+    if (!parts.removeIf(part -> part.expensiveViewIds().equals(scan.expensiveViewIds()))) {
+      cancel(job);
+    }
+    for (ScanPlanner.Scan part : parts) {
+      if (job.releaseOutputs(part.outputIds())) {
+        openJob(slice, job.getUnit(), job.getPart(), part);
+      }
+    }
+  }
+
+  public void cancelAll() {
+    dependencies.speculator().cancelDecided(_ -> true);
+    jobs.forEach(UnitJob::cancel);
+  }
+
+  public void addMemoryUsage(MemoryUsage usage) {
+    jobs.forEach(job -> usage.add(job.getSlice().tableId(), job.getTableSize()));
+  }
+
+  private boolean isLate(UnitJob job) {
+    return job.isClosed()
+        && !job.isFinished()
+        && context.getMonotonicMillis() - job.getCloseMillis() > LATE_MILLIS;
+  }
+
+  private void cancel(UnitJob job) {
+    job.cancel();
+    jobs.remove(job);
+    openJobs.remove(job);
+  }
+
+  private void openJob(Slice slice, CoverUnit unit, Source.UnitPart part, ScanPlanner.Scan scan) {
+    UnitJob job = new UnitJob(dependencies, slice, unit, part, scan);
+    jobs.add(job);
+    job.addNewChunks();
+    job.closeIfComplete();
+    if (!job.isClosed()) {
+      openJobs.add(job);
+    }
+  }
+}

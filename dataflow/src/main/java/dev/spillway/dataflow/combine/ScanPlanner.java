@@ -1,0 +1,117 @@
+package dev.spillway.dataflow.combine;
+
+import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.ScalarFunction;
+import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.log.state.Slice;
+import dev.spillway.transport.Clock;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Decides which views of a table share a scan. All do, until a scan with an expensive view is late.
+ * Then the expensive views get scans of their own, so that they delay only themselves.
+ */
+final class ScanPlanner {
+  /** Scans are shared again this long after the last late one. */
+  private static final long SEPARATION_MILLIS = 5000;
+
+  private static final Set<ScalarFunction> REGEX_FUNCTIONS =
+      EnumSet.of(
+          ScalarFunction.REGEXP, ScalarFunction.REGEXP_EXTRACT, ScalarFunction.REGEXP_REPLACE);
+
+  private final Clock clock;
+  private final Map<Integer, Long> separationEndByTableId = new HashMap<>();
+
+  /**
+   * One pass over the input.
+   *
+   * @param outputIds the outputs that take their contributions from it
+   * @param expensiveViewIds the views whose cost per record has no bound
+   */
+  record Scan(TablePlan plan, Set<Integer> outputIds, Set<Integer> expensiveViewIds) {}
+
+  ScanPlanner(Clock clock) {
+    this.clock = clock;
+  }
+
+  void separate(int tableId) {
+    separationEndByTableId.put(tableId, clock.getMonotonicMillis() + SEPARATION_MILLIS);
+  }
+
+  boolean isSeparated(int tableId) {
+    separationEndByTableId.values().removeIf(endMillis -> endMillis <= clock.getMonotonicMillis());
+    return separationEndByTableId.containsKey(tableId);
+  }
+
+  /**
+   * Returns scans that cover the pending outputs of {@code slice}, the expensive ones first. Cheap
+   * views always stay together, so that executors see few different plans.
+   */
+  List<Scan> listScans(Slice slice) {
+    Set<Integer> pendingIds = slice.listPendingOutputIds();
+    boolean isJoint = slice.hasJointDeadLetters() && pendingIds.contains(-slice.tableId());
+    boolean isSeparated = !isJoint && isSeparated(slice.tableId());
+    Map<List<?>, List<ViewDefinition>> viewsByCost = new LinkedHashMap<>();
+    List<ViewDefinition> sharedViews = new ArrayList<>();
+    for (ViewDefinition view : slice.plan().views()) {
+      List<Expression> calls = listExpensiveCalls(view);
+      if (calls.isEmpty() || isJoint || (!isSeparated && pendingIds.contains(view.id()))) {
+        sharedViews.add(view);
+      } else if (pendingIds.contains(view.id())) {
+        // Views with the same calls stay together, because an executor evaluates a call once.
+        viewsByCost.computeIfAbsent(calls, _ -> new ArrayList<>()).add(view);
+      }
+    }
+    List<Scan> scans = new ArrayList<>();
+    viewsByCost.values().forEach(views -> scans.add(createScan(slice, views, false)));
+    scans.add(createScan(slice, sharedViews, true));
+    scans.removeIf(scan -> Collections.disjoint(scan.outputIds, pendingIds));
+    return scans;
+  }
+
+  private static Scan createScan(
+      Slice slice, List<ViewDefinition> views, boolean hasTableDeadLetters) {
+    Set<Integer> outputIds = new HashSet<>();
+    Set<Integer> expensiveViewIds = new HashSet<>();
+    for (ViewDefinition view : views) {
+      outputIds.add(view.id());
+      if (!listExpensiveCalls(view).isEmpty()) {
+        expensiveViewIds.add(view.id());
+      }
+    }
+    if (hasTableDeadLetters) {
+      outputIds.add(-slice.tableId());
+    }
+    TablePlan whole = slice.plan();
+    TablePlan plan =
+        views.size() == whole.views().size() ? whole : new TablePlan(whole.table(), views);
+    return new Scan(plan, outputIds, expensiveViewIds);
+  }
+
+  private static List<Expression> listExpensiveCalls(ViewDefinition view) {
+    return view.listRecordExpressions().stream()
+        .flatMap(ScanPlanner::streamExpensiveCalls)
+        .distinct()
+        .toList();
+  }
+
+  private static Stream<Expression> streamExpensiveCalls(Expression expression) {
+    boolean isExpensive =
+        expression instanceof Expression.UdfCall
+            || (expression instanceof Expression.Call call
+                && REGEX_FUNCTIONS.contains(call.function()));
+    return isExpensive
+        ? Stream.of(expression)
+        : expression.arguments().stream().flatMap(ScanPlanner::streamExpensiveCalls);
+  }
+}

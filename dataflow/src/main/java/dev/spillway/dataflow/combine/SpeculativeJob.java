@@ -1,0 +1,85 @@
+package dev.spillway.dataflow.combine;
+
+import dev.spillway.dataflow.routing.Job;
+import dev.spillway.dataflow.routing.JobListener;
+import dev.spillway.dataflow.routing.JobRunner;
+import dev.spillway.engine.Partials;
+import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.log.state.InputChunk;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Aggregates one table's batches of one chunk before the chunk commits. Their offsets and arrival
+ * time are not known yet, so the job fails on whatever would record them: a dead letter, or the
+ * loss of an executor, which could lead to a poison verdict.
+ */
+final class SpeculativeJob implements JobListener {
+  private final TablePlan plan;
+  private final long recordCount;
+  private final Job job;
+  private final List<ByteBuffer> partials = new ArrayList<>();
+  private @Nullable Consumer<Optional<List<ByteBuffer>>> callback;
+  private boolean isFinished;
+  private boolean isFailed;
+
+  SpeculativeJob(JobRunner runner, TablePlan plan, long deadlineMillis, InputChunk chunk) {
+    this.plan = plan;
+    recordCount = chunk.recordCount();
+    job = runner.openJob(plan, deadlineMillis, this);
+    job.addChunk(chunk);
+    job.close();
+  }
+
+  /** Returns whether all of the batches have committed, and under the same views. */
+  boolean matches(TablePlan committedPlan, InputChunk committedChunk) {
+    return committedChunk.recordCount() == recordCount && committedPlan.equals(plan);
+  }
+
+  /** Calls {@code consumer} once, possibly at once, with all partials or, on failure, with none. */
+  void whenFinished(Consumer<Optional<List<ByteBuffer>>> consumer) {
+    callback = consumer;
+    notifyIfFinished();
+  }
+
+  void cancel() {
+    job.cancel();
+  }
+
+  @Override
+  public void onPartial(ByteBuffer partial) {
+    if (Partials.hasDeadLetters(partial)) {
+      fail();
+    } else {
+      partials.add(partial);
+    }
+  }
+
+  @Override
+  public void onCovered() {
+    isFinished = true;
+    notifyIfFinished();
+  }
+
+  @Override
+  public void onExecutorLost() {
+    fail();
+  }
+
+  private void fail() {
+    job.cancel();
+    isFailed = true;
+    isFinished = true;
+    notifyIfFinished();
+  }
+
+  private void notifyIfFinished() {
+    if (isFinished && callback != null) {
+      callback.accept(isFailed ? Optional.empty() : Optional.of(partials));
+    }
+  }
+}

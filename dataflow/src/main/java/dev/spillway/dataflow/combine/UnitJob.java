@@ -1,0 +1,356 @@
+package dev.spillway.dataflow.combine;
+
+import dev.spillway.dataflow.admission.JobReservation;
+import dev.spillway.dataflow.admission.Reservations;
+import dev.spillway.dataflow.admission.TableSize;
+import dev.spillway.dataflow.exchange.Contribution;
+import dev.spillway.dataflow.exchange.ContributionId;
+import dev.spillway.dataflow.exchange.MergeTarget;
+import dev.spillway.dataflow.exchange.Outbox;
+import dev.spillway.dataflow.exchange.Source.UnitPart;
+import dev.spillway.dataflow.routing.Job;
+import dev.spillway.dataflow.routing.JobListener;
+import dev.spillway.dataflow.routing.JobRunner;
+import dev.spillway.dataflow.runtime.ComputeQueue;
+import dev.spillway.dataflow.runtime.DelayTrace;
+import dev.spillway.dataflow.runtime.DelayTrace.Step;
+import dev.spillway.dataflow.runtime.NodeContext;
+import dev.spillway.dataflow.runtime.RecordCounts;
+import dev.spillway.engine.Combiner;
+import dev.spillway.engine.Partials;
+import dev.spillway.engine.StateSize;
+import dev.spillway.log.state.CoverUnit;
+import dev.spillway.log.state.InputChunk;
+import dev.spillway.log.state.PendingWindow;
+import dev.spillway.log.state.Slice;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one scan of a cover unit or shard: feeds the router, combines its partials, splits the
+ * table.
+ */
+final class UnitJob implements JobListener {
+  private static final int FLUSHES_PER_KEY_LIMIT = 4;
+  private static final int FLUSHES_PER_MEMORY_LIMIT = 16;
+
+  private final Dependencies dependencies;
+  private final NodeContext context;
+  private final Slice slice;
+  private final CoverUnit unit;
+  private final UnitPart part;
+  private final ScanPlanner.Scan scan;
+
+  /** The outputs of the scan that no other job has taken over. */
+  private final Set<Integer> outputIds;
+
+  private final int keyGroupCount;
+  private final Job job;
+  private final ComputeQueue.Sequence tableWork;
+
+  /** Whether a window ends with the slice. Only such jobs are recorded in the stage metrics. */
+  private final boolean endsWindow;
+
+  /** Whether the job began after its slice had closed, which only a late node causes. */
+  private final boolean isRecovery;
+
+  /**
+   * Keys are counted only once their records are aggregated, and a record adds at most one key per
+   * view. So that the key limit takes effect within the slice, no more records wait for a task.
+   */
+  private final long flushRecordCount;
+
+  /** Input that waits for a full task must not hold so much of the memory limit that it refuses. */
+  private final long flushReservedBytes;
+
+  private final JobReservation reservation = new JobReservation();
+
+  /** They compute chunks of this unit. {@link #job} stays open to take over if one fails. */
+  private final List<SpeculativeJob> speculations = new ArrayList<>();
+
+  private boolean hasPartials;
+  private boolean hasDeadLetters;
+  private long unflushedRecordCount;
+  private long unflushedReservedBytes;
+  private DelayTrace trace;
+  private int nextChunkIndex;
+  private long closeMillis;
+  private boolean isClosed;
+  private boolean isFinished;
+
+  /** Used by {@link #tableWork} only. It exists from the first partial until the split. */
+  private @Nullable Combiner combiner;
+
+  private volatile TableSize tableSize = TableSize.EMPTY;
+
+  record Dependencies(
+      NodeContext context,
+      JobRunner runner,
+      Outbox outbox,
+      Reservations reservations,
+      Speculator speculator,
+      CombineStage.Limits limits,
+      Map<Integer, Long> lastPartialMillisByTableId) {}
+
+  UnitJob(
+      Dependencies dependencies,
+      Slice slice,
+      CoverUnit unit,
+      UnitPart part,
+      ScanPlanner.Scan scan) {
+    this.dependencies = dependencies;
+    this.slice = slice;
+    this.unit = unit;
+    this.part = part;
+    this.scan = scan;
+    context = dependencies.context;
+    outputIds = new HashSet<>(scan.outputIds());
+    keyGroupCount = context.getState().getSettings().keyGroupCount();
+    flushRecordCount =
+        dependencies.limits.maxKeyCount()
+            / FLUSHES_PER_KEY_LIMIT
+            / Math.max(1, scan.plan().views().size());
+    flushReservedBytes = dependencies.limits.maxMemoryBytes() / FLUSHES_PER_MEMORY_LIMIT;
+    tableWork = context.computeQueue().createSequence(context.threads().combine(), () -> tableSize);
+    long deadlineMillis = getDeadlineMillis();
+    endsWindow = deadlineMillis == slice.endMillis();
+    trace = DelayTrace.startAt(deadlineMillis, context.getNodeId());
+    isRecovery = slice.isClosed();
+    if (isRecovery) {
+      endStep(Step.FAILOVER, findIngestNodeId());
+    }
+    job = dependencies.runner.openJob(scan.plan(), deadlineMillis, this);
+  }
+
+  /** Passes the unit's new chunks to the router. */
+  void addNewChunks() {
+    List<InputChunk> chunks = unit.getChunks();
+    while (nextChunkIndex < chunks.size()) {
+      InputChunk chunk = chunks.get(nextChunkIndex);
+      if (part.containsChunk(nextChunkIndex++)) {
+        StateSize reserved = dependencies.reservations.take(chunk.chunkId(), slice.tableId());
+        reservation.addChunk(chunk.recordCount(), reserved);
+        unflushedRecordCount += chunk.recordCount();
+        unflushedReservedBytes += reserved.totalBytes();
+        addChunk(chunk);
+      }
+    }
+    if (unflushedRecordCount > flushRecordCount || unflushedReservedBytes > flushReservedBytes) {
+      unflushedRecordCount = 0;
+      unflushedReservedBytes = 0;
+      job.flush();
+    }
+  }
+
+  /** Closes the job once its slice has closed. */
+  void closeIfComplete() {
+    if (!isClosed && slice.isClosed()) {
+      addNewChunks();
+      isClosed = true;
+      closeMillis = context.getMonotonicMillis();
+      if (!isRecovery) {
+        endStep(Step.CLOSING_ENTRY, context.getLeaderId());
+      }
+      flushOrClose();
+    }
+  }
+
+  void cancel() {
+    speculations.forEach(SpeculativeJob::cancel);
+    job.cancel();
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  boolean isFinished() {
+    return isFinished;
+  }
+
+  /** Returns whether this job will still send the contributions of a part to an output. */
+  boolean computes(Slice otherSlice, UnitPart otherPart, int outputId) {
+    return !isFinished
+        && slice == otherSlice
+        && part.equals(otherPart)
+        && outputIds.contains(outputId);
+  }
+
+  /** Leaves outputs to another job. Returns whether this job had any of them. */
+  boolean releaseOutputs(Set<Integer> releasedIds) {
+    return outputIds.removeAll(releasedIds);
+  }
+
+  long getCloseMillis() {
+    return closeMillis;
+  }
+
+  UnitPart getPart() {
+    return part;
+  }
+
+  CoverUnit getUnit() {
+    return unit;
+  }
+
+  ScanPlanner.Scan getScan() {
+    return scan;
+  }
+
+  boolean hasPartials() {
+    return hasPartials;
+  }
+
+  boolean hasDeadLetters() {
+    return hasDeadLetters;
+  }
+
+  Slice getSlice() {
+    return slice;
+  }
+
+  /** Counts the table twice, because the split encodes a copy of it. */
+  TableSize getTableSize() {
+    TableSize table = isClosed ? tableSize.toClosed() : tableSize;
+    return table.combine(TableSize.forBuffers(table.memoryBytes())).combine(reservation.getSize());
+  }
+
+  @Override
+  public void onPartial(ByteBuffer partial) {
+    hasPartials = true;
+    dependencies.lastPartialMillisByTableId.put(slice.tableId(), context.getMonotonicMillis());
+    hasDeadLetters |= Partials.hasDeadLetters(partial);
+    reservation.releaseRecords(Partials.readRecordCount(partial));
+    tableWork.submitRows(partial, isClosed && endsWindow, this::combine);
+  }
+
+  @Override
+  public boolean canAcceptPartials() {
+    return context.computeQueue().canStartTasks();
+  }
+
+  @Override
+  public void onCovered() {
+    endStep(Step.LAST_TASKS, context.getNodeId());
+    List<List<MergeTarget>> targets = new ArrayList<>();
+    for (PendingWindow window : listWindows()) {
+      targets.add(MergeTarget.listKeyGroupTargets(window));
+      int group = window.getDeadLetterGroup(part.incarnation());
+      targets.add(List.of(MergeTarget.create(window, MergeTarget.Kind.DEAD_LETTERS, group)));
+    }
+    targets.removeIf(List::isEmpty);
+    long recordCount = part.getRecordCount(unit);
+    context.metrics().recomputedRecords.inc(part.isWhole() ? 0 : recordCount);
+    tableWork.submit(
+        endsWindow ? ComputeQueue.MAX_INLINE_TABLE_BYTES : 0,
+        () -> split(targets, recordCount),
+        this::send);
+  }
+
+  private void addChunk(InputChunk chunk) {
+    SpeculativeJob speculation = dependencies.speculator.take(scan.plan(), chunk);
+    if (speculation == null) {
+      job.addChunk(chunk);
+      return;
+    }
+    // The input that waits for a full task will get no more.
+    job.flush();
+    speculations.add(speculation);
+    speculation.whenFinished(
+        partials -> {
+          speculations.remove(speculation);
+          if (partials.isPresent()) {
+            context.metrics().usedSpeculations.inc();
+            partials.get().forEach(this::onPartial);
+          } else {
+            job.addChunk(chunk);
+          }
+          flushOrClose();
+        });
+  }
+
+  private void flushOrClose() {
+    if (isClosed && speculations.isEmpty()) {
+      job.close();
+    } else {
+      job.flush();
+    }
+  }
+
+  private void endStep(Step step, int responsibleNodeId) {
+    trace =
+        endsWindow && !isRecovery
+            ? context.endStep(trace, step, responsibleNodeId)
+            : trace.append(step, responsibleNodeId, context.getTimeMillis());
+  }
+
+  private void combine(ByteBuffer partial) {
+    if (combiner == null) {
+      combiner = new Combiner(scan.plan());
+    }
+    combiner.add(partial);
+    tableSize = TableSize.forTable(combiner.computeSize(keyGroupCount), combiner.getKeyCount());
+  }
+
+  /** Each element of {@code targetsByState} has the merges of one state, by key group. */
+  private Map<MergeTarget, ByteBuffer> split(
+      List<List<MergeTarget>> targetsByState, long expectedCount) {
+    Combiner table = Objects.requireNonNull(combiner, "a covered job has at least one partial");
+    RecordCounts.check(part, table.getRecordCount(), expectedCount);
+    if (slice.hasJointDeadLetters()) {
+      table.moveDeadLettersToTable();
+    }
+    Map<MergeTarget, ByteBuffer> rowsByTarget = new LinkedHashMap<>();
+    for (List<MergeTarget> targets : targetsByState) {
+      ByteBuffer[] rowsByGroup = table.split(targets.getFirst().getStateId(), targets.size());
+      for (int group = 0; group < rowsByGroup.length; group++) {
+        rowsByTarget.put(targets.get(group), rowsByGroup[group]);
+      }
+    }
+    combiner = null;
+    tableSize = TableSize.EMPTY;
+    return rowsByTarget;
+  }
+
+  private void send(Map<MergeTarget, ByteBuffer> rowsByTarget) {
+    endStep(Step.SPLIT, context.getNodeId());
+    isFinished = true;
+    List<Contribution> contributions = new ArrayList<>();
+    rowsByTarget.forEach(
+        (target, rows) ->
+            contributions.add(
+                new Contribution(
+                    new ContributionId(target, part), slice.endMillis(), trace, rows)));
+    dependencies.outbox.add(contributions);
+  }
+
+  /** Returns the windows and panes that still wait for this job. */
+  private List<PendingWindow> listWindows() {
+    return slice.listIncompleteWindows().stream()
+        .filter(window -> outputIds.contains(window.outputId()))
+        .toList();
+  }
+
+  /** Returns the end of the first window or pane that waits for this job. */
+  private long getDeadlineMillis() {
+    return listWindows().stream()
+        .mapToLong(PendingWindow::endMillis)
+        .min()
+        .orElse(slice.endMillis());
+  }
+
+  private int findIngestNodeId() {
+    return context.getState().getMembership().getMembers().stream()
+        .filter(member -> member.incarnation() == part.incarnation())
+        .map(member -> member.nodeId())
+        .findAny()
+        .orElse(DelayTrace.UNKNOWN_NODE_ID);
+  }
+}

@@ -1,0 +1,195 @@
+package dev.spillway.dataflow.exchange;
+
+import dev.spillway.dataflow.admission.MemoryUsage;
+import dev.spillway.dataflow.admission.TableSize;
+import dev.spillway.dataflow.runtime.DelayTrace;
+import dev.spillway.dataflow.runtime.NodeContext;
+import dev.spillway.log.state.Member;
+import dev.spillway.log.state.PendingWindow;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps this node's contributions until their results commit. Each goes to the owner of its target
+ * when it is added and when the owner changes, and to any node that asks for it.
+ *
+ * <p>It also keeps what the previous node contributes to its own key groups, so that the slices
+ * which that node has delivered need no recomputation if it fails.
+ */
+public final class Outbox {
+  /** A request that arrives sooner than this after a push has probably crossed it on the wire. */
+  private static final long FIRST_RESEND_MILLIS = 50;
+
+  private static final long ENTRY_OVERHEAD_BYTES = 320;
+
+  private final NodeContext context;
+  private final Exchange exchange;
+  private final Map<MergeTarget, TargetEntries> entriesByTarget = new LinkedHashMap<>();
+
+  private static final class TargetEntries {
+    final int tableId;
+    final Map<Source, Entry> entries = new LinkedHashMap<>();
+
+    /** The nodes that have asked for a contribution that is not computed yet. */
+    final Map<Source, Set<Integer>> waitingNodeIds = new HashMap<>();
+
+    Member owner;
+    long byteCount;
+
+    TargetEntries(int tableId, Member owner) {
+      this.tableId = tableId;
+      this.owner = owner;
+    }
+  }
+
+  private record Entry(Contribution contribution, Map<Integer, Backoff> resendBackoffByNodeId) {
+    Entry(Contribution contribution) {
+      this(contribution, new TreeMap<>());
+    }
+  }
+
+  /** Collects contributions, so that each node gets one message. */
+  private final class Delivery {
+    private final Map<Integer, List<Contribution>> contributionsByNodeId = new TreeMap<>();
+
+    void add(int nodeId, Entry entry) {
+      entry.resendBackoffByNodeId.computeIfAbsent(
+          nodeId, _ -> new Backoff(context.getMonotonicMillis(), FIRST_RESEND_MILLIS));
+      contributionsByNodeId.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(entry.contribution);
+    }
+
+    void send() {
+      int epoch = context.getMembership().getEpoch();
+      contributionsByNodeId.forEach((nodeId, list) -> exchange.push(nodeId, epoch, list));
+    }
+  }
+
+  public Outbox(NodeContext context, Exchange exchange) {
+    this.context = context;
+    this.exchange = exchange;
+  }
+
+  /** Retains and delivers {@code contributions}, except those that it has already. */
+  public void add(List<Contribution> contributions) {
+    Delivery delivery = new Delivery();
+    List<Contribution> backups = new ArrayList<>();
+    for (Contribution contribution : contributions) {
+      Source source = contribution.id().source();
+      TargetEntries target = findOrCreateEntries(contribution.id().target());
+      if (target == null || target.entries.containsKey(source)) {
+        continue;
+      }
+      Entry entry = new Entry(contribution);
+      target.entries.put(source, entry);
+      target.byteCount += ENTRY_OVERHEAD_BYTES + contribution.rows().remaining();
+      Set<Integer> nodeIds =
+          Objects.requireNonNullElseGet(target.waitingNodeIds.remove(source), TreeSet::new);
+      boolean isOwnedByOrigin =
+          source instanceof Source.UnitPart part
+              && part.isWhole()
+              && part.incarnation() == target.owner.incarnation();
+      if (!isOwnedByOrigin || target.owner.incarnation() == context.incarnation()) {
+        nodeIds.add(target.owner.nodeId());
+      }
+      if (isOwnedByOrigin && target.owner.incarnation() == context.incarnation()) {
+        backups.add(contribution);
+      }
+      nodeIds.forEach(nodeId -> delivery.add(nodeId, entry));
+    }
+    delivery.send();
+    int standbyId = getAssignment().getStandby(context.getNodeId()).nodeId();
+    if (!backups.isEmpty() && standbyId != context.getNodeId()) {
+      exchange.pushBackups(standbyId, context.getMembership().getEpoch(), backups);
+    }
+  }
+
+  public boolean contains(ContributionId id) {
+    TargetEntries target = entriesByTarget.get(id.target());
+    return target != null && target.entries.containsKey(id.source());
+  }
+
+  /**
+   * Sends the requested contributions that it has, and each of the others when it is added. Returns
+   * the ids of the others, as far as their results have not committed.
+   */
+  public List<ContributionId> answer(int requesterId, List<ContributionId> ids) {
+    Delivery delivery = new Delivery();
+    List<ContributionId> missingIds = new ArrayList<>();
+    for (ContributionId id : ids) {
+      TargetEntries target = findOrCreateEntries(id.target());
+      if (target == null) {
+        continue;
+      }
+      Entry entry = target.entries.get(id.source());
+      if (entry == null) {
+        target.waitingNodeIds.computeIfAbsent(id.source(), _ -> new TreeSet<>()).add(requesterId);
+        missingIds.add(id);
+        continue;
+      }
+      Backoff backoff = entry.resendBackoffByNodeId.get(requesterId);
+      if (backoff == null || backoff.tryRetry(context.getMonotonicMillis())) {
+        context.metrics().resentContributions.inc();
+        delivery.add(requesterId, entry);
+      }
+    }
+    delivery.send();
+    return missingIds;
+  }
+
+  /** Sends again whatever has a new owner, or an owner that has restarted. */
+  public void pushToNewOwners() {
+    removeCommitted();
+    Delivery delivery = new Delivery();
+    entriesByTarget.forEach(
+        (mergeTarget, target) -> {
+          Member previous = target.owner;
+          target.owner = getAssignment().getOwner(mergeTarget);
+          if (target.owner.incarnation() != previous.incarnation()) {
+            target.entries.replaceAll((_, entry) -> createFailoverEntry(entry, previous));
+            target.entries.values().forEach(entry -> delivery.add(target.owner.nodeId(), entry));
+          }
+        });
+    delivery.send();
+  }
+
+  public void removeCommitted() {
+    entriesByTarget.keySet().removeIf(Predicate.not(getAssignment()::isPending));
+  }
+
+  public void addMemoryUsage(MemoryUsage usage) {
+    for (TargetEntries target : entriesByTarget.values()) {
+      usage.add(target.tableId, TableSize.forBuffers(target.byteCount));
+    }
+  }
+
+  private Entry createFailoverEntry(Entry entry, Member previousOwner) {
+    DelayTrace trace = entry.contribution.trace();
+    return new Entry(
+        entry.contribution.withTrace(
+            trace.append(
+                DelayTrace.Step.FAILOVER, previousOwner.nodeId(), context.getTimeMillis())));
+  }
+
+  /** Returns null if the target's result has committed. */
+  private @Nullable TargetEntries findOrCreateEntries(MergeTarget target) {
+    Assignment assignment = getAssignment();
+    PendingWindow window = assignment.findPendingWindow(target);
+    return window == null
+        ? null
+        : entriesByTarget.computeIfAbsent(
+            target, _ -> new TargetEntries(window.tableId(), assignment.getOwner(target)));
+  }
+
+  private Assignment getAssignment() {
+    return new Assignment(context.getState());
+  }
+}

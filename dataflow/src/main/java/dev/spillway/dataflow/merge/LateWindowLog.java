@@ -1,0 +1,60 @@
+package dev.spillway.dataflow.merge;
+
+import dev.spillway.dataflow.exchange.Source;
+import dev.spillway.dataflow.runtime.DelayTrace;
+import dev.spillway.dataflow.runtime.DelayTrace.Step;
+import dev.spillway.dataflow.runtime.NodeContext;
+import java.time.Instant;
+import java.util.Locale;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Logs which step and node held a late window: at most one line per node and window end. */
+final class LateWindowLog {
+  private static final Logger LOG = LoggerFactory.getLogger(LateWindowLog.class);
+  private static final long LATE_MILLIS = 300;
+  private static final long STALLED_MILLIS = 5000;
+
+  private final NodeContext context;
+  private long lastLoggedEndMillis;
+  private long nextStallLogMillis;
+
+  LateWindowLog(NodeContext context) {
+    this.context = context;
+  }
+
+  void recordCommit(GroupMerge merge) {
+    DelayTrace trace =
+        merge.getTrace().append(Step.RESULT_COMMIT, context.getNodeId(), context.getTimeMillis());
+    long delayMillis = trace.timeMillis() - merge.getWindow().endMillis();
+    String stepName = trace.longestStep().name().toLowerCase(Locale.ROOT);
+    if (delayMillis > LATE_MILLIS && merge.getWindow().endMillis() != lastLoggedEndMillis) {
+      lastLoggedEndMillis = merge.getWindow().endMillis();
+      context.metrics().lateWindows.labelValues(stepName).inc();
+      LOG.warn(
+          "Late window: {} ending {} committed after {} ms; longest stage {} on node {}, {} ms",
+          merge.getWindow().getName(),
+          Instant.ofEpochMilli(merge.getWindow().endMillis()),
+          delayMillis,
+          stepName,
+          trace.longestNodeId() == DelayTrace.UNKNOWN_NODE_ID ? "unknown" : trace.longestNodeId(),
+          trace.longestMillis());
+    }
+  }
+
+  /** Notes that {@code merge} still lacks {@code source}, which {@code nodeId} should send. */
+  void recordWait(GroupMerge merge, Source source, int nodeId) {
+    long nowMillis = context.getTimeMillis();
+    long delayMillis = nowMillis - merge.getWindow().endMillis();
+    if (delayMillis > STALLED_MILLIS && nowMillis >= nextStallLogMillis) {
+      nextStallLogMillis = nowMillis + STALLED_MILLIS;
+      LOG.warn(
+          "Stalled window: {} ending {} has waited {} ms for {} from node {}",
+          merge.getWindow().getName(),
+          Instant.ofEpochMilli(merge.getWindow().endMillis()),
+          delayMillis,
+          source,
+          nodeId);
+    }
+  }
+}

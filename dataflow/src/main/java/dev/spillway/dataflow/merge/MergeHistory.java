@@ -1,0 +1,50 @@
+package dev.spillway.dataflow.merge;
+
+import dev.spillway.log.state.Member;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** What recent merges have shown: how long each output's units take, and which nodes are silent. */
+final class MergeHistory {
+  private static final int SAMPLE_COUNT = 7;
+
+  private final Map<Integer, Deque<Long>> waitSamplesByOutputId = new HashMap<>();
+  private final Set<Integer> suspectedNodeIds = new HashSet<>();
+
+  /** Records the time from a window's close until its last unit arrived unhedged. */
+  void recordWait(int outputId, long millis) {
+    Deque<Long> samples = waitSamplesByOutputId.computeIfAbsent(outputId, _ -> new ArrayDeque<>());
+    samples.add(millis);
+    if (samples.size() > SAMPLE_COUNT) {
+      samples.removeFirst();
+    }
+  }
+
+  /** Returns the median of the recorded times, or 0. */
+  long getTypicalWaitMillis(int outputId) {
+    Deque<Long> samples = waitSamplesByOutputId.get(outputId);
+    return samples == null ? 0 : samples.stream().sorted().toList().get((samples.size() - 1) / 2);
+  }
+
+  void removeOutputs(Predicate<Integer> isDropped) {
+    waitSamplesByOutputId.keySet().removeIf(isDropped);
+  }
+
+  void suspect(int nodeId) {
+    suspectedNodeIds.add(nodeId);
+  }
+
+  /** Ends a suspicion, because the node has sent something. */
+  void recordMessage(int nodeId) {
+    suspectedNodeIds.remove(nodeId);
+  }
+
+  boolean isSuspected(Member member) {
+    return suspectedNodeIds.contains(member.nodeId());
+  }
+}

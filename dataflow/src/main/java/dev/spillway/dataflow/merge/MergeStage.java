@@ -1,0 +1,279 @@
+package dev.spillway.dataflow.merge;
+
+import dev.spillway.dataflow.admission.MemoryUsage;
+import dev.spillway.dataflow.exchange.Assignment;
+import dev.spillway.dataflow.exchange.Contribution;
+import dev.spillway.dataflow.exchange.ContributionId;
+import dev.spillway.dataflow.exchange.Exchange;
+import dev.spillway.dataflow.exchange.MergeTarget;
+import dev.spillway.dataflow.exchange.Outbox;
+import dev.spillway.dataflow.runtime.ComputeThreads;
+import dev.spillway.dataflow.runtime.NodeContext;
+import dev.spillway.log.state.PendingWindow;
+import dev.spillway.log.state.Slice;
+import dev.spillway.transport.Scheduler;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Runs a {@link GroupMerge} for each target that this node owns, or repeats for a late owner. */
+public final class MergeStage {
+  private static final long POLL_INTERVAL_NANOS = 5_000_000;
+
+  /**
+   * A merge asks for sources only if its window ends at most this long after its output's oldest.
+   * So a backlog is committed in order, a further fault discards little of it, and the shards in
+   * memory cover a bounded input.
+   */
+  private static final long REQUEST_HORIZON_MILLIS = 1000;
+
+  /** The same on every node, with each merge after those it waits for, so the first always runs. */
+  private static final Comparator<GroupMerge> COMPLETION_ORDER =
+      Comparator.comparing((GroupMerge merge) -> !merge.isFinished())
+          .thenComparingLong(merge -> merge.getWindow().endMillis())
+          .thenComparing(merge -> merge.getTarget().kind())
+          .thenComparingInt(merge -> merge.getTarget().outputId())
+          .thenComparingInt(merge -> merge.getTarget().group());
+
+  private final NodeContext context;
+  private final Exchange exchange;
+  private final GroupMerge.Dependencies dependencies;
+  private final MergeHistory history = new MergeHistory();
+  private final OwnerMonitor owners;
+  private final LateWindowLog lateWindows;
+  private final Map<MergeTarget, GroupMerge> merges = new LinkedHashMap<>();
+
+  /** The windows and panes that lack results, and the state for which their merges were opened. */
+  private Map<PendingWindow, Progress> progressByWindow = Map.of();
+
+  private int mergeCount;
+  private boolean isPollScheduled;
+
+  private record Progress(int generation, long closedSliceCount, int paneCount, boolean isClosed) {}
+
+  public MergeStage(NodeContext context, Outbox outbox, Exchange exchange, int resultChunkBytes) {
+    this.context = context;
+    this.exchange = exchange;
+    dependencies =
+        new GroupMerge.Dependencies(
+            context, outbox, new ResultSender(context.log(), resultChunkBytes), history);
+    owners = new OwnerMonitor(context, exchange);
+    lateWindows = new LateWindowLog(context);
+  }
+
+  /** Merges {@code contribution}, or drops it if this node has no such merge. */
+  public void add(int senderId, Contribution contribution) {
+    history.recordMessage(senderId);
+    GroupMerge merge = merges.get(contribution.id().target());
+    if (merge != null) {
+      merge.add(senderId, contribution);
+    }
+  }
+
+  /** Has a contribution that was dropped requested again. */
+  public void repeatRequest(ContributionId id) {
+    findRequests(id).ifPresent(requests -> requests.repeat(id.source()));
+  }
+
+  public void acknowledge(int senderId, ContributionId id) {
+    history.recordMessage(senderId);
+    findRequests(id).ifPresent(requests -> requests.acknowledge(senderId, id.source()));
+  }
+
+  public void recordHeartbeat(int senderId, long timeMillis) {
+    history.recordMessage(senderId);
+    owners.recordHeartbeat(senderId, timeMillis);
+  }
+
+  /** Starts to merge {@code target} in place of its owner. Returns whether that is under way. */
+  public boolean hedge(MergeTarget target) {
+    PendingWindow window = getAssignment().findPendingWindow(target);
+    if (window != null && !merges.containsKey(target)) {
+      context.metrics().hedgedMerges.inc();
+      openMerge(target, window, true).applyState(false);
+      schedulePoll();
+    }
+    return window != null;
+  }
+
+  /** Brings the merges in line with the sequencer's state. */
+  public void applyState(boolean isNewMembership) {
+    removeMerges(isNewMembership);
+    long timeMillis = context.getState().getTimeMillis();
+    Map<PendingWindow, Progress> previous = progressByWindow;
+    progressByWindow = new LinkedHashMap<>();
+    for (PendingWindow window : context.getState().getWindows().listIncompleteWindows()) {
+      Progress progress =
+          new Progress(
+              window.getGeneration(),
+              window.getSlices().stream().filter(Slice::isClosed).count(),
+              window.getCompletePaneCount(),
+              window.endMillis() <= timeMillis);
+      progressByWindow.put(window, progress);
+      if (isNewMembership || !progress.equals(previous.get(window))) {
+        openOwnMerges(window, !isNewMembership);
+      }
+    }
+    if (isNewMembership) {
+      owners.reset();
+      merges.values().forEach(merge -> merge.getRequests().reset());
+    }
+  }
+
+  /**
+   * Runs the first merges up to {@code maxBytes}, and suspends the others. After a failure, a node
+   * can own far more key groups than its input was admitted for.
+   */
+  public void limitMemory(long maxBytes) {
+    history.removeOutputs(id -> context.getState().getWindows().findNextWindowStart(id).isEmpty());
+    MemoryUsage usage = new MemoryUsage();
+    addMemoryUsage(usage);
+    if (usage.getTotal().memoryBytes() <= maxBytes) {
+      merges.values().forEach(GroupMerge::resume);
+    } else {
+      long byteCount = 0;
+      for (GroupMerge merge : merges.values().stream().sorted(COMPLETION_ORDER).toList()) {
+        if (byteCount <= maxBytes) {
+          merge.resume();
+        } else {
+          merge.suspend();
+        }
+        byteCount += merge.getTableSize().memoryBytes();
+      }
+    }
+    if (merges.values().stream().anyMatch(GroupMerge::isWaiting)) {
+      schedulePoll();
+    }
+  }
+
+  public void addMemoryUsage(MemoryUsage usage) {
+    usage.addSharedBytes(dependencies.resultSender().getPendingBytes());
+    merges.values().forEach(merge -> usage.add(merge.getWindow().tableId(), merge.getTableSize()));
+  }
+
+  /** Drops the merges whose result has committed, and the unfinished ones that have moved away. */
+  private void removeMerges(boolean isNewMembership) {
+    Assignment assignment = getAssignment();
+    for (var iterator = merges.values().iterator(); iterator.hasNext(); ) {
+      GroupMerge merge = iterator.next();
+      MergeTarget target = merge.getTarget();
+      boolean isPending = assignment.isPending(target);
+      if (!isPending
+          || (isNewMembership && !merge.isFinished() && !merge.isHedge() && !isOwner(target))) {
+        iterator.remove();
+        merge.cancel();
+      }
+      if (!isPending
+          && merge.isFinished()
+          && target.endsInResult()
+          && !merge.getWindow().isPane()) {
+        lateWindows.recordCommit(merge);
+      }
+    }
+  }
+
+  private void openOwnMerges(PendingWindow window, boolean isPushExpected) {
+    Assignment assignment = getAssignment();
+    for (MergeTarget target : MergeTarget.listAll(window)) {
+      GroupMerge merge = merges.get(target);
+      if (merge != null) {
+        merge.applyState(true);
+      } else if (isOwner(target) && assignment.isPending(target)) {
+        openMerge(target, window, false).applyState(isPushExpected);
+      }
+    }
+    schedulePoll();
+  }
+
+  private GroupMerge openMerge(MergeTarget target, PendingWindow window, boolean isHedge) {
+    ComputeThreads threads = context.threads();
+    boolean isShort =
+        target.kind() == MergeTarget.Kind.DEAD_LETTERS
+            ? window.view().isPresent()
+            : window.isRanked() && window.getRowGroupCount() == 1;
+    Scheduler thread =
+        isShort
+            ? threads.rank()
+            : threads.merge().get(Math.floorMod(mergeCount++, threads.merge().size()));
+    GroupMerge merge = new GroupMerge(dependencies, target, window, thread, isHedge);
+    merges.put(target, merge);
+    return merge;
+  }
+
+  private void schedulePoll() {
+    if (!isPollScheduled) {
+      isPollScheduled = true;
+      context.mainLoop().schedule(POLL_INTERVAL_NANOS, this::poll);
+    }
+  }
+
+  private void poll() {
+    isPollScheduled = false;
+    if (context.computeQueue().isClosed()) {
+      return;
+    }
+    Set<PendingWindow> currentWindows = new LinkedHashSet<>();
+    Set<PendingWindow> closedWindows = new LinkedHashSet<>();
+    Map<Integer, Long> oldestEndByOutputId = new HashMap<>();
+    progressByWindow.forEach(
+        (window, progress) -> {
+          long oldestEndMillis =
+              oldestEndByOutputId.merge(window.outputId(), window.endMillis(), Math::min);
+          if (window.endMillis() - oldestEndMillis <= REQUEST_HORIZON_MILLIS) {
+            currentWindows.add(window);
+            if (progress.isClosed) {
+              closedWindows.add(window);
+            }
+          }
+        });
+    owners.poll(
+        closedWindows,
+        (ownerId, target) -> {
+          history.suspect(ownerId);
+          hedge(target);
+        });
+    if (context.computeQueue().canStartTasks()) {
+      requestOverdueSources(currentWindows);
+    }
+    if (!closedWindows.isEmpty() || merges.values().stream().anyMatch(GroupMerge::isWaiting)) {
+      schedulePoll();
+    }
+  }
+
+  /** Sends one message to each node that is asked. */
+  private void requestOverdueSources(Set<PendingWindow> windows) {
+    Map<Integer, List<ContributionId>> idsByNodeId = new TreeMap<>();
+    for (GroupMerge merge : merges.values()) {
+      if (merge.isWaiting() && windows.contains(merge.getWindow())) {
+        merge.poll(
+            (nodeId, source) -> {
+              ContributionId id = new ContributionId(merge.getTarget(), source);
+              idsByNodeId.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(id);
+              lateWindows.recordWait(merge, source, nodeId);
+            });
+      } else if (merge.isWaiting()) {
+        merge.applyState(true);
+      }
+    }
+    idsByNodeId.forEach(exchange::request);
+  }
+
+  private Optional<SourceRequests> findRequests(ContributionId id) {
+    return Optional.ofNullable(merges.get(id.target())).map(GroupMerge::getRequests);
+  }
+
+  private boolean isOwner(MergeTarget target) {
+    return getAssignment().getOwner(target).incarnation() == context.incarnation();
+  }
+
+  private Assignment getAssignment() {
+    return new Assignment(context.getState());
+  }
+}

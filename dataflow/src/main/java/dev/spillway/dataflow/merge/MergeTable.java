@@ -1,0 +1,151 @@
+package dev.spillway.dataflow.merge;
+
+import dev.spillway.dataflow.admission.TableSize;
+import dev.spillway.dataflow.exchange.MergeTarget;
+import dev.spillway.dataflow.runtime.ComputeQueue;
+import dev.spillway.dataflow.runtime.RecordCounts;
+import dev.spillway.engine.ResultChunk;
+import dev.spillway.engine.ResultEncoder;
+import dev.spillway.engine.StateSize;
+import dev.spillway.engine.WindowMerger;
+import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.TypeKind;
+import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.log.state.PendingWindow;
+import dev.spillway.transport.Scheduler;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The table of one merge, and the work on it, which runs in order on one compute thread. */
+final class MergeTable {
+  /** Encoding a row costs about ten times as much as ranking it. */
+  private static final int MAX_INLINE_RESULT_BYTES = ComputeQueue.MAX_INLINE_TABLE_BYTES / 32;
+
+  private final MergeTarget target;
+  private final PendingWindow window;
+  private final ComputeQueue.Sequence work;
+
+  /** Used by {@link #work} only. It exists from the first contribution until the result. */
+  private @Nullable WindowMerger merger;
+
+  /** Used by {@link #work} only. It holds the table from the first chunk until the last. */
+  private @Nullable ResultEncoder resultEncoder;
+
+  private volatile TableSize size = TableSize.EMPTY;
+
+  MergeTable(ComputeQueue queue, Scheduler thread, MergeTarget target, PendingWindow window) {
+    this.target = target;
+    this.window = window;
+    work = queue.createSequence(thread, () -> size);
+  }
+
+  TableSize getSize() {
+    return size;
+  }
+
+  void add(ByteBuffer rows, boolean isUrgent) {
+    work.submitRows(rows, isUrgent, this::merge);
+  }
+
+  void addCounts(long recordCount, long deadLetterCount) {
+    work.execute(() -> getOrCreateMerger().addCounts(recordCount, deadLetterCount));
+  }
+
+  void clear() {
+    work.execute(
+        () -> {
+          merger = null;
+          size = TableSize.EMPTY;
+        });
+  }
+
+  /** Ends the merge in rows or a pane. {@code onEncoded} runs before the last chunk is sent. */
+  ResultSender.Result finish(Runnable onEncoded) {
+    long expectedCount = window.getRecordCount(target.group());
+    return new ResultSender.Result(
+        target,
+        work,
+        getMaxInlineFinishBytes(),
+        chunkBytes -> encodeChunk(expectedCount, chunkBytes),
+        onEncoded);
+  }
+
+  /** Ends the merge in the candidates of each result group. */
+  void selectCandidates(Consumer<List<ByteBuffer>> callback) {
+    long expectedCount = window.getRecordCount(0);
+    int groupCount = window.getRowGroupCount();
+    work.submit(
+        getMaxInlineFinishBytes(),
+        () -> {
+          size = TableSize.EMPTY;
+          return takeMerger(expectedCount)
+              .selectCandidates(window.startMillis(), window.endMillis(), groupCount);
+        },
+        callback);
+  }
+
+  private void merge(ByteBuffer rows) {
+    WindowMerger table = getOrCreateMerger();
+    if (target.isRanking()) {
+      table.addCandidates(rows);
+    } else {
+      table.add(rows);
+    }
+    StateSize stateSize = table.computeSize(target.isRanking() ? 0 : window.getKeyGroupCount());
+    size = TableSize.forTable(stateSize, table.getKeyCount());
+  }
+
+  private WindowMerger getOrCreateMerger() {
+    if (merger == null) {
+      merger = new WindowMerger(target.getStateId(), findView());
+    }
+    return merger;
+  }
+
+  private ResultChunk encodeChunk(long expectedCount, int chunkBytes) {
+    if (resultEncoder == null) {
+      WindowMerger table = takeMerger(expectedCount);
+      resultEncoder =
+          window.isPane() && findView().isPresent()
+              ? table.finishPane()
+              : table.finish(window.startMillis(), window.endMillis());
+    }
+    ResultChunk chunk = resultEncoder.encodeChunk(chunkBytes);
+    if (chunk.isLast()) {
+      resultEncoder = null;
+      size = TableSize.EMPTY;
+    }
+    return chunk;
+  }
+
+  private WindowMerger takeMerger(long expectedCount) {
+    WindowMerger table = getOrCreateMerger();
+    RecordCounts.check(target, table.getRecordCount(), expectedCount);
+    merger = null;
+    return table;
+  }
+
+  private Optional<ViewDefinition> findView() {
+    return window.view().filter(_ -> target.kind() != MergeTarget.Kind.DEAD_LETTERS);
+  }
+
+  /** String functions can cost any amount per group, so they never run on the main loop. */
+  private int getMaxInlineFinishBytes() {
+    boolean hasStringFunction =
+        findView().stream()
+            .flatMap(view -> view.listGroupExpressions().stream())
+            .anyMatch(expression -> expression.containsMatch(MergeTable::isStringFunction));
+    if (hasStringFunction) {
+      return 0;
+    }
+    return target.endsInResult() ? MAX_INLINE_RESULT_BYTES : ComputeQueue.MAX_INLINE_TABLE_BYTES;
+  }
+
+  private static boolean isStringFunction(Expression expression) {
+    return expression.arguments().stream()
+        .anyMatch(argument -> argument.type().kind() == TypeKind.STRING);
+  }
+}

@@ -1,0 +1,133 @@
+package dev.spillway.dataflow.merge;
+
+import dev.spillway.dataflow.exchange.Assignment;
+import dev.spillway.dataflow.exchange.Exchange;
+import dev.spillway.dataflow.exchange.MergeTarget;
+import dev.spillway.dataflow.runtime.NodeContext;
+import dev.spillway.log.state.Member;
+import dev.spillway.log.state.PendingWindow;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+
+/**
+ * Tells a standby that an owner has stopped. While a closed window waits for results, each node
+ * sends heartbeats to its standby. So a long merge is not taken for a stall.
+ *
+ * <p>Silence is counted in polls, not in time, so that a pause of the standby itself is none.
+ */
+final class OwnerMonitor {
+  /**
+   * A longer silence is a stall. Both this and the heartbeats' interval grow with a window's age.
+   */
+  private static final int MAX_SILENT_POLLS = 6;
+
+  private static final int HEARTBEATS_PER_TIMEOUT = 2;
+
+  private final NodeContext context;
+  private final Exchange exchange;
+  private final Map<PendingWindow, Watch> watches = new LinkedHashMap<>();
+  private int pollsSinceHeartbeat;
+
+  /** The merges of one closed window for which this node is the standby. */
+  private static final class Watch {
+    final int generation;
+    final Map<Integer, List<MergeTarget>> targetsByOwnerId = new TreeMap<>();
+    final Map<Integer, Integer> silentPollsByOwnerId = new HashMap<>();
+
+    int pollCount;
+
+    Watch(int generation) {
+      this.generation = generation;
+    }
+
+    int getMaxSilentPolls() {
+      return Math.max(MAX_SILENT_POLLS, pollCount / 2);
+    }
+  }
+
+  OwnerMonitor(NodeContext context, Exchange exchange) {
+    this.context = context;
+    this.exchange = exchange;
+  }
+
+  /** Forgets the owners, which a change of the membership may have moved. */
+  void reset() {
+    watches.clear();
+  }
+
+  void recordHeartbeat(int nodeId, long timeMillis) {
+    watches.forEach(
+        (window, watch) -> {
+          if (timeMillis >= window.endMillis()) {
+            watch.silentPollsByOwnerId.remove(nodeId);
+          }
+        });
+  }
+
+  /** Passes each silent owner's node id, with its pending merges of {@code closedWindows}. */
+  void poll(Set<PendingWindow> closedWindows, BiConsumer<Integer, MergeTarget> onSilentOwner) {
+    Assignment assignment = new Assignment(context.getState());
+    watches
+        .entrySet()
+        .removeIf(
+            entry ->
+                !closedWindows.contains(entry.getKey())
+                    || entry.getKey().getGeneration() != entry.getValue().generation);
+    if (!watches.keySet().containsAll(closedWindows)) {
+      Set<Integer> ownerIds = listWatchedNodeIds(assignment);
+      closedWindows.forEach(
+          window ->
+              watches.computeIfAbsent(window, _ -> createWatch(window, ownerIds, assignment)));
+    }
+    boolean isHeartbeatDue = false;
+    pollsSinceHeartbeat++;
+    for (Watch watch : watches.values()) {
+      isHeartbeatDue |=
+          watch.pollCount++ == 0
+              || pollsSinceHeartbeat >= watch.getMaxSilentPolls() / HEARTBEATS_PER_TIMEOUT;
+      for (int ownerId : List.copyOf(watch.targetsByOwnerId.keySet())) {
+        if (watch.silentPollsByOwnerId.merge(ownerId, 1, Integer::sum)
+            > watch.getMaxSilentPolls()) {
+          Objects.requireNonNull(watch.targetsByOwnerId.remove(ownerId)).stream()
+              .filter(assignment::isPending)
+              .forEach(target -> onSilentOwner.accept(ownerId, target));
+        }
+      }
+    }
+    if (isHeartbeatDue) {
+      pollsSinceHeartbeat = 0;
+      int standbyId = assignment.getStandby(context.getNodeId()).nodeId();
+      if (standbyId != context.getNodeId()) {
+        exchange.sendHeartbeat(standbyId, context.getState().getTimeMillis());
+      }
+    }
+  }
+
+  private Set<Integer> listWatchedNodeIds(Assignment assignment) {
+    return context.getMembership().getLiveMembers().stream()
+        .map(Member::nodeId)
+        .filter(id -> id != context.getNodeId())
+        .filter(id -> assignment.getStandby(id).nodeId() == context.getNodeId())
+        .collect(Collectors.toSet());
+  }
+
+  private static Watch createWatch(
+      PendingWindow window, Set<Integer> ownerIds, Assignment assignment) {
+    Watch watch = new Watch(window.getGeneration());
+    for (MergeTarget target : MergeTarget.listAll(window)) {
+      int ownerId = assignment.getOwner(target).nodeId();
+      if (ownerIds.contains(ownerId)) {
+        watch.targetsByOwnerId.computeIfAbsent(ownerId, _ -> new ArrayList<>()).add(target);
+      }
+    }
+    return watch;
+  }
+}

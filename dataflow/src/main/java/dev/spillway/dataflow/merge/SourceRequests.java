@@ -1,0 +1,205 @@
+package dev.spillway.dataflow.merge;
+
+import dev.spillway.dataflow.exchange.Assignment;
+import dev.spillway.dataflow.exchange.Backoff;
+import dev.spillway.dataflow.exchange.ContributionId;
+import dev.spillway.dataflow.exchange.MergeTarget;
+import dev.spillway.dataflow.exchange.Outbox;
+import dev.spillway.dataflow.exchange.Source;
+import dev.spillway.dataflow.runtime.NodeContext;
+import dev.spillway.log.state.Member;
+import dev.spillway.log.state.PendingWindow;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * Decides when one merge asks for what it lacks, and whom. A unit is hedged, by asking other nodes
+ * for its shards, when it is late compared with the other units and with earlier windows.
+ */
+final class SourceRequests {
+  /** Longer than a healthy push needs, so that a source is asked for only after a loss. */
+  private static final long FIRST_RETRY_MILLIS = 100;
+
+  private static final long MIN_HEDGE_DELAY_MILLIS = 25;
+
+  /** A slice that ends long before its window is hedged later, by at most this. */
+  private static final long MAX_EARLY_SLICE_DELAY_MILLIS = 200;
+
+  /** A unit that is missing for this long is hedged even if most others are missing too. */
+  private static final long STRAGGLER_TIMEOUT_MILLIS = 1000;
+
+  private final NodeContext context;
+  private final Outbox outbox;
+  private final MergeHistory history;
+  private final MergeTarget target;
+  private final PendingWindow window;
+  private final Map<Source, Wait> waits = new HashMap<>();
+  private final Map<Source, Request> requests = new HashMap<>();
+
+  private static final class Wait {
+    final long startMillis;
+    boolean isPushExpected;
+    long hedgeMillis = Long.MAX_VALUE;
+
+    Wait(long startMillis, boolean isPushExpected) {
+      this.startMillis = startMillis;
+      this.isPushExpected = isPushExpected;
+    }
+  }
+
+  private static final class Request {
+    final Member producer;
+    final int attempt;
+    final Backoff backoff;
+    boolean isAcknowledged;
+
+    Request(Member producer, int attempt, Backoff backoff) {
+      this.producer = producer;
+      this.attempt = attempt;
+      this.backoff = backoff;
+    }
+  }
+
+  /** Sends a request for a source to a node. */
+  interface Sender {
+    void request(int nodeId, Source source);
+  }
+
+  SourceRequests(
+      NodeContext context,
+      Outbox outbox,
+      MergeHistory history,
+      MergeTarget target,
+      PendingWindow window) {
+    this.context = context;
+    this.outbox = outbox;
+    this.history = history;
+    this.target = target;
+    this.window = window;
+  }
+
+  /** Starts to wait for a whole unit or for candidates. */
+  void add(Source source, boolean isPushExpected) {
+    waits.put(source, new Wait(context.getMonotonicMillis(), isPushExpected));
+  }
+
+  /** Returns the time since {@code source} was added. */
+  long getWaitMillis(Source source) {
+    return context.getMonotonicMillis() - Objects.requireNonNull(waits.get(source)).startMillis;
+  }
+
+  /** Makes the request for a source due at once, because its contribution was dropped. */
+  void repeat(Source source) {
+    requests.remove(source);
+    Wait wait = waits.get(source);
+    if (wait != null) {
+      wait.isPushExpected = false;
+    }
+  }
+
+  /** Starts all requests again, because the membership has changed. */
+  void reset() {
+    requests.clear();
+  }
+
+  void acknowledge(int nodeId, Source source) {
+    Request request = requests.get(source);
+    if (request != null && request.producer.nodeId() == nodeId) {
+      request.isAcknowledged = true;
+    }
+  }
+
+  /** Sends the requests that are due. */
+  void poll(Collection<CoverLedger.Gap> gaps, Sender sender) {
+    Assignment assignment = new Assignment(context.getState());
+    for (CoverLedger.Gap gap : gaps) {
+      Wait wait = Objects.requireNonNull(waits.get(gap.source));
+      boolean isOverdue = !wait.isPushExpected || getWaitMillis(gap.source) >= FIRST_RETRY_MILLIS;
+      switch (gap.source) {
+        case Source.Candidates(int keyGroup) -> {
+          if (isOverdue) {
+            request(gap.source, () -> assignment.listCandidateProducers(target, keyGroup), sender);
+          }
+        }
+        case Source.UnitPart unit -> {
+          boolean acceptsWhole = gap.acceptsWholeUnit() && target.generation() == 0;
+          boolean isLocal = acceptsWhole && outbox.contains(new ContributionId(target, unit));
+          Optional<Member> origin = context.getMembership().findByIncarnation(unit.incarnation());
+          Optional<Member> holder =
+              isLocal ? context.getMembership().findByNodeId(context.getNodeId()) : origin;
+          if (acceptsWhole && isOverdue && holder.isPresent()) {
+            request(unit, () -> List.of(holder.get()), sender);
+          }
+          if (!acceptsWhole || (!isLocal && isHedgeDue(gap, wait, origin, gaps))) {
+            gap.streamMissingShards()
+                .mapToObj(unit::withShard)
+                .forEach(
+                    shard -> request(shard, () -> assignment.listShardProducers(shard), sender));
+          }
+        }
+      }
+    }
+  }
+
+  private boolean isHedgeDue(
+      CoverLedger.Gap gap, Wait wait, Optional<Member> origin, Collection<CoverLedger.Gap> gaps) {
+    long waitMillis = getWaitMillis(gap.source);
+    if (origin.isEmpty()) {
+      // A new owner first gets the backups of the slices that the failed node has delivered.
+      return wait.isPushExpected || waitMillis >= MIN_HEDGE_DELAY_MILLIS;
+    }
+    if (history.isSuspected(origin.get())) {
+      return true;
+    }
+    if (wait.hedgeMillis == Long.MAX_VALUE
+        && (waitMillis >= STRAGGLER_TIMEOUT_MILLIS || isStraggler(gap, gaps))) {
+      long leadMillis = window.windowEndMillis() - gap.sliceEndMillis;
+      long expectedMillis = Math.max(waitMillis, history.getTypicalWaitMillis(target.outputId()));
+      wait.hedgeMillis =
+          wait.startMillis
+              + Math.max(waitMillis + MIN_HEDGE_DELAY_MILLIS, expectedMillis * 3 / 2)
+              + Math.min(leadMillis / 3, MAX_EARLY_SLICE_DELAY_MILLIS);
+    }
+    return context.getMonotonicMillis() >= wait.hedgeMillis;
+  }
+
+  /**
+   * Returns whether at most a quarter of the nodes owe their unit of the same slice. Otherwise the
+   * cluster or this node is slow. A merge of dead letters has too few units to tell.
+   */
+  private boolean isStraggler(CoverLedger.Gap gap, Collection<CoverLedger.Gap> gaps) {
+    long missingCount =
+        gaps.stream().filter(other -> other.sliceEndMillis == gap.sliceEndMillis).count();
+    return target.kind() != MergeTarget.Kind.DEAD_LETTERS
+        && missingCount <= Math.max(1, context.getMembership().getLiveMembers().size() / 4);
+  }
+
+  /** Repeats a request while its producer acknowledges it, and otherwise asks the next node. */
+  private void request(Source source, Supplier<List<Member>> producers, Sender sender) {
+    long nowMillis = context.getMonotonicMillis();
+    Request request = requests.get(source);
+    if (request == null) {
+      request = assign(producers.get(), 0, new Backoff(nowMillis, FIRST_RETRY_MILLIS));
+    } else if (!request.backoff.tryRetry(nowMillis)) {
+      return;
+    } else if (!request.isAcknowledged) {
+      request = assign(producers.get(), request.attempt + 1, request.backoff);
+    }
+    request.isAcknowledged = false;
+    requests.put(source, request);
+    sender.request(request.producer.nodeId(), source);
+  }
+
+  private Request assign(List<Member> producers, int attempt, Backoff backoff) {
+    List<Member> ordered = new ArrayList<>(producers);
+    ordered.sort(Comparator.comparing(history::isSuspected));
+    return new Request(ordered.get(attempt % ordered.size()), attempt, backoff);
+  }
+}

@@ -1,0 +1,123 @@
+package dev.spillway.dataflow.runtime;
+
+import dev.spillway.dataflow.admission.TableSize;
+import dev.spillway.transport.Scheduler;
+import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Runs one incarnation's table work on the {@link ComputeThreads}. Refusing input does not bound
+ * the queue during a recomputation, so its producers ask before they add to it.
+ */
+public final class ComputeQueue {
+  /** Merging this much, or splitting or ranking such a table, takes about a millisecond. */
+  private static final int MAX_INLINE_ROW_BYTES = 64 << 10;
+
+  public static final int MAX_INLINE_TABLE_BYTES = 2 << 20;
+
+  private final Scheduler mainLoop;
+  private final long maxQueuedBytes;
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private volatile boolean isClosed;
+
+  public ComputeQueue(Scheduler mainLoop, long maxQueuedBytes) {
+    this.maxQueuedBytes = maxQueuedBytes;
+    this.mainLoop = mainLoop;
+  }
+
+  /** {@code tableSize} must reflect all work of the sequence that has finished. */
+  public Sequence createSequence(Scheduler thread, Supplier<TableSize> tableSize) {
+    return new Sequence(thread, tableSize);
+  }
+
+  public long getQueuedBytes() {
+    return queuedBytes.get();
+  }
+
+  /** Tasks stop first, which leaves space for their running attempts and for other nodes. */
+  public boolean canStartTasks() {
+    return queuedBytes.get() <= maxQueuedBytes / 4;
+  }
+
+  /** A contribution that is not accepted is requested again later. */
+  public boolean canAcceptContributions() {
+    return queuedBytes.get() <= maxQueuedBytes;
+  }
+
+  public boolean isClosed() {
+    return isClosed;
+  }
+
+  /** Skips all remaining work and callbacks. */
+  public void close() {
+    isClosed = true;
+  }
+
+  /**
+   * The work on one table, in order and never concurrently. On a busy node, waking a thread and the
+   * main loop again takes longer than a short step, so a step that a result waits for runs inside
+   * the call if nothing is queued. Submit on the main loop only.
+   */
+  public final class Sequence {
+    private final Scheduler thread;
+    private final Supplier<TableSize> tableSize;
+    private final AtomicInteger queuedCount = new AtomicInteger();
+
+    private Sequence(Scheduler thread, Supplier<TableSize> tableSize) {
+      this.thread = thread;
+      this.tableSize = tableSize;
+    }
+
+    /** Passes {@code rows} to {@code consumer}. */
+    public void submitRows(ByteBuffer rows, boolean isUrgent, Consumer<ByteBuffer> consumer) {
+      int byteCount = rows.remaining();
+      queuedBytes.addAndGet(byteCount);
+      runInOrder(
+          isUrgent && byteCount <= MAX_INLINE_ROW_BYTES ? MAX_INLINE_TABLE_BYTES : 0,
+          () -> {
+            consumer.accept(rows);
+            queuedBytes.addAndGet(-byteCount);
+          });
+    }
+
+    /**
+     * Runs {@code work}, and then {@code callback} as a task of the main loop.
+     *
+     * @param maxInlineBytes the work runs inline only if the table is smaller than this
+     */
+    public <T> void submit(long maxInlineBytes, Supplier<T> work, Consumer<T> callback) {
+      runInOrder(
+          maxInlineBytes,
+          () -> {
+            T result = work.get();
+            mainLoop.execute(() -> runUnlessClosed(() -> callback.accept(result)));
+          });
+    }
+
+    public void execute(Runnable work) {
+      runInOrder(0, work);
+    }
+
+    private void runInOrder(long maxInlineBytes, Runnable task) {
+      if (queuedCount.get() == 0 && tableSize.get().memoryBytes() < maxInlineBytes) {
+        runUnlessClosed(task);
+        return;
+      }
+      queuedCount.incrementAndGet();
+      thread.execute(
+          () -> {
+            runUnlessClosed(task);
+            queuedCount.decrementAndGet();
+          });
+    }
+
+    private void runUnlessClosed(Runnable task) {
+      if (!isClosed) {
+        task.run();
+      }
+    }
+  }
+}

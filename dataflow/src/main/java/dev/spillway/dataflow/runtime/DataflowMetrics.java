@@ -1,0 +1,69 @@
+package dev.spillway.dataflow.runtime;
+
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+
+/** The metrics of the merge. */
+public final class DataflowMetrics {
+  public final CounterDataPoint acceptedContributions;
+  public final CounterDataPoint duplicateContributions;
+  public final CounterDataPoint resentContributions;
+  public final CounterDataPoint startedSpeculations;
+  public final CounterDataPoint usedSpeculations;
+  public final Counter lateWindows;
+  public final Counter recomputedRecords;
+  public final Counter suspendedMerges;
+  public final Counter hedgedMerges;
+
+  public DataflowMetrics(PrometheusRegistry registry) {
+    Counter contributions =
+        createCounter(
+            registry,
+            "spillway_merge_contributions_total",
+            "Contributions that this node accepted, dropped as duplicates, or sent on request",
+            "outcome");
+    acceptedContributions = contributions.labelValues("accepted");
+    duplicateContributions = contributions.labelValues("duplicate");
+    resentContributions = contributions.labelValues("resent");
+    Counter speculations =
+        createCounter(
+            registry,
+            "spillway_merge_speculative_chunks_total",
+            "Chunks whose aggregation started before their commit, and those whose partials were used",
+            "outcome");
+    startedSpeculations = speculations.labelValues("started");
+    usedSpeculations = speculations.labelValues("used");
+    lateWindows =
+        createCounter(
+            registry,
+            "spillway_late_windows_total",
+            "Windows whose result this node committed late, by their longest stage",
+            "stage");
+    suspendedMerges =
+        createCounter(
+            registry,
+            "spillway_merge_suspensions_total",
+            "Tables that were discarded above the memory limit, to be merged again later");
+    recomputedRecords =
+        createCounter(
+            registry,
+            "spillway_merge_recomputed_records_total",
+            "Records of late or fenced nodes that this node aggregated from replicas");
+    hedgedMerges =
+        createCounter(
+            registry,
+            "spillway_merge_hedges_total",
+            "Merges that this node started in place of a late owner");
+  }
+
+  private static Counter createCounter(
+      PrometheusRegistry registry, String name, String help, String... labels) {
+    return Counter.builder()
+        .name(name)
+        .help(help)
+        .labelNames(labels)
+        .withoutExemplars()
+        .register(registry);
+  }
+}

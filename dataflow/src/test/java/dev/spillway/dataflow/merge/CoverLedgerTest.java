@@ -1,0 +1,94 @@
+package dev.spillway.dataflow.merge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.spillway.dataflow.exchange.Contribution;
+import dev.spillway.dataflow.exchange.ContributionId;
+import dev.spillway.dataflow.exchange.MergeTarget;
+import dev.spillway.dataflow.exchange.Source;
+import dev.spillway.dataflow.exchange.Source.Candidates;
+import dev.spillway.dataflow.exchange.Source.UnitPart;
+import dev.spillway.dataflow.runtime.DelayTrace;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class CoverLedgerTest {
+  private static final UnitPart WHOLE = new UnitPart(1000, 7, UnitPart.WHOLE);
+  private static final UnitPart FIRST_SHARD = WHOLE.withShard(0);
+  private static final UnitPart SECOND_SHARD = WHOLE.withShard(1);
+
+  private final CoverLedger ledger = new CoverLedger();
+
+  @BeforeEach
+  void expectUnit() {
+    ledger.expect(WHOLE, 2000, 2);
+  }
+
+  @Test
+  void wholeUnitExcludesItsRepeatAndItsShards() {
+    assertThat(accept(WHOLE, true)).containsExactly(WHOLE);
+
+    assertThat(ledger.isMissing(WHOLE)).isFalse();
+    assertThat(ledger.isMissing(FIRST_SHARD)).isFalse();
+  }
+
+  @Test
+  void mergedShardExcludesItsRepeatAndTheWholeUnitButNotOtherShards() {
+    assertThat(accept(FIRST_SHARD, false)).containsExactly(FIRST_SHARD);
+
+    assertThat(ledger.isMissing(FIRST_SHARD)).isFalse();
+    assertThat(ledger.isMissing(WHOLE)).isFalse();
+    assertThat(accept(SECOND_SHARD, false)).containsExactly(SECOND_SHARD);
+    assertThat(ledger.getGaps()).isEmpty();
+  }
+
+  @Test
+  void wholeUnitReplacesAnIncompleteHedge() {
+    assertThat(accept(FIRST_SHARD, true)).isEmpty();
+
+    assertThat(accept(WHOLE, true)).containsExactly(WHOLE);
+    assertThat(ledger.isMissing(SECOND_SHARD)).isFalse();
+  }
+
+  @Test
+  void completeHedgeReplacesTheWholeUnit() {
+    accept(SECOND_SHARD, true);
+
+    assertThat(accept(FIRST_SHARD, true)).containsExactly(SECOND_SHARD, FIRST_SHARD);
+    assertThat(ledger.isMissing(WHOLE)).isFalse();
+  }
+
+  @Test
+  void unitsOfOtherSlicesAndIncarnationsAreIndependent() {
+    List<Source> others =
+        List.of(new UnitPart(2000, 7, UnitPart.WHOLE), new UnitPart(1000, 8, UnitPart.WHOLE));
+    others.forEach(source -> ledger.expect(source, 3000, 2));
+
+    accept(FIRST_SHARD, false);
+
+    assertThat(others).allMatch(ledger::isMissing);
+  }
+
+  @Test
+  void rankingNeedsTheCandidatesOfEachKeyGroupOnce() {
+    ledger.expect(new Candidates(0), 2000, 0);
+    ledger.expect(new Candidates(1), 2000, 0);
+
+    accept(new Candidates(1), false);
+
+    assertThat(ledger.isMissing(new Candidates(0))).isTrue();
+    assertThat(ledger.isMissing(new Candidates(1))).isFalse();
+  }
+
+  private List<Source> accept(Source source, boolean canWholeUnitArrive) {
+    assertThat(ledger.isMissing(source)).isTrue();
+    var id = new ContributionId(new MergeTarget(1, 1000, 0, 0, MergeTarget.Kind.DIRECT, 0), source);
+    var contribution =
+        new Contribution(id, 2000, DelayTrace.startAt(2000, 0), ByteBuffer.allocate(0));
+    return ledger.accept(contribution, canWholeUnitArrive).stream()
+        .map(entry -> entry.id().source())
+        .toList();
+  }
+}

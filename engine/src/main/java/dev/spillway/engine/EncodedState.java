@@ -1,0 +1,54 @@
+package dev.spillway.engine;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import java.nio.ByteBuffer;
+
+/**
+ * One output's state for a set of records: a section of a partial, a combiner's message to a key
+ * group, a key group's top-k candidates, or a chunk of a pane.
+ *
+ * @param deadLetterCount the records that the output does not count, for any cause
+ * @param deadLetterDigest identifies the records that failed in this view only; 0 if none did. Two
+ *     computations of the same records differ in it if a UDF failed in only one of them
+ * @param omittedGroupCount for candidates, the omitted groups that {@code state} does not list
+ */
+record EncodedState(
+    int outputId,
+    long recordCount,
+    long deadLetterCount,
+    long deadLetterDigest,
+    long omittedGroupCount,
+    ByteBuffer state) {
+  /** Covers this record, the states' encodings and the distribution hash. Panes store all three. */
+  static final int FORMAT_VERSION = 2;
+
+  private static final int MAX_HEADER_BYTES = 64;
+
+  void writeTo(WireWriter writer) {
+    writer.writeByte(FORMAT_VERSION).writeSignedVarLong(outputId).writeVarLong(recordCount);
+    writer.writeVarLong(deadLetterCount).writeVarLong(deadLetterDigest);
+    writer.writeVarLong(omittedGroupCount).writeBytes(state);
+  }
+
+  static EncodedState readFrom(WireReader reader) {
+    reader.readVersion("aggregate state", FORMAT_VERSION);
+    return new EncodedState(
+        (int) reader.readSignedVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readBuffer());
+  }
+
+  int getMaxEncodedBytes() {
+    return MAX_HEADER_BYTES + state.remaining();
+  }
+
+  ByteBuffer encode() {
+    WireWriter writer = new WireWriter(getMaxEncodedBytes());
+    writeTo(writer);
+    return writer.toBuffer();
+  }
+}
