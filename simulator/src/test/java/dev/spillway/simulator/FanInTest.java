@@ -16,7 +16,8 @@ class FanInTest {
     assertThat(getExchangeRate(many)).isPositive().isLessThanOrEqualTo(1.2 * getExchangeRate(few));
   }
 
+  /** In bytes, because the number of heartbeats depends on how long a window takes. */
   private static double getExchangeRate(ScaleRun.Report report) {
-    return report.getRate("EXCHANGE", Totals::messageCount).getAverage();
+    return report.getRate("EXCHANGE", Totals::byteCount).getAverage();
   }
 }

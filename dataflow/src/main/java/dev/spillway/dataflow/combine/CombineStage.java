@@ -10,6 +10,7 @@ import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.log.state.BatchDescriptor;
 import dev.spillway.log.state.CoverUnit;
 import dev.spillway.log.state.InputChunk;
+import dev.spillway.log.state.Member;
 import dev.spillway.log.state.PendingWindow;
 import dev.spillway.log.state.Slice;
 import java.util.ArrayList;
@@ -28,6 +29,9 @@ public final class CombineStage {
 
   /** Without a partial for this long, the node lets its requesters ask other nodes. */
   private static final long STALL_MILLIS = 1000;
+
+  /** A job that loses more may hold a poison record, which must cost only the views at fault. */
+  private static final int MAX_LOST_EXECUTORS = 2;
 
   private final NodeContext context;
   private final UnitJob.Dependencies dependencies;
@@ -156,7 +160,11 @@ public final class CombineStage {
       PendingWindow window, Slice slice, CoverUnit unit, Source.UnitPart part) {
     boolean isHedge =
         window.getGeneration() == 0
-            && context.getMembership().findByIncarnation(part.incarnation()).isPresent();
+            && context
+                .getMembership()
+                .findByIncarnation(part.incarnation())
+                .filter(Member::isResponsive)
+                .isPresent();
     if (!isHedge) {
       return true;
     }
@@ -180,7 +188,8 @@ public final class CombineStage {
         .values()
         .removeIf(millis -> context.getMonotonicMillis() - millis > STALL_MILLIS);
     for (UnitJob job : jobs) {
-      if (isLate(job) && !job.getScan().expensiveViewIds().isEmpty()) {
+      if ((isLate(job) || job.getLostExecutorCount() > MAX_LOST_EXECUTORS)
+          && !job.getScan().expensiveViewIds().isEmpty()) {
         scans.separate(job.getSlice().tableId());
       }
     }

@@ -81,6 +81,7 @@ final class UnitJob implements JobListener {
   private long unflushedReservedBytes;
   private DelayTrace trace;
   private int nextChunkIndex;
+  private int lostExecutorCount;
   private long closeMillis;
   private boolean isClosed;
   private boolean isFinished;
@@ -188,6 +189,10 @@ final class UnitJob implements JobListener {
     return outputIds.removeAll(releasedIds);
   }
 
+  int getLostExecutorCount() {
+    return lostExecutorCount;
+  }
+
   long getCloseMillis() {
     return closeMillis;
   }
@@ -234,6 +239,11 @@ final class UnitJob implements JobListener {
   @Override
   public boolean canAcceptPartials() {
     return context.computeQueue().canStartTasks();
+  }
+
+  @Override
+  public void onExecutorLost() {
+    lostExecutorCount++;
   }
 
   @Override

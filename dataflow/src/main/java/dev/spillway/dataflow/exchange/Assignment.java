@@ -51,13 +51,13 @@ public record Assignment(SequencerState state) {
   public List<Member> listShardProducers(Source.UnitPart part) {
     Optional<Member> origin = state.getMembership().findByIncarnation(part.incarnation());
     List<Member> members = listSuccessors(origin.map(Member::nodeId).orElse(-1));
-    boolean isFirstWarm = members.getFirst().isWarm();
+    int bestPreference = getPreference(members.getFirst());
     int helperCount =
         (int)
             members.stream()
                 .takeWhile(
                     member ->
-                        member.isWarm() == isFirstWarm
+                        getPreference(member) == bestPreference
                             && member.incarnation() != part.incarnation())
                 .count();
     // Consecutive slices and units use different nodes where there are more nodes than shards.
@@ -77,13 +77,19 @@ public record Assignment(SequencerState state) {
     return members;
   }
 
-  /** Returns the live nodes after {@code nodeId}, cyclically: warm ones first, and itself last. */
+  /**
+   * Returns the live nodes after {@code nodeId}, cyclically: healthy ones first, and itself last.
+   */
   private List<Member> listSuccessors(int nodeId) {
     List<Member> members = new ArrayList<>(state.getMembership().getLiveMembers());
     members.sort(
         Comparator.comparing((Member member) -> member.nodeId() == nodeId)
-            .thenComparing(member -> !member.isWarm())
+            .thenComparing(Assignment::getPreference)
             .thenComparing(member -> member.nodeId() < nodeId));
     return members;
+  }
+
+  private static int getPreference(Member member) {
+    return member.isSilent() ? 2 : member.isWarm() ? 0 : 1;
   }
 }

@@ -151,7 +151,7 @@ final class SourceRequests {
   private boolean isHedgeDue(
       CoverLedger.Gap gap, Wait wait, Optional<Member> origin, Collection<CoverLedger.Gap> gaps) {
     long waitMillis = getWaitMillis(gap.source);
-    if (origin.isEmpty()) {
+    if (origin.filter(Member::isResponsive).isEmpty()) {
       // A new owner first gets the backups of the slices that the failed node has delivered.
       return wait.isPushExpected || waitMillis >= MIN_HEDGE_DELAY_MILLIS;
     }

@@ -12,12 +12,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Checks that the rows and receipt of each window equal those computed from the acknowledgements,
- * and each malformed event is a dead letter.
+ * and each malformed event is a dead letter. A view omits exactly the events that are its own dead
+ * letters.
  */
 final class ExactResults implements Checker {
+  private static final Pattern VIEW_DEAD_LETTER =
+      Pattern.compile("\"view\":\"(\\w+)\".*amount\\W+(\\d+)");
+
   private final Set<Integer> acknowledgedIds = new HashSet<>();
   private final Schema schema;
   private final TreeMap<Long, List<Batch>> batchesByArrival = new TreeMap<>();
@@ -43,6 +49,7 @@ final class ExactResults implements Checker {
   @Override
   public void checkAtEnd() {
     long deadLetterCount = 0;
+    Set<Map.Entry<String, Long>> failures = listFailures();
     for (var entry : rowsByWindow.entrySet()) {
       PublishedWindows window = entry.getKey();
       List<String> rows =
@@ -50,16 +57,25 @@ final class ExactResults implements Checker {
       List<Event> events =
           listEvents(schema.getTableId(window), window.startMillis(), window.getEndMillis());
       if (window.outputId() < 0) {
-        checkEqual(window, "dead letter rows", (long) rows.size(), countMalformed(events));
-        deadLetterCount += rows.size();
+        long rowCount = rows.stream().filter(VIEW_DEAD_LETTER.asPredicate().negate()).count();
+        checkEqual(window, "dead letter rows", rowCount, countMalformed(events));
+        deadLetterCount += rowCount;
       } else {
-        List<String> expectedRows = Schema.computeExpectedRows(window.outputName(), events);
+        List<Event> counted =
+            events.stream()
+                .filter(event -> !failures.contains(Map.entry(window.outputName(), event.amount())))
+                .toList();
+        List<String> expectedRows = Schema.computeExpectedRows(window.outputName(), counted);
         if (entry.getValue().size() < window.parts().size() && isDropped(window)) {
           expectedRows = expectedRows.stream().filter(rows::contains).toList();
         }
         checkEqual(window, "rows", rows, expectedRows);
         checkEqual(window, "acknowledged count", window.acknowledgedCount(), (long) events.size());
-        checkEqual(window, "dead letter count", window.deadLetterCount(), countMalformed(events));
+        checkEqual(
+            window,
+            "dead letter count",
+            window.deadLetterCount(),
+            countMalformed(events) + events.size() - counted.size());
       }
     }
     long expectedCount = countMalformed(listEvents(Schema.TABLE_ID, 0, Long.MAX_VALUE));
@@ -70,6 +86,25 @@ final class ExactResults implements Checker {
           deadLetterCount,
           expectedCount);
     }
+  }
+
+  /** Returns the view and the event's amount of each dead letter that names a view. */
+  private Set<Map.Entry<String, Long>> listFailures() {
+    Set<Map.Entry<String, Long>> failures = new HashSet<>();
+    for (var entry : rowsByWindow.entrySet()) {
+      for (String row :
+          entry.getKey().outputId() < 0
+              ? entry.getValue().getOrDefault(0, List.of())
+              : List.<String>of()) {
+        Matcher match = VIEW_DEAD_LETTER.matcher(row);
+        if (match.find()
+            && !failures.add(Map.entry(match.group(1), Long.parseLong(match.group(2))))) {
+          throw new InvariantViolation(
+              ExactResults.class, "dead letter %s was published twice", row);
+        }
+      }
+    }
+    return failures;
   }
 
   /** A view can be dropped while a subscriber has read only some partitions of a window. */

@@ -95,6 +95,23 @@ public final class Schema {
       GROUP BY window_start, window_end, product;
       """;
 
+  private static final String CREATE_UNRELIABLE_VIEWS =
+      """
+      CREATE FUNCTION is_valid AS 'dev.spillway.simulator.cluster.UnreliableFunction.check';
+
+      CREATE VIEW unreliable_by_product AS
+      SELECT product, COUNT(*) AS event_count, SUM(amount) AS total
+      FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival_time), INTERVAL '1.5' SECOND))
+      WHERE is_valid(amount) GROUP BY window_start, window_end, product;
+
+      CREATE VIEW unreliable_top_products AS
+      SELECT product, COUNT(*) AS event_count, SUM(amount) AS total
+      FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival_time), INTERVAL '1' SECOND))
+      WHERE is_valid(amount) GROUP BY window_start, window_end, product
+      QUALIFY ROW_NUMBER() OVER (
+        PARTITION BY window_start, window_end ORDER BY SUM(amount) DESC) <= 3;
+      """;
+
   /** Table {@code events}, with windows of up to 2 s. */
   public static final Schema BASIC = new Schema(SCRIPT);
 
@@ -104,6 +121,9 @@ public final class Schema {
 
   /** {@link #BASIC} and a view with a window of 1 minute. */
   public static final Schema MINUTE_VIEW = new Schema(SCRIPT + CREATE_LONG_VIEW.formatted(60));
+
+  /** {@link #BASIC} and two views that call the {@link UnreliableFunction}. */
+  public static final Schema UNRELIABLE_FUNCTION = new Schema(SCRIPT + CREATE_UNRELIABLE_VIEWS);
 
   /** The id of table {@code events} in every schema. */
   public static final int TABLE_ID = BASIC.getCatalog().tables().getFirst().id();
@@ -156,7 +176,7 @@ public final class Schema {
             group ->
                 !viewName.equals("top_per_category")
                     || seenCategories.add(group.getFirst().product() % CATEGORY_COUNT))
-        .limit(viewName.equals("top_products") ? TOP_PRODUCT_COUNT : Long.MAX_VALUE)
+        .limit(viewName.endsWith("top_products") ? TOP_PRODUCT_COUNT : Long.MAX_VALUE)
         .map(
             group ->
                 (isTotals ? "{" : "{\"product\":" + group.getFirst().product() + ",")

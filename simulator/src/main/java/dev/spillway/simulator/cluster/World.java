@@ -23,6 +23,7 @@ public record World(
   private static final Logger LOG = LoggerFactory.getLogger(World.class);
 
   public static World create(Scenario scenario) {
+    UnreliableFunction.setSeed(scenario.seed());
     VirtualTime time = new VirtualTime();
     RandomGenerator random = new SplittableRandom(scenario.seed()).split();
     History history = new History(scenario.schema(), Math.min(2, scenario.nodeCount()));
