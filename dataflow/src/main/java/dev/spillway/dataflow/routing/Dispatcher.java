@@ -32,6 +32,7 @@ final class Dispatcher {
   private static final long LATE_JOB_NANOS = 150 * MILLISECOND;
 
   final JobQueue jobs;
+  final ExecutorSelector selector;
 
   private final ClusterView cluster;
   private final Clock clock;
@@ -41,6 +42,10 @@ final class Dispatcher {
   private final PoisonIsolator poison;
   private final HedgePolicy hedges = new HedgePolicy();
   private boolean isDispatchScheduled;
+
+  /** Whether an earlier job of this dispatch waits for an executor that is busy. */
+  private boolean isEarlierJobWaiting;
+
   private long lastLoggedEndMillis;
 
   Dispatcher(
@@ -54,6 +59,7 @@ final class Dispatcher {
     this.mainLoop = mainLoop;
     this.pool = pool;
     this.metrics = metrics;
+    selector = new ExecutorSelector(pool);
     jobs = new JobQueue(clock, this::scheduleDispatch);
     poison = new PoisonIsolator(cluster, metrics, task -> enqueue(task, false));
   }
@@ -121,7 +127,7 @@ final class Dispatcher {
       task.ledger.confirmCounts();
     }
     if (isSplitRequest(task, result) && task.isOpen()) {
-      split(task);
+      split(task, OVERSIZED_PIECE_COUNT);
     }
     boolean isAccepted = task.ledger.cover(task);
     metrics.recordAttempt(executor, attempt, isAccepted, result.costNanos(), busyNanos);
@@ -164,7 +170,8 @@ final class Dispatcher {
   private static void recordCost(RemoteExecutor executor, Attempt attempt, TaskCompleted result) {
     RoutedPlan plan = attempt.task.ledger.plan;
     // A cold worker would inflate the estimate, and with it the number of launches.
-    if (result.costNanos() == 0 || !(executor.isWarm() || executor.isResident || plan.isSlow())) {
+    if (result.costNanos() == 0
+        || ((executor.isCold() || executor.role == ExecutorRole.BORROWED) && !plan.isSlow())) {
       return;
     }
     if (result.abortedStepCount() > 0) {
@@ -210,8 +217,8 @@ final class Dispatcher {
     }
   }
 
-  private void split(Task task) {
-    for (Task piece : task.ledger.splitTask(task, OVERSIZED_PIECE_COUNT).reversed()) {
+  private void split(Task task, int pieceCount) {
+    for (Task piece : task.ledger.splitTask(task, pieceCount).reversed()) {
       piece.isQueued = true;
       task.ledger.queuedTasks.addFirst(piece);
     }
@@ -221,13 +228,15 @@ final class Dispatcher {
     isDispatchScheduled = false;
     jobs.finishCoveredJobs();
     long nowNanos = clock.getMonotonicNanos();
+    isEarlierJobWaiting = false;
     int reservedCount = 0;
     int readAheadCount = pool.getExecutors().size();
     for (Ledger ledger : jobs.listInDispatchOrder()) {
-      if (reservedCount == 0 || pool.getAvailableCount(ledger.plan, nowNanos) > reservedCount) {
+      if (reservedCount == 0 || selector.getAvailableCount(ledger.plan, nowNanos) > reservedCount) {
         sendQueuedTasks(ledger, nowNanos);
         cutTasks(ledger, reservedCount, nowNanos);
       }
+      isEarlierJobWaiting |= !ledger.queuedTasks.isEmpty() && !ledger.plan.isSlow();
       if (ledger.isClosed()) {
         readAhead(ledger, readAheadCount, nowNanos);
         readAheadCount -= ledger.getWaitingTaskCount();
@@ -259,8 +268,8 @@ final class Dispatcher {
 
   /** Cuts and reads input only for available executors, so a backlog stays on disk. */
   private void cutTasks(Ledger ledger, int reservedCount, long nowNanos) {
-    while (canCutTask(ledger)) {
-      if (pool.getAvailableCount(ledger.plan, nowNanos)
+    while (canCutTask(ledger) && ledger.queuedTasks.isEmpty()) {
+      if (selector.getAvailableCount(ledger.plan, nowNanos)
           <= reservedCount + ledger.loadingTaskCount) {
         return;
       }
@@ -334,10 +343,17 @@ final class Dispatcher {
       Task task = ledger.queuedTasks.removeFirst();
       task.isQueued = false;
       if (task.isOpen() && TaskSizing.isOversized(task)) {
-        split(task);
+        split(task, OVERSIZED_PIECE_COUNT);
       } else if (task.isOpen()) {
-        RemoteExecutor executor = pool.pickExecutor(task, nowNanos);
+        RemoteExecutor executor =
+            selector.selectExecutor(task, !isEarlierJobWaiting, cluster.getTimeMillis(), nowNanos);
         if (executor != null) {
+          int pieceCount = executor.hasRunTask() ? 1 : TaskSizing.getColdPieceCount(task);
+          if (executor.isCold() && pieceCount > 1) {
+            split(task, pieceCount);
+            task = task.ledger.queuedTasks.removeFirst();
+            task.isQueued = false;
+          }
           sendAttempt(executor, task, nowNanos);
           continue;
         }

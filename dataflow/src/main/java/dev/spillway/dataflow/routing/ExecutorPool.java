@@ -6,13 +6,9 @@ import dev.spillway.worker.protocol.ExecutorRole;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/** The connected executors, and the choice among them. */
+/** The connected executors, their recent speed, and the leases of the workers among them. */
 final class ExecutorPool {
-  /** A resident executor that is slower than this is competing with the node for its cores. */
-  private static final double MAX_RESIDENT_SLOWDOWN = 1.6;
-
   private static final double SLOWDOWN_SAMPLE_WEIGHT = 0.03;
   private static final double UTILIZATION_MEMORY_SECONDS = 0.5;
 
@@ -23,12 +19,10 @@ final class ExecutorPool {
   private static final double MIN_CPU_SHARE = 0.25;
 
   private final List<RemoteExecutor> executors = new ArrayList<>();
-  private double residentLimitCores = Double.POSITIVE_INFINITY;
-  private boolean isFastResidentNeeded;
   private int leaseRequestIndex;
   private double recentCostNanos;
   private double recentWaitNanos;
-  private long taskSequence;
+
   private double typicalSlowdown = 1;
   private double recentWorkerCpuNanos;
   private double recentWorkerNanos;
@@ -64,19 +58,6 @@ final class ExecutorPool {
     return count;
   }
 
-  /** While needed, one resident executor gets no task of a slow plan. */
-  void setFastResidentNeeded(boolean isNeeded) {
-    isFastResidentNeeded = isNeeded;
-  }
-
-  /**
-   * Of a plan that uses more than {@code cores}, resident executors get only repeated attempts
-   * while a worker has it.
-   */
-  void setResidentLimit(double cores) {
-    residentLimitCores = cores;
-  }
-
   /** Returns the executors of one kind that count as capacity. */
   List<RemoteExecutor> getUsableExecutors(ExecutorRole role, long nowNanos) {
     List<RemoteExecutor> usable = new ArrayList<>();
@@ -93,6 +74,15 @@ final class ExecutorPool {
     return Math.max(1, typicalSlowdown);
   }
 
+  /** Returns the mean slowdown of the executors in {@code role}, or 1 without any. */
+  double getMeanSlowdown(ExecutorRole role) {
+    return executors.stream()
+        .filter(executor -> executor.role == role)
+        .mapToDouble(RemoteExecutor::getSlowdown)
+        .average()
+        .orElse(1);
+  }
+
   /** Returns how many workers keep one core busy. */
   double getWorkersPerCore() {
     return recentCostNanos == 0
@@ -101,7 +91,9 @@ final class ExecutorPool {
   }
 
   void recordAttempt(RemoteExecutor executor, double slowdown, long costNanos, long waitNanos) {
-    typicalSlowdown += SLOWDOWN_SAMPLE_WEIGHT * (slowdown - typicalSlowdown);
+    // Cold workers would postpone the hedges of their own tasks.
+    typicalSlowdown +=
+        executor.isCold() ? 0 : SLOWDOWN_SAMPLE_WEIGHT * (slowdown - typicalSlowdown);
     recentWorkerCpuNanos += executor.role == ExecutorRole.OWNED ? (double) costNanos : 0;
     recentCostNanos += (double) costNanos;
     recentWaitNanos += (double) waitNanos;
@@ -130,39 +122,16 @@ final class ExecutorPool {
         : recentWorkerCpuNanos / recentWorkerNanos;
   }
 
-  /** Returns how many executors would accept a task of {@code plan} now. */
-  int getAvailableCount(RoutedPlan plan, long nowNanos) {
-    int count = 0;
-    boolean canUseResidents = canUseResidents(plan);
-    RemoteExecutor excluded = findExcludedResident(plan);
+  /** Returns whether another router's worker could be asked for its lease. */
+  boolean hasWorkerToBorrow() {
     for (RemoteExecutor executor : executors) {
-      boolean isEligible = !executor.isResident || (canUseResidents && !executor.equals(excluded));
-      count += isEligible && executor.canAcceptTask(plan, nowNanos) ? 1 : 0;
-    }
-    return count;
-  }
-
-  /**
-   * Picks the executor for an attempt of {@code task}, or null if none is available. Among equals
-   * the least recently used wins, so that all stay warm and a paused one is noticed early.
-   */
-  @Nullable RemoteExecutor pickExecutor(Task task, long nowNanos) {
-    RemoteExecutor best = null;
-    boolean canUseResidents = task.totalAttemptCount > 0 || canUseResidents(task.ledger.plan);
-    RemoteExecutor excluded = findExcludedResident(task.ledger.plan);
-    for (RemoteExecutor executor : executors) {
-      if ((!executor.isResident || (canUseResidents && !executor.equals(excluded)))
-          && executor.canAcceptTask(task.ledger.plan, nowNanos)
-          && executor.getReadyNanos(nowNanos) >= task.minExecutorAgeNanos
-          && !isRunning(executor, task)
-          && (best == null || isPreferred(executor, best))) {
-        best = executor;
+      if (executor.role == ExecutorRole.BORROWED
+          && executor.hasReadyPlan()
+          && !executor.hasLease()) {
+        return true;
       }
     }
-    if (best != null) {
-      best.lastTaskSequence = ++taskSequence;
-    }
-    return best;
+    return false;
   }
 
   /** Asks for the leases of this router's own workers that are lent. */
@@ -193,53 +162,5 @@ final class ExecutorPool {
         missingCount--;
       }
     }
-  }
-
-  /** Returns the resident executor that is kept free of {@code plan}, if any. */
-  private @Nullable RemoteExecutor findExcludedResident(RoutedPlan plan) {
-    if (isFastResidentNeeded && plan.isSlow()) {
-      for (RemoteExecutor executor : executors) {
-        if (executor.isResident && !executor.isBlocked()) {
-          return executor;
-        }
-      }
-    }
-    return null;
-  }
-
-  private boolean canUseResidents(RoutedPlan plan) {
-    if (plan.getServiceCores() > residentLimitCores) {
-      for (RemoteExecutor executor : executors) {
-        if (executor.role == ExecutorRole.OWNED
-            && executor.hasLease()
-            && executor.isReady(plan)
-            && !executor.isBlocked()) {
-          return false;
-        }
-      }
-    }
-    return true;
-  }
-
-  private static boolean isRunning(RemoteExecutor executor, Task task) {
-    return task.runningAttemptCount > 0
-        && executor.attempts.stream().anyMatch(attempt -> attempt.task.id == task.id);
-  }
-
-  private static boolean isPreferred(RemoteExecutor candidate, RemoteExecutor best) {
-    int difference = getRank(candidate) - getRank(best);
-    return difference < 0
-        || (difference == 0 && candidate.lastTaskSequence < best.lastTaskSequence);
-  }
-
-  /** Workers come first, because the node's cores are needed for ingest during a burst. */
-  private static int getRank(RemoteExecutor executor) {
-    if (!executor.isResident) {
-      return executor.isIdle() ? 0 : 2;
-    }
-    if (executor.isIdle()) {
-      return executor.getSlowdown() <= MAX_RESIDENT_SLOWDOWN ? 1 : 3;
-    }
-    return 4;
   }
 }

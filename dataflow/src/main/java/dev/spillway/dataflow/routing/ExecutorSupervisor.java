@@ -134,8 +134,7 @@ final class ExecutorSupervisor {
     boolean isNeededNow = !executor.isResident && plans.getBacklogNanos() > URGENT_BACKLOG_NANOS;
     // A resident executor measures each new plan, for the scaler and the first tasks.
     boolean isWarm =
-        (executor.isWarm() || executor.role == ExecutorRole.BORROWED)
-            && (plan.isMeasured() || !executor.isResident);
+        executor.isResident ? executor.hasRunTask() && plan.isMeasured() : !executor.isCold();
     if (!plan.isWarmUpSafe() || plan.isSlow() || isWarm || isNeededNow) {
       return 0;
     }
@@ -193,6 +192,10 @@ final class ExecutorSupervisor {
       }
       case LeaseChanged(boolean isGranted) -> {
         executor.setLease(isGranted);
+        if (executor.role == ExecutorRole.BORROWED) {
+          // All routers start their workers at about the same time.
+          executor.assumeWarm(pool.getMeanSlowdown(ExecutorRole.OWNED));
+        }
         dispatcher.scheduleDispatch();
       }
       case TaskFailed(long taskId, String reason) -> {

@@ -130,6 +130,13 @@ final class Ledger {
     return loadingTaskCount + queuedTasks.size();
   }
 
+  /** Returns the cost of the input that waits for an executor, if its tasks are equally large. */
+  long estimateWaitingNanos() {
+    long queuedCount =
+        queuedTasks.isEmpty() ? 0 : queuedTasks.getFirst().recordCount * queuedTasks.size();
+    return plan.estimateNanos(uncutRecordCount + queuedCount);
+  }
+
   long getUncutRecordCount() {
     return uncutRecordCount;
   }

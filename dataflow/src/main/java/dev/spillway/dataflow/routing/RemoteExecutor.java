@@ -24,7 +24,10 @@ final class RemoteExecutor {
   /** Allows for the round trip in the speed of small tasks. */
   private static final long TASK_OVERHEAD_NANOS = 3 * MILLISECOND;
 
-  private static final double SLOWDOWN_SAMPLE_WEIGHT = 0.1;
+  /** Assumed until the first tasks have been timed. */
+  private static final double COLD_SLOWDOWN = 4;
+
+  private static final double SLOWDOWN_SAMPLE_WEIGHT = 0.2;
   private static final double MAX_SLOWDOWN_SAMPLE = 8;
   private static final long STALL_NANOS = 250 * MILLISECOND;
   private static final long EVICTION_NANOS = 3 * SECOND;
@@ -61,13 +64,14 @@ final class RemoteExecutor {
   private long planFailureNanos;
   private long lastSendNanos;
   private long taskCpuNanos;
-  private double slowdown = 1;
+  private double slowdown;
 
   RemoteExecutor(long workerId, ExecutorRole role, Connection connection, long nowNanos) {
     this.workerId = workerId;
     this.role = role;
     isResident = role == ExecutorRole.RESIDENT;
     hasLease = role != ExecutorRole.BORROWED;
+    slowdown = isCold() ? COLD_SLOWDOWN : 1;
     this.connection = connection;
     lastSendNanos = nowNanos;
   }
@@ -113,13 +117,15 @@ final class RemoteExecutor {
     lastProgressNanos = nowNanos;
   }
 
-  boolean isWarm() {
-    return taskCpuNanos >= COLD_CPU_NANOS;
+  /** Returns whether this is a worker whose speed the JIT compiler still dominates. */
+  boolean isCold() {
+    return role == ExecutorRole.OWNED && taskCpuNanos < COLD_CPU_NANOS;
   }
 
-  /** Skips the warm-up of a worker that has served another node. */
-  void assumeWarm() {
-    taskCpuNanos = COLD_CPU_NANOS;
+  /** Takes {@code expectedSlowdown} for a worker that has served another router. */
+  void assumeWarm(double expectedSlowdown) {
+    taskCpuNanos = Math.max(taskCpuNanos, COLD_CPU_NANOS);
+    slowdown = expectedSlowdown;
   }
 
   /** Returns the recent ratio of a task's elapsed time to its estimated CPU time. */
@@ -127,23 +133,46 @@ final class RemoteExecutor {
     return slowdown;
   }
 
-  boolean canAcceptTask(RoutedPlan plan, long nowNanos) {
-    if (!hasLease || isRetiring || !loadingPlans.isEmpty() || !readyPlans.contains(plan)) {
-      return false;
-    }
+  /** Returns whether the executor can run a task of {@code plan} now or after its short tasks. */
+  boolean canRun(RoutedPlan plan) {
     // An owner that asks for its worker must not wait for more than one short task.
-    boolean isBorrowed = role == ExecutorRole.BORROWED;
-    Attempt current = attempts.peekFirst();
-    if (current == null) {
-      return !(isBorrowed && plan.isSlow());
-    }
-    boolean isOnTime = getBusyNanos(nowNanos) <= 2 * current.expectedNanos + TASK_OVERHEAD_NANOS;
-    return attempts.size() < CREDIT_COUNT
-        && hasRunTask()
-        && isOnTime
+    return hasLease
+        && !isRetiring
+        && loadingPlans.isEmpty()
+        && readyPlans.contains(plan)
         && !isBlocked()
-        && !isBorrowed
-        && !plan.isSlow();
+        && !(role == ExecutorRole.BORROWED && plan.isSlow());
+  }
+
+  /** Requires {@link #canRun}. */
+  boolean hasCredit(RoutedPlan plan, long nowNanos) {
+    return attempts.isEmpty()
+        || (attempts.size() < CREDIT_COUNT
+            && hasRunTask()
+            && !isLate(nowNanos)
+            && role != ExecutorRole.BORROWED
+            && !plan.isSlow());
+  }
+
+  boolean isRunning(Task task) {
+    return task.runningAttemptCount > 0
+        && attempts.stream().anyMatch(attempt -> attempt.task.id == task.id);
+  }
+
+  /** Returns whether the current task has taken twice its predicted time. */
+  boolean isLate(long nowNanos) {
+    Attempt current = attempts.peekFirst();
+    return current != null
+        && getBusyNanos(nowNanos) > 2 * slowdown * current.expectedNanos + TASK_OVERHEAD_NANOS;
+  }
+
+  /** Returns the time until a further task with an estimate of {@code taskNanos} would be done. */
+  double predictFinishNanos(long taskNanos, long nowNanos) {
+    long queuedNanos = 0;
+    for (Attempt attempt : attempts) {
+      queuedNanos += attempt.expectedNanos;
+    }
+    return Math.max(0, slowdown * queuedNanos - getBusyNanos(nowNanos)) + slowdown * taskNanos;
   }
 
   long getReadyNanos(long nowNanos) {
@@ -274,10 +303,11 @@ final class RemoteExecutor {
   double finishAttempt(long cpuNanos, long nowNanos) {
     long elapsedNanos = getBusyNanos(nowNanos) + TASK_OVERHEAD_NANOS;
     long expectedNanos = attempts.removeFirst().expectedNanos + TASK_OVERHEAD_NANOS;
-    double sample = Math.min(MAX_SLOWDOWN_SAMPLE, (double) elapsedNanos / expectedNanos);
-    if (isWarm()) {
-      slowdown += SLOWDOWN_SAMPLE_WEIGHT * (sample - slowdown);
-    }
+    double sample =
+        Math.min(
+            MAX_SLOWDOWN_SAMPLE * (isCold() ? COLD_SLOWDOWN : 1),
+            (double) elapsedNanos / expectedNanos);
+    slowdown += (isCold() ? 0.5 : SLOWDOWN_SAMPLE_WEIGHT) * (sample - slowdown);
     taskCpuNanos += cpuNanos;
     restartTimers(nowNanos);
     return sample;

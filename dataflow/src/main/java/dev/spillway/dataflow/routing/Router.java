@@ -36,7 +36,7 @@ public final class Router implements JobRunner {
   /**
    * Resident executors are spared with this many worker cores per core of demand or local capacity.
    */
-  private static final double SPARE_DEMAND_FACTOR = 1.5;
+  private static final double SPARE_DEMAND_FACTOR = 1.2;
 
   private static final double SPARE_LOCAL_FACTOR = 5;
 
@@ -167,7 +167,7 @@ public final class Router implements JobRunner {
     supervisor.checkExecutors(elapsedNanos);
     monitor.update(elapsedNanos, nowNanos);
     boolean hasSlowAndFastPlans = plans.hasSlowAndFastPlans();
-    pool.setFastResidentNeeded(hasSlowAndFastPlans);
+    dispatcher.selector.setFastResidentNeeded(hasSlowAndFastPlans);
     residents.setSpareEnabled(hasSlowAndFastPlans);
     long backlogMillis = estimateBacklogMillis(nowNanos);
     boolean canHedge = config.isHedgingEnabled() && pool.getExecutors().size() > 1;
@@ -218,16 +218,15 @@ public final class Router implements JobRunner {
             plans.getMeanNanosPerRecord(),
             plans.getBacklogNanos(),
             measureLocalCores(nowNanos),
-            readyWorkerCount + pool.getReadyCount(ExecutorRole.BORROWED, nowNanos),
+            readyWorkerCount,
+            pool.getReadyCount(ExecutorRole.BORROWED, nowNanos),
             pool.getWorkerUtilization(),
             fleet.isReshaped());
     Scaler.Target target = scaler.computeTarget(load, nowNanos);
     fleet.recordDemand(scaler.getDemandCores(), load.localCores(), nowNanos);
     fleet.resize(target, nowNanos);
-    pool.setResidentLimit(
-        canSpareResidents(readyWorkerCount, nowNanos)
-            ? config.localCores()
-            : Double.POSITIVE_INFINITY);
+    dispatcher.selector.setResidentLimit(
+        canSpareResidents(load, nowNanos) ? config.localCores() : Double.POSITIVE_INFINITY);
     metrics.demandCores.set(scaler.getOwnCores());
     if (wasReshaped != fleet.isReshaped()) {
       wasReshaped = !wasReshaped;
@@ -246,16 +245,25 @@ public final class Router implements JobRunner {
    * Returns whether the resident executors should leave their cores to the node, which needs them
    * most while it catches up. They stay in use if no more workers can be had for a long backlog.
    */
-  private boolean canSpareResidents(int readyWorkerCount, long nowNanos) {
-    // A recomputation has no arrivals. Its backlog counts as the demand of one second.
+  private boolean canSpareResidents(Scaler.Load load, long nowNanos) {
     double demandCores =
-        Math.max(scaler.getDemandCores(), Nanos.toSeconds((double) plans.getBacklogNanos()));
-    boolean areWorkersEnough =
-        Math.min(readyWorkerCount, fleet.getHostCores())
-            >= Math.min(
-                SPARE_DEMAND_FACTOR * demandCores, SPARE_LOCAL_FACTOR * config.localCores());
-    return readyWorkerCount > 0
-        && areWorkersEnough
+        scaler.getDemandCores()
+            + Nanos.toSeconds((double) load.backlogNanos()) / Scaler.DRAIN_SECONDS;
+    double sharedCount =
+        (double) (load.readyWorkerCount() + load.borrowableWorkerCount())
+            / Math.min(load.nodeCount(), ExecutorRole.MAX_ROUTERS_PER_WORKER);
+    // Cold workers count with their speed relative to the resident executors.
+    double residentSlowdown = pool.getMeanSlowdown(ExecutorRole.RESIDENT);
+    double ownCores = 0;
+    for (RemoteExecutor worker : pool.getUsableExecutors(ExecutorRole.OWNED, nowNanos)) {
+      ownCores += Math.min(1, residentSlowdown / worker.getSlowdown());
+    }
+    double workerCores =
+        Math.min(
+            ownCores * Math.max(1, sharedCount / Math.max(1, load.readyWorkerCount())),
+            fleet.getHostCores());
+    return workerCores
+            >= Math.min(SPARE_DEMAND_FACTOR * demandCores, SPARE_LOCAL_FACTOR * config.localCores())
         && !(fleet.isExhausted() && HedgePolicy.isOverloaded(estimateBacklogMillis(nowNanos)));
   }
 

@@ -26,7 +26,7 @@ final class Scaler {
   /** The rest absorbs surges, and keeps a worker's time below twice that of its tasks. */
   private static final double TARGET_UTILIZATION = 0.65;
 
-  private static final double DRAIN_SECONDS = 0.5;
+  static final double DRAIN_SECONDS = 0.5;
 
   /** Below this utilization a backlog is due to the node or the hosts, and launches cannot help. */
   private static final double BUSY_UTILIZATION = 0.7;
@@ -55,7 +55,8 @@ final class Scaler {
    * @param nanosPerRecord the cost of a record in the cluster's mix of tables
    * @param backlogNanos the CPU time of this node's committed input that has no partial yet
    * @param localCores the capacity of the resident executors, or 0 if they cannot run the input
-   * @param reachableWorkerCount the ready workers that this router owns or can borrow
+   * @param readyWorkerCount its own workers that take tasks now
+   * @param borrowableWorkerCount the other routers' workers that it can ask
    * @param workerUtilization the share of their time that its own workers spend on tasks
    * @param isReshaped whether its own workers are connected or starting
    */
@@ -64,7 +65,8 @@ final class Scaler {
       double nanosPerRecord,
       long backlogNanos,
       double localCores,
-      int reachableWorkerCount,
+      int readyWorkerCount,
+      int borrowableWorkerCount,
       double workerUtilization,
       boolean isReshaped) {}
 
@@ -115,9 +117,11 @@ final class Scaler {
         load.localCores() * (isStartingUp ? 2 : load.isReshaped() ? COLLAPSE_SHARE : 1);
     ArrivalRate.Rise rise = isStartingUp ? null : detectRise(load);
     double meanPeakCores = predictCores(rise, 1.0 / load.nodeCount(), load);
-    double drainCores = computeDrainCores(load, limitCores);
+
     if (meanPeakCores > 0 || (meanCores > limitCores && load.localCores() > 0)) {
       double cores = Math.max(meanCores, meanPeakCores);
+      double currentCores = clusterArrivals.getMeanRate(100) * secondsPerRecord / load.nodeCount();
+      double drainCores = computeDrainCores(load, limitCores - Math.min(cores, currentCores));
       // The part of the cluster's workers that this router cannot borrow.
       double unreachableShare =
           Math.max(0, 1 - (double) ExecutorRole.MAX_ROUTERS_PER_WORKER / load.nodeCount());
@@ -128,17 +132,23 @@ final class Scaler {
       return new Target(getWorkerCount(cores * load.nodeCount()), Math.max(1, (int) ownCount));
     }
 
+    double drainCores = computeDrainCores(load, Math.max(load.localCores(), limitCores));
     double cores = Math.max(ownCores, predictCores(rise, getOwnShare(rise), load));
     return cores > limitCores || drainCores > 0 || load.localCores() == 0
         ? new Target(0, Math.max(getWorkerCount(cores), (int) (cores + drainCores)))
         : new Target(0, 0);
   }
 
-  /** Returns the cores for the backlog that will remain when a new worker is useful. */
-  private static double computeDrainCores(Load load, double limitCores) {
+  /**
+   * Returns the cores for the backlog that will exist when a new worker is useful.
+   *
+   * @param spareLocalCores the local capacity less the demand, which may be negative
+   */
+  private static double computeDrainCores(Load load, double spareLocalCores) {
     double spareCores =
-        Math.max(load.localCores(), limitCores)
-            + load.reachableWorkerCount() * Math.max(0, 1 - load.workerUtilization());
+        spareLocalCores
+            + load.readyWorkerCount()
+            + load.borrowableWorkerCount() * Math.max(0, 1 - load.workerUtilization());
     double remainingSeconds =
         Nanos.toSeconds((double) load.backlogNanos()) - spareCores * LEAD_SECONDS;
     return load.workerUtilization() < BUSY_UTILIZATION

@@ -27,6 +27,14 @@ final class TaskSizing {
             > 2 * FULL_TASK_NANOS;
   }
 
+  /** Returns into how many pieces to split {@code task} for a worker whose speed is unknown. */
+  static int getColdPieceCount(Task task) {
+    long nanos = task.ledger.plan.estimateNanos(task.ledger.getPlausibleRecordCount(task));
+    return task.totalAttemptCount > 0
+        ? 1
+        : (int) Math.min(task.recordCount, Math.min(nanos, FULL_TASK_NANOS) / SMALL_TASK_NANOS);
+  }
+
   /** Returns how many full tasks the uncut input of {@code ledger} would make. */
   static long estimateTaskCount(Ledger ledger) {
     return Math.ceilDiv(ledger.plan.estimateNanos(ledger.getUncutRecordCount()), FULL_TASK_NANOS);

@@ -44,7 +44,7 @@ final class WorkerFleet {
   void admitWorker(RemoteExecutor worker, long nowNanos) {
     if (!launches.complete(worker.workerId, nowNanos)) {
       // It comes from a lost node, whose load is about to follow.
-      worker.assumeWarm();
+      worker.assumeWarm(1);
       hold.recordTarget(pool.getWorkerCount(), nowNanos);
     }
   }
@@ -118,12 +118,12 @@ final class WorkerFleet {
 
   private void retireWorkers(List<RemoteExecutor> workers, int keptCount, long nowNanos) {
     workers.sort(
-        Comparator.comparing((RemoteExecutor worker) -> !worker.isWarm())
+        Comparator.comparing(RemoteExecutor::isCold)
             .thenComparingDouble(RemoteExecutor::getSlowdown));
     if (workers.size() > keptCount) {
       workers.subList(keptCount, workers.size()).forEach(worker -> worker.isRetiring = true);
     } else if (nowNanos - lastSlowRetirementNanos >= SECOND) {
-      retireSlowWorker(workers.stream().filter(RemoteExecutor::isWarm).toList(), nowNanos);
+      retireSlowWorker(workers.stream().filter(worker -> !worker.isCold()).toList(), nowNanos);
     }
   }
 

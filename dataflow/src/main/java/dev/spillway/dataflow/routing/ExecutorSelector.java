@@ -1,0 +1,134 @@
+package dev.spillway.dataflow.routing;
+
+import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
+
+import dev.spillway.worker.protocol.ExecutorRole;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the executor of each attempt by its predicted finish time. While a window's end is far,
+ * any executor will do, which warms up the cold ones. Near it, a task waits for a faster or an idle
+ * executor rather than finish later on another.
+ */
+final class ExecutorSelector {
+  /** A finish that is predicted this much later than the best is as good. It covers a borrowing. */
+  private static final long TOLERANCE_NANOS = 10 * MILLISECOND;
+
+  private final ExecutorPool pool;
+  private double residentLimitCores = Double.POSITIVE_INFINITY;
+  private boolean isFastResidentNeeded;
+  private long taskSequence;
+
+  ExecutorSelector(ExecutorPool pool) {
+    this.pool = pool;
+  }
+
+  /** While needed, one resident executor gets no task of a slow plan. */
+  void setFastResidentNeeded(boolean isNeeded) {
+    isFastResidentNeeded = isNeeded;
+  }
+
+  /**
+   * Of a plan that uses more than {@code cores}, resident executors get only repeated attempts
+   * while a worker can run it.
+   */
+  void setResidentLimit(double cores) {
+    residentLimitCores = cores;
+  }
+
+  /** Returns how many executors have a credit for a first attempt of {@code plan}. */
+  int getAvailableCount(RoutedPlan plan, long nowNanos) {
+    int count = 0;
+    for (RemoteExecutor executor : listCandidates(plan, false)) {
+      count += executor.hasCredit(plan, nowNanos) ? 1 : 0;
+    }
+    return count;
+  }
+
+  /**
+   * Returns the executor for an attempt of {@code task}, or null if the task should wait.
+   *
+   * @param canQueue whether the task may wait behind another one at the executor
+   */
+  @Nullable RemoteExecutor selectExecutor(
+      Task task, boolean canQueue, long timeMillis, long nowNanos) {
+    RoutedPlan plan = task.ledger.plan;
+    List<RemoteExecutor> candidates = listCandidates(plan, task.totalAttemptCount > 0);
+    candidates.removeIf(
+        executor ->
+            executor.isLate(nowNanos)
+                || executor.isRunning(task)
+                || executor.getReadyNanos(nowNanos) < task.minExecutorAgeNanos);
+    long taskNanos = task.estimateNanos();
+    double earliestNanos = Double.POSITIVE_INFINITY;
+    double cores = 0;
+    for (RemoteExecutor executor : candidates) {
+      earliestNanos = Math.min(earliestNanos, executor.predictFinishNanos(taskNanos, nowNanos));
+      cores += 1 / executor.getSlowdown();
+    }
+    // The other half of the time is for the tasks that follow, and for wrong predictions.
+    double deadlineNanos = (double) (task.ledger.endMillis - timeMillis) * MILLISECOND / 2;
+    double slackNanos = TOLERANCE_NANOS + (double) task.ledger.estimateWaitingNanos() / cores;
+    boolean canBorrow = pool.hasWorkerToBorrow();
+
+    RemoteExecutor best = null;
+    for (RemoteExecutor executor : candidates) {
+      double finishNanos = executor.predictFinishNanos(taskNanos, nowNanos);
+      boolean isBorrowingFaster =
+          canBorrow && executor.predictFinishNanos(0, nowNanos) > slackNanos;
+      boolean isInTime =
+          finishNanos <= deadlineNanos
+              || (finishNanos <= earliestNanos + slackNanos && !isBorrowingFaster);
+      if (isInTime
+          && executor.hasCredit(plan, nowNanos)
+          && (canQueue || executor.isIdle())
+          && (best == null || isPreferred(executor, best, taskNanos, nowNanos))) {
+        best = executor;
+      }
+    }
+    if (best != null) {
+      best.lastTaskSequence = ++taskSequence;
+    }
+    return best;
+  }
+
+  private List<RemoteExecutor> listCandidates(RoutedPlan plan, boolean isRepeated) {
+    boolean canSpareResidents = !isRepeated && plan.getServiceCores() > residentLimitCores;
+    boolean mustSkipResident = isFastResidentNeeded && plan.isSlow();
+    boolean hasOwnWorker = false;
+    List<RemoteExecutor> candidates = new ArrayList<>();
+    for (RemoteExecutor executor : pool.getExecutors()) {
+      if (executor.isResident && mustSkipResident && !executor.isBlocked()) {
+        mustSkipResident = false;
+      } else if (executor.canRun(plan)) {
+        candidates.add(executor);
+        hasOwnWorker |= executor.role == ExecutorRole.OWNED;
+      }
+    }
+    if (canSpareResidents && hasOwnWorker) {
+      candidates.removeIf(executor -> executor.isResident);
+    }
+    return candidates;
+  }
+
+  /**
+   * Idle workers come first, because the node's cores are needed for ingest during a burst. Of them
+   * the least recently used wins, so that all stay warm and a paused one is noticed early.
+   */
+  private static boolean isPreferred(
+      RemoteExecutor candidate, RemoteExecutor best, long taskNanos, long nowNanos) {
+    if (isIdleWorker(candidate) != isIdleWorker(best)) {
+      return isIdleWorker(candidate);
+    }
+    return isIdleWorker(candidate)
+        ? candidate.lastTaskSequence < best.lastTaskSequence
+        : candidate.predictFinishNanos(taskNanos, nowNanos)
+            < best.predictFinishNanos(taskNanos, nowNanos);
+  }
+
+  private static boolean isIdleWorker(RemoteExecutor executor) {
+    return !executor.isResident && executor.isIdle();
+  }
+}
