@@ -4,7 +4,7 @@ import dev.spillway.server.api.ClientSecurity;
 import dev.spillway.server.api.NodeService;
 import dev.spillway.server.http.protocol.AccessControl;
 import dev.spillway.server.http.protocol.HttpConnection;
-import dev.spillway.server.http.protocol.Router;
+import dev.spillway.server.http.protocol.RouteMatcher;
 import dev.spillway.server.http.protocol.ServerContext;
 import dev.spillway.transport.Address;
 import dev.spillway.transport.netty.EventLoops;
@@ -49,7 +49,7 @@ public final class HttpEndpoint implements AutoCloseable {
     try {
       ServerContext context =
           new ServerContext(
-              new Router(new RouteTable(settings, node, threads, registry).listRoutes()),
+              new RouteMatcher(new RouteTable(settings, node, threads, registry).listRoutes()),
               new AccessControl(security, settings.tls() != null, address.getHostString()),
               settings.limits(),
               threads.virtualThreads,

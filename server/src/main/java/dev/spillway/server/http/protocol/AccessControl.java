@@ -23,7 +23,7 @@ public final class AccessControl {
   }
 
   /** Returns the user, who has the right that the route requires. */
-  User authorize(HttpHeaders headers, Router.Match match) {
+  User authorize(HttpHeaders headers, RouteMatcher.Match match) {
     Right right = match.route().right();
     if (right == null) {
       return User.UNAUTHENTICATED;

@@ -44,7 +44,8 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     DISCARDING
   }
 
-  private record Exchange(HttpRequest head, Router.Match match, User user, RequestBody body) {}
+  private record Exchange(
+      HttpRequest head, RouteMatcher.Match match, User user, RequestBody body) {}
 
   private final ServerContext server;
   private final Queue<HttpObject> queuedMessages = new ArrayDeque<>();
@@ -128,7 +129,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
       throw ApiException.forUnavailableNode(
           "the node is at its limit of " + server.limits.maxConnections() + " HTTP connections");
     }
-    Router.Match match = server.router.match(head);
+    RouteMatcher.Match match = server.routes.match(head);
     routePath = match.route().path();
     User user = server.accessControl.authorize(head.headers(), match);
     long declaredLength = HttpUtil.getContentLength(head, -1L);
@@ -166,7 +167,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private static CompletableFuture<Response> callHandler(
       ChannelHandlerContext context, Exchange exchange) {
-    Router.Match match = exchange.match();
+    RouteMatcher.Match match = exchange.match();
     byte[] body = exchange.body().toArray();
     try {
       return match

@@ -10,7 +10,7 @@ import java.util.function.LongSupplier;
 
 /** What all connections of one endpoint share. */
 public final class ServerContext {
-  final Router router;
+  final RouteMatcher routes;
   final AccessControl accessControl;
   final HttpLimits limits;
   final Executor virtualThreads;
@@ -24,12 +24,12 @@ public final class ServerContext {
   private final Histogram responseSeconds;
 
   public ServerContext(
-      Router router,
+      RouteMatcher routes,
       AccessControl accessControl,
       HttpLimits limits,
       Executor virtualThreads,
       PrometheusRegistry registry) {
-    this.router = router;
+    this.routes = routes;
     this.accessControl = accessControl;
     this.limits = limits;
     this.virtualThreads = virtualThreads;

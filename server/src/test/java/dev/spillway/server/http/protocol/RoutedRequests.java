@@ -10,10 +10,10 @@ import java.util.Set;
 public final class RoutedRequests {
   private RoutedRequests() {}
 
-  /** Returns the request that a handler of {@code router} receives for a GET of {@code uri}. */
-  public static Request createGet(Router router, String uri) {
+  /** Returns the request that a handler of {@code routes} receives for a GET of {@code uri}. */
+  public static Request createGet(RouteMatcher routes, String uri) {
     var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/").setUri(uri);
-    Router.Match match = router.match(head);
+    RouteMatcher.Match match = routes.match(head);
     return new Request(
         new User("tester", Set.of()),
         match.pathParameter(),

@@ -10,8 +10,8 @@ import dev.spillway.server.api.ClientSecurity.Right;
 import dev.spillway.server.http.protocol.ApiException;
 import dev.spillway.server.http.protocol.Request;
 import dev.spillway.server.http.protocol.Route;
+import dev.spillway.server.http.protocol.RouteMatcher;
 import dev.spillway.server.http.protocol.RoutedRequests;
-import dev.spillway.server.http.protocol.Router;
 import dev.spillway.sql.SqlPlanner;
 import java.io.IOException;
 import java.util.List;
@@ -33,8 +33,8 @@ public final class QueryFuzzTest {
           .apply(Catalog.EMPTY, SCRIPT)
           .views()
           .getFirst();
-  private static final Router ROUTER =
-      new Router(
+  private static final RouteMatcher ROUTES =
+      new RouteMatcher(
           List.of(
               Route.forGet(
                   "/v/{view}/w",
@@ -61,7 +61,7 @@ public final class QueryFuzzTest {
     // Netty's decoder rejects a request line with these characters.
     String uri = new String(input, ISO_8859_1).replaceAll("[\\x00-\\x20\\x7F]", "");
     try {
-      Request request = RoutedRequests.createGet(ROUTER, uri);
+      Request request = RoutedRequests.createGet(ROUTES, uri);
       assertThat(request.getPathParameter()).isNotEmpty();
       assertThat(request.findTimeParameter("from").orElse(0L)).isNotNegative();
       RowQuery query = RowQuery.parse(request, VIEW);

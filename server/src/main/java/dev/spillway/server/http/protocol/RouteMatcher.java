@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Finds the route of a request. */
-public final class Router {
+public final class RouteMatcher {
   private static final int MAX_QUERY_PARAMETERS = 256;
 
   record Match(Route route, String pathParameter, Map<String, List<String>> query) {}
@@ -40,7 +40,7 @@ public final class Router {
 
   private final List<Entry> entries;
 
-  public Router(List<Route> routes) {
+  public RouteMatcher(List<Route> routes) {
     entries = routes.stream().map(Entry::of).toList();
   }
 
