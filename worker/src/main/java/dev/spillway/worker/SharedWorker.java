@@ -43,7 +43,7 @@ final class SharedWorker {
 
   /** Returns when the process must exit. */
   void run() throws InterruptedException {
-    Thread.ofPlatform().daemon().name("owner").start(this::serveOwners);
+    startReader(ExecutorRole.OWNED);
     boolean hasBorrowerThreads = false;
     while (true) {
       Delivery delivery = takeDelivery();
@@ -62,10 +62,25 @@ final class SharedWorker {
       if (!hasBorrowerThreads && session.hasPlan() && inbox.isEmpty()) {
         hasBorrowerThreads = true;
         for (int index = 1; index < ExecutorRole.MAX_ROUTERS_PER_WORKER; index++) {
-          Thread.ofPlatform().daemon().name("borrower").start(this::serveBorrowers);
+          startReader(ExecutorRole.BORROWED);
         }
       }
     }
+  }
+
+  /** One lambda serves both roles, because the AOT cache holds only those that training has run. */
+  private void startReader(ExecutorRole role) {
+    Thread.ofPlatform()
+        .daemon()
+        .name("router-reader")
+        .start(
+            () -> {
+              if (role == ExecutorRole.OWNED) {
+                serveOwners();
+              } else {
+                serveBorrowers();
+              }
+            });
   }
 
   private Delivery takeDelivery() throws InterruptedException {

@@ -35,9 +35,9 @@ interface ClusterView {
   /** Throws a FormatException unless {@code partial} is well-formed and has {@code recordCount}. */
   void validatePartial(RoutedPlan plan, ByteBuffer partial, long recordCount);
 
-  /** Returns the committed verdicts of a partition, by offset. */
+  /** Returns the committed marks of a partition, by offset. */
   NavigableMap<Long, String> getPoisonReasons(int tableId, int partition);
 
-  /** Proposes a verdict. It may be lost; only {@link #getPoisonReasons} shows that it stands. */
-  void proposeVerdict(Command.Condemn verdict);
+  /** Proposes a mark. It may be lost; only {@link #getPoisonReasons} shows that it stands. */
+  void proposePoisonMark(Command.Condemn mark);
 }

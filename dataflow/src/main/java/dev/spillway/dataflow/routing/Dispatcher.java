@@ -72,7 +72,7 @@ final class Dispatcher {
     }
   }
 
-  /** Hedges or retries late attempts, and follows up on poison verdicts. */
+  /** Hedges or retries late attempts, and follows up on poison marks. */
   void checkDeadlines(boolean isHedgingAllowed) {
     long nowNanos = clock.getMonotonicNanos();
     for (RemoteExecutor executor : pool.getExecutors()) {
@@ -82,7 +82,7 @@ final class Dispatcher {
         }
       }
     }
-    poison.checkVerdicts(nowNanos);
+    poison.checkPendingMarks(nowNanos);
     scheduleDispatch();
   }
 

@@ -23,7 +23,7 @@ public interface JobListener {
 
   /**
    * Returns whether the partials are only measured. A poison record is then left out, without a
-   * verdict.
+   * mark.
    */
   default boolean isDryRun() {
     return false;

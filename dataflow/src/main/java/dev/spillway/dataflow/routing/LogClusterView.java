@@ -79,7 +79,7 @@ record LogClusterView(ReplicatedLog log) implements ClusterView {
   }
 
   @Override
-  public void proposeVerdict(Command.Condemn verdict) {
-    var _ = log.submit(verdict);
+  public void proposePoisonMark(Command.Condemn mark) {
+    var _ = log.submit(mark);
   }
 }

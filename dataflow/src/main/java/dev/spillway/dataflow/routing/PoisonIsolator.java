@@ -14,10 +14,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Finds the records that crash or hang executors.
  *
- * <p>A failed task is split until one record remains. That record is condemned after it has failed
- * alone on three executors that each reported the cause, or on six that vanished just after
+ * <p>A failed task is split until one record remains. That record is marked as poison after it has
+ * failed alone on three executors that each reported the cause, or on six that vanished just after
  * confirming its start. A killed or paused executor reports nothing, and any success ends the
- * suspicion. The record is skipped only once the verdict is visible in the replicated state.
+ * suspicion. The record is skipped only once the mark is visible in the replicated state.
  */
 final class PoisonIsolator {
   private static final Logger LOG = LoggerFactory.getLogger(PoisonIsolator.class);
@@ -26,7 +26,7 @@ final class PoisonIsolator {
   private static final int PIECE_COUNT = 64;
 
   private static final int REPORTED_FAILURE_WEIGHT = 2;
-  private static final int VERDICT_WEIGHT = 6;
+  private static final int POISON_WEIGHT = 6;
   private static final int CALL_TIMEOUT_MILLIS = 2_000;
   private static final int MIN_AGE_MILLIS = 200;
   private static final int MAX_REASON_LENGTH = 300;
@@ -34,10 +34,10 @@ final class PoisonIsolator {
   private final ClusterView cluster;
   private final RouterMetrics metrics;
   private final Consumer<Task> taskQueue;
-  private final List<PendingVerdict> pendingVerdicts = new ArrayList<>();
+  private final List<PendingMark> pendingMarks = new ArrayList<>();
   private long lastProposalNanos;
 
-  private record PendingVerdict(Task task, Command.Condemn verdict) {}
+  private record PendingMark(Task task, Command.Condemn mark) {}
 
   /** Creates an isolator that passes each task to run again to {@code taskQueue}. */
   PoisonIsolator(ClusterView cluster, RouterMetrics metrics, Consumer<Task> taskQueue) {
@@ -83,24 +83,24 @@ final class PoisonIsolator {
     }
   }
 
-  /** Releases the tasks whose verdict has committed, and proposes the other verdicts again. */
-  void checkVerdicts(long nowNanos) {
-    for (var iterator = pendingVerdicts.iterator(); iterator.hasNext(); ) {
-      PendingVerdict pending = iterator.next();
-      if (!pending.task().isOpen() || isCommitted(pending.verdict())) {
+  /** Releases the tasks whose mark has committed, and proposes the other marks again. */
+  void checkPendingMarks(long nowNanos) {
+    for (var iterator = pendingMarks.iterator(); iterator.hasNext(); ) {
+      PendingMark pending = iterator.next();
+      if (!pending.task().isOpen() || isCommitted(pending.mark())) {
         iterator.remove();
         taskQueue.accept(pending.task());
       }
     }
-    if (!pendingVerdicts.isEmpty() && nowNanos - lastProposalNanos >= SECOND) {
+    if (!pendingMarks.isEmpty() && nowNanos - lastProposalNanos >= SECOND) {
       lastProposalNanos = nowNanos;
-      pendingVerdicts.forEach(pending -> cluster.proposeVerdict(pending.verdict()));
+      pendingMarks.forEach(pending -> cluster.proposePoisonMark(pending.mark()));
     }
   }
 
   private void addEvidence(Attempt attempt, @Nullable String reason, long nowNanos) {
     Task task = attempt.task;
-    boolean wasCondemned = task.evidenceWeight >= VERDICT_WEIGHT;
+    boolean wasMarked = task.evidenceWeight >= POISON_WEIGHT;
     if (attempt.isStarted) {
       task.evidenceWeight += reason == null ? 1 : REPORTED_FAILURE_WEIGHT;
     }
@@ -110,7 +110,7 @@ final class PoisonIsolator {
       long jitterMillis = Math.floorMod(task.id + 137L * task.failureCount, MIN_AGE_MILLIS);
       task.minExecutorAgeNanos = (MIN_AGE_MILLIS + jitterMillis) * MILLISECOND;
     }
-    if (wasCondemned || task.evidenceWeight < VERDICT_WEIGHT) {
+    if (wasMarked || task.evidenceWeight < POISON_WEIGHT) {
       taskQueue.accept(task);
       return;
     }
@@ -120,7 +120,7 @@ final class PoisonIsolator {
     }
     RecordRange record = task.ranges.getFirst();
     String cause = reason == null ? "the executor ended without a report" : reason;
-    Command.Condemn verdict =
+    Command.Condemn mark =
         new Command.Condemn(
             task.ledger.plan.plan.table().id(),
             record.batch().partition(),
@@ -128,19 +128,17 @@ final class PoisonIsolator {
             cause.substring(0, Math.min(cause.length(), MAX_REASON_LENGTH)));
     LOG.warn(
         "The record at partition {}, offset {} of table {} ended {} executors and is dead-lettered",
-        verdict.partition(),
-        verdict.offset(),
+        mark.partition(),
+        mark.offset(),
         task.ledger.plan.plan.table().name(),
         task.failureCount);
     metrics.poisonRecords.inc();
-    pendingVerdicts.add(new PendingVerdict(task, verdict));
+    pendingMarks.add(new PendingMark(task, mark));
     lastProposalNanos = nowNanos;
-    cluster.proposeVerdict(verdict);
+    cluster.proposePoisonMark(mark);
   }
 
-  private boolean isCommitted(Command.Condemn verdict) {
-    return cluster
-        .getPoisonReasons(verdict.tableId(), verdict.partition())
-        .containsKey(verdict.offset());
+  private boolean isCommitted(Command.Condemn mark) {
+    return cluster.getPoisonReasons(mark.tableId(), mark.partition()).containsKey(mark.offset());
   }
 }

@@ -30,15 +30,15 @@ record RecordRange(ChunkContent chunk, InputBatch batch, int firstRecord, int re
     return new RecordRange(chunk, batch, firstRecord + count, recordCount - count);
   }
 
-  /** Appends this range to {@code output}, with each condemned record as a range of its own. */
+  /** Appends this range to {@code output}, with each poison record as a range of its own. */
   void resolve(NavigableMap<Long, String> poisonReasons, List<BatchRange> output) {
     int startRecord = firstRecord;
     if (!poisonReasons.isEmpty()) {
-      for (Map.Entry<Long, String> verdict :
+      for (Map.Entry<Long, String> mark :
           poisonReasons.subMap(getFirstOffset(), getFirstOffset() + recordCount).entrySet()) {
-        int poisonRecord = (int) (verdict.getKey() - batch.baseOffset());
+        int poisonRecord = (int) (mark.getKey() - batch.baseOffset());
         addRange(startRecord, poisonRecord, null, output);
-        addRange(poisonRecord, poisonRecord + 1, verdict.getValue(), output);
+        addRange(poisonRecord, poisonRecord + 1, mark.getValue(), output);
         startRecord = poisonRecord + 1;
       }
     }

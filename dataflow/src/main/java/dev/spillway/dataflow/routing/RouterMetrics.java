@@ -42,7 +42,7 @@ final class RouterMetrics {
     wonHedges = addCounter("won_hedges", "Speculative copies that answered first");
     retries = addCounter("retries", "Tasks repeated because an executor ended or timed out");
     lateJobs = addCounter("late_slices", "Slices covered more than 150 ms after their close");
-    poisonRecords = addCounter("poison_records", "Records condemned for ending executors");
+    poisonRecords = addCounter("poison_records", "Records dead-lettered for ending executors");
     launches = addCounter("launches", "Workers requested");
     failedLaunches = addCounter("failed_launches", "Requested workers that never connected");
     slowWorkers = addCounter("slow_workers", "Workers retired for being slow");

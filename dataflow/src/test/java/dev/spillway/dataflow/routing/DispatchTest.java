@@ -165,7 +165,7 @@ class DispatchTest {
     }
     fixture.assertExactCoverage();
     assertThat(fixture.attemptCount).isGreaterThan(10);
-    assertThat(fixture.cluster.proposedVerdicts).isEmpty();
+    assertThat(fixture.cluster.proposedPoisonMarks).isEmpty();
   }
 
   @Test

@@ -37,8 +37,8 @@ final class FakeCluster implements ClusterView {
       new TablePlan(new TableDefinition(2, "lookups", "", false, List.of(), List.of()), List.of());
 
   final NavigableMap<Long, String> poisonReasons = new TreeMap<>();
-  final List<Command.Condemn> proposedVerdicts = new ArrayList<>();
-  boolean isCommittingVerdicts = true;
+  final List<Command.Condemn> proposedPoisonMarks = new ArrayList<>();
+  boolean isCommittingPoisonMarks = true;
   long queuedRecordCount;
 
   int incarnation = 1;
@@ -155,11 +155,10 @@ final class FakeCluster implements ClusterView {
   }
 
   @Override
-  public void proposeVerdict(Command.Condemn verdict) {
-    proposedVerdicts.add(verdict);
-    if (isCommittingVerdicts) {
-      time.schedule(
-          20 * Nanos.MILLISECOND, () -> poisonReasons.put(verdict.offset(), verdict.reason()));
+  public void proposePoisonMark(Command.Condemn mark) {
+    proposedPoisonMarks.add(mark);
+    if (isCommittingPoisonMarks) {
+      time.schedule(20 * Nanos.MILLISECOND, () -> poisonReasons.put(mark.offset(), mark.reason()));
     }
   }
 }

@@ -24,31 +24,31 @@ class PoisonTest {
   }
 
   @Test
-  void skipsARecordOnlyAfterItsVerdictHasCommitted() {
+  void skipsARecordOnlyAfterItsPoisonMarkHasCommitted() {
     fixture.poisonByOffset.put(5L, FakeExecutor.Poison.EXIT);
-    fixture.cluster.isCommittingVerdicts = false;
+    fixture.cluster.isCommittingPoisonMarks = false;
     fixture.submitJob(100);
     fixture.time.runFor(20_000);
-    assertThat(fixture.cluster.proposedVerdicts).hasSizeGreaterThan(1);
+    assertThat(fixture.cluster.proposedPoisonMarks).hasSizeGreaterThan(1);
     assertThat(fixture.delaysMillis).isEmpty();
-    fixture.cluster.isCommittingVerdicts = true;
+    fixture.cluster.isCommittingPoisonMarks = true;
     fixture.assertExactCoverage();
     assertThat(fixture.deadLetterOffsets.stream()).containsExactly(5);
   }
 
   @Test
-  void aDryRunLeavesOutAPoisonRecordWithoutAVerdict() {
+  void aDryRunLeavesOutAPoisonRecordWithoutAPoisonMark() {
     fixture.poisonByOffset.put(5L, FakeExecutor.Poison.EXIT);
     fixture.isDryRun = true;
     fixture.submitJob(100);
     fixture.time.runFor(20_000);
 
     assertThat(fixture.delaysMillis).hasSize(1);
-    assertThat(fixture.cluster.proposedVerdicts).isEmpty();
+    assertThat(fixture.cluster.proposedPoisonMarks).isEmpty();
   }
 
   @Test
-  void appliesTheVerdictOfAnotherNodeWithoutAFailure() {
+  void appliesThePoisonMarkOfAnotherNodeWithoutAFailure() {
     fixture.poisonByOffset.put(5L, FakeExecutor.Poison.EXIT);
     fixture.cluster.poisonReasons.put(5L, "exit");
     fixture.submitJob(100);
@@ -58,7 +58,7 @@ class PoisonTest {
   }
 
   @Test
-  void neverCondemnsARecordWhoseExecutorsArePausedAndThenKilled() {
+  void neverMarksARecordWhoseExecutorsArePausedAndThenKilled() {
     fixture.submitJob(1);
     for (int round = 0; round < 20; round++) {
       fixture.getExecutors().forEach(executor -> executor.setPaused(true));
@@ -67,7 +67,7 @@ class PoisonTest {
       fixture.time.runFor(367);
     }
     fixture.assertExactCoverage();
-    assertThat(fixture.cluster.proposedVerdicts).isEmpty();
+    assertThat(fixture.cluster.proposedPoisonMarks).isEmpty();
   }
 
   @Test

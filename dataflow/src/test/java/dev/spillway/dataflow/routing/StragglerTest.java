@@ -60,7 +60,7 @@ class StragglerTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
-  void countsEachRecordOnceAndCondemnsNoneUnderRandomKillsAndPauses(long seed) {
+  void countsEachRecordOnceAndMarksNoneUnderRandomKillsAndPauses(long seed) {
     RouterFixture node = new RouterFixture(CONFIG.withHedging(seed % 2 == 0), seed);
     node.enterBurst();
     for (int round = 0; round < 300; round++) {
@@ -75,7 +75,7 @@ class StragglerTest {
       node.runLoad(PEAK_RATE / 3.0, 50);
     }
     node.assertExactCoverage();
-    assertThat(node.cluster.proposedVerdicts).isEmpty();
+    assertThat(node.cluster.proposedPoisonMarks).isEmpty();
   }
 
   private static long measureDelayWithPausedWorker(RouterConfig config) {
