@@ -67,6 +67,8 @@ class KafkaPoisonBatchIT {
       List<JsonNode> receipts = EventTable.readReceipts(cluster);
       assertThat(sumMember(receipts, "acknowledged_count")).isEqualTo(nextSequence);
       assertThat(sumMember(receipts, "dead_letter_count")).isEqualTo(nextSequence - 2);
+      cluster.awaitStatus(
+          status -> status.required("dead_letter_count").asLong() == nextSequence - 2);
     }
   }
 
