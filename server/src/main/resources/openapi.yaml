@@ -240,6 +240,15 @@ paths:
             application/json:
               schema: {type: object, properties: {id: {type: integer}, state: {const: draining}}}
         default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: readmitNode
+      summary: Let a node join under the id of one that a drain has removed
+      x-right: admin
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: integer, minimum: 0}}
+      responses:
+        "200": {description: The id is free.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/retention:
     get:
       operationId: getRetention
@@ -464,6 +473,16 @@ components:
         dead_letter_count: {$ref: "#/components/schemas/Count"}
         delay_ms: {type: integer, description: From a window's end to its publication in the slowest view.}
         producers: {type: array, items: {$ref: "#/components/schemas/TableProducers"}}
+        tables:
+          type: array
+          items:
+            type: object
+            required: [name, delay_ms, refusal_cause, refusal_reason]
+            properties:
+              name: {type: string}
+              delay_ms: {$ref: "#/components/schemas/Count"}
+              refusal_cause: {enum: [delay, backlog, memory, keys, disk, replication, producers, null]}
+              refusal_reason: {type: [string, "null"], description: "Of any node, now or in the last 2 s."}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
     TableProducers:
       type: object

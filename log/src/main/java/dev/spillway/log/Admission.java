@@ -2,17 +2,14 @@ package dev.spillway.log;
 
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.BatchDescriptor;
+import dev.spillway.log.state.Refusal;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Decides whether a node accepts new batches. Called on the main loop. */
 @FunctionalInterface
 public interface Admission {
-  /** Returns why the next batch should be refused. It is asked after each admitted batch. */
-  Optional<String> findRefusalReason();
-
-  /** What happens to a batch while there is no reason for a refusal. */
+  /** What happens to a batch. */
   sealed interface Decision {
     Decision ADMITTED = new Admitted();
 
@@ -26,9 +23,10 @@ public interface Admission {
     record Deferred(CompletableFuture<?> measurement) implements Decision {}
   }
 
-  default Decision admitBatch(long chunkId, ProducerBatch batch) {
-    return Decision.ADMITTED;
-  }
+  Decision admitBatch(long chunkId, ProducerBatch batch);
+
+  /** Called when the log refuses a batch for a cause of its own, without asking. */
+  default void onRefused(Refusal refusal) {}
 
   /**
    * Called when a chunk of admitted batches starts its replication. From then on {@link

@@ -25,8 +25,10 @@ final class DeferredArrivals {
     this.releaseListener = releaseListener;
   }
 
-  boolean isFull() {
-    return entries.size() >= MAX_BATCH_COUNT || byteCount >= MAX_BYTES;
+  /** Past the limits, only a table without a batch here may add one. */
+  boolean canHold(int tableId) {
+    return (entries.size() < MAX_BATCH_COUNT && byteCount < MAX_BYTES)
+        || entries.stream().noneMatch(entry -> entry.arrival.batch().tableId() == tableId);
   }
 
   void hold(Arrival arrival, CompletableFuture<?> measurement) {
@@ -40,6 +42,7 @@ final class DeferredArrivals {
     ProducerKey key = arrival.batch().key();
     for (Entry entry : entries) {
       if (key.kind() != ProducerKey.Kind.ANONYMOUS
+          && entry.arrival.batch().tableId() == arrival.batch().tableId()
           && entry.arrival.batch().key().producerId() == key.producerId()) {
         hold(arrival, entry.measurement);
         return true;

@@ -112,6 +112,15 @@ final class FeedFollower {
         apply(SequencerEntry.decode(entry));
       }
     }
+    // An older state may still hold a drain that has been revoked.
+    if (message.entryCount() == state.getEntryCount()
+        && state.getNodes().isDrained(nodeId)
+        && removal.complete(null)) {
+      LOGGER.warn(
+          "node {} was drained, and may join again only after DELETE /v1/nodes/{}/drain",
+          nodeId,
+          nodeId);
+    }
     if (removal.isDone()) {
       // A heartbeat would now ask for a new incarnation, and so add the node again.
       return;

@@ -13,6 +13,8 @@ import dev.spillway.log.state.Command;
 import dev.spillway.log.state.InputBatch;
 import dev.spillway.log.state.Membership;
 import dev.spillway.log.state.ProposalKind;
+import dev.spillway.log.state.Refusal;
+import dev.spillway.log.state.Refusal.Cause;
 import dev.spillway.log.storage.ChunkStore;
 import dev.spillway.log.storage.DiskRecord;
 import java.nio.ByteBuffer;
@@ -65,7 +67,7 @@ final class InputAppender {
     String refusalReason = STALE_REPLICA_REASON;
     @Nullable ByteBuffer content;
     int byteCount;
-    long admittedRecordCount;
+
     long proposedNanos;
 
     PendingChunk(ProposalQueue.Slot slot, long sealNanos) {
@@ -97,8 +99,8 @@ final class InputAppender {
   private final AtomicBoolean isSealScheduled = new AtomicBoolean();
   private final AtomicLong queuedRecordCount = new AtomicLong();
   private final Map<Long, PendingChunk> pendingChunks = new LinkedHashMap<>();
-  private Admission admission = Optional::empty;
-  private long sequencedRecordCount;
+  private Admission admission = (_, _) -> Decision.ADMITTED;
+
   private long pendingBytes;
   private int pendingBatchCount;
   private long lastSealNanos;
@@ -140,10 +142,6 @@ final class InputAppender {
 
   long getQueuedRecordCount() {
     return queuedRecordCount.get();
-  }
-
-  long getSequencedRecordCount() {
-    return sequencedRecordCount;
   }
 
   /** Returns the age of the oldest chunk that waits for replicas or the sequencer, or 0. */
@@ -205,22 +203,20 @@ final class InputAppender {
   private void sealChunk() {
     ProposalQueue.Slot slot = link.getQueue(ProposalKind.INPUT).reserve();
     PendingChunk chunk = new PendingChunk(slot, lastSealNanos);
-    Optional<String> refusalReason = findRefusalReason();
-    refusalReason.ifPresent(reason -> chunk.refusalReason = reason);
-    boolean isRefused = refusalReason.isPresent();
     stages.record(Stage.CHUNK_LINGER, lastSealNanos - arrivals.element().nanos());
+    boolean hasDiskSpace = replicator.hasDiskSpace();
     Set<Integer> tableIds = new HashSet<>();
     List<ByteBuffer> parts = new ArrayList<>();
     while (!arrivals.isEmpty()
-        && (isRefused || !deferred.isFull())
         && chunk.byteCount < TARGET_CHUNK_BYTES
         && chunk.batches.size() < MAX_CHUNK_BATCHES) {
       Arrival arrival = arrivals.remove();
       ProducerBatch batch = arrival.batch();
-      if (!isRefused && deferred.tryHoldSuccessor(arrival)) {
+      Refusal refusal = findRefusal(batch.tableId(), hasDiskSpace).orElse(null);
+      if (refusal == null && deferred.tryHoldSuccessor(arrival)) {
         continue;
       }
-      Decision decision = isRefused ? null : admission.admitBatch(slot.id, batch);
+      Decision decision = refusal == null ? admission.admitBatch(slot.id, batch) : refuse(refusal);
       if (decision instanceof Decision.Deferred(var measurement)) {
         deferred.hold(arrival, measurement);
         continue;
@@ -235,13 +231,8 @@ final class InputAppender {
       if (length > 0) {
         parts.add(batch.batch());
         tableIds.add(batch.tableId());
-        int recordCount = InputBatch.getPlausibleRecordCount(batch.recordCount(), length);
-        chunk.admittedRecordCount += recordCount;
-        queuedRecordCount.addAndGet(recordCount);
-
-        if (admission.findRefusalReason().isPresent()) {
-          break;
-        }
+        queuedRecordCount.addAndGet(
+            InputBatch.getPlausibleRecordCount(batch.recordCount(), length));
       }
     }
     pendingChunks.put(slot.id, chunk);
@@ -268,16 +259,30 @@ final class InputAppender {
     return Optional.ofNullable(pendingChunks.get(chunkId)).map(chunk -> chunk.content);
   }
 
-  private Optional<String> findRefusalReason() {
+  /** Returns the refusal for a limit of the log itself. */
+  private Optional<Refusal> findRefusal(int tableId, boolean hasDiskSpace) {
     if (pendingBytes >= MAX_STORED_BYTES) {
-      return Optional.of((MAX_STORED_BYTES >> 20) + " MiB of input are waiting for replication");
+      return Optional.of(
+          Refusal.forOneNode(
+              tableId,
+              Cause.REPLICATION,
+              (MAX_STORED_BYTES >> 20) + " MiB of input are waiting for replication"));
     }
-    if (deferred.isFull()) {
-      return Optional.of("too many large batches are waiting to be measured");
+    if (!deferred.canHold(tableId)) {
+      return Optional.of(
+          Refusal.forOneNode(
+              tableId,
+              Cause.MEMORY,
+              "too many large batches of this table are waiting to be measured"));
     }
-    return replicator.hasDiskSpace()
-        ? admission.findRefusalReason()
-        : Optional.of(DISKS_FULL_REASON);
+    return hasDiskSpace
+        ? Optional.empty()
+        : Optional.of(Refusal.forOneNode(tableId, Cause.DISK, DISKS_FULL_REASON));
+  }
+
+  private Decision refuse(Refusal refusal) {
+    admission.onRefused(refusal);
+    return new Decision.Rejected(AppendResult.reject(Status.REFUSED, refusal.reason()));
   }
 
   /**
@@ -309,7 +314,7 @@ final class InputAppender {
 
   void onBatchesSequenced(long chunkId, List<AppendResult> verdicts) {
     PendingChunk chunk = Objects.requireNonNull(pendingChunks.remove(chunkId));
-    sequencedRecordCount += chunk.admittedRecordCount;
+
     pendingBytes -= chunk.byteCount;
     pendingBatchCount -= chunk.batches.size();
     long nowNanos = environment.clock().getMonotonicNanos();
@@ -356,7 +361,7 @@ final class InputAppender {
   void reset(String cause) {
     failPending(cause);
     pendingChunks.clear();
-    sequencedRecordCount = queuedRecordCount.get();
+
     pendingBytes = 0;
     pendingBatchCount = 0;
   }

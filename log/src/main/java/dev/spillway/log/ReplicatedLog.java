@@ -183,11 +183,6 @@ public final class ReplicatedLog {
     return appender.getQueuedRecordCount();
   }
 
-  /** Returns the part of {@link #getQueuedRecordCount} that no longer waits for the sequencer. */
-  public long getSequencedRecordCount() {
-    return appender.getSequencedRecordCount();
-  }
-
   /** Returns a number that no node has returned before. May be called from any thread. */
   public OptionalLong allocateProducerId() {
     long current = getIncarnation();

@@ -23,12 +23,13 @@ class DeferredArrivalsTest {
     deferred.hold(first, measurement);
     assertThat(deferred.tryHoldSuccessor(createArrival(2, 0, 1))).isFalse();
     assertThat(List.of(second, third)).allMatch(deferred::tryHoldSuccessor);
-    assertThat(deferred.isFull()).isTrue();
+    assertThat(deferred.canHold(1)).isFalse();
+    assertThat(deferred.canHold(2)).isTrue();
     assertThat(released).isEmpty();
 
     measurement.complete(null);
     assertThat(released).containsExactly(first, second, third);
-    assertThat(deferred.isFull()).isFalse();
+    assertThat(deferred.canHold(1)).isTrue();
   }
 
   @Test

@@ -19,11 +19,9 @@ import java.util.HashSet;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 
 /** Overloads one of two tables, in virtual time. */
-@Disabled("All tables still share one queue and one set of limits")
 class TableIsolationTest implements Checker {
   private static final int NODE_COUNT = 3;
   private static final long NANOS_PER_RECORD = 3_000_000;

@@ -36,6 +36,11 @@ public final class StatusCommand extends ClientCommand {
     JsonNode catalog = client.getJson("/v1/catalog");
     printTable(
         List.of("TABLE", "DELIVERY"), catalog.path("tables"), selectFields("name", "delivery"));
+    for (JsonNode table : status.path("tables")) {
+      if (table.hasNonNull("refusal_reason")) {
+        getOutput().println("refused: " + table.path("refusal_reason").asText());
+      }
+    }
     printTable(
         List.of("VIEW", "TABLE", "WINDOW_MS"),
         catalog.path("views"),

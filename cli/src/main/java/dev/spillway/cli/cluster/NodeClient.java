@@ -81,6 +81,14 @@ final class NodeClient {
     }
   }
 
+  void readmitNode(int nodeId) {
+    try {
+      send("DELETE", contactId, "/v1/nodes/" + nodeId + "/drain");
+    } catch (IOException ignored) {
+      // Either the id was never drained, or its node exits at once and is ordered again.
+    }
+  }
+
   private static NodeScaler.Load parseLoad(JsonNode status) {
     Set<Integer> liveNodeIds =
         status

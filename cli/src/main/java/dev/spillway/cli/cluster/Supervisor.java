@@ -74,6 +74,7 @@ final class Supervisor implements Provisioner, AutoCloseable {
   @Override
   public synchronized void startNode(int nodeId) {
     if (!nodes.containsKey(nodeId)) {
+      client.readmitNode(nodeId);
       Duration delay =
           Duration.ofMillis(configuration.get(Settings.PROVISIONER_DELAY_MILLIS, 60_000L));
       addNode(nodeId).scheduleStart(System.nanoTime() + delay.toNanos());
@@ -118,6 +119,11 @@ final class Supervisor implements Provisioner, AutoCloseable {
         }
       }
     }
+  }
+
+  /** Returns false once the node has left the cluster. */
+  private synchronized boolean hasNode(int nodeId) {
+    return nodes.containsKey(nodeId);
   }
 
   private synchronized ChildProcess addNode(int nodeId) {
@@ -215,7 +221,7 @@ final class Supervisor implements Provisioner, AutoCloseable {
     long reportNanos = System.nanoTime() + PROGRESS_INTERVAL.toNanos();
     for (int nodeId = 0; nodeId < layout.nodeCount(); nodeId++) {
       for (Optional<String> reason = client.findUnreadyReason(nodeId);
-          reason.isPresent();
+          reason.isPresent() && hasNode(nodeId);
           reason = client.findUnreadyReason(nodeId)) {
         if (System.nanoTime() - reportNanos > 0) {
           reportNanos += PROGRESS_INTERVAL.toNanos();

@@ -1,26 +1,36 @@
 package dev.spillway.dataflow.admission;
 
+import dev.spillway.dataflow.admission.AdmissionLimits.TableLoad;
 import dev.spillway.dataflow.routing.JobRunner;
 import dev.spillway.dataflow.routing.RouterStatus;
 import dev.spillway.engine.StateSize;
+import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.log.Admission;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.BatchDescriptor;
+import dev.spillway.log.state.InputBatch;
 import dev.spillway.log.state.NodeReport;
 import dev.spillway.log.state.PendingWindow;
+import dev.spillway.log.state.Refusal;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.transport.Clock;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
-/** Compares this node's load with the {@link AdmissionLimits}, for the log. Main loop only. */
+/** Compares each table's load on this node with the {@link AdmissionLimits}. Main loop only. */
 public final class AdmissionController implements Admission {
-  private static final long RECOVERY_MILLIS = 10_000;
+  /** Sustained overload refuses in short spells, and status is sampled once a second. */
+  private static final long REFUSAL_REPORT_MILLIS = 2_000;
+
+  private record TimedRefusal(Refusal refusal, long monotonicMillis) {}
 
   private final AdmissionLimits limits;
   private final ReplicatedLog log;
@@ -29,15 +39,19 @@ public final class AdmissionController implements Admission {
   private final BiConsumer<Long, List<BatchDescriptor>> sealListener;
   private final AdmissionMetrics metrics;
   private final BatchSizer sizer;
+  private final WindowDelays delays;
   private final BacklogEstimate backlog = new BacklogEstimate();
   private final Reservations reservations = new Reservations();
 
+  /** The refusals that hold until the next sample, by table id. */
+  private final Map<Integer, Refusal> sampledRefusals = new HashMap<>();
+
+  private final Map<Integer, TimedRefusal> recentRefusals = new HashMap<>();
+
   /** The latest sample, with the reservations of the batches admitted since. */
-  private TableSize windowState = TableSize.EMPTY;
+  private MemoryUsage memory = new MemoryUsage();
 
   private long diskQuotaBytes;
-  private long recoveryEndMillis = Long.MIN_VALUE;
-  private volatile Optional<String> refusalReason = Optional.empty();
   private volatile NodeReport report = NodeReport.IDLE;
 
   /** {@code sealListener} receives the calls of {@link #onSealed}. */
@@ -55,6 +69,7 @@ public final class AdmissionController implements Admission {
     this.sealListener = sealListener;
     metrics = new AdmissionMetrics(registry);
     sizer = new BatchSizer(limits, jobRunner);
+    delays = new WindowDelays(limits.maxDelayMillis());
   }
 
   public Reservations getReservations() {
@@ -68,92 +83,147 @@ public final class AdmissionController implements Admission {
 
   /** Takes a new sample of the load. {@code usage} is what the pipeline holds. */
   public void update(MemoryUsage usage) {
-    reservations.removeDecided(log.getState().getNodes()::isDecided);
-    reservations.addMemoryUsage(usage);
-    TableSize tables = usage.getTotal();
+    SequencerState state = log.getState();
     RouterStatus router = jobRunner.getStatus();
-    backlog.update(router, log.getSequencedRecordCount());
-    windowState = tables;
-    log.reserveResultBytes(tables.getDiskBytes());
+    reservations.removeDecided(state.getNodes()::isDecided);
+    reservations.addMemoryUsage(usage);
+    memory = usage;
+    backlog.update(
+        router.backlogMillisByTableId(),
+        router.millisPerRecordByTableId(),
+        state.getNodes()::isDecided);
+    delays.update(findOldestWindowEnds(), state.getTimeMillis(), log.isServing());
+    log.reserveResultBytes(usage.getTotal().getDiskBytes());
     diskQuotaBytes = log.computeDiskQuotaBytes();
-    String overloadReason =
-        AdmissionLimits.findDiskReason(tables, diskQuotaBytes)
-            .orElseGet(() -> limits.findOverloadReason(log.getNodeId(), tables));
+    List<Refusal> refusals = sampleRefusals();
     report =
-        new NodeReport(
-            router.workerCount(), router.isReshaped(), router.backlogMillis(), overloadReason);
-    long windowDelayMillis = getOldestWindowDelayMillis();
-    if (windowDelayMillis > limits.maxDelayMillis()) {
-      recoveryEndMillis = clock.getMonotonicMillis() + RECOVERY_MILLIS;
+        new NodeReport(router.workerCount(), router.isReshaped(), router.backlogMillis(), refusals);
+    metrics.memoryBytes.set((double) usage.getTotal().memoryBytes());
+    metrics.windowDelaySeconds.set(getOldestWindowDelayMillis() / 1e3);
+    metrics.refusing.set(refusals.isEmpty() ? 0 : 1);
+  }
+
+  /** Updates {@link #sampledRefusals}, and returns the refusals to report. */
+  private List<Refusal> sampleRefusals() {
+    sampledRefusals.clear();
+    for (NodeReport other : log.getState().getNodes().getReports()) {
+      other.refusals().stream()
+          .filter(Refusal::isClusterWide)
+          .forEach(refusal -> sampledRefusals.put(refusal.tableId(), refusal));
     }
-    refusalReason =
-        overloadReason.isEmpty()
-            ? limits.findRefusalReason(
-                windowDelayMillis, router.backlogMillis(), log.getState().getNodes().getReports())
-            : Optional.of(overloadReason);
-    metrics.memoryBytes.set((double) tables.memoryBytes());
-    metrics.windowDelaySeconds.set(windowDelayMillis / 1e3);
-    metrics.refusing.set(refusalReason.or(this::findReservationReason).isPresent() ? 1 : 0);
+    long nowMillis = clock.getMonotonicMillis();
+    recentRefusals
+        .values()
+        .removeIf(recent -> nowMillis - recent.monotonicMillis > REFUSAL_REPORT_MILLIS);
+    List<Refusal> refusals = new ArrayList<>();
+    for (TableDefinition table : log.getState().getCatalog().tables()) {
+      TableLoad load = getLoad(table);
+      Optional<Refusal> sampled =
+          limits
+              .findOverload(load, diskQuotaBytes)
+              .or(() -> limits.findDelayRefusal(load, delays.computeDelayMillis(table.id())));
+      sampled.ifPresent(refusal -> sampledRefusals.put(table.id(), refusal));
+      sampled
+          .or(() -> findQueueRefusal(load))
+          .or(() -> Optional.ofNullable(recentRefusals.get(table.id())).map(TimedRefusal::refusal))
+          .ifPresent(refusals::add);
+    }
+    return List.copyOf(refusals);
   }
 
-  private Optional<String> findBacklogReason() {
-    long backlogMillis = backlog.computeMillis(log.getQueuedRecordCount());
-    return limits.findBacklogReason(backlogMillis, clock.getMonotonicMillis() < recoveryEndMillis);
+  private TableLoad getLoad(TableDefinition table) {
+    return new TableLoad(
+        log.getNodeId(),
+        table.id(),
+        table.name(),
+        log.getState().getCatalog().tables().size(),
+        memory);
   }
 
-  private Optional<String> findReservationReason() {
-    return limits.findReservationReason(log.getNodeId(), windowState);
+  /** Checks the limits that each admitted batch can reach. */
+  private Optional<Refusal> findQueueRefusal(TableLoad load) {
+    return limits
+        .findBacklogRefusal(
+            load, backlog.computeMillis(load.tableId()), delays.isRecovering(load.tableId()))
+        .or(() -> limits.findReservationRefusal(load));
+  }
+
+  /** Returns, by table id, the end of the oldest window or pane without a result. */
+  private Map<Integer, Long> findOldestWindowEnds() {
+    Map<Integer, Long> endMillisByTableId = new HashMap<>();
+    for (PendingWindow window : log.getState().getWindows().listIncompleteWindows()) {
+      endMillisByTableId.merge(window.tableId(), window.endMillis(), Math::min);
+    }
+    return endMillisByTableId;
   }
 
   /** Returns how long ago the oldest window without a result ended. */
   public long getOldestWindowDelayMillis() {
     long timeMillis = log.getState().getTimeMillis();
-    long delayMillis = 0;
-    for (PendingWindow window : log.getState().getWindows().getPendingWindows()) {
-      delayMillis = Math.max(delayMillis, timeMillis - window.endMillis());
-    }
-    return delayMillis;
-  }
-
-  @Override
-  public Optional<String> findRefusalReason() {
-    return refusalReason.or(() -> findBacklogReason()).or(() -> findReservationReason());
+    return timeMillis - findOldestWindowEnds().values().stream().reduce(timeMillis, Math::min);
   }
 
   @Override
   public Decision admitBatch(long chunkId, ProducerBatch batch) {
     SequencerState state = log.getState();
-    int nodeCount = Math.max(1, state.getMembership().getPermanentCount());
+    TableLoad load = state.getCatalog().findTable(batch.tableId()).map(this::getLoad).orElse(null);
+    if (load == null) {
+      // The sequencer rejects it.
+      return Decision.ADMITTED;
+    }
+    Optional<Refusal> refusal =
+        Optional.ofNullable(sampledRefusals.get(batch.tableId())).or(() -> findQueueRefusal(load));
+    if (refusal.isPresent()) {
+      return refuse(refusal.get());
+    }
     var cluster =
         new BatchSizer.Cluster(
             state.getCatalog(),
-            nodeCount,
+            Math.max(1, state.getMembership().getPermanentCount()),
             state.getSettings().keyGroupCount(),
             state.getTimeMillis(),
             diskQuotaBytes);
     CompletableFuture<StateSize> measurement = sizer.computeSize(batch, cluster);
-    if (!measurement.isDone()) {
-      return new Decision.Deferred(measurement);
-    }
-    StateSize size = measurement.resultNow();
+    return measurement.isDone()
+        ? reserveMemory(chunkId, batch, load, measurement.resultNow())
+        : new Decision.Deferred(measurement);
+  }
+
+  private Decision reserveMemory(
+      long chunkId, ProducerBatch batch, TableLoad load, StateSize size) {
     Optional<String> oversizeReason = limits.findOversizeReason(size);
     if (oversizeReason.isPresent()) {
       return new Decision.Rejected(
           AppendResult.reject(AppendResult.Status.TOO_LARGE, oversizeReason.get()));
     }
-    TableSize stateWithBatch = windowState.combine(TableSize.forReservation(size));
-    Optional<String> waitReason =
+    Optional<Refusal> refusal =
         limits
-            .findLargeBatchReason(log.getNodeId(), windowState, size)
-            .or(() -> AdmissionLimits.findDiskReason(stateWithBatch, diskQuotaBytes));
-    if (waitReason.isPresent()) {
-      return new Decision.Rejected(
-          AppendResult.reject(AppendResult.Status.REFUSED, waitReason.get()));
+            .findLargeBatchRefusal(load, size)
+            .or(() -> AdmissionLimits.findDiskRefusal(load, size, diskQuotaBytes));
+    if (refusal.isPresent()) {
+      return refuse(refusal.get());
     }
     reservations.reserve(chunkId, batch.tableId(), size);
-    windowState = stateWithBatch;
-    backlog.addBatch(batch.tableId(), batch.recordCount());
+    memory.add(batch.tableId(), TableSize.forReservation(size));
+    backlog.addBatch(
+        chunkId,
+        batch.tableId(),
+        InputBatch.getPlausibleRecordCount(batch.recordCount(), batch.batch().remaining()));
     return Decision.ADMITTED;
+  }
+
+  private Decision refuse(Refusal refusal) {
+    onRefused(refusal);
+    return new Decision.Rejected(
+        AppendResult.reject(AppendResult.Status.REFUSED, refusal.reason()));
+  }
+
+  @Override
+  public void onRefused(Refusal refusal) {
+    // Reported as cluster-wide, a past refusal would prolong itself.
+    recentRefusals.put(
+        refusal.tableId(),
+        new TimedRefusal(refusal.withClusterWide(false), clock.getMonotonicMillis()));
   }
 
   @Override

@@ -1,9 +1,10 @@
 package dev.spillway.dataflow.admission;
 
 import dev.spillway.engine.StateSize;
-import dev.spillway.log.state.NodeReport;
-import java.util.List;
+import dev.spillway.log.state.Refusal;
+import dev.spillway.log.state.Refusal.Cause;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 
 /**
  * The limits past which input is refused. They keep no state: a refusal ends as soon as its cause
@@ -43,24 +44,59 @@ public record AdmissionLimits(
   /** State takes up to twice its size in a table, whose arrays grow by doubling. */
   private static final int TABLE_GROWTH_FACTOR = 2;
 
+  /** One table's load on one node, in a catalog of {@code tableCount} tables. */
+  record TableLoad(int nodeId, int tableId, String tableName, int tableCount, MemoryUsage usage) {
+    TableSize getSize() {
+      return usage.getSize(tableId);
+    }
+
+    /**
+     * Returns whether all tables exceed {@code limit} with {@code addedBytes} more, and this one is
+     * at fault: it is the largest, or above an equal share. So a table can use what the others
+     * leave, and the total stays within twice the limit.
+     */
+    private boolean exceeds(long limit, ToLongFunction<TableSize> measure, long addedBytes) {
+      long ownBytes = measure.applyAsLong(getSize()) + addedBytes;
+      return measure.applyAsLong(usage.getTotal()) + addedBytes > limit
+          && (ownBytes > limit / tableCount
+              || (ownBytes > 0 && ownBytes >= usage.computeMaximum(measure)));
+    }
+
+    private Optional<Refusal> refuse(Cause cause, String reason) {
+      return Optional.of(Refusal.forOneNode(tableId, cause, "table " + tableName + ": " + reason));
+    }
+  }
+
   /**
-   * Returns why every node should refuse input, or an empty string. All nodes feed this node's
-   * tables, so refusing here alone would not stop their growth.
+   * Returns why every node should refuse the table. All nodes feed this node's window state, so
+   * refusing here alone would not stop its growth.
    */
-  String findOverloadReason(int nodeId, TableSize tables) {
-    if (tables.memoryBytes() > maxMemoryBytes) {
-      return "unfinished windows exceed the memory limit of %d bytes on node %d"
-          .formatted(maxMemoryBytes, nodeId);
+  Optional<Refusal> findOverload(TableLoad load, long diskQuotaBytes) {
+    return findDiskRefusal(load, StateSize.ZERO, diskQuotaBytes)
+        .or(() -> findStateRefusal(load))
+        .map(refusal -> refusal.withClusterWide(true));
+  }
+
+  private Optional<Refusal> findStateRefusal(TableLoad load) {
+    if (load.exceeds(maxMemoryBytes, TableSize::memoryBytes, 0)) {
+      return load.refuse(
+          Cause.MEMORY,
+          "unfinished windows exceed the memory limit of %d bytes on node %d"
+              .formatted(maxMemoryBytes, load.nodeId));
     }
-    if (tables.keyCount() > maxKeysPerWindow) {
-      return "an open window exceeds the limit of %d keys on node %d"
-          .formatted(maxKeysPerWindow, nodeId);
+    if (load.getSize().keyCount() > maxKeysPerWindow) {
+      return load.refuse(
+          Cause.KEYS,
+          "an open window exceeds the limit of %d keys on node %d"
+              .formatted(maxKeysPerWindow, load.nodeId));
     }
-    if (tables.largestTableBytes() > MAX_TABLE_BYTES) {
-      return "an open window exceeds the memory limit of %d bytes per table on node %d"
-          .formatted(MAX_TABLE_BYTES, nodeId);
+    if (load.getSize().largestTableBytes() > MAX_TABLE_BYTES) {
+      return load.refuse(
+          Cause.MEMORY,
+          "an open window exceeds the memory limit of %d bytes per table on node %d"
+              .formatted(MAX_TABLE_BYTES, load.nodeId));
     }
-    return "";
+    return Optional.empty();
   }
 
   /** Returns why a batch that can add {@code size} fits no node, however idle. */
@@ -79,74 +115,75 @@ public record AdmissionLimits(
   }
 
   /** Returns why a batch of {@code size} must wait, although a smaller one would be admitted. */
-  Optional<String> findLargeBatchReason(int nodeId, TableSize tables, StateSize size) {
-    long byteCount =
-        tables.memoryBytes() + TABLE_GROWTH_FACTOR * (tables.reservedBytes() + size.totalBytes());
-    return byteCount <= MAX_OVERSHOOT * TABLE_GROWTH_FACTOR * maxBatchStateBytes
-        ? Optional.empty()
-        : Optional.of(
+  Optional<Refusal> findLargeBatchRefusal(TableLoad load, StateSize size) {
+    long limit = (long) (MAX_OVERSHOOT * TABLE_GROWTH_FACTOR * maxBatchStateBytes);
+    return load.exceeds(
+            limit, AdmissionLimits::computePeakBytes, TABLE_GROWTH_FACTOR * size.totalBytes())
+        ? load.refuse(
+            Cause.MEMORY,
             "a batch that could add %d bytes does not fit the memory limit of %d bytes on node %d now"
-                .formatted(size.totalBytes(), maxMemoryBytes, nodeId));
+                .formatted(size.totalBytes(), maxMemoryBytes, load.nodeId))
+        : Optional.empty();
   }
 
-  /** Returns why the results of {@code tables} might not fit the disks, and so never commit. */
-  static Optional<String> findDiskReason(TableSize tables, long diskQuotaBytes) {
-    return tables.getDiskBytes() <= diskQuotaBytes
-        ? Optional.empty()
-        : Optional.of(
+  /**
+   * Returns why the results of all tables, and of a batch of {@code size}, might not fit the disks.
+   * They would never commit, so no table may exceed the quota.
+   */
+  static Optional<Refusal> findDiskRefusal(TableLoad load, StateSize size, long diskQuotaBytes) {
+    long byteCount = load.usage.getTotal().combine(TableSize.forReservation(size)).getDiskBytes();
+    return byteCount > diskQuotaBytes
+        ? load.refuse(
+            Cause.DISK,
             "results could need %d bytes, above a node's disk quota of %d; send smaller batches or add disk space"
-                .formatted(tables.getDiskBytes(), diskQuotaBytes));
+                .formatted(byteCount, diskQuotaBytes))
+        : Optional.empty();
   }
 
-  /** Returns why this node should admit nothing more until its input is aggregated. */
-  Optional<String> findReservationReason(int nodeId, TableSize tables) {
-    long reservedBytes = tables.reservedBytes();
-    if (reservedBytes <= MIN_RESERVED_BYTES) {
+  /** Returns why this node should admit nothing more until the table's input is aggregated. */
+  Optional<Refusal> findReservationRefusal(TableLoad load) {
+    TableSize size = load.getSize();
+    if (size.reservedBytes() <= MIN_RESERVED_BYTES) {
       return Optional.empty();
     }
-    if (tables.memoryBytes() + TABLE_GROWTH_FACTOR * reservedBytes > maxMemoryBytes) {
-      return Optional.of(
+    if (load.exceeds(maxMemoryBytes, AdmissionLimits::computePeakBytes, 0)) {
+      return load.refuse(
+          Cause.MEMORY,
           "input that is not aggregated yet could exceed the memory limit of %d bytes on node %d"
-              .formatted(maxMemoryBytes, nodeId));
+              .formatted(maxMemoryBytes, load.nodeId));
     }
-    if (tables.largestTableBytes() + reservedBytes > MAX_TABLE_BYTES) {
-      return Optional.of(
+    if (size.largestTableBytes() + size.reservedBytes() > MAX_TABLE_BYTES) {
+      return load.refuse(
+          Cause.MEMORY,
           "input that is not aggregated yet could exceed the memory limit of %d bytes per table on node %d"
-              .formatted(MAX_TABLE_BYTES, nodeId));
+              .formatted(MAX_TABLE_BYTES, load.nodeId));
     }
     return Optional.empty();
   }
 
-  /**
-   * Returns why this node should refuse input.
-   *
-   * @param windowDelayMillis how long ago the oldest window without a result ended
-   * @param backlogMillis the time that this node's router needs for its queued input
-   * @param reports the latest report of every live node, this one included
-   */
-  Optional<String> findRefusalReason(
-      long windowDelayMillis, long backlogMillis, List<NodeReport> reports) {
-    for (NodeReport report : reports) {
-      if (!report.overloadReason().isEmpty()) {
-        return Optional.of(report.overloadReason());
-      }
-    }
-    if (windowDelayMillis > maxDelayMillis) {
-      return Optional.of(
-          "results are delayed by %d ms, above the limit of %d ms"
-              .formatted(windowDelayMillis, maxDelayMillis));
-    }
-    return findBacklogReason(backlogMillis, false);
+  private static long computePeakBytes(TableSize size) {
+    return size.memoryBytes() + TABLE_GROWTH_FACTOR * size.reservedBytes();
+  }
+
+  /** {@code delayMillis} is how long the table's oldest window without a result has waited. */
+  Optional<Refusal> findDelayRefusal(TableLoad load, long delayMillis) {
+    return delayMillis > maxDelayMillis
+        ? load.refuse(
+            Cause.DELAY,
+            "results are delayed by %d ms, above the limit of %d ms"
+                .formatted(delayMillis, maxDelayMillis))
+        : Optional.empty();
   }
 
   /**
-   * Returns why a router that needs {@code backlogMillis} for its input should get no more.
+   * Returns why a table whose input takes this node {@code backlogMillis} should get no more.
    *
-   * @param isRecovering whether windows were recently past the delay limit
+   * @param isRecovering whether its windows were recently past the delay limit
    */
-  Optional<String> findBacklogReason(long backlogMillis, boolean isRecovering) {
+  Optional<Refusal> findBacklogRefusal(TableLoad load, long backlogMillis, boolean isRecovering) {
     return backlogMillis > (isRecovering ? RECOVERY_BACKLOG_SHARE : BACKLOG_SHARE) * maxDelayMillis
-        ? Optional.of(
+        ? load.refuse(
+            Cause.BACKLOG,
             "a backlog of %d ms would delay results past the limit of %d ms"
                 .formatted(backlogMillis, maxDelayMillis))
         : Optional.empty();

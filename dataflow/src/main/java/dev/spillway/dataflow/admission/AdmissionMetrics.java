@@ -19,7 +19,10 @@ final class AdmissionMetrics {
             "spillway_oldest_window_delay_seconds",
             "Time since the end of the oldest window that has no result");
     refusing =
-        createGauge(registry, "spillway_admission_refusing", "1 while this node refuses input");
+        createGauge(
+            registry,
+            "spillway_admission_refusing",
+            "1 while this node refuses the input of any table");
   }
 
   private static Gauge createGauge(PrometheusRegistry registry, String name, String help) {

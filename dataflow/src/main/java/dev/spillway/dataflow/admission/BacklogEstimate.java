@@ -1,45 +1,42 @@
 package dev.spillway.dataflow.admission;
 
-import dev.spillway.dataflow.routing.RouterStatus;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongPredicate;
 
 /**
- * The router's backlog, plus the admitted records that have not reached it. When a refusal ends,
- * producers send all that they have buffered at once, which can be many times the limit.
+ * Each table's backlog in the router, plus its admitted records that have not reached it. When a
+ * refusal ends, producers send all that they have buffered at once, which can be many times the
+ * limit.
  */
 final class BacklogEstimate {
-  private long routerMillis;
-  private long routedRecordCount;
+  private final Map<TableChunkId, Long> recordCountByChunk = new HashMap<>();
+  private final Map<Integer, Long> unroutedCountByTableId = new HashMap<>();
+  private Map<Integer, Long> routerMillisByTableId = Map.of();
   private Map<Integer, Double> millisPerRecordByTableId = Map.of();
 
-  /**
-   * The recently admitted batches, which give the cost of a record in the current mix of tables.
-   */
-  private double admittedMillis;
-
-  private double admittedRecordCount;
-
-  /**
-   * Takes the router's status when the node's first {@code recordCount} records have reached it.
-   */
-  void update(RouterStatus router, long recordCount) {
-    routerMillis = router.backlogMillis();
-    millisPerRecordByTableId = router.millisPerRecordByTableId();
-    if (recordCount != routedRecordCount) {
-      admittedMillis /= 2;
-      admittedRecordCount /= 2;
-    }
-    routedRecordCount = recordCount;
+  /** Takes the router's figures, which include every chunk that meets {@code isDecided}. */
+  void update(
+      Map<Integer, Long> backlogMillis,
+      Map<Integer, Double> millisPerRecord,
+      LongPredicate isDecided) {
+    routerMillisByTableId = backlogMillis;
+    millisPerRecordByTableId = millisPerRecord;
+    recordCountByChunk.keySet().removeIf(key -> isDecided.test(key.chunkId()));
+    unroutedCountByTableId.clear();
+    recordCountByChunk.forEach(
+        (key, count) -> unroutedCountByTableId.merge(key.tableId(), count, Long::sum));
   }
 
-  void addBatch(int tableId, int recordCount) {
-    admittedMillis += recordCount * millisPerRecordByTableId.getOrDefault(tableId, 0.0);
-    admittedRecordCount += recordCount;
+  void addBatch(long chunkId, int tableId, long recordCount) {
+    recordCountByChunk.merge(new TableChunkId(tableId, chunkId), recordCount, Long::sum);
+    unroutedCountByTableId.merge(tableId, recordCount, Long::sum);
   }
 
-  /** {@code queuedRecordCount} counts all records that the node has admitted. */
-  long computeMillis(long queuedRecordCount) {
-    double millisPerRecord = admittedRecordCount > 0 ? admittedMillis / admittedRecordCount : 0;
-    return routerMillis + (long) ((queuedRecordCount - routedRecordCount) * millisPerRecord);
+  long computeMillis(int tableId) {
+    double unroutedMillis =
+        unroutedCountByTableId.getOrDefault(tableId, 0L)
+            * millisPerRecordByTableId.getOrDefault(tableId, 0.0);
+    return routerMillisByTableId.getOrDefault(tableId, 0L) + (long) unroutedMillis;
   }
 }

@@ -1,11 +1,12 @@
 package dev.spillway.dataflow.admission;
 
+import java.util.HashMap;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 
 /** The sum of one node's window state, by input table. */
 public final class MemoryUsage {
-  private final Map<Integer, TableSize> sizeByTableId = new TreeMap<>();
+  private final Map<Integer, TableSize> sizeByTableId = new HashMap<>();
   private TableSize total = TableSize.EMPTY;
 
   public void add(int tableId, TableSize size) {
@@ -20,5 +21,14 @@ public final class MemoryUsage {
 
   public TableSize getTotal() {
     return total;
+  }
+
+  TableSize getSize(int tableId) {
+    return sizeByTableId.getOrDefault(tableId, TableSize.EMPTY);
+  }
+
+  /** Returns the highest {@code measure} of any table. */
+  long computeMaximum(ToLongFunction<TableSize> measure) {
+    return sizeByTableId.values().stream().mapToLong(measure).max().orElse(0);
   }
 }

@@ -2,87 +2,120 @@ package dev.spillway.dataflow.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.spillway.dataflow.DataflowConfig;
+import dev.spillway.dataflow.admission.AdmissionLimits.TableLoad;
 import dev.spillway.engine.StateSize;
-import dev.spillway.log.state.NodeReport;
-import java.util.List;
+import dev.spillway.log.state.Refusal;
 import org.junit.jupiter.api.Test;
 
 class AdmissionLimitsTest {
-  private final AdmissionLimits admission =
-      DataflowConfig.DEFAULT.withMaxMemoryBytes(1000).withMaxKeysPerWindow(50).getAdmissionLimits();
+  private static final long DISK_QUOTA_BYTES = Long.MAX_VALUE;
+  private static final long HUGE_LIMIT = 1L << 40;
+
+  private final AdmissionLimits limits = new AdmissionLimits(4_000, 1_000_000, 50, 500_000);
+  private final AdmissionLimits hugeLimits =
+      new AdmissionLimits(4_000, HUGE_LIMIT, 50, HUGE_LIMIT / 2);
 
   @Test
   void acceptsUpToEveryLimit() {
-    assertThat(admission.findOverloadReason(3, createTable(1000, 50))).isEmpty();
-    assertThat(admission.findRefusalReason(30_000, 22_500, List.of(NodeReport.IDLE))).isEmpty();
+    TableLoad load = createLoad(createTable(1_000_000, 50));
+
+    assertThat(limits.findOverload(load, DISK_QUOTA_BYTES)).isEmpty();
+    assertThat(limits.findDelayRefusal(load, 4_000)).isEmpty();
+    assertThat(limits.findBacklogRefusal(load, 3_000, false)).isEmpty();
+    assertThat(limits.findBacklogRefusal(load, 1_000, true)).isEmpty();
   }
 
   @Test
-  void namesTheExceededLimitAndItsNode() {
-    assertThat(admission.findOverloadReason(3, createTable(1001, 0)))
-        .contains("memory limit of 1000 bytes", "node 3");
-    assertThat(admission.findOverloadReason(3, createTable(0, 51)))
-        .contains("limit of 50 keys", "node 3");
+  void namesTheTableAndTheExceededLimit() {
+    assertThat(findOverloadReason(limits, createTable(1_000_001, 0)))
+        .contains("table orders", "memory limit of 1000000 bytes", "node 3");
+    assertThat(findOverloadReason(limits, createTable(0, 51)))
+        .contains("table orders", "limit of 50 keys", "node 3");
+    TableLoad idle = createLoad(TableSize.EMPTY);
+    assertThat(limits.findDelayRefusal(idle, 4_001).orElseThrow().reason())
+        .contains("table orders", "delayed by 4001 ms");
+    assertThat(limits.findBacklogRefusal(idle, 3_001, false).orElseThrow().reason())
+        .contains("table orders", "backlog of 3001 ms");
+    assertThat(limits.findBacklogRefusal(idle, 1_001, true)).isPresent();
   }
 
   @Test
-  void allowsAShorterBacklogDuringRecovery() {
-    AdmissionLimits control = DataflowConfig.DEFAULT.withMaxDelayMillis(4000).getAdmissionLimits();
+  void aTableWithinItsShareIsNotRefusedForAnother() {
+    TableSize wide = createTable(5_000_000, 1_000).combine(createBuffers(0, 5_000_000));
+    TableLoad load = createLoad(createBuffers(100_000, 200_000), wide);
 
-    assertThat(control.findBacklogReason(2000, false)).isEmpty();
-    assertThat(control.findBacklogReason(2000, true)).isPresent();
-    assertThat(control.findBacklogReason(1000, true)).isEmpty();
+    assertThat(limits.findOverload(load, DISK_QUOTA_BYTES)).isEmpty();
+    assertThat(limits.findReservationRefusal(load)).isEmpty();
+    assertThat(limits.findLargeBatchRefusal(load, new StateSize(50_000, 1, 0))).isEmpty();
+    assertThat(findOverloadReason(limits, createTable(500_001, 1), wide)).contains("memory limit");
+  }
+
+  @Test
+  void aTableMayUseWhatTheOthersLeave() {
+    assertThat(findOverloadReason(limits, createTable(900_000, 1), createTable(100_000, 1)))
+        .isEmpty();
+    assertThat(findOverloadReason(limits, createTable(900_000, 1), createTable(100_001, 1)))
+        .contains("memory limit");
+  }
+
+  @Test
+  void sharedBuffersCountAgainstTheLargestTable() {
+    TableLoad load = createLoad(createTable(2, 1), createTable(1, 1));
+    load.usage().addSharedBytes(1_000_000);
+
+    assertThat(limits.findOverload(load, DISK_QUOTA_BYTES).orElseThrow().isClusterWide()).isTrue();
+    assertThat(limits.findOverload(new TableLoad(3, 1, "other", 2, load.usage()), DISK_QUOTA_BYTES))
+        .isEmpty();
   }
 
   @Test
   void countsReservedStateTwiceTowardTheMemoryLimit() {
-    AdmissionLimits control =
-        DataflowConfig.DEFAULT.withMaxMemoryBytes(1_000_000).getAdmissionLimits();
-
-    assertThat(control.findReservationReason(3, createBuffers(400_000, 300_000))).isEmpty();
-    assertThat(control.findReservationReason(3, createBuffers(400_000, 300_001)).orElseThrow())
+    assertThat(limits.findReservationRefusal(createLoad(createBuffers(400_000, 300_000))))
+        .isEmpty();
+    assertThat(
+            limits
+                .findReservationRefusal(createLoad(createBuffers(400_000, 300_001)))
+                .orElseThrow()
+                .reason())
         .contains("not aggregated yet", "memory limit of 1000000 bytes", "node 3");
   }
 
   @Test
   void theLargestBatchWaitsUntilMostMemoryIsFree() {
-    long limit = 1L << 40;
-    AdmissionLimits control = DataflowConfig.DEFAULT.withMaxMemoryBytes(limit).getAdmissionLimits();
-    StateSize largest = new StateSize(limit / 2, 1, 0);
+    StateSize largest = new StateSize(500_000, 1, 0);
 
-    assertThat(control.findOversizeReason(largest)).isEmpty();
-    assertThat(control.findOversizeReason(new StateSize(limit / 2 + 1, 1, 0))).isPresent();
-    assertThat(control.findLargeBatchReason(3, createBuffers(limit / 4, 0), largest)).isEmpty();
-    assertThat(control.findLargeBatchReason(3, createBuffers(limit / 4, 1), largest)).isPresent();
+    assertThat(limits.findOversizeReason(largest)).isEmpty();
+    assertThat(limits.findOversizeReason(new StateSize(500_001, 1, 0))).isPresent();
+    assertThat(limits.findLargeBatchRefusal(createLoad(createBuffers(250_000, 0)), largest))
+        .isEmpty();
+    assertThat(limits.findLargeBatchRefusal(createLoad(createBuffers(250_000, 1)), largest))
+        .isPresent();
   }
 
   @Test
   void limitsOneOpenTableWhateverTheMemoryLimit() {
-    AdmissionLimits large =
-        DataflowConfig.DEFAULT.withMaxMemoryBytes(1L << 40).getAdmissionLimits();
     TableSize full = createTable(AdmissionLimits.MAX_TABLE_BYTES, 1);
     TableSize oversized = createTable(AdmissionLimits.MAX_TABLE_BYTES + 1, 1);
 
-    assertThat(large.findOverloadReason(3, full.combine(full))).isEmpty();
-    assertThat(large.findOverloadReason(3, oversized)).contains("bytes per table");
-    assertThat(large.findOverloadReason(3, oversized.toClosed())).isEmpty();
-    assertThat(large.findReservationReason(3, full.combine(createBuffers(0, 1 << 20)))).isPresent();
+    assertThat(findOverloadReason(hugeLimits, full.combine(full))).isEmpty();
+    assertThat(findOverloadReason(hugeLimits, oversized)).contains("bytes per table");
+    assertThat(findOverloadReason(hugeLimits, oversized.toClosed())).isEmpty();
+    assertThat(
+            hugeLimits.findReservationRefusal(createLoad(full.combine(createBuffers(0, 1 << 20)))))
+        .isPresent();
   }
 
-  @Test
-  void refusesForAnotherNodesOverload() {
-    List<NodeReport> reports = List.of(NodeReport.IDLE, new NodeReport(0, false, 0, "no memory"));
-
-    assertThat(admission.findRefusalReason(0, 0, reports)).contains("no memory");
+  private static String findOverloadReason(AdmissionLimits limits, TableSize... sizes) {
+    return limits.findOverload(createLoad(sizes), DISK_QUOTA_BYTES).map(Refusal::reason).orElse("");
   }
 
-  @Test
-  void refusesForALateWindowOrALongBacklog() {
-    assertThat(admission.findRefusalReason(30_001, 0, List.of()).orElseThrow())
-        .contains("delayed by 30001 ms");
-    assertThat(admission.findRefusalReason(0, 22_501, List.of()).orElseThrow())
-        .contains("backlog of 22501 ms");
+  /** Returns the load of the first of several tables. */
+  private static TableLoad createLoad(TableSize... sizes) {
+    MemoryUsage usage = new MemoryUsage();
+    for (int tableId = 0; tableId < sizes.length; tableId++) {
+      usage.add(tableId, sizes[tableId]);
+    }
+    return new TableLoad(3, 0, "orders", sizes.length, usage);
   }
 
   private static TableSize createTable(long byteCount, long keyCount) {

@@ -2,23 +2,23 @@ package dev.spillway.dataflow.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.spillway.dataflow.routing.ExecutorHealth;
-import dev.spillway.dataflow.routing.RouterStatus;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class BacklogEstimateTest {
   @Test
-  void countsEachNewBatchAtItsTablesCostAfterAnIdlePeriod() {
+  void countsABatchAtItsTablesCostUntilTheRouterHasIt() {
     BacklogEstimate backlog = new BacklogEstimate();
-    backlog.update(
-        new RouterStatus(
-            0, false, 100, Map.of(), 0, Map.of(1, 0.25, 2, 0.0625), 1, 0, ExecutorHealth.READY),
-        500);
+    Map<Integer, Double> millisPerRecord = Map.of(1, 0.25, 2, 0.0625);
+    backlog.update(Map.of(1, 100L), millisPerRecord, _ -> false);
 
-    backlog.addBatch(1, 16_000);
-    backlog.addBatch(2, 16_000);
+    backlog.addBatch(7, 1, 16_000);
+    backlog.addBatch(8, 2, 16_000);
+    assertThat(backlog.computeMillis(1)).isEqualTo(100 + 4_000);
+    assertThat(backlog.computeMillis(2)).isEqualTo(1_000);
 
-    assertThat(backlog.computeMillis(32_500)).isEqualTo(100 + 4_000 + 1_000);
+    backlog.update(Map.of(1, 3_000L), millisPerRecord, chunkId -> chunkId == 7);
+    assertThat(backlog.computeMillis(1)).isEqualTo(3_000);
+    assertThat(backlog.computeMillis(2)).isEqualTo(1_000);
   }
 }

@@ -62,7 +62,7 @@ final class HealthMonitor {
     // Moving work from a slow node would lower a capacity that is already exhausted.
     boolean isOverloaded =
         state.getNodes().getReports().stream()
-            .anyMatch(report -> !report.overloadReason().isEmpty());
+            .anyMatch(report -> report.findOverloadReason().isPresent());
 
     // If the cluster cannot spare every node that should have less work, the first ones are spared.
     List<Member> members = new ArrayList<>(membership.getLiveMembers());

@@ -30,6 +30,9 @@ public sealed interface Command {
   /** Removes a draining node. Rejected while it holds a replica or an unfinished cover unit. */
   record Remove(int nodeId) implements Command {}
 
+  /** Lets a node join under the id of a removed one. Rejected if the id was not removed. */
+  record Readmit(int nodeId) implements Command {}
+
   /** Sequences the batches of a durable chunk. */
   record CommitInput(ChunkDescriptor chunk, List<BatchDescriptor> batches) implements Command {}
 

@@ -64,6 +64,7 @@ final class CommandCodec {
               .writeByte(21)
               .writeOptional(millis, (value, target) -> target.writeVarLong(value))
               .writeOptional(bytes, (value, target) -> target.writeVarLong(value));
+      case Command.Readmit(int nodeId) -> writer.writeByte(23).writeVarInt(nodeId);
       case Command.SetDiskSize(int nodeId, long byteCount) ->
           writer.writeByte(22).writeVarInt(nodeId).writeVarLong(byteCount);
     }
@@ -121,6 +122,7 @@ final class CommandCodec {
               reader.readOptional(WireReader::readVarLong));
       case 22 -> new Command.SetDiskSize(reader.readVarInt(), reader.readVarLong());
       case 45 -> new Command.SetRampStep(reader.readVarInt(), reader.readVarInt());
+      case 23 -> new Command.Readmit(reader.readVarInt());
       default -> throw new FormatException("unknown sequencer command " + tag);
     };
   }

@@ -2,34 +2,41 @@ package dev.spillway.log.state;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import java.util.List;
+import java.util.Optional;
 
 /**
  * What a node tells all others about its dataflow, about ten times a second.
  *
  * @param isReshaped whether the node's router runs the burst plan
- * @param overloadReason why the whole cluster should refuse input, or an empty string
+ * @param refusals one for each table whose input the node refuses, or has just refused
  * @param freeDiskBytes rounded down, so that it rarely changes the report
  */
 public record NodeReport(
     int workerCount,
     boolean isReshaped,
     long backlogMillis,
-    String overloadReason,
+    List<Refusal> refusals,
     long freeDiskBytes) {
-  public static final NodeReport IDLE = new NodeReport(0, false, 0, "");
+  public static final NodeReport IDLE = new NodeReport(0, false, 0, List.of());
 
   private static final int DISK_STEPS_PER_DOUBLING = 8;
 
   /** The dataflow's part, to which the log adds its measurements. */
   public NodeReport(
-      int workerCount, boolean isReshaped, long backlogMillis, String overloadReason) {
-    this(workerCount, isReshaped, backlogMillis, overloadReason, 0);
+      int workerCount, boolean isReshaped, long backlogMillis, List<Refusal> refusals) {
+    this(workerCount, isReshaped, backlogMillis, refusals, 0);
   }
 
   public NodeReport withFreeDiskBytes(long byteCount) {
     long stepBytes = Math.max(1, Long.highestOneBit(byteCount) / DISK_STEPS_PER_DOUBLING);
     return new NodeReport(
-        workerCount, isReshaped, backlogMillis, overloadReason, byteCount - byteCount % stepBytes);
+        workerCount, isReshaped, backlogMillis, refusals, byteCount - byteCount % stepBytes);
+  }
+
+  /** Returns why this node makes all nodes refuse a table. */
+  public Optional<String> findOverloadReason() {
+    return refusals.stream().filter(Refusal::isClusterWide).map(Refusal::reason).findFirst();
   }
 
   public static NodeReport readFrom(WireReader reader) {
@@ -37,7 +44,7 @@ public record NodeReport(
         reader.readVarInt(),
         reader.readBoolean(),
         reader.readVarLong(),
-        reader.readString(),
+        readRefusals(reader),
         readFreeDiskBytes(reader));
   }
 
@@ -48,8 +55,16 @@ public record NodeReport(
     return reader.readVarLong();
   }
 
+  private static List<Refusal> readRefusals(WireReader reader) {
+    if (reader.getVersion() == 3) {
+      reader.readString(); // One reason for all tables, from a node that has stopped since.
+      return List.of();
+    }
+    return List.copyOf(reader.readList(Refusal::readFrom));
+  }
+
   public void writeTo(WireWriter writer) {
     writer.writeVarInt(workerCount).writeBoolean(isReshaped).writeVarLong(backlogMillis);
-    writer.writeString(overloadReason).writeVarLong(freeDiskBytes);
+    writer.writeList(refusals, Refusal::writeTo).writeVarLong(freeDiskBytes);
   }
 }

@@ -5,7 +5,9 @@ import dev.spillway.codec.WireWriter;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Membership, the live incarnations and what they report. */
 public final class NodeTable {
@@ -17,11 +19,18 @@ public final class NodeTable {
 
   private int lastIncarnation;
 
+  /** The ids that left by a drain. They cannot register until they are readmitted. */
+  private final Set<Integer> drainedNodeIds = new TreeSet<>();
+
   /** Odd while any node runs the burst plan. */
   private long planEpoch;
 
   public Membership getMembership() {
     return membership;
+  }
+
+  public boolean isDrained(int nodeId) {
+    return drainedNodeIds.contains(nodeId);
   }
 
   public Optional<Incarnation> findLive(int incarnation) {
@@ -74,7 +83,8 @@ public final class NodeTable {
 
   boolean register(Command.Register command, long nowMillis) {
     Optional<Member> old = membership.findByNodeId(command.nodeId());
-    if (old.map(Member::incarnation).orElse(0) != command.previousIncarnation()) {
+    if (isDrained(command.nodeId())
+        || old.map(Member::incarnation).orElse(0) != command.previousIncarnation()) {
       return false;
     }
     fence(command.previousIncarnation(), nowMillis);
@@ -153,7 +163,14 @@ public final class NodeTable {
     return true;
   }
 
-  void remove(Member member) {
+  boolean readmit(int nodeId) {
+    return drainedNodeIds.remove(nodeId);
+  }
+
+  void remove(Member member, boolean isPermanent) {
+    if (isPermanent) {
+      drainedNodeIds.add(member.nodeId());
+    }
     liveIncarnations.remove(member.incarnation());
     membership = membership.withoutNode(member.nodeId());
     updatePlanEpoch();
@@ -179,6 +196,9 @@ public final class NodeTable {
     for (int count = reader.readCount(); count > 0; count--) {
       liveIncarnations.put(reader.readVarInt(), Incarnation.readFrom(reader));
     }
+    if (reader.getVersion() > 3) {
+      drainedNodeIds.addAll(reader.readList(WireReader::readVarInt));
+    }
   }
 
   void writeTo(WireWriter writer) {
@@ -188,5 +208,6 @@ public final class NodeTable {
     writer.writeVarInt(liveIncarnations.size());
     liveIncarnations.forEach(
         (number, incarnation) -> incarnation.writeTo(writer.writeVarInt(number)));
+    writer.writeList(drainedNodeIds, (nodeId, target) -> target.writeVarInt(nodeId));
   }
 }

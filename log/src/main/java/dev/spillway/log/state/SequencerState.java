@@ -195,6 +195,7 @@ public final class SequencerState {
       case Command.Report command -> nodes.report(command);
       case Command.Drain(int nodeId) -> nodes.drain(nodeId);
       case Command.Remove(int nodeId) -> removeNode(nodeId);
+      case Command.Readmit(int nodeId) -> nodes.readmit(nodeId);
       case Command.CommitInput command -> commitInput(command, listener);
       case Command.CommitResult command ->
           command.chunk().filter(chunk -> chunk.hasStaleReplica(getMembership())).isEmpty()
@@ -250,7 +251,7 @@ public final class SequencerState {
 
   private boolean removeNode(int nodeId) {
     Optional<Member> member = getMembership().findByNodeId(nodeId).filter(this::isRemovable);
-    member.ifPresent(nodes::remove);
+    member.ifPresent(drained -> nodes.remove(drained, !isReplayingVersion3()));
     return member.isPresent();
   }
 

@@ -3,6 +3,7 @@ package dev.spillway.server.api;
 import dev.spillway.log.state.Deduplication;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.NodeReport;
+import dev.spillway.log.state.Refusal;
 import java.util.List;
 
 /**
@@ -25,8 +26,17 @@ public record ClusterStatus(
     long eventCount,
     long deadLetterCount,
     long delayMillis,
+    List<TableStatus> tables,
     List<TableProducers> producers,
     List<NodeStatus> nodes) {
+
+  /**
+   * One table.
+   *
+   * @param delayMillis as for the cluster, over the table's views and its overdue dead letters
+   * @param refusals of all nodes, present or within the last seconds
+   */
+  public record TableStatus(String name, long delayMillis, List<Refusal> refusals) {}
 
   /** The producers of one table. */
   public record TableProducers(

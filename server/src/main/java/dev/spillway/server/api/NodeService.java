@@ -61,6 +61,9 @@ public interface NodeService {
   /** Starts the removal of a node. Completes with false if it is unknown or the last one. */
   CompletableFuture<Boolean> drainNode(int nodeId);
 
+  /** Lets a node join under a drained id. Completes with false if no drain has removed that id. */
+  CompletableFuture<Boolean> readmitNode(int nodeId);
+
   /**
    * Atomically writes to the replicated key-value store; an empty value deletes its key. Completes
    * with false if the store, which holds 16 MiB, is full.

@@ -107,6 +107,7 @@ final class RouteTable {
         forGet("/v1/status", READ, status::getStatus),
         forGet("/v1/activity", READ, runBlocking(_ -> activity.getActivity())),
         forPost("/v1/nodes/{id}/drain", ADMIN, MAX_IGNORED_BODY_BYTES, status::drainNode),
+        Route.forDelete("/v1/nodes/{id}/drain", ADMIN, status::readmitNode),
         forGet("/v1/retention", READ, retention::getRetention),
         forPost("/v1/retention", ADMIN, RetentionApi.MAX_BODY_BYTES, retention::setRetention),
         forGet("/metrics", READ, runBlocking(_ -> metrics.getMetrics())),

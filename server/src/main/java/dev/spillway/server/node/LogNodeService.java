@@ -158,6 +158,11 @@ final class LogNodeService implements NodeService, LogListener {
   }
 
   @Override
+  public CompletableFuture<Boolean> readmitNode(int nodeId) {
+    return access.submit(new Command.Readmit(nodeId));
+  }
+
+  @Override
   public CompletableFuture<Boolean> putValues(Map<String, String> values) {
     return access.submit(new Command.PutValues(values));
   }

@@ -131,7 +131,10 @@ public final class Node implements AutoCloseable {
     LOG.info("Node {} listens on {}", nodeId, config.listeners().advertised());
 
     service.setUnreadyReason(Optional.of("the SQL files are not applied yet"));
-    waitUntil(log::isServing);
+    waitUntil(() -> log.isServing() || log.getRemoval().isDone());
+    if (log.getRemoval().isDone()) {
+      return;
+    }
     new StartupSettings(config, access).apply();
     scripts.apply(nodeId, access, catalogs);
     catalogs.pinFunctions();

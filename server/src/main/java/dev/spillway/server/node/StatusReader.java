@@ -1,19 +1,23 @@
 package dev.spillway.server.node;
 
+import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.state.Incarnation;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.NodeReport;
 import dev.spillway.log.state.PublishedWindows;
+import dev.spillway.log.state.Refusal;
 import dev.spillway.log.state.ResultStream;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.server.api.ClusterStatus;
 import dev.spillway.server.api.ClusterStatus.NodeStatus;
 import dev.spillway.server.api.ClusterStatus.RejectedProducer;
 import dev.spillway.server.api.ClusterStatus.TableProducers;
+import dev.spillway.server.api.ClusterStatus.TableStatus;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Derives the {@link ClusterStatus} from the log, on the main loop. */
 final class StatusReader {
@@ -22,6 +26,10 @@ final class StatusReader {
   static ClusterStatus readStatus(ReplicatedLog log) {
     SequencerState state = log.getState();
     long nowMillis = log.getClusterTimeMillis();
+    List<TableStatus> tables =
+        state.getCatalog().tables().stream()
+            .map(table -> readTable(state, table, nowMillis))
+            .toList();
     return new ClusterStatus(
         log.getNodeId(),
         log.getLeaderId(),
@@ -31,12 +39,31 @@ final class StatusReader {
         state.getNodes().getReports().stream().mapToInt(NodeReport::workerCount).sum(),
         state.getEventCount(),
         state.getResults().getDeadLetterCount(),
-        state.getCatalog().views().stream()
-            .mapToLong(view -> getDelayMillis(state, view, nowMillis))
-            .max()
-            .orElse(0),
+        tables.stream().mapToLong(TableStatus::delayMillis).max().orElse(0),
+        tables,
         readProducers(state, nowMillis),
         state.getMembership().getMembers().stream().map(member -> readNode(log, member)).toList());
+  }
+
+  private static TableStatus readTable(
+      SequencerState state, TableDefinition table, long nowMillis) {
+    // The dead letters wait for all of the table's work, also for that of a dropped view.
+    long delayMillis =
+        Math.max(
+            0, nowMillis - state.getWindows().findNextWindowEnd(-table.id()).orElse(nowMillis));
+    for (ViewDefinition view : state.getCatalog().views()) {
+      if (view.tableId() == table.id()) {
+        delayMillis = Math.max(delayMillis, getDelayMillis(state, view, nowMillis));
+      }
+    }
+    Stream<Refusal> reported =
+        state.getNodes().getReports().stream()
+            .flatMap(report -> report.refusals().stream())
+            .filter(refusal -> refusal.tableId() == table.id());
+    Stream<Refusal> producers =
+        state.getDeduplication().getUsage(table.id(), nowMillis).refusalReason().stream()
+            .map(reason -> new Refusal(table.id(), Refusal.Cause.PRODUCERS, reason, true));
+    return new TableStatus(table.name(), delayMillis, Stream.concat(reported, producers).toList());
   }
 
   private static List<TableProducers> readProducers(SequencerState state, long nowMillis) {

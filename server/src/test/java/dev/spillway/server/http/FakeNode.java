@@ -13,6 +13,7 @@ import dev.spillway.log.state.Member;
 import dev.spillway.log.state.Membership;
 import dev.spillway.log.state.NodeAddresses;
 import dev.spillway.log.state.NodeReport;
+import dev.spillway.log.state.Refusal;
 import dev.spillway.server.api.ClusterStatus;
 import dev.spillway.server.api.ClusterView;
 import dev.spillway.server.api.NodeService;
@@ -80,7 +81,8 @@ final class FakeNode implements NodeService {
   @Override
   public CompletableFuture<ClusterStatus> getStatus() {
     ClusterStatus.NodeStatus node =
-        new ClusterStatus.NodeStatus(MEMBER, true, false, new NodeReport(12, true, 30, ""), 99);
+        new ClusterStatus.NodeStatus(
+            MEMBER, true, false, new NodeReport(12, true, 30, List.of()), 99);
     return completedFuture(
         new ClusterStatus(
             4,
@@ -92,6 +94,12 @@ final class FakeNode implements NodeService {
             99,
             2,
             150,
+            List.of(
+                new ClusterStatus.TableStatus(
+                    "events",
+                    150,
+                    List.of(
+                        Refusal.forOneNode(1, Refusal.Cause.BACKLOG, "table events: a backlog")))),
             List.of(
                 new ClusterStatus.TableProducers(
                     "events",
@@ -131,6 +139,11 @@ final class FakeNode implements NodeService {
   @Override
   public CompletableFuture<String> explain(String viewNameOrSql) {
     return supplyAsync(() -> PLANNER.explain(catalog, viewNameOrSql));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> readmitNode(int nodeId) {
+    throw new UnsupportedOperationException();
   }
 
   @Override

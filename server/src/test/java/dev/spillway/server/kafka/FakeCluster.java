@@ -258,6 +258,11 @@ final class FakeCluster implements AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Boolean> readmitNode(int nodeId) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public CompletableFuture<Boolean> drainNode(int drainedNodeId) {
       throw new UnsupportedOperationException();
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.state.Command;
 import dev.spillway.simulator.environment.SimulatedDisk;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -174,6 +175,34 @@ class LogRecoveryTest {
     long arrivalMillis = cluster.appendNext().arrivalMillis();
     long trueMillis = cluster.clocks.get(0).getWallMillis();
     assertThat(arrivalMillis).isBetween(trueMillis - 50, trueMillis);
+  }
+
+  @Test
+  void nodeThatWasDownDuringItsDrainStaysOutUntilItIsReadmitted() {
+    LogCluster cluster = new LogCluster(4, 1);
+    cluster.kill(3);
+    cluster.waitUntil(
+        () ->
+            !cluster.logs.get(0).getState().getMembership().findByNodeId(3).orElseThrow().isLive()
+                && cluster.logs.get(0).isServing());
+    assertThat(cluster.await(cluster.logs.get(0).submit(new Command.Drain(3)))).isTrue();
+    cluster.waitUntil(() -> cluster.logs.get(0).getState().getNodes().isDrained(3));
+
+    for (boolean isDiskEmpty : List.of(false, true)) {
+      if (isDiskEmpty) {
+        cluster.disks.remove(3);
+      }
+      cluster.start(3);
+      cluster.await(cluster.logs.get(3).getRemoval());
+      cluster.runForMillis(2_000);
+      assertThat(cluster.logs.get(0).getState().getMembership().findByNodeId(3)).isEmpty();
+      cluster.kill(3);
+    }
+
+    assertThat(cluster.await(cluster.logs.get(0).submit(new Command.Readmit(3)))).isTrue();
+    cluster.disks.remove(3);
+    cluster.start(3);
+    cluster.waitUntilReady();
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.spillway.simulator.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.log.Admission;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.AppendResult.Status;
@@ -10,7 +11,6 @@ import dev.spillway.log.state.ProducerKey;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -61,9 +61,15 @@ class PartitionMoveTest {
 
   @Test
   void doesNotHoldABatchWhosePredecessorWasRefused() {
-    cluster.logs.get(NEW_LEADER_ID).setAdmission(() -> Optional.of("overloaded"));
+    cluster
+        .logs
+        .get(NEW_LEADER_ID)
+        .setAdmission(
+            (_, _) ->
+                new Admission.Decision.Rejected(
+                    AppendResult.reject(AppendResult.Status.REFUSED, "overloaded")));
     assertThat(cluster.await(appendBatch(NEW_LEADER_ID, 0)).status()).isEqualTo(Status.REFUSED);
-    cluster.logs.get(NEW_LEADER_ID).setAdmission(Optional::empty);
+    cluster.logs.get(NEW_LEADER_ID).setAdmission((_, _) -> Admission.Decision.ADMITTED);
 
     var result = appendBatch(NEW_LEADER_ID, 1);
     cluster.runForMillis(100);

@@ -2,9 +2,11 @@ package dev.spillway.systemtest.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.spillway.systemtest.UdfJar;
 import dev.spillway.testkit.report.LoadReport;
 import dev.spillway.testkit.workload.Workload;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +17,8 @@ import org.junit.jupiter.api.io.TempDir;
 class OverloadIT {
   private static final int NODE_COUNT = 3;
   private static final int MAX_DELAY_MILLIS = 3_000;
+
+  private static final String DELAY_CAUSE = "the limit of " + MAX_DELAY_MILLIS + " ms";
 
   /** Each node has one resident executor, and there are no workers. This is an upper bound. */
   private static final int CAPACITY = (int) (NODE_COUNT * 1e9 / SlowFunction.CALL_NANOS);
@@ -31,7 +35,7 @@ class OverloadIT {
   @TempDir Path directory;
 
   @Test
-  void twiceTheCapacityIsRefusedExplicitly() throws Exception {
+  void twiceTheCapacityIsRefusedExplicitlyAndAnotherTableIsNot() throws Exception {
     try (FaultRun run = new FaultRun(directory, NODE_COUNT);
         ProbeTable probes = new ProbeTable(run, 1)) {
       run.addSql(SLOW_VIEW);
@@ -40,16 +44,50 @@ class OverloadIT {
       run.startSeeds();
       run.startLoad(FaultRun.createSpec(Workload.COUNTS, 2 * CAPACITY));
 
-      String cause = "the limit of " + MAX_DELAY_MILLIS + " ms";
-      probes.awaitHttpRefusal(cause);
-      probes.awaitKafkaRefusal(cause);
-      run.awaitResults("the first refusals");
-      run.awaitResults("lasting overload");
+      JsonNode tables =
+          run.getCluster()
+              .awaitStatus(status -> status.path("tables").toString().contains(DELAY_CAUSE))
+              .path("tables");
+      assertThat(tables.valueStream().filter(table -> table.hasNonNull("refusal_reason")))
+          .map(table -> table.path("name").asText())
+          .containsExactly("events");
+      for (String phase : List.of("the first refusals", "lasting overload")) {
+        for (int count = 0; count < 30; count++) {
+          HttpResponse<String> response = probes.sendRecords(count % NODE_COUNT, 1, 0);
+          assertThat(response.statusCode()).as(response.body()).isNotEqualTo(429);
+          assertThat(probes.sendKafkaRecord()).isEmpty();
+        }
+        run.awaitResults(phase);
+      }
+      run.awaitValue(
+          "the refusal in the metrics",
+          () -> run.getCluster().send(run.getCluster().createRequest(0, "/metrics")).body(),
+          text -> text.contains("table_refusing{cause=\"backlog\",table=\"events\"} 1"));
 
       LoadReport report = run.assertExact();
       assertThat(report.retryCount()).isPositive();
       probes.assertOnlyAcknowledgedAreCounted();
       printAcceptedRate(report);
+    }
+  }
+
+  @Test
+  void aSlowTablesProducersLearnTheCause() throws Exception {
+    try (FaultRun run = new FaultRun(directory, NODE_COUNT);
+        ProbeTable probes = new ProbeTable(run, 1)) {
+      run.addSql(
+          SLOW_VIEW
+              .replace(
+                  "TABLE events, DESCRIPTOR(arrival_time)", "TABLE probes, DESCRIPTOR(arrival)")
+              .replace("(viewer_id)", "(CAST(CHAR_LENGTH(id) AS BIGINT))"));
+      run.getCluster().setSetting("sql.udf-jars", UdfJar.write(directory, SlowFunction.class));
+      run.getCluster().setSetting("limits.max-delay-ms", MAX_DELAY_MILLIS);
+      run.start();
+
+      assertRefused(probes, DELAY_CAUSE, 2 * CAPACITY, 0);
+
+      probes.assertOnlyAcknowledgedAreCounted();
+      run.assertExact();
     }
   }
 

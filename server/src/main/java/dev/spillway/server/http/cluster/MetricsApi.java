@@ -2,6 +2,7 @@ package dev.spillway.server.http.cluster;
 
 import dev.spillway.server.api.ClusterStatus;
 import dev.spillway.server.api.ClusterStatus.NodeStatus;
+import dev.spillway.server.api.ClusterStatus.TableStatus;
 import dev.spillway.server.api.NodeService;
 import dev.spillway.server.http.protocol.Response;
 import dev.spillway.server.http.protocol.ServerContext;
@@ -13,6 +14,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 
@@ -54,8 +56,23 @@ public final class MetricsApi {
     addNodeGauge("full_disks", "Nodes whose disk takes no more input.", NodeStatus::isDiskFull);
     addNodeGauge(
         "overloaded_nodes",
-        "Nodes that make the cluster refuse input.",
-        member -> !member.report().overloadReason().isEmpty());
+        "Nodes that make the cluster refuse a table.",
+        member -> member.report().findOverloadReason().isPresent());
+    addTableGauge(
+        "table_delay_seconds",
+        "Time from a window's end to its publication, in the table's slowest view.",
+        (table, callback) -> callback.call(table.delayMillis() / 1e3, table.name()),
+        "table");
+    addTableGauge(
+        "table_refusing",
+        "1 for each cause for which a node refuses the table's input.",
+        (table, callback) ->
+            table.refusals().stream()
+                .map(StatusApi::getCauseName)
+                .distinct()
+                .forEach(cause -> callback.call(1, table.name(), cause)),
+        "table",
+        "cause");
   }
 
   public Response getMetrics() {
@@ -66,6 +83,24 @@ public final class MetricsApi {
       throw new UncheckedIOException(e);
     }
     return Response.ofBytes(writer.getContentType(), text.toByteArray());
+  }
+
+  private void addTableGauge(
+      String name,
+      String help,
+      BiConsumer<TableStatus, GaugeWithCallback.Callback> reporter,
+      String... labelNames) {
+    GaugeWithCallback.builder()
+        .name("spillway_cluster_" + name)
+        .help(help)
+        .labelNames(labelNames)
+        .callback(
+            callback ->
+                findStatus()
+                    .ifPresent(
+                        status ->
+                            status.tables().forEach(table -> reporter.accept(table, callback))))
+        .register(registry);
   }
 
   private void addNodeGauge(String name, String help, Predicate<NodeStatus> isCounted) {

@@ -4,16 +4,20 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.NodeReport;
+import dev.spillway.log.state.Refusal;
 import dev.spillway.server.api.ClusterStatus;
 import dev.spillway.server.api.ClusterStatus.NodeStatus;
 import dev.spillway.server.api.ClusterStatus.RejectedProducer;
 import dev.spillway.server.api.ClusterStatus.TableProducers;
+import dev.spillway.server.api.ClusterStatus.TableStatus;
 import dev.spillway.server.api.ClusterView;
 import dev.spillway.server.api.NodeService;
 import dev.spillway.server.http.protocol.ApiException;
 import dev.spillway.server.http.protocol.Json;
 import dev.spillway.server.http.protocol.Request;
 import dev.spillway.server.http.protocol.Response;
+import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -46,7 +50,7 @@ public final class StatusApi {
   }
 
   public CompletableFuture<Response> drainNode(Request request) {
-    int nodeId = Request.parseInt("the node id", request.getPathParameter(), 0, Integer.MAX_VALUE);
+    int nodeId = parseNodeId(request);
     ClusterView cluster = node.getCluster();
     CatalogLookup.checkServing(cluster);
     if (cluster.membership().findByNodeId(nodeId).isEmpty()) {
@@ -61,6 +65,23 @@ public final class StatusApi {
               return Response.ofJson(
                   202, Json.createObject().put("id", nodeId).put("state", "draining"));
             });
+  }
+
+  public CompletableFuture<Response> readmitNode(Request request) {
+    int nodeId = parseNodeId(request);
+    return node.readmitNode(nodeId)
+        .thenApply(
+            isReadmitted -> {
+              if (!isReadmitted) {
+                throw new ApiException(
+                    404, "unknown_node", "no completed drain has removed node " + nodeId);
+              }
+              return Response.ofJson(200, Json.createObject().put("id", nodeId));
+            });
+  }
+
+  private static int parseNodeId(Request request) {
+    return Request.parseInt("the node id", request.getPathParameter(), 0, Integer.MAX_VALUE);
   }
 
   private CompletableFuture<ClusterStatus> requestStatus() {
@@ -84,10 +105,24 @@ public final class StatusApi {
             .put("event_count", status.eventCount())
             .put("dead_letter_count", status.deadLetterCount())
             .put("delay_ms", status.delayMillis());
+    json.putArray("tables").addAll(status.tables().stream().map(StatusApi::describeTable).toList());
     json.putArray("producers")
         .addAll(status.producers().stream().map(StatusApi::describeProducers).toList());
     json.putArray("nodes").addAll(status.nodes().stream().map(StatusApi::describeNode).toList());
     return json;
+  }
+
+  private static ObjectNode describeTable(TableStatus table) {
+    Optional<Refusal> refusal = table.refusals().stream().findFirst();
+    return Json.createObject()
+        .put("name", table.name())
+        .put("delay_ms", table.delayMillis())
+        .put("refusal_cause", refusal.map(StatusApi::getCauseName).orElse(null))
+        .put("refusal_reason", refusal.map(Refusal::reason).orElse(null));
+  }
+
+  static String getCauseName(Refusal refusal) {
+    return refusal.cause().name().toLowerCase(Locale.ROOT);
   }
 
   private static ObjectNode describeProducers(TableProducers producers) {
@@ -125,7 +160,7 @@ public final class StatusApi {
         .put("backlog_ms", report.backlogMillis())
         .put("event_count", status.eventCount())
         .put("disk_full", status.isDiskFull())
-        .put("overload_reason", report.overloadReason().isEmpty() ? null : report.overloadReason());
+        .put("overload_reason", report.findOverloadReason().orElse(null));
   }
 
   static String getStateName(Member member) {

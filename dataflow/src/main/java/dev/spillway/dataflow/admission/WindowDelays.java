@@ -1,0 +1,52 @@
+package dev.spillway.dataflow.admission;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * How long each table's oldest window has waited for its result. A wait counts from the end of the
+ * last outage at the earliest, because windows that an outage delayed are no sign of overload.
+ */
+final class WindowDelays {
+  /** A working sequencer commits many entries in this time. */
+  private static final long OUTAGE_MILLIS = 1_000;
+
+  /** A table counts as recovering for this long after its delay was past the limit. */
+  private static final long RECOVERY_MILLIS = 10_000;
+
+  private final long maxDelayMillis;
+  private final Map<Integer, Long> recoveryEndByTableId = new HashMap<>();
+  private Map<Integer, Long> oldestEndByTableId = Map.of();
+  private long timeMillis;
+  private long outageEndMillis;
+
+  WindowDelays(long maxDelayMillis) {
+    this.maxDelayMillis = maxDelayMillis;
+  }
+
+  /**
+   * {@code nowMillis} is the sequencer's time, and {@code isServing} whether this node has work.
+   */
+  void update(Map<Integer, Long> oldestEnds, long nowMillis, boolean isServing) {
+    if (!isServing || nowMillis - timeMillis > OUTAGE_MILLIS) {
+      outageEndMillis = nowMillis;
+    }
+    timeMillis = nowMillis;
+    oldestEndByTableId = oldestEnds;
+    recoveryEndByTableId.values().removeIf(endMillis -> endMillis <= nowMillis);
+    for (int tableId : oldestEnds.keySet()) {
+      if (computeDelayMillis(tableId) > maxDelayMillis) {
+        recoveryEndByTableId.put(tableId, nowMillis + RECOVERY_MILLIS);
+      }
+    }
+  }
+
+  long computeDelayMillis(int tableId) {
+    long endMillis = oldestEndByTableId.getOrDefault(tableId, timeMillis);
+    return Math.max(0, timeMillis - Math.max(endMillis, outageEndMillis));
+  }
+
+  boolean isRecovering(int tableId) {
+    return recoveryEndByTableId.containsKey(tableId);
+  }
+}
