@@ -63,7 +63,7 @@ public final class MergeStage {
     this.exchange = exchange;
     dependencies =
         new GroupMerge.Dependencies(
-            context, outbox, new ResultSender(context.log(), resultChunkBytes), history);
+            context, outbox, new ResultSender(context, resultChunkBytes), history);
     owners = new OwnerMonitor(context, exchange);
     lateWindows = new LateWindowLog(context);
   }

@@ -1,9 +1,11 @@
 package dev.spillway.dataflow.merge;
 
+import dev.spillway.dataflow.exchange.Assignment;
 import dev.spillway.dataflow.exchange.MergeTarget;
 import dev.spillway.dataflow.runtime.ComputeQueue;
+import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.engine.ResultChunk;
-import dev.spillway.log.ReplicatedLog;
+import dev.spillway.log.state.PendingWindow;
 import dev.spillway.log.state.ResultHeader;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +21,20 @@ final class ResultSender {
   /** The limit, in full chunks. Each merge thread can exceed it by one. */
   private static final long MAX_PENDING_CHUNK_COUNT = 4;
 
+  /** A sender that is ahead counts as stalled if it stages no chunk for this long. */
+  private static final long RIVAL_TIMEOUT_NANOS = 300_000_000;
+
+  private static final class Transfer {
+    final Result result;
+
+    /** The chunks of the sender that is ahead, when this one last waited for it. */
+    int rivalChunkCount;
+
+    Transfer(Result result) {
+      this.result = result;
+    }
+  }
+
   /**
    * A result whose merge is complete.
    *
@@ -32,13 +48,13 @@ final class ResultSender {
       IntFunction<ResultChunk> encoder,
       Runnable onEncoded) {}
 
-  private final ReplicatedLog log;
+  private final NodeContext context;
   private final int chunkBytes;
   private final AtomicLong pendingBytes = new AtomicLong();
-  private final List<Result> deferredResults = new ArrayList<>();
+  private final List<Transfer> deferredTransfers = new ArrayList<>();
 
-  ResultSender(ReplicatedLog log, int chunkBytes) {
-    this.log = log;
+  ResultSender(NodeContext context, int chunkBytes) {
+    this.context = context;
     this.chunkBytes = chunkBytes;
   }
 
@@ -49,11 +65,16 @@ final class ResultSender {
 
   /** Sends the remaining chunks. It stops early if another node's result commits first. */
   void send(Result result) {
+    sendChunk(new Transfer(result));
+  }
+
+  private void sendChunk(Transfer transfer) {
+    Result result = transfer.result;
     result.tableWork.submit(
         result.maxInlineBytes,
         () -> tryEncodeChunk(result),
         encoded ->
-            encoded.ifPresentOrElse(chunk -> commitChunk(result, chunk), () -> defer(result)));
+            encoded.ifPresentOrElse(chunk -> commitChunk(transfer, chunk), () -> defer(transfer)));
   }
 
   private Optional<ResultChunk> tryEncodeChunk(Result result) {
@@ -65,7 +86,8 @@ final class ResultSender {
     return Optional.of(chunk);
   }
 
-  private void commitChunk(Result result, ResultChunk chunk) {
+  private void commitChunk(Transfer transfer, ResultChunk chunk) {
+    Result result = transfer.result;
     if (chunk.isLast()) {
       result.onEncoded.run();
     }
@@ -84,28 +106,46 @@ final class ResultSender {
             chunk.deadLetterDigest());
     int byteCount = chunk.batches().remaining();
     var _ =
-        log.commitResultChunk(header, chunk.batches())
+        context
+            .log()
+            .commitResultChunk(header, chunk.batches())
             .thenAccept(
                 isAccepted -> {
                   pendingBytes.addAndGet(-byteCount);
                   resumeDeferred();
                   if (isAccepted && !header.isLastChunk()) {
-                    send(result);
+                    sendUnlessBehind(transfer, chunk.index() + 1);
                   }
                 });
   }
 
-  private void defer(Result result) {
-    deferredResults.add(result);
+  /** Waits while another node is further along with the same result, so that it is stored once. */
+  private void sendUnlessBehind(Transfer transfer, int sentCount) {
+    MergeTarget target = transfer.result.target;
+    PendingWindow window = new Assignment(context.getState()).findPendingWindow(target);
+    if (window == null || context.computeQueue().isClosed()) {
+      return;
+    }
+    int rivalCount = window.countChunksOfOtherSenders(target.group(), context.incarnation());
+    if (rivalCount >= sentCount && rivalCount != transfer.rivalChunkCount) {
+      transfer.rivalChunkCount = rivalCount;
+      context.mainLoop().schedule(RIVAL_TIMEOUT_NANOS, () -> sendUnlessBehind(transfer, sentCount));
+    } else {
+      sendChunk(transfer);
+    }
+  }
+
+  private void defer(Transfer transfer) {
+    deferredTransfers.add(transfer);
     // The pending chunks may all have committed since the merge thread saw them.
     resumeDeferred();
   }
 
   private void resumeDeferred() {
     if (!isAtLimit()) {
-      List<Result> results = List.copyOf(deferredResults);
-      deferredResults.clear();
-      results.forEach(this::send);
+      List<Transfer> transfers = List.copyOf(deferredTransfers);
+      deferredTransfers.clear();
+      transfers.forEach(this::sendChunk);
     }
   }
 

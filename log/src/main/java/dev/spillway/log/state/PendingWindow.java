@@ -201,6 +201,13 @@ public final class PendingWindow {
     return Objects.requireNonNull(results.getCommitted().get(group));
   }
 
+  /**
+   * Returns the most chunks that any incarnation but {@code incarnation} has staged for a group.
+   */
+  public int countChunksOfOtherSenders(int group, int incarnation) {
+    return results.countStagedChunks(group, other -> other != incarnation);
+  }
+
   public boolean hasAllRows() {
     return results.getCommitted().headMap(getRowGroupCount()).size() == getRowGroupCount();
   }

@@ -46,6 +46,16 @@ final class WindowResults {
     return true;
   }
 
+  /** Returns the most chunks that one of the selected incarnations has staged for a group. */
+  int countStagedChunks(int group, IntPredicate isSelected) {
+    return stagedResults.entrySet().stream()
+        .filter(
+            entry -> entry.getKey().group == group && isSelected.test(entry.getKey().incarnation))
+        .mapToInt(entry -> entry.getValue().size())
+        .max()
+        .orElse(0);
+  }
+
   /** Removes and returns the staged chunks whose group has a result or whose sender is not live. */
   List<Command.CommitResult> removeStaged(IntPredicate isLiveIncarnation) {
     List<Command.CommitResult> removed = new ArrayList<>();
