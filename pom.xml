@@ -15,12 +15,12 @@
     <module>worker</module>
     <module>dataflow</module>
     <module>server</module>
-    <module>testkit</module>
-    <module>simulator</module>
+    <module>testing/testkit</module>
+    <module>testing/simulator</module>
     <module>examples/curio</module>
     <module>cli</module>
-    <module>system-test</module>
-    <module>promise-check</module>
+    <module>testing/system-test</module>
+    <module>testing/promise-check</module>
     <module>benchmarks/micro</module>
     <module>experiments/direct-merge</module>
   </modules>

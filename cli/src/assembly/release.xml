@@ -29,7 +29,7 @@
         <include>examples/**</include>
         <!-- The docs link to these. -->
         <include>benchmarks/**</include>
-        <include>promise-check/**/*.sql</include>
+        <include>testing/promise-check/**/*.sql</include>
         <include>server/src/main/resources/openapi.yaml</include>
       </includes>
       <excludes>

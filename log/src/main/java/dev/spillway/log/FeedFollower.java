@@ -176,7 +176,9 @@ final class FeedFollower {
 
   private void updateMembership() {
     Optional<Member> oldOwn = findOwnMember();
-    if (incarnation != 0) { logRampSteps(membership, state.getMembership()); }
+    if (incarnation != 0) {
+      logRampSteps(membership, state.getMembership());
+    }
 
     membership = state.getMembership();
     consensus.recordCluster(state.getClusterId(), membership);

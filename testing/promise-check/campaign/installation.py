@@ -9,7 +9,7 @@ from pathlib import Path
 from .processes import run_command
 
 PACKAGE_DIRECTORY = Path(__file__).resolve().parent
-CHECKOUT = PACKAGE_DIRECTORY.parents[1]
+CHECKOUT = PACKAGE_DIRECTORY.parents[2]
 
 
 def build_installation(directory: Path) -> None:
@@ -17,14 +17,14 @@ def build_installation(directory: Path) -> None:
     script = 'source "$0" && export_jdk && echo "$JAVA_HOME"'
     java_home = run_command("bash", "-c", script, CHECKOUT / "bin/find-jdk.sh")
     os.environ["JAVA_HOME"] = java_home.strip()
-    projects = ["--projects", "cli,promise-check", "--also-make", "--threads", "1C"]
+    projects = ["--projects", "cli,testing/promise-check", "--also-make", "--threads", "1C"]
     build_command = ["mvn", "--batch-mode", "--quiet", *projects, "-Dmaven.test.skip", "package"]
     subprocess.run(build_command, cwd=CHECKOUT, stdout=sys.stderr, check=True)
     shutil.copytree(CHECKOUT / "bin", directory / "bin")
     shutil.copytree(CHECKOUT / "cli/target/lib", directory / "lib")
-    shutil.copytree(CHECKOUT / "promise-check/target/lib", directory / "check/lib")
-    shutil.copy(CHECKOUT / "promise-check/target/promise-check.jar", directory / "check")
-    shutil.copy(CHECKOUT / "promise-check/schema.sql", directory)
+    shutil.copytree(CHECKOUT / "testing/promise-check/target/lib", directory / "check/lib")
+    shutil.copy(CHECKOUT / "testing/promise-check/target/promise-check.jar", directory / "check")
+    shutil.copy(CHECKOUT / "testing/promise-check/schema.sql", directory)
     shutil.copy(PACKAGE_DIRECTORY / "large_state/large-state.sql", directory)
     library = directory / "preload.so"
     run_command("cc", "-O2", "-shared", "-fPIC", "-o", library, PACKAGE_DIRECTORY / "preload.c")

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Writes the archive of {@link UpgradeIT} with a built checkout of the last release:
  *
  * <pre>
- * mvn -pl system-test -am verify -Dtest=none -Dit.test=ReleasedDataWriter -Dspillway.home=CHECKOUT
+ * mvn -pl testing/system-test -am verify -Dtest=none -Dit.test=ReleasedDataWriter -Dspillway.home=CHECKOUT
  * </pre>
  *
  * <p>Every kind of state is written before a snapshot and again after it, and then all nodes are

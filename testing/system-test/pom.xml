@@ -5,6 +5,7 @@
     <groupId>dev.spillway</groupId>
     <artifactId>spillway</artifactId>
     <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>spillway-system-test</artifactId>
 
@@ -103,7 +104,7 @@
             <artifactId>maven-failsafe-plugin</artifactId>
             <configuration>
               <systemPropertyVariables>
-                <spillway.releaseArchive>${project.basedir}/../cli/target/spillway-${project.version}.tar.gz</spillway.releaseArchive>
+                <spillway.releaseArchive>${project.basedir}/../../cli/target/spillway-${project.version}.tar.gz</spillway.releaseArchive>
               </systemPropertyVariables>
             </configuration>
           </plugin>

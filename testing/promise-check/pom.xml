@@ -5,6 +5,7 @@
     <groupId>dev.spillway</groupId>
     <artifactId>spillway</artifactId>
     <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>spillway-promise-check</artifactId>
 

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 /** One run of {@code bin/spillway}, with its standard output and error in one file. */
 public final class CommandProcess implements AutoCloseable {
   private static final Path HOME =
-      Path.of(System.getProperty("spillway.home", "..")).toAbsolutePath().normalize();
+      Path.of(System.getProperty("spillway.home", "../..")).toAbsolutePath().normalize();
 
   /** The checkout, with the jars that this build has packaged. */
   public static final Installation INSTALLATION =
