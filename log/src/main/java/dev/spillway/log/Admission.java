@@ -16,8 +16,8 @@ public interface Admission {
     /** It enters the chunk. The sequencer may still drop it as a duplicate. */
     record Admitted() implements Decision {}
 
-    /** It gets {@code verdict}, unless it is a retry of a committed batch. */
-    record Rejected(AppendResult verdict) implements Decision {}
+    /** It gets {@code outcome}, unless it is a retry of a committed batch. */
+    record Rejected(AppendResult outcome) implements Decision {}
 
     /** Ask again once {@code measurement} has completed, on the main loop. */
     record Deferred(CompletableFuture<?> measurement) implements Decision {}

@@ -51,8 +51,8 @@ final class DeferredArrivals {
     return false;
   }
 
-  void rejectAll(AppendResult verdict) {
-    entries.forEach(entry -> entry.arrival.result().complete(verdict));
+  void rejectAll(AppendResult outcome) {
+    entries.forEach(entry -> entry.arrival.result().complete(outcome));
     entries.clear();
     byteCount = 0;
   }

@@ -37,11 +37,11 @@ final class EntryEffects implements StateListener {
 
   @Override
   public void onBatchesSequenced(
-      long chunkId, List<BatchDescriptor> batches, List<AppendResult> verdicts) {
+      long chunkId, List<BatchDescriptor> batches, List<AppendResult> results) {
     if (ProposalId.getIncarnation(chunkId) == incarnation) {
-      outcomes.add(() -> appender.onBatchesSequenced(chunkId, verdicts));
+      outcomes.add(() -> appender.onBatchesSequenced(chunkId, results));
     }
-    outcomes.add(() -> appender.releaseSuccessors(batches, verdicts));
+    outcomes.add(() -> appender.releaseSuccessors(batches, results));
   }
 
   @Override

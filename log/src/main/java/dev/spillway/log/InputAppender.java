@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Packs the batches of a few milliseconds into a chunk, has it replicated and sequenced, and gives
- * each batch its verdict. Only {@link #append} and the counter may be used off the main loop.
+ * each batch its outcome. Only {@link #append} and the counter may be used off the main loop.
  */
 final class InputAppender {
   private static final int TARGET_CHUNK_BYTES = 2 << 20;
@@ -221,8 +221,8 @@ final class InputAppender {
         deferred.hold(arrival, measurement);
         continue;
       }
-      if (decision instanceof Decision.Rejected(AppendResult verdict)) {
-        chunk.rejectionByIndex.put(chunk.batches.size(), verdict);
+      if (decision instanceof Decision.Rejected(AppendResult outcome)) {
+        chunk.rejectionByIndex.put(chunk.batches.size(), outcome);
       }
       int length = decision instanceof Decision.Admitted ? batch.batch().remaining() : 0;
       chunk.arrivals.add(arrival);
@@ -312,7 +312,7 @@ final class InputAppender {
     link.propose(chunk.slot, new Command.CommitInput(descriptor, chunk.batches));
   }
 
-  void onBatchesSequenced(long chunkId, List<AppendResult> verdicts) {
+  void onBatchesSequenced(long chunkId, List<AppendResult> outcomes) {
     PendingChunk chunk = Objects.requireNonNull(pendingChunks.remove(chunkId));
 
     pendingBytes -= chunk.byteCount;
@@ -320,24 +320,24 @@ final class InputAppender {
     long nowNanos = environment.clock().getMonotonicNanos();
     stages.record(Stage.INPUT_COMMIT, nowNanos - chunk.proposedNanos);
 
-    for (int index = 0; index < verdicts.size(); index++) {
-      AppendResult verdict = verdicts.get(index);
+    for (int index = 0; index < outcomes.size(); index++) {
+      AppendResult outcome = outcomes.get(index);
       Arrival arrival = chunk.arrivals.get(index);
-      if (verdict.status() == Status.REFUSED || chunk.batches.get(index).isRefused()) {
+      if (outcome.status() == Status.REFUSED || chunk.batches.get(index).isRefused()) {
         reorderBuffer.suspendHolding(nowNanos);
-      } else if (verdict.status() == Status.SEQUENCE_GAP
+      } else if (outcome.status() == Status.SEQUENCE_GAP
           && reorderBuffer.tryHold(arrival, nowNanos)) {
         continue;
       }
-      boolean lacksReason = verdict.status() == Status.REFUSED && verdict.message().isEmpty();
-      arrival.result().complete(lacksReason ? chunk.createRefusal(index) : verdict);
+      boolean lacksReason = outcome.status() == Status.REFUSED && outcome.message().isEmpty();
+      arrival.result().complete(lacksReason ? chunk.createRefusal(index) : outcome);
     }
   }
 
   /** Appends again the held batches that follow those of a sequenced chunk of any node. */
-  void releaseSuccessors(List<BatchDescriptor> batches, List<AppendResult> verdicts) {
+  void releaseSuccessors(List<BatchDescriptor> batches, List<AppendResult> outcomes) {
     for (int index = 0; index < batches.size() && !reorderBuffer.isEmpty(); index++) {
-      if (verdicts.get(index).isAcknowledged()) {
+      if (outcomes.get(index).isAcknowledged()) {
         reorderBuffer.releaseSuccessors(batches.get(index));
       }
     }

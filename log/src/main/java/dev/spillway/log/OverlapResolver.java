@@ -28,16 +28,16 @@ public final class OverlapResolver {
     this.executor = executor;
   }
 
-  /** The verdict is {@link Status#OVERLAP} only if the new records cannot be stored alone. */
+  /** The outcome is {@link Status#OVERLAP} only if the new records cannot be stored alone. */
   public CompletableFuture<AppendResult> append(ProducerBatch batch) {
     return appender
         .apply(batch)
         .thenCompose(
-            verdict ->
-                verdict.status() == Status.OVERLAP
-                    ? completedFuture(verdict)
+            outcome ->
+                outcome.status() == Status.OVERLAP
+                    ? completedFuture(outcome)
                         .thenComposeAsync(overlap -> appendNewRecords(batch, overlap), executor)
-                    : completedFuture(verdict));
+                    : completedFuture(outcome));
   }
 
   private CompletableFuture<AppendResult> appendNewRecords(
@@ -59,17 +59,17 @@ public final class OverlapResolver {
                 newCount,
                 suffix.get(),
                 true))
-        .thenApply(verdict -> extendVerdict(verdict, overlap));
+        .thenApply(outcome -> extendOutcome(outcome, overlap));
   }
 
-  /** Turns the verdict on the new records into one that is true of the whole batch. */
-  private static AppendResult extendVerdict(AppendResult verdict, AppendResult overlap) {
-    return switch (verdict.status()) {
+  /** Turns the outcome of the new records into one that is true of the whole batch. */
+  private static AppendResult extendOutcome(AppendResult outcome, AppendResult overlap) {
+    return switch (outcome.status()) {
       case COMMITTED, DUPLICATE, OLD_DUPLICATE ->
           AppendResult.reject(
               Status.OLD_DUPLICATE, "all records are stored, some by an earlier batch");
       case REFUSED, SEQUENCE_GAP, UNAVAILABLE ->
-          AppendResult.reject(Status.UNAVAILABLE, overlap.message() + "; " + verdict.message());
+          AppendResult.reject(Status.UNAVAILABLE, overlap.message() + "; " + outcome.message());
       case OVERLAP, TOO_LARGE, OUT_OF_ORDER, STALE_EPOCH, CONFLICT, UNKNOWN_TABLE -> overlap;
     };
   }

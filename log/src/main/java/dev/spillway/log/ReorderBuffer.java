@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 /**
  * Holds Kafka batches that reached the sequencer before their predecessor, until that commits. When
  * a partition moves, the Java client sends to the new leader while its earlier batches are still in
- * flight on the old one. The buffer gives no verdict: each batch is appended again. Main loop only.
+ * flight on the old one. The buffer gives no outcome: each batch is appended again. Main loop only.
  * See journal/partition-moves.md.
  */
 final class ReorderBuffer {

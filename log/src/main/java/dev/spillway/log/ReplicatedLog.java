@@ -232,11 +232,6 @@ public final class ReplicatedLog {
     link.setWarmUpCondition(isWarmedUp);
   }
 
-  /** Gives up the incarnation and registers a new one. */
-  public void resign(String cause, BooleanSupplier isReady) {
-    follower.reset(cause);
-  }
-
   /**
    * Has the node's partitions, key groups and leadership moved, permanently. It keeps serving. The
    * future completes once they have moved, or if no other node can take them.

@@ -14,7 +14,7 @@ public final class StageMetrics {
     CHUNK_LINGER,
     /** From sealing an input chunk until two copies are synced. */
     INPUT_REPLICATION,
-    /** From proposing an input chunk until its verdicts arrive. */
+    /** From proposing an input chunk until its outcomes arrive. */
     INPUT_COMMIT,
     /** From a window's end until this node applies the entry that closes it. */
     CLOSING_ENTRY,

@@ -32,7 +32,7 @@ class ChunkTimerTest {
     long firstSealNanos = clock.monotonicNanos + 7 * MILLISECOND;
 
     for (int seal = 0; seal < 100; seal++) {
-      assertThat(timer.computeNextSealNanos()).isEqualTo(firstSealNanos + seal * 10 * MILLISECOND);
+      assertThat(timer.computeNextSealNanos()).isEqualTo(firstSealNanos + seal * 10L * MILLISECOND);
       clock.monotonicNanos = timer.computeNextSealNanos() + seal * 37_000L;
     }
   }

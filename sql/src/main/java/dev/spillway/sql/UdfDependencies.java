@@ -36,11 +36,11 @@ final class UdfDependencies {
 
   private final ClassLoader loader;
   private final String packagePrefix;
-  private final Set<Member> visitedMembers = new HashSet<>();
-  private final Deque<Member> unvisitedMembers = new ArrayDeque<>();
+  private final Set<ClassMember> visitedMembers = new HashSet<>();
+  private final Deque<ClassMember> unvisitedMembers = new ArrayDeque<>();
 
   /** {@code className} is in the form of class files. The name stands for all of its overloads. */
-  private record Member(String className, String name) {}
+  private record ClassMember(String className, String name) {}
 
   private UdfDependencies(Class<?> type) {
     loader = type.getClassLoader();
@@ -51,12 +51,12 @@ final class UdfDependencies {
   /** Returns a description of the first class that cannot be loaded. */
   static Optional<String> findMissingClass(Class<?> type, String methodName) {
     return new UdfDependencies(type)
-        .search(new Member(type.getName().replace('.', '/'), methodName));
+        .search(new ClassMember(type.getName().replace('.', '/'), methodName));
   }
 
-  private Optional<String> search(Member entryPoint) {
+  private Optional<String> search(ClassMember entryPoint) {
     addMember(entryPoint);
-    for (Member caller; (caller = unvisitedMembers.poll()) != null; ) {
+    for (ClassMember caller; (caller = unvisitedMembers.poll()) != null; ) {
       for (MemberRefEntry reference : listReferences(caller)) {
         String className = reference.owner().asInternalName();
         try {
@@ -67,24 +67,24 @@ final class UdfDependencies {
                   .formatted(caller.className, caller.name, className, e)
                   .replace('/', '.'));
         }
-        addMember(new Member(className, reference.name().stringValue()));
+        addMember(new ClassMember(className, reference.name().stringValue()));
       }
     }
     return Optional.empty();
   }
 
-  private void addMember(Member member) {
+  private void addMember(ClassMember member) {
     boolean isOwnClass =
         packagePrefix.isEmpty()
             ? !member.className.contains("/")
             : member.className.startsWith(packagePrefix);
     if (isOwnClass && visitedMembers.add(member)) {
       unvisitedMembers.add(member);
-      addMember(new Member(member.className, STATIC_INITIALIZER));
+      addMember(new ClassMember(member.className, STATIC_INITIALIZER));
     }
   }
 
-  private List<MemberRefEntry> listReferences(Member member) {
+  private List<MemberRefEntry> listReferences(ClassMember member) {
     try (InputStream input = loader.getResourceAsStream(member.className + ".class")) {
       return input == null
           ? List.of()

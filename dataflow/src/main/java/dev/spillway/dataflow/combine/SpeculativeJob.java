@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Aggregates one table's batches of one chunk before the chunk commits. Their offsets and arrival
  * time are not known yet, so the job fails on whatever would record them: a dead letter, or the
- * loss of an executor, which could lead to a poison verdict.
+ * loss of an executor, which could lead to a poison mark.
  */
 final class SpeculativeJob implements JobListener {
   private final TablePlan plan;

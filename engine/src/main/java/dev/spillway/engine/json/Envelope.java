@@ -18,13 +18,13 @@ final class Envelope {
   static final String MARKER_NAME = "after";
 
   private final ByteArena arena;
-  private final Member root;
+  private final JsonMember root;
   private final JsonCursor cursor;
   private final Set<String> connectNames = Set.of("schema", "payload");
   private final Set<String> debeziumNames =
       Set.of("before", "after", "op", "source", "ts_ms", "ts_us", "ts_ns", "transaction");
 
-  Envelope(ByteArena arena, Member root) {
+  Envelope(ByteArena arena, JsonMember root) {
     this.arena = arena;
     this.root = root;
     cursor = new JsonCursor(arena);
@@ -96,6 +96,6 @@ final class Envelope {
 
   private boolean isDeclared(long name) {
     return root.columnByFoldedName != null
-        && root.columnByFoldedName.containsKey(Member.foldCase(arena.getString(name)));
+        && root.columnByFoldedName.containsKey(JsonMember.foldCase(arena.getString(name)));
   }
 }

@@ -114,12 +114,12 @@ public final class JsonCursor {
 
   /** As {@link #findMember}, for a name in any letter case. */
   public long findMemberIgnoringCase(long object, String name) {
-    String foldedName = Member.foldCase(name);
+    String foldedName = JsonMember.foldCase(name);
     long value = -1;
     open(object);
     while (advance()) {
       long memberName = getName();
-      if (Member.foldCase(arena.getString(memberName)).equals(foldedName)) {
+      if (JsonMember.foldCase(arena.getString(memberName)).equals(foldedName)) {
         value = getValue();
       }
     }

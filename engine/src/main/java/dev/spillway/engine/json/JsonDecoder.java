@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * value that does not convert is a failure of its column, not of the record. A missing member is
  * NULL, and the last of duplicate members wins. A name in another letter case is read only if the
  * exact one is missing. An {@link Envelope} is unwrapped. Strings are slices of the arena, copied
- * only if they have escapes. See {@link Member} for how names are matched. Records of the most
+ * only if they have escapes. See {@link JsonMember} for how names are matched. Records of the most
  * common {@link RecordShape} are decoded by generated code.
  */
 public final class JsonDecoder {
@@ -46,10 +46,10 @@ public final class JsonDecoder {
 
   private final ByteArena arena;
   private final Envelope envelope;
-  private final Member root = Member.createAnonymous();
+  private final JsonMember root = JsonMember.createAnonymous();
 
   /** Stands for every name that is not remembered, at any depth. */
-  private final Member unknownMember = Member.createAnonymous();
+  private final JsonMember unknownMember = JsonMember.createAnonymous();
 
   private long objectCount;
 
@@ -61,7 +61,7 @@ public final class JsonDecoder {
   private boolean isLearning;
 
   /** The second result of {@link #parseSeparator}. */
-  private Member parsedMember = root;
+  private JsonMember parsedMember = root;
 
   private final ShapeSelector shapes;
 
@@ -99,7 +99,7 @@ public final class JsonDecoder {
   /** Returns the vector that receives {@code column}. Call it before the first decode. */
   public ValueVector bindColumn(Column column, int capacity) {
     List<String> path = column.path();
-    Member member = findOrAddMember(path);
+    JsonMember member = findOrAddMember(path);
     if (member.vector != null) {
       return member.vector;
     }
@@ -107,7 +107,7 @@ public final class JsonDecoder {
     member.vector = vector;
     member.columnName = column.getName();
     for (int depth = 0; depth < path.size(); depth++) {
-      Member ancestor = findOrAddMember(path.subList(0, depth));
+      JsonMember ancestor = findOrAddMember(path.subList(0, depth));
       int count = ancestor.descendantVectors.length;
       ancestor.descendantVectors = Arrays.copyOf(ancestor.descendantVectors, count + 1);
       ancestor.descendantVectors[count] = vector;
@@ -118,14 +118,14 @@ public final class JsonDecoder {
     return vector;
   }
 
-  private Member findOrAddMember(List<String> path) {
-    Member member = root;
+  private JsonMember findOrAddMember(List<String> path) {
+    JsonMember member = root;
     for (String name : path) {
       byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
-      Member child =
+      JsonMember child =
           member
               .getChildren()
-              .find(Arrays.copyOf(bytes, bytes.length + Member.NAME_PADDING), 0, bytes.length);
+              .find(Arrays.copyOf(bytes, bytes.length + JsonMember.NAME_PADDING), 0, bytes.length);
       member = child != null ? child : member.declareChild(bytes);
     }
     return member;
@@ -218,7 +218,7 @@ public final class JsonDecoder {
       if (position != end) {
         throw new SyntaxException("unexpected text after the object; " + ONE_OBJECT_RULE, position);
       }
-      if (objectFlags != Member.DECLARED) {
+      if (objectFlags != JsonMember.DECLARED) {
         unwrapEnvelopes(bytes, objectStart, row, arenaSize);
       }
     } catch (SyntaxException e) {
@@ -230,7 +230,7 @@ public final class JsonDecoder {
   /** Decodes the event in the valid object at {@code start} instead, if that is an envelope. */
   private void unwrapEnvelopes(byte[] bytes, int start, int row, int arenaSize) {
     long object = ByteArena.createSlice(start, 0);
-    while (objectFlags != Member.DECLARED) {
+    while (objectFlags != JsonMember.DECLARED) {
       int decodedSize = arena.getSize();
       object = envelope.findEvent(object);
       if (object < 0) {
@@ -244,12 +244,12 @@ public final class JsonDecoder {
   }
 
   /** Decodes the object whose brace is at {@code start} and returns the position after it. */
-  private int decodeObject(byte[] bytes, int start, Member owner, int row, int depth) {
+  private int decodeObject(byte[] bytes, int start, JsonMember owner, int row, int depth) {
     JsonScanner.checkDepth(depth, start);
     clearDescendants(owner, row);
     long objectNumber = ++objectCount;
     int flags = 0;
-    Member member = owner.getChildren().start;
+    JsonMember member = owner.getChildren().start;
     int position = start + 1;
     while (true) {
       if (member.matchesSeparator(bytes, position)) {
@@ -272,8 +272,8 @@ public final class JsonDecoder {
       int valueStart = position;
       flags |= member.flags;
       member.exactObjectNumber = objectNumber;
-      Member aliased = member.aliasedColumn;
-      Member column =
+      JsonMember aliased = member.aliasedColumn;
+      JsonMember column =
           aliased == null || aliased.exactObjectNumber == objectNumber ? member : aliased;
       ValueVector vector = column.vector;
       if (vector == null) {
@@ -289,11 +289,11 @@ public final class JsonDecoder {
   }
 
   /** Parses a comma, a name and a colon, sets {@link #parsedMember}, and returns the position. */
-  private int parseSeparator(byte[] bytes, int start, Member owner, boolean isFirst) {
+  private int parseSeparator(byte[] bytes, int start, JsonMember owner, boolean isFirst) {
     int position =
         isFirst ? start : JsonScanner.skipToken(bytes, start, ',', "expected ',' or '}'");
     int nameStart = JsonScanner.skipNameQuote(bytes, position);
-    Member member = owner.getChildren().findShortName(bytes, nameStart);
+    JsonMember member = owner.getChildren().findShortName(bytes, nameStart);
     int nameEnd;
     if (member != null) {
       nameEnd = nameStart + member.nameLength;
@@ -305,15 +305,15 @@ public final class JsonDecoder {
     return JsonScanner.skipColon(bytes, nameEnd);
   }
 
-  private Member findMember(Member owner, long name) {
+  private JsonMember findMember(JsonMember owner, long name) {
     byte[] bytes = arena.getArray();
     int offset = ByteArena.getOffset(name);
     int length = ByteArena.getLength(name);
-    Member member = owner.getChildren().find(bytes, offset, length);
+    JsonMember member = owner.getChildren().find(bytes, offset, length);
     if (member != null) {
       return member;
     }
-    Member column = owner.findColumnIgnoringCase(arena, name);
+    JsonMember column = owner.findColumnIgnoringCase(arena, name);
     boolean isMarker = owner == root && arena.getString(name).equals(Envelope.MARKER_NAME);
     if (!isMarker
         && (learnedMemberCount >= MAX_LEARNED_MEMBERS || length > MAX_LEARNED_NAME_LENGTH)) {
@@ -321,13 +321,13 @@ public final class JsonDecoder {
     }
     learnedMemberCount++;
     member = owner.getChildren().add(bytes, offset, length);
-    member.flags = isMarker ? Member.ENVELOPE_MARKER : 0;
+    member.flags = isMarker ? JsonMember.ENVELOPE_MARKER : 0;
     return column == null ? member : member.makeAliasOf(column);
   }
 
   /** A value that does not convert fails its column, and the members of a ROW with it. */
   private int decodeValue(
-      byte[] bytes, int start, Member column, ValueVector vector, int row, int depth) {
+      byte[] bytes, int start, JsonMember column, ValueVector vector, int row, int depth) {
     try {
       clearDescendants(column, row);
       return ValueDecoder.decode(bytes, start, vector, row, depth);
@@ -342,7 +342,7 @@ public final class JsonDecoder {
     }
   }
 
-  private int skipValue(byte[] bytes, int start, Member member, int row, int depth) {
+  private int skipValue(byte[] bytes, int start, JsonMember member, int row, int depth) {
     byte first = bytes[start];
     if (first == '{') {
       return decodeObject(bytes, start, member, row, depth + 1);
@@ -352,7 +352,7 @@ public final class JsonDecoder {
     return JsonScanner.skipScalar(bytes, start);
   }
 
-  private int skipArray(byte[] bytes, int start, Member member, int row, int depth) {
+  private int skipArray(byte[] bytes, int start, JsonMember member, int row, int depth) {
     JsonScanner.checkDepth(depth, start);
     int position = JsonScanner.skipWhitespace(bytes, start + 1);
     if (bytes[position] == ']') {
@@ -382,7 +382,7 @@ public final class JsonDecoder {
     }
   }
 
-  private void clearDescendants(Member member, int row) {
+  private void clearDescendants(JsonMember member, int row) {
     for (ValueVector vector : member.descendantVectors) {
       vector.setNull(row);
       if (sample != null) {

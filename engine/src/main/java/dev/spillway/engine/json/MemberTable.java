@@ -13,13 +13,13 @@ final class MemberTable {
   private static final int MAX_SHORT_NAME_LENGTH = 2 * Long.BYTES - 1;
 
   /** Predicts an object's first member. */
-  final Member start = Member.createAnonymous();
+  final JsonMember start = JsonMember.createAnonymous();
 
-  private @Nullable Member[] slots = new Member[8];
+  private @Nullable JsonMember[] slots = new JsonMember[8];
   private int size;
 
   /** Returns the member whose short name and closing quote are at {@code position}, or null. */
-  @Nullable Member findShortName(byte[] text, int position) {
+  @Nullable JsonMember findShortName(byte[] text, int position) {
     long low = Bytes.getWord(text, position);
     long high = Bytes.getWord(text, position + Long.BYTES);
     long lowSpecial = JsonScanner.findSpecialBytes(low);
@@ -29,7 +29,7 @@ final class MemberTable {
     high &= (highSpecial ^ (highSpecial - 1)) & highMask;
     int mask = slots.length - 1;
     for (int slot = computeHash(low, high) & mask; ; slot = (slot + 1) & mask) {
-      Member member = slots[slot];
+      JsonMember member = slots[slot];
       if (member == null || ((member.shortNameLow ^ low) | (member.shortNameHigh ^ high)) == 0) {
         return member;
       }
@@ -37,10 +37,10 @@ final class MemberTable {
   }
 
   /** Returns the member with any unescaped name, which is in a padded array, or null. */
-  @Nullable Member find(byte[] bytes, int offset, int length) {
+  @Nullable JsonMember find(byte[] bytes, int offset, int length) {
     int mask = slots.length - 1;
     for (int slot = computeHash(bytes, offset, length) & mask; ; slot = (slot + 1) & mask) {
-      Member member = slots[slot];
+      JsonMember member = slots[slot];
       if (member == null
           || (member.nameLength == length
               && Bytes.isEqual(member.name, 0, bytes, offset, length))) {
@@ -50,17 +50,17 @@ final class MemberTable {
   }
 
   /** Adds a name that is not in the table. */
-  Member add(byte[] bytes, int offset, int length) {
+  JsonMember add(byte[] bytes, int offset, int length) {
     if (++size * 8 > slots.length) {
-      @Nullable Member[] oldSlots = slots;
-      slots = new Member[2 * oldSlots.length];
-      for (Member member : oldSlots) {
+      @Nullable JsonMember[] oldSlots = slots;
+      slots = new JsonMember[2 * oldSlots.length];
+      for (JsonMember member : oldSlots) {
         if (member != null) {
           insert(member);
         }
       }
     }
-    Member member = new Member(bytes, offset, length);
+    JsonMember member = new JsonMember(bytes, offset, length);
     if (length <= MAX_SHORT_NAME_LENGTH && JsonScanner.skipPlainText(member.name, 0) == length) {
       member.shortNameLow = getQuotedWord(member.name, 0, length);
       member.shortNameHigh = getQuotedWord(member.name, Long.BYTES, length - Long.BYTES);
@@ -69,7 +69,7 @@ final class MemberTable {
     return member;
   }
 
-  private void insert(Member member) {
+  private void insert(JsonMember member) {
     int mask = slots.length - 1;
     int slot = computeHash(member.name, 0, member.nameLength) & mask;
     while (slots[slot] != null) {

@@ -19,13 +19,13 @@ final class ClusterFile {
 
   private final Disk disk;
   private long clusterId;
-  private Roster roster;
+  private MemberAddresses members;
   private long dismissedGeneration = -1;
   private long endPosition;
 
   ClusterFile(Disk disk, Map<Integer, Address> seeds) {
     this.disk = disk;
-    roster = new Roster(0, seeds);
+    members = new MemberAddresses(0, seeds);
   }
 
   void load() throws IOException {
@@ -36,7 +36,7 @@ final class ClusterFile {
       for (DiskRecord record : DiskRecord.readAll(file)) {
         clusterId = record.getKey();
         WireReader content = new WireReader(record.getContent());
-        roster = Roster.readFrom(content);
+        members = MemberAddresses.readFrom(content);
         dismissedGeneration = content.readSignedVarLong();
         endPosition += record.getSize();
       }
@@ -48,14 +48,14 @@ final class ClusterFile {
     return clusterId;
   }
 
-  Roster getRoster() {
-    return roster;
+  MemberAddresses getMemberAddresses() {
+    return members;
   }
 
   /** Writes a record unless the file already says the same. */
-  void update(long currentClusterId, Roster current) throws IOException {
+  void update(long currentClusterId, MemberAddresses current) throws IOException {
     boolean isChanged =
-        current.epoch() > roster.epoch() && !current.addresses().equals(roster.addresses());
+        current.epoch() > members.epoch() && !current.addresses().equals(members.addresses());
     if (currentClusterId != clusterId || isChanged) {
       append(currentClusterId, current, dismissedGeneration);
     }
@@ -67,10 +67,11 @@ final class ClusterFile {
   }
 
   void recordDismissal(VoterId id) throws IOException {
-    append(clusterId, roster, Math.max(dismissedGeneration, id.generation()));
+    append(clusterId, members, Math.max(dismissedGeneration, id.generation()));
   }
 
-  private void append(long currentClusterId, Roster current, long generation) throws IOException {
+  private void append(long currentClusterId, MemberAddresses current, long generation)
+      throws IOException {
     WireWriter content = new WireWriter();
     current.writeTo(content);
     content.writeSignedVarLong(generation);
@@ -81,7 +82,7 @@ final class ClusterFile {
     }
     endPosition += record.getSize();
     clusterId = currentClusterId;
-    roster = current;
+    members = current;
     dismissedGeneration = generation;
   }
 }

@@ -72,7 +72,7 @@ public final class Consensus implements PeerListener {
   public long start() throws IOException {
     Disk disk = environment.consensusDisk();
     clusterFile.load();
-    clusterFile.getRoster().addresses().forEach(peers::putIfAbsent);
+    clusterFile.getMemberAddresses().addresses().forEach(peers::putIfAbsent);
     setStored(RaftFileStore.load(disk));
     if (config.isRecoveryForced()) {
       RaftImage forced =
@@ -104,7 +104,7 @@ public final class Consensus implements PeerListener {
         .execute(
             () -> {
               try {
-                clusterFile.update(clusterId, Roster.of(membership));
+                clusterFile.update(clusterId, MemberAddresses.of(membership));
               } catch (IOException e) {
                 LOGGER.warn("cannot write the cluster file: {}", e.toString());
               }
@@ -226,7 +226,7 @@ public final class Consensus implements PeerListener {
                           .filter(_ -> query.copySourceId() == config.nodeId())
                           .map(RaftImage::encode),
                       getRetiredGeneration(),
-                      clusterFile.getRoster(),
+                      clusterFile.getMemberAddresses(),
                       peers.getAddresses());
               environment.network().send(senderId, PeerChannel.CONSENSUS, reply.encode());
             });

@@ -222,7 +222,7 @@ public sealed interface ConsensusMessage {
       Optional<LogSummary> log,
       Optional<ByteBuffer> encodedImage,
       long retiredGeneration,
-      Roster roster,
+      MemberAddresses members,
       Map<Integer, Address> peers)
       implements ConsensusMessage {
 
@@ -235,8 +235,8 @@ public sealed interface ConsensusMessage {
           reader.readOptional(LogSummary::readFrom),
           reader.readOptional(WireReader::readBuffer),
           reader.readSignedVarLong(),
-          Roster.readFrom(reader),
-          Roster.readAddresses(reader));
+          MemberAddresses.readFrom(reader),
+          MemberAddresses.readAddresses(reader));
     }
 
     @Override
@@ -249,8 +249,8 @@ public sealed interface ConsensusMessage {
           .writeBoolean(isRunning);
       writer.writeOptional(log, LogSummary::writeTo);
       writer.writeOptional(encodedImage, (image, target) -> target.writeBytes(image));
-      roster.writeTo(writer.writeSignedVarLong(retiredGeneration));
-      Roster.writeAddresses(peers, writer);
+      members.writeTo(writer.writeSignedVarLong(retiredGeneration));
+      MemberAddresses.writeAddresses(peers, writer);
     }
   }
 }

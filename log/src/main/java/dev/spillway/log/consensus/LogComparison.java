@@ -136,11 +136,11 @@ final class LogComparison {
   }
 
   private boolean haveAllNodesReplied() {
-    Roster newest =
+    MemberAddresses newest =
         replies.values().stream()
-            .map(LogReply::roster)
-            .max(Comparator.comparingInt(Roster::epoch))
-            .orElseGet(() -> new Roster(0, config.seeds()));
+            .map(LogReply::members)
+            .max(Comparator.comparingInt(MemberAddresses::epoch))
+            .orElseGet(() -> new MemberAddresses(0, config.seeds()));
     return replies.keySet().containsAll(newest.addresses().keySet());
   }
 

@@ -1,7 +1,7 @@
 package dev.spillway.log.state;
 
 /**
- * The verdict on one attempt to append a batch.
+ * The outcome of one attempt to append a batch.
  *
  * @param baseOffset the offset of the first commit, or -1
  * @param arrivalMillis the time of the first commit, or -1
@@ -40,7 +40,7 @@ public record AppendResult(
     CONFLICT,
     /** Not stored: the table or partition does not exist. */
     UNKNOWN_TABLE,
-    /** Perhaps stored: this node cannot reach a verdict. Retry, preferably on another node. */
+    /** Perhaps stored: this node cannot learn the outcome. Retry, preferably on another node. */
     UNAVAILABLE
   }
 

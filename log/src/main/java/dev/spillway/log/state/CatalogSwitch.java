@@ -36,7 +36,7 @@ final class CatalogSwitch {
   private final List<ViewChange> separateChanges = new ArrayList<>();
 
   /** The version at {@code earliestMillis} is the last one that stays. */
-  private record ViewChange(Output output, ViewDefinition view, long earliestMillis) {
+  private record ViewChange(OutputState output, ViewDefinition view, long earliestMillis) {
     Stream<Long> getWindowLengths() {
       return Stream.of(output.getVersion(earliestMillis).windowMillis(), view.windowMillis());
     }
@@ -46,7 +46,7 @@ final class CatalogSwitch {
       Catalog current,
       Catalog next,
       Map<Integer, TableInput> tables,
-      Map<Integer, Output> outputs,
+      Map<Integer, OutputState> outputs,
       ClusterSettings settings,
       long nowMillis) {
     this.tables = tables;
@@ -58,7 +58,7 @@ final class CatalogSwitch {
       }
     }
     for (ViewDefinition view : next.views()) {
-      Output output = outputs.get(view.id());
+      OutputState output = outputs.get(view.id());
       if (output == null) {
         continue;
       }
@@ -114,15 +114,15 @@ final class CatalogSwitch {
     long switchMillis = Math.ceilDiv(earliestMillis, periodMillis) * periodMillis;
     for (ViewChange change : changes) {
       change.output.switchVersion(
-          change.earliestMillis, switchMillis, Output.Version.forView(change.view, settings));
+          change.earliestMillis, switchMillis, OutputState.Version.forView(change.view, settings));
     }
     return switchMillis;
   }
 
-  private ViewChange createChange(Output output, ViewDefinition view) {
+  private ViewChange createChange(OutputState output, ViewDefinition view) {
     long earliestMillis = Math.max(output.getNextWindowStart(), output.getWindowStart(nowMillis));
     earliestMillis = Math.max(earliestMillis, getEarliestSwitch(view.tableId()));
-    for (Output.Version version : output.getVersions()) {
+    for (OutputState.Version version : output.getVersions()) {
       earliestMillis = Math.max(earliestMillis, getEarliestSwitch(version.tableId()));
     }
     return new ViewChange(output, view, earliestMillis);

@@ -6,7 +6,7 @@ import dev.spillway.codec.WireWriter;
 /** A committed batch: where it lies in its chunk, and the offsets of its records. */
 public record InputBatch(
     int byteOffset, int length, int partition, long baseOffset, int recordCount) {
-  /** No record has this offset, so no poison verdict applies to a speculative batch. */
+  /** No record has this offset, so no poison mark applies to a speculative batch. */
   public static final long UNKNOWN_OFFSET = 1L << 62;
 
   /**

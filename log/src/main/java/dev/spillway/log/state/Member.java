@@ -24,7 +24,7 @@ public record Member(
     long sinceMillis,
     int rampStep) {
 
-  /** The step at which a node has all its partitions, and also its key groups and lanes. */
+  /** The step at which a node has all its partitions, and also its key groups. */
   public static final int WARM_STEP = 5;
 
   /** The step of a node that the leader does not hear. It has no work, but keeps its state. */

@@ -98,8 +98,8 @@ public final class Membership {
   }
 
   /**
-   * Returns the live owner of a key group or lane. Indexes are assigned round-robin, and those of a
-   * failed node are spread over the survivors while all others stay where they are.
+   * Returns the live owner of a key group. Indexes are assigned round-robin, and those of a failed
+   * node are spread over the survivors while all others stay where they are.
    *
    * @throws IllegalStateException if no member is live, which a registered node never sees
    */

@@ -49,7 +49,7 @@ public final class PendingWindow {
   record Definition(
       int outputId,
       String name,
-      Output.Version version,
+      OutputState.Version version,
       long startMillis,
       int clusterKeyGroupCount) {}
 

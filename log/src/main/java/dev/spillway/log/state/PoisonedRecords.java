@@ -13,13 +13,13 @@ import java.util.TreeMap;
 
 /** Records that are known to crash or hang an executor. Tasks dead-letter them unevaluated. */
 public final class PoisonedRecords {
-  private record Verdict(Command.Condemn record, long timeMillis) {}
+  private record Mark(Command.Condemn record, long timeMillis) {}
 
-  private final Deque<Verdict> verdicts = new ArrayDeque<>();
+  private final Deque<Mark> marks = new ArrayDeque<>();
   private final Map<List<Integer>, NavigableMap<Long, String>> reasonsByPartition = new HashMap<>();
 
   public boolean isEmpty() {
-    return verdicts.isEmpty();
+    return marks.isEmpty();
   }
 
   /** Returns the reason for each condemned offset of a partition. */
@@ -34,14 +34,14 @@ public final class PoisonedRecords {
     NavigableMap<Long, String> reasons =
         reasonsByPartition.computeIfAbsent(getKey(record), _ -> new TreeMap<>());
     if (reasons.putIfAbsent(record.offset(), record.reason()) == null) {
-      verdicts.add(new Verdict(record, timeMillis));
+      marks.add(new Mark(record, timeMillis));
     }
   }
 
-  /** Forgets the verdicts made before {@code timeMillis}, when no older input remains. */
+  /** Forgets the marks made before {@code timeMillis}, when no older input remains. */
   void removeBefore(long timeMillis) {
-    while (!verdicts.isEmpty() && verdicts.getFirst().timeMillis() < timeMillis) {
-      Command.Condemn record = verdicts.removeFirst().record();
+    while (!marks.isEmpty() && marks.getFirst().timeMillis() < timeMillis) {
+      Command.Condemn record = marks.removeFirst().record();
       reasonsByPartition.computeIfPresent(
           getKey(record),
           (_, reasons) -> {
@@ -62,10 +62,10 @@ public final class PoisonedRecords {
   }
 
   void writeTo(WireWriter writer) {
-    writer.writeVarInt(verdicts.size());
-    for (Verdict verdict : verdicts) {
-      CommandCodec.write(verdict.record(), writer);
-      writer.writeVarLong(verdict.timeMillis());
+    writer.writeVarInt(marks.size());
+    for (Mark mark : marks) {
+      CommandCodec.write(mark.record(), writer);
+      writer.writeVarLong(mark.timeMillis());
     }
   }
 }

@@ -90,7 +90,7 @@ final class ProducerHistory {
   }
 
   /**
-   * Returns the verdict, or null if {@code batch} is the producer's next and may be stored.
+   * Returns the outcome, or null if {@code batch} is the producer's next and may be stored.
    *
    * @param isPossiblyExpired whether an earlier history of the producer may have been removed
    */
@@ -130,10 +130,10 @@ final class ProducerHistory {
       int recordCount = (int) (batches[slot + VALUES] >>> 32);
       int valueDigest = (int) batches[slot + VALUES];
       if (recordCount != batch.recordCount()) {
-        AppendResult verdict = judgePastSequence(batch);
-        return recordCount == 0 && verdict.status() == Status.OLD_DUPLICATE
+        AppendResult outcome = judgePastSequence(batch);
+        return recordCount == 0 && outcome.status() == Status.OLD_DUPLICATE
             ? acknowledge(batches, slot)
-            : verdict;
+            : outcome;
       }
       if (valueDigest == batch.valueDigest() || valueDigest == BatchDescriptor.NO_VALUE_DIGEST) {
         return acknowledge(batches, slot);

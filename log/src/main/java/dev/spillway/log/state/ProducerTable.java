@@ -61,9 +61,9 @@ final class ProducerTable {
       }
       history = addHistory(batch.tableId(), key);
     }
-    AppendResult verdict = history.judge(batch, nowMillis, isPossiblyExpired && !isVersion3);
-    if (verdict != null) {
-      return verdict;
+    AppendResult outcome = history.judge(batch, nowMillis, isPossiblyExpired && !isVersion3);
+    if (outcome != null) {
+      return outcome;
     }
     AppendResult result = admit(batch, nextOffset, nowMillis);
     if (!batch.isRefused()) {
@@ -74,7 +74,7 @@ final class ProducerTable {
     return result;
   }
 
-  /** Returns the verdict on a batch that is not a retry. Its node adds the cause of a refusal. */
+  /** Returns the outcome of a batch that is not a retry. Its node adds the cause of a refusal. */
   static AppendResult admit(BatchDescriptor batch, long nextOffset, long nowMillis) {
     return batch.isRefused()
         ? AppendResult.reject(Status.REFUSED, "")
@@ -86,7 +86,7 @@ final class ProducerTable {
     return histories == null ? 0 : histories.size();
   }
 
-  /** Returns the verdict on a new producer of {@code tableId}, if it would be refused. */
+  /** Returns the outcome of a new producer of {@code tableId}, if it would be refused. */
   Optional<AppendResult> findRefusal(int tableId, long nowMillis) {
     if (getHistoryCount(tableId) < capacity) {
       return Optional.empty();

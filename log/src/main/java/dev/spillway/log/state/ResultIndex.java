@@ -60,7 +60,7 @@ public final class ResultIndex {
 
   /** Publishes the next window of {@code output}, or its next empty ones if there is no result. */
   void publish(
-      Output output,
+      OutputState output,
       long windowCount,
       Collection<List<Command.CommitResult>> results,
       long nowMillis,

@@ -281,15 +281,15 @@ public final class SequencerState {
 
   private boolean commitInput(Command.CommitInput command, StateListener listener) {
     long chunkId = command.chunk().chunkId();
-    List<AppendResult> verdicts = new ArrayList<>(command.batches().size());
+    List<AppendResult> outcomes = new ArrayList<>(command.batches().size());
     Map<Integer, List<InputBatch>> batchesByTable = new TreeMap<>();
     boolean isStale = command.chunk().hasStaleReplica(getMembership());
     int byteOffset = 0;
     for (BatchDescriptor batch : command.batches()) {
-      AppendResult verdict =
+      AppendResult outcome =
           sequence(isStale ? batch.toRefused() : batch, ProposalId.getIncarnation(chunkId));
-      verdicts.add(verdict);
-      if (verdict.status() == Status.COMMITTED) {
+      outcomes.add(outcome);
+      if (outcome.status() == Status.COMMITTED) {
         batchesByTable
             .computeIfAbsent(batch.tableId(), _ -> new ArrayList<>())
             .add(
@@ -297,7 +297,7 @@ public final class SequencerState {
                     byteOffset,
                     batch.length(),
                     batch.partition(),
-                    verdict.baseOffset(),
+                    outcome.baseOffset(),
                     batch.recordCount()));
       }
       byteOffset += batch.length();
@@ -313,7 +313,7 @@ public final class SequencerState {
           eventCount += chunk.recordCount();
           windows.addInput(tableId, chunk, catalog, isReplayingVersion3(), listener);
         });
-    listener.onBatchesSequenced(chunkId, command.batches(), verdicts);
+    listener.onBatchesSequenced(chunkId, command.batches(), outcomes);
     return true;
   }
 
@@ -328,17 +328,17 @@ public final class SequencerState {
               + batch.partition()
               + " does not exist");
     }
-    AppendResult verdict =
+    AppendResult outcome =
         deduplication.sequence(
             batch,
             incarnation,
             table.getEndOffset(batch.partition()),
             timeMillis,
             isReplayingVersion3());
-    if (verdict.status() == Status.COMMITTED) {
+    if (outcome.status() == Status.COMMITTED) {
       table.advance(batch.partition(), batch.recordCount());
     }
-    return verdict;
+    return outcome;
   }
 
   public ByteBuffer encodeSnapshot() {

@@ -8,9 +8,9 @@ public interface StateListener {
 
   default void onInputCommitted(Slice slice, CoverUnit unit, InputChunk chunk) {}
 
-  /** Gives the verdict on each batch of an input chunk, in order. */
+  /** Gives the outcome of each batch of an input chunk, in order. */
   default void onBatchesSequenced(
-      long chunkId, List<BatchDescriptor> batches, List<AppendResult> verdicts) {}
+      long chunkId, List<BatchDescriptor> batches, List<AppendResult> outcomes) {}
 
   /** Called once for each proposal of a node, when it is accepted or finally rejected. */
   default void onProposalApplied(long proposalId, boolean isAccepted) {}

@@ -33,7 +33,7 @@ public final class WindowTable {
   private final ChunkTable chunks;
   private final ResultIndex results;
   private final NavigableMap<Integer, TableInput> tables = new TreeMap<>();
-  private final NavigableMap<Integer, Output> outputs = new TreeMap<>();
+  private final NavigableMap<Integer, OutputState> outputs = new TreeMap<>();
   private final Set<Slice> slices = new LinkedHashSet<>();
   private final List<Slice> openSlices = new ArrayList<>();
   private Map<Integer, Integer> partitionCounts = Map.of();
@@ -74,7 +74,7 @@ public final class WindowTable {
 
   /** Returns the start of an output's first window that is not published. */
   public Optional<Long> findNextWindowStart(int outputId) {
-    return findOutput(outputId).map(Output::getNextWindowStart);
+    return findOutput(outputId).map(OutputState::getNextWindowStart);
   }
 
   /** Returns the end of an output's first window that is not published. */
@@ -107,13 +107,13 @@ public final class WindowTable {
   /** Returns the first time after {@code timeMillis} at which a window ends. */
   public long getNextBoundary(long timeMillis) {
     long boundary = Long.MAX_VALUE;
-    for (Output output : outputs.values()) {
+    for (OutputState output : outputs.values()) {
       boundary = Math.min(boundary, output.getWindowEnd(timeMillis));
     }
     return boundary;
   }
 
-  private Optional<Output> findOutput(int outputId) {
+  private Optional<OutputState> findOutput(int outputId) {
     return Optional.ofNullable(outputs.get(outputId));
   }
 
@@ -133,19 +133,22 @@ public final class WindowTable {
     for (TableDefinition table : catalog.tables()) {
       if (tables.putIfAbsent(table.id(), new TableInput(settings.partitionCount())) == null) {
         addOutput(
-            -table.id(), table.name(), Output.Version.forDeadLetters(table, settings), nowMillis);
+            -table.id(),
+            table.name(),
+            OutputState.Version.forDeadLetters(table, settings),
+            nowMillis);
       }
     }
     for (ViewDefinition view : catalog.views()) {
       if (!outputs.containsKey(view.id())) {
-        Output.Version version = Output.Version.forView(view, settings);
+        OutputState.Version version = OutputState.Version.forView(view, settings);
         addOutput(view.id(), view.name(), version, nowMillis);
         results.createStream(view.id(), version.groupCount());
       }
     }
     tables.keySet().retainAll(catalog.tables().stream().map(TableDefinition::id).toList());
     List<Integer> viewIds = catalog.views().stream().map(ViewDefinition::id).toList();
-    for (Output output : List.copyOf(outputs.tailMap(1).values())) {
+    for (OutputState output : List.copyOf(outputs.tailMap(1).values())) {
       if (!viewIds.contains(output.getId())) {
         dropView(output, listener);
       }
@@ -162,16 +165,16 @@ public final class WindowTable {
   }
 
   /** The first window is the earliest that has not ended and that no existing slice overlaps. */
-  private void addOutput(int id, String name, Output.Version version, long nowMillis) {
+  private void addOutput(int id, String name, OutputState.Version version, long nowMillis) {
     long windowMillis = version.windowMillis();
     long earliestStart =
         Objects.requireNonNull(tables.get(version.tableId())).getEarliestSwitchMillis();
     long firstWindow =
         Math.max(Math.floorDiv(nowMillis, windowMillis), Math.ceilDiv(earliestStart, windowMillis));
-    outputs.put(id, new Output(id, name, version, firstWindow * windowMillis));
+    outputs.put(id, new OutputState(id, name, version, firstWindow * windowMillis));
   }
 
-  private void dropView(Output output, StateListener listener) {
+  private void dropView(OutputState output, StateListener listener) {
     outputs.remove(output.getId());
     results.dropStream(output.getId());
     Collection<PendingWindow> windows = output.getPendingWindows().values();
@@ -220,7 +223,7 @@ public final class WindowTable {
     long start = input.getLastSliceEnd();
     long end = Long.MAX_VALUE;
     List<ViewDefinition> activeViews = new ArrayList<>();
-    for (Output output : outputs.values()) {
+    for (OutputState output : outputs.values()) {
       if (output.readsTable(tableId)) {
         start = Math.max(start, output.getWindowStart(nowMillis));
         end = Math.min(end, getSliceEnd(output, nowMillis));
@@ -234,7 +237,7 @@ public final class WindowTable {
     return new Slice(new TablePlan(table, activeViews), start, end, isVersion3);
   }
 
-  private static long getSliceEnd(Output output, long nowMillis) {
+  private static long getSliceEnd(OutputState output, long nowMillis) {
     long windowEnd = output.getWindowEnd(nowMillis);
     boolean isView = output.getId() > 0;
     for (long leadMillis : EARLY_SLICE_LEAD_MILLIS) {
@@ -255,7 +258,7 @@ public final class WindowTable {
     if (table != null) {
       table.setOpenSlice(slice);
     }
-    for (Output output : outputs.values()) {
+    for (OutputState output : outputs.values()) {
       if (output.takesInput(slice.tableId(), slice.startMillis())) {
         PendingWindow part =
             output
@@ -314,10 +317,10 @@ public final class WindowTable {
   }
 
   void publishWindows(long nowMillis, StateListener listener) {
-    for (Output view : outputs.tailMap(0).values()) {
+    for (OutputState view : outputs.tailMap(0).values()) {
       publishWindows(view, nowMillis, listener);
     }
-    for (Output deadLetters : outputs.headMap(0).values()) {
+    for (OutputState deadLetters : outputs.headMap(0).values()) {
       publishWindows(deadLetters, nowMillis, listener);
     }
     // A dropped table's dead letters are still published.
@@ -328,7 +331,7 @@ public final class WindowTable {
             output -> !tables.containsKey(-output.getId()) && output.getPendingWindows().isEmpty());
   }
 
-  private void publishWindows(Output output, long nowMillis, StateListener listener) {
+  private void publishWindows(OutputState output, long nowMillis, StateListener listener) {
     long openStart = output.getWindowStart(nowMillis);
     while (output.getNextWindowStart() < openStart) {
       Map.Entry<Long, PendingWindow> first = output.getPendingWindows().firstEntry();
@@ -370,7 +373,7 @@ public final class WindowTable {
       tables.put(reader.readVarInt(), TableInput.readFrom(reader));
     }
     reader
-        .readList(input -> Output.readFrom(input, catalog, keyGroupCount))
+        .readList(input -> OutputState.readFrom(input, catalog, keyGroupCount))
         .forEach(output -> outputs.put(output.getId(), output));
     updatePartitionCounts();
     List<TablePlan> plans = reader.readList(TablePlan::readFrom);
@@ -401,7 +404,7 @@ public final class WindowTable {
   void writeTo(WireWriter writer) {
     writer.writeVarInt(tables.size());
     tables.forEach((tableId, table) -> table.writeTo(writer.writeVarInt(tableId)));
-    writer.writeList(outputs.values(), Output::writeTo);
+    writer.writeList(outputs.values(), OutputState::writeTo);
     List<TablePlan> plans = slices.stream().map(Slice::plan).distinct().toList();
     writer.writeList(plans, TablePlan::writeTo).writeVarInt(slices.size());
     for (Slice slice : slices) {

@@ -73,7 +73,7 @@ class LogComparisonTest {
         log,
         Optional.empty(),
         retiredGeneration,
-        new Roster(1, SEEDS),
+        new MemberAddresses(1, SEEDS),
         SEEDS);
   }
 }

@@ -16,7 +16,7 @@ class RetentionTest {
 
   private final ChunkTable chunks = new ChunkTable();
   private final ResultIndex index = new ResultIndex(chunks);
-  private final Map<Integer, Output> outputs = new HashMap<>();
+  private final Map<Integer, OutputState> outputs = new HashMap<>();
   private ClusterSettings settings = new ClusterSettings(1, 1, DAY_MILLIS, 100 * MEBIBYTE);
   private long lastChunkId;
 
@@ -137,12 +137,12 @@ class RetentionTest {
     if (outputId > 0 && index.findStream(outputId).isEmpty()) {
       index.createStream(outputId, 1);
     }
-    Output output =
+    OutputState output =
         outputs.computeIfAbsent(
             outputId,
             _ ->
-                new Output(
-                    outputId, "output", new Output.Version(1, 1000, 1, Optional.empty()), 0));
+                new OutputState(
+                    outputId, "output", new OutputState.Version(1, 1000, 1, Optional.empty()), 0));
     ChunkDescriptor chunk = createChunk(byteCount);
     chunks.add(chunk, 1);
     var header = new ResultHeader(outputId, output.getNextWindowStart(), 0, 0, 0, true, 1, 1, 0, 0);

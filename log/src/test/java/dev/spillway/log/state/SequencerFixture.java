@@ -20,7 +20,7 @@ final class SequencerFixture {
       new TableDefinition(TABLE_ID, "events", "", false, List.of(), List.of());
 
   final SequencerState state = new SequencerState();
-  final List<AppendResult> verdicts = new ArrayList<>();
+  final List<AppendResult> outcomes = new ArrayList<>();
   long timeMillis = 1_000_000;
   private final long[] counters = new long[ProposalKind.COUNT];
   private int incarnation = 1;
@@ -93,7 +93,7 @@ final class SequencerFixture {
                 id,
                 new Command.CommitInput(
                     new ChunkDescriptor(id, 100, 0, List.of(0), incarnation), List.of(batch)))));
-    return verdicts.getLast();
+    return outcomes.getLast();
   }
 
   /** Returns the id of the result's chunk. */
@@ -131,7 +131,7 @@ final class SequencerFixture {
           @Override
           public void onBatchesSequenced(
               long chunkId, List<BatchDescriptor> batches, List<AppendResult> results) {
-            verdicts.addAll(results);
+            outcomes.addAll(results);
           }
         });
     assertThat(restored.encodeSnapshot()).isEqualTo(state.encodeSnapshot());

@@ -114,10 +114,10 @@ final class LogNodeService implements NodeService, LogListener {
     pendingAppendCount.incrementAndGet();
     return log.append(batch)
         .whenComplete(
-            (verdict, _) -> {
+            (outcome, _) -> {
               pendingAppendCount.decrementAndGet();
-              if (verdict.retryAfterMillis() > 0) {
-                rejections.logProducerLimit(view.catalog(), batch.tableId(), verdict.message());
+              if (outcome.retryAfterMillis() > 0) {
+                rejections.logProducerLimit(view.catalog(), batch.tableId(), outcome.message());
               }
             });
   }

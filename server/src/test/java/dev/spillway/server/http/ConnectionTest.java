@@ -22,8 +22,8 @@ class ConnectionTest extends EndpointFixture {
 
   @Test
   void pipelinedRequestsAreAnsweredInOrder() throws Exception {
-    AppendResult committed = node.verdict.get();
-    node.verdict = new CompletableFuture<>();
+    AppendResult committed = node.outcome.get();
+    node.outcome = new CompletableFuture<>();
     node.results.publishWindow(List.of());
     String requests =
         POST_HEAD.formatted(2)
@@ -34,7 +34,7 @@ class ConnectionTest extends EndpointFixture {
             + LAST_REQUEST;
     try (Socket socket = sendRaw(requests)) {
       await().until(() -> node.appended.size() == 1);
-      node.verdict.complete(committed);
+      node.outcome.complete(committed);
       assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
           .containsSubsequence("\"event_count\":1", "\"rows\":[]", "\"event_count\":2", "ok\n");
     }

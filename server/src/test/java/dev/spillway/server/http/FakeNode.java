@@ -49,7 +49,7 @@ final class FakeNode implements NodeService {
 
   final List<ProducerBatch> appended = new CopyOnWriteArrayList<>();
   final FakeResults results = new FakeResults(INITIAL_CATALOG.findView("sales").orElseThrow().id());
-  volatile CompletableFuture<AppendResult> verdict =
+  volatile CompletableFuture<AppendResult> outcome =
       completedFuture(
           new AppendResult(AppendResult.Status.COMMITTED, 5, FakeResults.ORIGIN_MILLIS + 250, ""));
   volatile boolean isServing = true;
@@ -113,7 +113,7 @@ final class FakeNode implements NodeService {
   @Override
   public CompletableFuture<AppendResult> append(ProducerBatch batch) {
     appended.add(batch);
-    return verdict;
+    return outcome;
   }
 
   @Override

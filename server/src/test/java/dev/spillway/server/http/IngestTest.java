@@ -138,9 +138,9 @@ class IngestTest extends EndpointFixture {
     "OLD_DUPLICATE, 409, sequence_too_old, false",
     "UNKNOWN_TABLE, 404, unknown_table, false"
   })
-  void verdictSelectsTheStatus(
-      AppendResult.Status verdict, int status, String code, boolean isRetriable) throws Exception {
-    node.verdict = CompletableFuture.completedFuture(AppendResult.reject(verdict, "the cause"));
+  void outcomeSelectsTheStatus(
+      AppendResult.Status outcome, int status, String code, boolean isRetriable) throws Exception {
+    node.outcome = CompletableFuture.completedFuture(AppendResult.reject(outcome, "the cause"));
     HttpResponse<String> response = sendEvents(LINES);
     assertError(response, status, code, "the cause");
     assertThat(response.headers().firstValue("Retry-After").isPresent()).isEqualTo(isRetriable);
@@ -148,7 +148,7 @@ class IngestTest extends EndpointFixture {
 
   @Test
   void retryAfterStatesHowLongARefusalLasts() throws Exception {
-    node.verdict = CompletableFuture.completedFuture(AppendResult.refuseFor(412_300, "the cause"));
+    node.outcome = CompletableFuture.completedFuture(AppendResult.refuseFor(412_300, "the cause"));
     assertThat(sendEvents(LINES).headers().firstValue("Retry-After")).contains("413");
   }
 

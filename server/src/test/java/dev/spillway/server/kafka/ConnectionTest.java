@@ -38,7 +38,7 @@ class ConnectionTest {
   private static final int MAX_REQUEST_BYTES = 10_000;
 
   @AutoClose private final FakeCluster cluster = new FakeCluster();
-  private final List<CompletableFuture<AppendResult>> verdicts = new CopyOnWriteArrayList<>();
+  private final List<CompletableFuture<AppendResult>> outcomes = new CopyOnWriteArrayList<>();
   @AutoClose private RawClient client;
 
   @BeforeEach
@@ -58,8 +58,8 @@ class ConnectionTest {
     cluster.startNode(0, FakeSecurity.OPEN, null, limits);
     cluster.sequencer =
         _ -> {
-          verdicts.add(new CompletableFuture<>());
-          return verdicts.getLast();
+          outcomes.add(new CompletableFuture<>());
+          return outcomes.getLast();
         };
     client = new RawClient(cluster.getPort(0));
   }
@@ -69,9 +69,9 @@ class ConnectionTest {
     for (int sequence = 0; sequence < 5; sequence++) {
       client.send(createProduce(createBatch(0, sequence, 1, "a")), 9);
     }
-    waitUntil(() -> verdicts.size() == 5);
+    waitUntil(() -> outcomes.size() == 5);
     for (int index = 4; index >= 0; index--) {
-      verdicts.get(index).complete(FakeCluster.commitAt(index));
+      outcomes.get(index).complete(FakeCluster.commitAt(index));
     }
     for (int index = 0; index < 5; index++) {
       assertThat(client.receiveProduce().getFirst().baseOffset()).isEqualTo(index);
@@ -84,7 +84,7 @@ class ConnectionTest {
     var sequencer = cluster.sequencer;
     cluster.sequencer =
         batch -> {
-          long pendingCount = 1 + verdicts.stream().filter(v -> !v.isDone()).count();
+          long pendingCount = 1 + outcomes.stream().filter(v -> !v.isDone()).count();
           peakPendingCount.accumulateAndGet(pendingCount, Math::max);
           return sequencer.apply(batch);
         };
@@ -93,8 +93,8 @@ class ConnectionTest {
     }
     for (int index = 0; index < 10; index++) {
       int expectedCount = Math.min(10, index + 3);
-      waitUntil(() -> verdicts.size() >= expectedCount);
-      verdicts.get(index).complete(FakeCluster.commitAt(index));
+      waitUntil(() -> outcomes.size() >= expectedCount);
+      outcomes.get(index).complete(FakeCluster.commitAt(index));
       assertThat(client.receiveProduce().getFirst().baseOffset()).isEqualTo(index);
     }
     assertThat(peakPendingCount).hasValue(3);
@@ -105,12 +105,12 @@ class ConnectionTest {
     try (var other = new RawClient(cluster.getPort(0))) {
       other.send(createProduce(createBatch(0, 0, 1, "a".repeat(6000))), 9);
       other.send(createProduce(createBatch(0, 1, 1, "a".repeat(6000))), 9);
-      waitUntil(() -> verdicts.size() == 2);
+      waitUntil(() -> outcomes.size() == 2);
       client.send(new MetadataRequestData(), 12);
       assertThat(((MetadataResponseData) client.receive()).brokers()).hasSize(1);
       client.send(createProduce(createBatch(0, 2, 1, "a".repeat(6000))), 9);
     }
-    waitUntil(() -> verdicts.size() == 3);
+    waitUntil(() -> outcomes.size() == 3);
   }
 
   @ParameterizedTest

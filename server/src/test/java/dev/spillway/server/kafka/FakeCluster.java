@@ -207,9 +207,9 @@ final class FakeCluster implements AutoCloseable {
 
     @Override
     public CompletableFuture<AppendResult> append(ProducerBatch batch) {
-      CompletableFuture<AppendResult> verdict = sequencer.apply(batch);
+      CompletableFuture<AppendResult> outcome = sequencer.apply(batch);
       appends.add(new Append(nodeId, batch));
-      return verdict;
+      return outcome;
     }
 
     @Override

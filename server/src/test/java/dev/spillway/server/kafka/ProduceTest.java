@@ -108,7 +108,7 @@ class ProduceTest {
     "UNKNOWN_TABLE, UNKNOWN_TOPIC_OR_PARTITION",
     "UNAVAILABLE, REQUEST_TIMED_OUT"
   })
-  void mapsEachVerdictAndKeepsItsCause(Status status, Errors expected) throws Exception {
+  void mapsEachOutcomeAndKeepsItsCause(Status status, Errors expected) throws Exception {
     cluster.sequencer = _ -> completedFuture(AppendResult.reject(status, "the cause"));
     try (var client = new RawClient(cluster.getPort(0)).negotiateVersions()) {
       client.send(createProduce(createBatch(0, 0, 1, "a")), 9);

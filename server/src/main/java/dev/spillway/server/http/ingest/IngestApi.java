@@ -62,7 +62,7 @@ public final class IngestApi {
     int eventCount = events.eventCount();
     ProducerBatch batch =
         new ProducerBatch(table.id(), PARTITION, key, eventCount, events.digest(), events.batch());
-    // The verdict arrives on the main loop, which must not spend time on JSON.
+    // The outcome arrives on the main loop, which must not spend time on JSON.
     return node.append(batch)
         .thenApplyAsync(result -> createResponse(result, eventCount), request.getEventLoop());
   }

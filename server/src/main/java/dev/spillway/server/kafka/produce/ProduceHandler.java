@@ -96,7 +96,7 @@ public final class ProduceHandler {
           batches.add(validateBatch(metadata, request, entry));
         } catch (ApiException e) {
           rejection = e;
-          operation.setVerdict(entry, Errors.forException(e), String.valueOf(e.getMessage()));
+          operation.setOutcome(entry, Errors.forException(e), String.valueOf(e.getMessage()));
           logRejection(request, e);
         }
       }
@@ -129,7 +129,7 @@ public final class ProduceHandler {
             metadata.getTableLeader(partition),
             metadata.getLeaderEpoch());
       } else {
-        operation.awaitVerdict(
+        operation.awaitOutcome(
             valid.entry(),
             valid.retries(),
             valid.retries() == RetryBehavior.SAME_SEQUENCES

@@ -13,7 +13,7 @@ import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceRespo
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
 
-/** Builds the response to one Produce request from the verdicts on its batches. */
+/** Builds the response to one Produce request from the outcomes of its batches. */
 final class ProduceOperation {
   private static final int FIRST_VERSION_WITH_LEADER_HINTS = 10;
 
@@ -23,7 +23,7 @@ final class ProduceOperation {
   private final ProduceResponseData response = new ProduceResponseData();
   private final CompletableFuture<ProduceResponseData> future = new CompletableFuture<>();
 
-  /** Pending appends, plus one until {@link #finishSubmission}. It also publishes the verdicts. */
+  /** Pending appends, plus one until {@link #finishSubmission}. It also publishes the outcomes. */
   private final AtomicInteger pendingCount = new AtomicInteger(1);
 
   private final Request request;
@@ -49,20 +49,20 @@ final class ProduceOperation {
     return topic;
   }
 
-  void awaitVerdict(Entry entry, RetryBehavior retries, CompletableFuture<AppendResult> verdict) {
+  void awaitOutcome(Entry entry, RetryBehavior retries, CompletableFuture<AppendResult> outcome) {
     pendingCount.incrementAndGet();
     var _ =
-        verdict.thenAccept(
+        outcome.thenAccept(
             result -> {
               entry.response.setBaseOffset(result.baseOffset());
               entry.response.setLogAppendTimeMs(result.arrivalMillis());
-              setVerdict(entry, toError(result.status(), retries), result.message());
+              setOutcome(entry, toError(result.status(), retries), result.message());
               completeOne();
             });
   }
 
   /** Sets an outcome that the entry's own batch has caused. */
-  void setVerdict(Entry entry, Errors error, String message) {
+  void setOutcome(Entry entry, Errors error, String message) {
     if (error == Errors.MESSAGE_TOO_LARGE
         && !oversizedBatches.tryRequestSplit(entry.topic, entry.response.index(), entry.batch)) {
       setOutcome(

@@ -185,7 +185,7 @@ class RaftReplicaTest {
                         Optional.of(LogSummary.of(image)),
                         Optional.of(image.encode()),
                         -1,
-                        new Roster(1, SEEDS),
+                        new MemberAddresses(1, SEEDS),
                         SEEDS);
                 peer.network().send(senderId, PeerChannel.CONSENSUS, reply.encode());
               }

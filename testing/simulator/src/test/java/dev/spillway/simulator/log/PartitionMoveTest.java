@@ -128,6 +128,6 @@ class PartitionMoveTest {
   }
 
   private static void assertStatus(CompletableFuture<AppendResult> result, Status expected) {
-    assertThat(result).isCompletedWithValueMatching(verdict -> verdict.status() == expected);
+    assertThat(result).isCompletedWithValueMatching(outcome -> outcome.status() == expected);
   }
 }

@@ -52,14 +52,14 @@ class RegroupedRetryTest {
         .isEqualTo(IntStream.range(0, RECORD_COUNT).boxed().toList());
     Set<Status> statuses = EnumSet.noneOf(Status.class);
     for (RegroupingProducer.Attempt attempt : producer.attempts) {
-      if (attempt.verdict().isDone()) {
-        AppendResult verdict = attempt.verdict().join();
-        statuses.add(verdict.status());
+      if (attempt.outcome().isDone()) {
+        AppendResult outcome = attempt.outcome().join();
+        statuses.add(outcome.status());
         for (int value = attempt.start();
-            verdict.isAcknowledged() && value < attempt.end();
+            outcome.isAcknowledged() && value < attempt.end();
             value++) {
-          assertThat(records.get(verdict.baseOffset() + value - attempt.start()))
-              .isEqualTo(new StoredRecord(value, verdict.arrivalMillis()));
+          assertThat(records.get(outcome.baseOffset() + value - attempt.start()))
+              .isEqualTo(new StoredRecord(value, outcome.arrivalMillis()));
         }
       }
     }

@@ -24,10 +24,10 @@ final class RegroupingProducer {
   private static final int MAX_BATCH_RECORD_COUNT = 6;
 
   /** A request for the records from {@code start} to {@code end}, exclusive. */
-  record Attempt(int start, int end, CompletableFuture<AppendResult> verdict) {
+  record Attempt(int start, int end, CompletableFuture<AppendResult> outcome) {
     boolean isSuccess() {
-      return verdict.isDone()
-          && (verdict.join().isAcknowledged() || verdict.join().status() == Status.OLD_DUPLICATE);
+      return outcome.isDone()
+          && (outcome.join().isAcknowledged() || outcome.join().status() == Status.OLD_DUPLICATE);
     }
   }
 

@@ -46,7 +46,7 @@ final class ProbeTable implements Closeable {
   private final KafkaProducer<String, String> producer;
   private final Set<String> acknowledgedIds = new HashSet<>();
 
-  /** The ids whose request failed without a verdict. They may be counted, but only once. */
+  /** The ids whose request failed without an outcome. They may be counted, but only once. */
   private final Set<String> uncertainIds = new HashSet<>();
 
   /** Call it before the nodes start. */

@@ -118,8 +118,8 @@ class KafkaPoisonBatchIT {
                 .setName(EventTable.TABLE)
                 .setPartitionData(List.of(partition)));
     var header = new RequestHeader(ApiKeys.PRODUCE, (short) 9, "test", 0);
-    var verdict =
-        await("a verdict that is not transient")
+    var outcome =
+        await("an outcome that is not transient")
             .atMost(LocalCluster.TIMEOUT)
             .until(
                 () ->
@@ -130,7 +130,7 @@ class KafkaPoisonBatchIT {
                         .partitionResponses()
                         .getFirst(),
                 response -> !TRANSIENT_ERRORS.contains(Errors.forCode(response.errorCode())));
-    assertThat(verdict.baseOffset()).as(verdict.toString()).isEqualTo(nextSequence);
+    assertThat(outcome.baseOffset()).as(outcome.toString()).isEqualTo(nextSequence);
     nextSequence += declaredCount;
   }
 }

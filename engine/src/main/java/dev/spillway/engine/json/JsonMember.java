@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * next value, such as {@code , "price": }. It was validated when it was recorded, so matching its
  * bytes replaces tokenizing, validating and looking up the next name. It never affects a result.
  */
-final class Member {
+final class JsonMember {
   static final int NAME_PADDING = 2 * Long.BYTES;
 
   private static final int MAX_SEPARATOR_LENGTH = 4 * Long.BYTES;
@@ -39,16 +39,16 @@ final class Member {
   int flags;
 
   /** The column whose name differs from this one only in case, or null. */
-  @Nullable Member aliasedColumn;
+  @Nullable JsonMember aliasedColumn;
 
   /** For a column: the latest object that had its exact name, whose aliases it ignores. */
   long exactObjectNumber;
 
   /** For a column: stands for its aliases that are not remembered. */
-  @Nullable Member anonymousAlias;
+  @Nullable JsonMember anonymousAlias;
 
   /** The columns below this member by lower-case name; null for two that differ only in case. */
-  @Nullable Map<String, @Nullable Member> columnByFoldedName;
+  @Nullable Map<String, @Nullable JsonMember> columnByFoldedName;
 
   /** The column's name in messages. */
   String columnName = "";
@@ -62,7 +62,7 @@ final class Member {
   /** The vectors of all members below this one. */
   ValueVector[] descendantVectors = new ValueVector[0];
 
-  Member successor = this;
+  JsonMember successor = this;
   int separatorLength;
 
   // A word with a bit outside its mask never matches, which is the initial state.
@@ -75,19 +75,19 @@ final class Member {
   private long mask2;
   private long mask3;
 
-  Member(byte[] source, int offset, int length) {
+  JsonMember(byte[] source, int offset, int length) {
     name = new byte[length + NAME_PADDING];
     nameLength = length;
     System.arraycopy(source, offset, name, 0, length);
   }
 
-  static Member createAnonymous() {
-    return new Member(new byte[0], 0, 0);
+  static JsonMember createAnonymous() {
+    return new JsonMember(new byte[0], 0, 0);
   }
 
   /** Adds a child that is a column of the table. */
-  Member declareChild(byte[] childName) {
-    Member column = getChildren().add(childName, 0, childName.length);
+  JsonMember declareChild(byte[] childName) {
+    JsonMember column = getChildren().add(childName, 0, childName.length);
     column.flags = DECLARED;
     column.anonymousAlias = createAnonymous().makeAliasOf(column);
     if (columnByFoldedName == null) {
@@ -102,13 +102,13 @@ final class Member {
    * Returns the only column below this member that has the arena slice {@code childName}, in any
    * case.
    */
-  @Nullable Member findColumnIgnoringCase(ByteArena arena, long childName) {
+  @Nullable JsonMember findColumnIgnoringCase(ByteArena arena, long childName) {
     return columnByFoldedName == null
         ? null
         : columnByFoldedName.get(foldCase(arena.getString(childName)));
   }
 
-  Member makeAliasOf(Member column) {
+  JsonMember makeAliasOf(JsonMember column) {
     aliasedColumn = column;
     flags = DECLARED;
     return this;
@@ -137,7 +137,7 @@ final class Member {
     return difference == 0;
   }
 
-  void recordSuccessor(Member next, byte[] bytes, int position, int length) {
+  void recordSuccessor(JsonMember next, byte[] bytes, int position, int length) {
     if (length > MAX_SEPARATOR_LENGTH) {
       return;
     }

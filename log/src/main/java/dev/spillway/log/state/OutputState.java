@@ -14,7 +14,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /** The window progress of one view, or of one table's dead letters. */
-final class Output {
+final class OutputState {
   private static final long DEAD_LETTER_WINDOW_MILLIS = PendingWindow.PANE_MILLIS;
 
   private final int id;
@@ -59,7 +59,7 @@ final class Output {
     }
   }
 
-  Output(int id, String name, Version version, long firstWindowStart) {
+  OutputState(int id, String name, Version version, long firstWindowStart) {
     this.id = id;
     this.name = name;
     versions.put(firstWindowStart, version);
@@ -149,18 +149,18 @@ final class Output {
     versions.headMap(Objects.requireNonNull(versions.floorKey(nextWindowStart))).clear();
   }
 
-  static Output readFrom(WireReader reader, Catalog catalog, int keyGroupCount) {
+  static OutputState readFrom(WireReader reader, Catalog catalog, int keyGroupCount) {
     int id = reader.readVarInt();
     String name = reader.readString();
-    Output output;
+    OutputState output;
     if (reader.getVersion() == 3) {
       Version version =
           new Version(
               reader.readVarInt(), reader.readVarLong(), reader.readVarInt(), catalog.findView(id));
-      output = new Output(id, name, version, reader.readVarLong());
+      output = new OutputState(id, name, version, reader.readVarLong());
     } else {
       int versionCount = reader.readCount();
-      output = new Output(id, name, Version.readFrom(reader), reader.readVarLong());
+      output = new OutputState(id, name, Version.readFrom(reader), reader.readVarLong());
       for (int index = 1; index < versionCount; index++) {
         Version version = Version.readFrom(reader);
         output.versions.put(reader.readVarLong(), version);

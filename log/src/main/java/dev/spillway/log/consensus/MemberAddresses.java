@@ -14,19 +14,19 @@ import java.util.TreeMap;
  *
  * @param epoch 0 if this is only the configured seeds
  */
-record Roster(int epoch, Map<Integer, Address> addresses) {
-  static Roster of(Membership membership) {
+record MemberAddresses(int epoch, Map<Integer, Address> addresses) {
+  static MemberAddresses of(Membership membership) {
     Map<Integer, Address> addresses = new TreeMap<>();
     for (Member member : membership.getMembers()) {
       if (!member.isDraining()) {
         addresses.put(member.nodeId(), member.addresses().internal());
       }
     }
-    return new Roster(membership.getEpoch(), addresses);
+    return new MemberAddresses(membership.getEpoch(), addresses);
   }
 
-  static Roster readFrom(WireReader reader) {
-    return new Roster(reader.readVarInt(), readAddresses(reader));
+  static MemberAddresses readFrom(WireReader reader) {
+    return new MemberAddresses(reader.readVarInt(), readAddresses(reader));
   }
 
   void writeTo(WireWriter writer) {
