@@ -12,7 +12,7 @@ import urllib.request
 from contextlib import suppress
 
 from .processes import ProcessTable
-from .systems import SPILLWAY, START_TIMEOUT_SECONDS, UDF_JAR, is_answering, read_pid
+from .systems import SPILLWAY, START_DELAY_SETTINGS, START_TIMEOUT_SECONDS, UDF_JAR, is_answering, read_pid
 
 INTERNAL_PORT, JOIN_PORT, SCHEDULE_PORT, HTTP_PORT, KAFKA_PORT = 7070, 7071, 7072, 8080, 9092
 RESTART_LOOP = 'while true; do "$@"; sleep 2; done'
@@ -49,7 +49,8 @@ class Machine:
         self._start_service(arguments, settings)
 
     def start_launcher(self):
-        self._start_service(["launcher"], [f"workers.cache-dir={self.options.data_directory}/cache"])
+        cache_setting = f"workers.cache-dir={self.options.data_directory}/cache"
+        self._start_service(["launcher"], [cache_setting, *START_DELAY_SETTINGS])
 
     def _start_service(self, arguments, settings):
         secret_file = self.options.data_directory / "secret"

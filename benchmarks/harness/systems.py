@@ -22,6 +22,16 @@ START_TIMEOUT_SECONDS = 180
 MAX_LOAD_HEAP_MIB = 24 << 10
 SQL_FILES = {"counts": ["curio.sql"], "fraud": ["curio.sql", "fraud.sql"]}
 
+# Simulates the time that a function platform takes to start a worker.
+START_DELAY_MILLIS = {"launcher.min-start-delay-ms": 100, "launcher.max-start-delay-ms": 300}
+START_DELAY_SETTINGS = [f"{key}={value}" for key, value in START_DELAY_MILLIS.items()]
+
+
+def format_start_delay(settings):
+    """Returns the report's line on the injected delay. `settings` has the run's KEY=VALUE overrides."""
+    values = START_DELAY_MILLIS | dict(setting.split("=", 1) for setting in settings)
+    return "Injected worker start delay: {} to {} ms".format(*(values[key] for key in START_DELAY_MILLIS))
+
 
 def build_spillway():
     subprocess.run([SPILLWAY, "--version"], check=True, stdout=subprocess.DEVNULL)
@@ -74,6 +84,7 @@ class SpillwayCluster:
         command += ["--kafka-port", self.port_base, "--http-port", self.port_base + 100]
         command += ["--node-cpus", format_cpu_list(self.node_cpus)]
         command += ["--worker-cpus", format_cpu_list(self.worker_cpus)]
+        command += [f"--set={setting}" for setting in START_DELAY_SETTINGS]
         log_file = self.directory / "cluster.log"
         with log_file.open("w") as log:
             self._process = subprocess.Popen(

@@ -19,6 +19,8 @@ from .protocols import HTTP_PORT, INTERNAL_PORT, KAFKA_PORT, TOKEN_VARIABLE, USE
 
 START_TIMEOUT_SECONDS = 90
 MAX_WORKERS_PER_NODE = 3
+MIN_START_DELAY_MILLIS = 100
+MAX_START_DELAY_MILLIS = 300
 
 
 @dataclass(frozen=True)
@@ -104,6 +106,8 @@ def write_config(config_file: Path, installation: Path, nodes: list[Host]) -> No
         "sql.udf-jars": installation / "lib/examples/curio-udf.jar",
         "limits.max-delay-ms": 4000,  # Low enough to cause refusals.
         "router.max-workers": MAX_WORKERS_PER_NODE * len(nodes),
+        "launcher.min-start-delay-ms": MIN_START_DELAY_MILLIS,
+        "launcher.max-start-delay-ms": MAX_START_DELAY_MILLIS,
         f"user.{USER}.rights": "produce,read,admin",
         f"user.{USER}.password": os.environ[TOKEN_VARIABLE],
         f"user.{USER}.token": os.environ[TOKEN_VARIABLE],

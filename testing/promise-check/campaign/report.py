@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Mapping
 
+from .cluster import MAX_START_DELAY_MILLIS, MIN_START_DELAY_MILLIS
 from .json_log import JsonLog
 from .monitor import Monitor
 
@@ -19,6 +20,7 @@ def print_counts(counts: Mapping[str, int]) -> None:
 def print_statistics(event_log: JsonLog, monitor: Monitor) -> None:
     """Prints which faults were injected, and which mechanisms of the nodes they met."""
     print(f"fault seed {event_log.read(kind='load start')[0]['seed']}")
+    print(f"injected worker start delay {MIN_START_DELAY_MILLIS} to {MAX_START_DELAY_MILLIS} ms")
     counts = Counter(f"faults: {fault['name']}" for fault in event_log.read(kind="fault"))
     counts["faults"] = counts.total()
     remounts = event_log.read(kind="remount")

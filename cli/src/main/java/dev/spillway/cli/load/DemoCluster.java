@@ -18,6 +18,9 @@ import java.util.stream.Stream;
 
 /** A local cluster with the Curio example, on free ports and in a temporary directory. */
 final class DemoCluster implements AutoCloseable {
+  static final int MIN_START_DELAY_MILLIS = 100;
+  static final int MAX_START_DELAY_MILLIS = 300;
+
   private static final String HOST = "127.0.0.1";
 
   private final Path directory;
@@ -36,6 +39,8 @@ final class DemoCluster implements AutoCloseable {
             "--data-dir=" + directory,
             "--kafka-port=" + kafkaPort,
             "--http-port=" + httpPort,
+            "--set=launcher.min-start-delay-ms=" + MIN_START_DELAY_MILLIS,
+            "--set=launcher.max-start-delay-ms=" + MAX_START_DELAY_MILLIS,
             "--sql=" + installation.getExampleFile("curio.sql"),
             "--sql=" + installation.getExampleFile("fraud.sql"),
             "--udf-jar=" + installation.getExampleUdfJar());

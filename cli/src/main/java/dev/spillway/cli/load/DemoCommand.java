@@ -60,10 +60,13 @@ public final class DemoCommand implements Callable<Integer> {
     output.printf(
         Locale.ROOT,
         "Starting %d nodes with examples/curio. The input will jump from %,.0f to %,.0f events/s,%n"
-            + "and each event is scored by a fraud model.%n",
+            + "and each event is scored by a fraud model.%n"
+            + "Each worker starts after an injected %d to %d ms, as on a function platform.%n",
         NODE_COUNT,
         spec.rates().baseRate(),
-        spec.rates().burstRate());
+        spec.rates().burstRate(),
+        DemoCluster.MIN_START_DELAY_MILLIS,
+        DemoCluster.MAX_START_DELAY_MILLIS);
     output.flush();
     try (DemoCluster cluster = DemoCluster.start(installation, NODE_COUNT)) {
       output.printf("Dashboard: %s/%n%n", cluster.getTarget().httpAddresses().getFirst());

@@ -21,8 +21,8 @@ public record WorkerHostConfig(ProcessConfig process, LauncherConfig launcher) {
             configuration,
             true,
             Path.of(System.getProperty("user.home"), ".cache/spillway/workers"));
-    long minDelayMillis = configuration.get(MIN_START_DELAY_MILLIS, 100L);
-    long maxDelayMillis = configuration.get(MAX_START_DELAY_MILLIS, 300L);
+    long minDelayMillis = configuration.get(MIN_START_DELAY_MILLIS, 0L);
+    long maxDelayMillis = configuration.get(MAX_START_DELAY_MILLIS, minDelayMillis);
     if (minDelayMillis > maxDelayMillis) {
       configuration.addProblem(
           "%s is %d, above %s, which is %d"

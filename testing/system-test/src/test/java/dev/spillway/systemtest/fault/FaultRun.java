@@ -91,6 +91,8 @@ final class FaultRun implements AutoCloseable {
     cluster.setSetting("node.cores", 0.01);
     cluster.setSetting("router.max-workers", cluster.getNodeCount());
     cluster.setSetting("launcher.max-workers", 4 * cluster.getNodeCount());
+    cluster.setSetting("launcher.min-start-delay-ms", 100);
+    cluster.setSetting("launcher.max-start-delay-ms", 300);
     cluster.startLauncher();
     startSeeds();
     startLoad(createSpec(Workload.FRAUD, 1_000 * cluster.getNodeCount()));
