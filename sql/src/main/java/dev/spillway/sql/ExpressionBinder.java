@@ -236,10 +236,10 @@ final class ExpressionBinder {
 
   /** Binds the functions with an operand that is not a scalar expression; null for others. */
   private @Nullable Expression bindJsonCall(SqlCall call, String name) {
-    switch (name) {
+    return switch (name) {
       case "CARDINALITY" -> {
         BuiltinFunctions.checkArity(call, 1, 1);
-        return Expressions.call(
+        yield Expressions.call(
             DataType.INT, ScalarFunction.CARDINALITY, bindCollection(name, call.operand(0)));
       }
       case "ARRAY_CONTAINS" -> {
@@ -256,19 +256,17 @@ final class ExpressionBinder {
           throw value.createError(
               0, "the value has a higher scale than " + elementType + "; add a CAST");
         }
-        return Expressions.callBoolean(
+        yield Expressions.callBoolean(
             ScalarFunction.ARRAY_CONTAINS, array, value.get(0, elementType));
       }
       case "JSON_VALUE" -> {
         BuiltinFunctions.checkArity(call, 2, BuiltinFunctions.UNBOUNDED);
         Expression text = JsonPath.lower(bindArguments(name, call.getOperandList().subList(0, 2)));
         SqlDataTypeSpec resultType = JsonPath.findResultType(call);
-        return resultType == null ? text : convert(call, text, resultType.getTypeNameSpec(), true);
+        yield resultType == null ? text : convert(call, text, resultType.getTypeNameSpec(), true);
       }
-      default -> {
-        return null;
-      }
-    }
+      default -> null;
+    };
   }
 
   private Expression bindCast(SqlCall call) {

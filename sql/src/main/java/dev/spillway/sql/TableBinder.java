@@ -181,7 +181,7 @@ final class TableBinder {
 
   /** Resolves a type whose members, if it has any, are not columns of the table. */
   private DataType resolveValueType(SqlIdentifier name, List<String> path, SqlTypeNameSpec type) {
-    switch (type) {
+    return switch (type) {
       case ExtendedSqlRowTypeNameSpec row -> {
         checkDepth(name, path);
         List<DataType.Field> fields = new ArrayList<>();
@@ -195,21 +195,18 @@ final class TableBinder {
                   resolveValueType(
                       fieldName, declarePath(path, fieldName), fieldType.getTypeNameSpec())));
         }
-        return DataType.elementRow(fields);
+        yield DataType.elementRow(fields);
       }
-      case SqlCollectionTypeNameSpec array when Types.getName(array).equals("ARRAY") -> {
-        return resolveCollection(TypeKind.ARRAY, name, path, array.getElementTypeName());
-      }
+      case SqlCollectionTypeNameSpec array when Types.getName(array).equals("ARRAY") ->
+          resolveCollection(TypeKind.ARRAY, name, path, array.getElementTypeName());
       case SqlMapTypeNameSpec map -> {
         if (!Types.resolve(name, map.getKeyType().getTypeNameSpec()).equals(DataType.STRING)) {
           throw new SqlException(name, "the keys of a MAP must be STRING, as in JSON");
         }
-        return resolveCollection(TypeKind.MAP, name, path, map.getValType().getTypeNameSpec());
+        yield resolveCollection(TypeKind.MAP, name, path, map.getValType().getTypeNameSpec());
       }
-      default -> {
-        return Types.resolve(name, type);
-      }
-    }
+      default -> Types.resolve(name, type);
+    };
   }
 
   private DataType resolveCollection(

@@ -109,7 +109,7 @@ final class TimeFunctions {
               .formatted(MAX_PATTERN_LENGTH));
     }
     try {
-      DateTimeFormatter.ofPattern(pattern, Locale.US);
+      var _ = DateTimeFormatter.ofPattern(pattern, Locale.US);
     } catch (IllegalArgumentException | IllegalStateException e) {
       throw arguments.createError(1, "invalid pattern '" + pattern + "': " + e.getMessage());
     }

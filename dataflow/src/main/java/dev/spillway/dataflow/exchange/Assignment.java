@@ -84,7 +84,7 @@ public record Assignment(SequencerState state) {
     List<Member> members = new ArrayList<>(state.getMembership().getLiveMembers());
     members.sort(
         Comparator.comparing((Member member) -> member.nodeId() == nodeId)
-            .thenComparing(Assignment::getPreference)
+            .thenComparingInt(Assignment::getPreference)
             .thenComparing(member -> member.nodeId() < nodeId));
     return members;
   }

@@ -57,7 +57,7 @@ final class CoverLedger {
   boolean isMissing(Source source) {
     Gap gap = gaps.get(getWholeSource(source));
     return gap != null
-        && (source instanceof Source.UnitPart part && part.isShard()
+        && ((source instanceof Source.UnitPart part && part.isShard())
             ? gap.missingShards.get(part.shard())
             : gap.acceptsWholeUnit());
   }

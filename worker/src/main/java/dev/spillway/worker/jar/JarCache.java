@@ -97,8 +97,11 @@ public record JarCache(Path directory) {
     try (FileChannel output = FileChannel.open(partialFile, CREATE, WRITE)) {
       int chunkIndex = (int) (output.size() / JarRequest.CHUNK_BYTES);
       output.position((long) chunkIndex * JarRequest.CHUNK_BYTES);
-      ByteBuffer chunk;
-      while ((chunk = source.readChunk(new JarRequest(hash, chunkIndex++))).hasRemaining()) {
+      while (true) {
+        ByteBuffer chunk = source.readChunk(new JarRequest(hash, chunkIndex++));
+        if (!chunk.hasRemaining()) {
+          break;
+        }
         while (chunk.hasRemaining()) {
           output.write(chunk);
         }

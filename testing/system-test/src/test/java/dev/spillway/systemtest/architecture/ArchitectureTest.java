@@ -16,6 +16,11 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import dev.spillway.engine.aggregate.KeyIndex;
+import dev.spillway.engine.expression.EvaluationProgress;
+import dev.spillway.engine.expression.RegexFunctions;
+import dev.spillway.engine.vector.DataException;
+import dev.spillway.engine.vector.Decimals;
+import dev.spillway.engine.vector.Timestamps;
 import dev.spillway.transport.Clock;
 import dev.spillway.transport.ExecutorScheduler;
 import dev.spillway.transport.FileDisk;
@@ -28,6 +33,8 @@ import java.io.PrintStream;
 import java.io.RandomAccessFile;
 import java.security.SecureRandom;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.Timer;
 import java.util.concurrent.ExecutorService;
@@ -90,6 +97,17 @@ class ArchitectureTest {
           "java.util.UUID.randomUUID()",
           Clock.class.getName() + ".SYSTEM");
 
+  /**
+   * Classes of the engine's internal packages, by the module that may use them. The planner checks
+   * literals with the code that evaluates them, and a worker aborts a task through its progress.
+   */
+  private static final Map<String, List<Class<?>>> SHARED_CLASSES_BY_MODULE =
+      Map.of(
+          "sql",
+          List.of(DataException.class, Decimals.class, RegexFunctions.class, Timestamps.class),
+          "worker",
+          List.of(EvaluationProgress.class));
+
   @ParameterizedTest
   @CsvSource({
     "codec,     ''",
@@ -104,12 +122,15 @@ class ArchitectureTest {
     "cli,       transport.. worker.launcher server.. testkit..",
   })
   void moduleUsesOnlyTheListedPackages(String module, String allowedPackages) {
+    Class<?>[] sharedClasses =
+        SHARED_CLASSES_BY_MODULE.getOrDefault(module, List.of()).toArray(Class<?>[]::new);
     classes()
         .that()
         .resideInAnyPackage(expandPackages(module + ".."))
         .should()
         .onlyDependOnClassesThat(
             DescribedPredicate.not(resideInAPackage("dev.spillway.."))
+                .or(JavaClass.Predicates.belongToAnyOf(sharedClasses))
                 .or(resideInAnyPackage(expandPackages(module + ".. " + allowedPackages))))
         .check(CLASSES);
   }

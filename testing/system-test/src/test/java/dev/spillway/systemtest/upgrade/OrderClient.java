@@ -94,7 +94,7 @@ final class OrderClient {
     MemoryRecords batch =
         MemoryRecords.withIdempotentRecords(
             Compression.NONE,
-            protocol.ordinal(),
+            /* producerId= */ protocol == Protocol.KAFKA ? 0 : 1,
             (short) 0,
             sequence,
             new SimpleRecord(CREATE_MILLIS + sequence, order.getBytes(UTF_8)));
