@@ -38,7 +38,7 @@ public class MergeBenchmark {
   private static final int EVENTS_PER_TASK = 20_000;
   private static final ClassLoader UDFS = MergeBenchmark.class.getClassLoader();
 
-  @Param({"COUNTS", "UNIFORM_KEYS", "STRING_KEY", "COMPOSITE_KEY"})
+  @Param({"COUNTS", "UNIFORM_KEYS", "STRING_KEY", "SELECTIVE_HAVING", "COMPOSITE_KEY"})
   public Scenario scenario;
 
   @Param("400000")
@@ -111,11 +111,12 @@ public class MergeBenchmark {
     }
   }
 
-  /** Sorting, JSON and zstd. */
+  /** HAVING, sorting, JSON and zstd. */
   @Benchmark
-  public void encodeRows(Counter counter) {
+  public void encodeRows(Counter counter, Blackhole blackhole) {
     for (WindowMerger merger : keyedMergers) {
-      counter.rows += merger.finish(1_800_000_000_000L, 1_800_000_001_000L).encodeAll().rowCount();
+      counter.rows += merger.getKeyCount();
+      blackhole.consume(merger.finish(1_800_000_000_000L, 1_800_000_001_000L).encodeAll());
     }
   }
 

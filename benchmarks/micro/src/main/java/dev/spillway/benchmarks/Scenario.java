@@ -43,12 +43,18 @@ public enum Scenario {
   UNIFORM_KEYS,
   /** One view, grouped by session: nearly a group per event. */
   STRING_KEY,
+  /** As {@link #STRING_KEY}, with a HAVING that few groups pass. */
+  SELECTIVE_HAVING,
   /** One view, grouped by product, country and event type. */
   COMPOSITE_KEY,
   /** One view with a regular expression over a few hundred distinct user agents. */
   REGEX_REPEATED,
   /** One view with a regular expression over addresses, which rarely repeat. */
   REGEX_DISTINCT,
+  /** One view, grouped by a regular expression's replacement in the address. */
+  REGEX_REPLACE,
+  /** One view that extracts a group from about 140 characters that never repeat. */
+  REGEX_LONG,
   /** One view with decimal arithmetic, CASE, string functions, a DOUBLE sum, MIN and MAX. */
   EXPRESSIONS,
   /** The event is a ROW two levels down, beside an array of objects that no view reads. */
@@ -84,6 +90,16 @@ public enum Scenario {
     String table = curio.substring(0, curio.indexOf("CREATE VIEW"));
     return switch (this) {
       case STRING_KEY -> table + createView(0, "session_id", "COUNT(*) AS n", "TRUE");
+      case SELECTIVE_HAVING ->
+          table
+              + createView(0, "session_id", "COUNT(*) AS n", "TRUE")
+                  .replace(";", " HAVING COUNT(*) > 2;");
+      case REGEX_REPLACE ->
+          table + createExpressionView("REGEXP_REPLACE(ip, '[.][0-9]+[.][0-9]+$', '')");
+      case REGEX_LONG ->
+          table
+              + createExpressionView(
+                  "REGEXP_EXTRACT(session_id || user_agent, '(Chrome|Firefox)/([0-9]+)', 2)");
       case COMPOSITE_KEY ->
           table + createView(0, "product_id, country, event_type", "COUNT(*) AS n", "TRUE");
       case REGEX_REPEATED ->
@@ -132,6 +148,10 @@ public enum Scenario {
         WHERE %s GROUP BY window_start, window_end, %s;
         """
         .formatted(number, keys, aggregates, filter, keys);
+  }
+
+  private static String createExpressionView(String key) {
+    return createView(0, key, "COUNT(*) AS n", "TRUE").replace(", COUNT(*)", " AS k, COUNT(*)");
   }
 
   private static String readCurioScript() {
