@@ -20,6 +20,9 @@ final class BytesKeyIndex implements KeyIndex {
   private static final int INITIAL_CAPACITY = 16;
   private static final int MERGE_BLOCK_BYTES = 32 << 10;
 
+  /** The keys whose cache misses overlap. Their lines fit the L1 cache. */
+  private static final int PREFETCH_KEY_COUNT = 128;
+
   private final boolean[] isDistributionKey;
   private final KeyPages pages = new KeyPages();
 
@@ -32,6 +35,10 @@ final class BytesKeyIndex implements KeyIndex {
   private long[] addresses = new long[INITIAL_CAPACITY];
 
   private int size;
+
+  /** Keeps the compiler from removing the loads that only fill the cache. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchSum;
 
   BytesKeyIndex(int keyCount, List<Integer> distributionKeys) {
     isDistributionKey = new boolean[keyCount];
@@ -66,7 +73,7 @@ final class BytesKeyIndex implements KeyIndex {
     for (int index = 0; index < selection.count; index++) {
       int row = selection.rows[index];
       int end = groupByRow[row];
-      groupByRow[row] = findOrAdd(offset, end - offset);
+      groupByRow[row] = findOrAdd(offset, end - offset, computeSlotHash(offset, end - offset));
       offset = end;
     }
   }
@@ -74,12 +81,19 @@ final class BytesKeyIndex implements KeyIndex {
   /** Writes all lengths, then all bytes. */
   @Override
   public void write(WireWriter writer, int[] groups) {
+    int byteCount = 0;
     for (int group : groups) {
       writer.writeVarInt(getKeyLength(group));
+      byteCount += getKeyLength(group);
     }
-    writer.writeVarInt(countKeyBytes(groups));
-    for (int group : groups) {
-      writer.writeRaw(getKeyPage(group), getKeyOffset(group), getKeyLength(group));
+    writer.writeVarInt(byteCount);
+    for (int start = 0; start < groups.length; start += PREFETCH_KEY_COUNT) {
+      int end = Math.min(start + PREFETCH_KEY_COUNT, groups.length);
+      prefetchKeys(groups, start, end);
+      for (int index = start; index < end; index++) {
+        int group = groups[index];
+        writer.writeRaw(getKeyPage(group), getKeyOffset(group), getKeyLength(group));
+      }
     }
   }
 
@@ -98,20 +112,35 @@ final class BytesKeyIndex implements KeyIndex {
       groups[index] = reader.readVarInt();
     }
     ByteBuffer encodedKeys = reader.readBuffer();
-    probeBytes.setSize(0);
     int position = encodedKeys.position();
-    int offset = 0;
-    for (int index = 0; index < groups.length; index++) {
-      int length = groups[index];
-      if (offset + length > probeBytes.getSize()) {
-        int blockLength =
-            Math.min(Math.max(length, MERGE_BLOCK_BYTES), encodedKeys.limit() - position);
-        probeBytes.setSize(0);
-        probeBytes.append(encodedKeys.slice(position, blockLength));
-        offset = 0;
+    int[] hashes = new int[Math.min(groups.length, PREFETCH_KEY_COUNT)];
+    for (int start = 0; start < groups.length; ) {
+      int maxCount = Math.min(hashes.length, groups.length - start);
+      int count = 1;
+      int byteCount = groups[start];
+      while (count < maxCount && groups[start + count] <= MERGE_BLOCK_BYTES - byteCount) {
+        byteCount += groups[start + count++];
       }
-      groups[index] = findOrAdd(offset, length);
-      position += length;
+      probeBytes.setSize(0);
+      probeBytes.append(encodedKeys.slice(position, byteCount));
+      mergeBlock(groups, start, count, hashes);
+      position += byteCount;
+      start += count;
+    }
+  }
+
+  /** Replaces the lengths of the {@code count} keys in {@link #probeBytes} with their groups. */
+  private void mergeBlock(int[] lengths, int start, int count, int[] hashes) {
+    int offset = 0;
+    for (int index = 0; index < count; index++) {
+      hashes[index] = computeSlotHash(offset, lengths[start + index]);
+      offset += lengths[start + index];
+    }
+    prefetchSlots(hashes, count);
+    offset = 0;
+    for (int index = 0; index < count; index++) {
+      int length = lengths[start + index];
+      lengths[start + index] = findOrAdd(offset, length, hashes[index]);
       offset += length;
     }
   }
@@ -130,10 +159,14 @@ final class BytesKeyIndex implements KeyIndex {
   }
 
   @Override
-  public void load(int group, ValueVector[] keys, int row) {
-    int position = getKeyOffset(group);
-    for (ValueVector key : keys) {
-      position = KeyEncoding.decode(getKeyPage(group), position, key, row);
+  public void load(int[] groups, int start, int count, ValueVector[] keys) {
+    prefetchKeys(groups, start, start + count);
+    for (int row = 0; row < count; row++) {
+      int group = groups[start + row];
+      int position = getKeyOffset(group);
+      for (ValueVector key : keys) {
+        position = KeyEncoding.decode(getKeyPage(group), position, key, row);
+      }
     }
   }
 
@@ -179,12 +212,10 @@ final class BytesKeyIndex implements KeyIndex {
    * because the keys are distinct and none is a prefix of another.
    */
   @Override
-  public int[] sortGroups() {
-    int[] groups = new int[size];
-    Arrays.setAll(groups, group -> group);
-    long[] words = new long[size];
+  public void sortGroups(int[] groups) {
+    long[] words = new long[groups.length];
     RadixSorter sorter = new RadixSorter(words, groups);
-    ArrayDeque<Run> runs = new ArrayDeque<>(List.of(new Run(0, size, 0)));
+    ArrayDeque<Run> runs = new ArrayDeque<>(List.of(new Run(0, groups.length, 0)));
     while (!runs.isEmpty()) {
       Run run = runs.pop();
       for (int index = run.start; index < run.end; index++) {
@@ -201,7 +232,6 @@ final class BytesKeyIndex implements KeyIndex {
         }
       }
     }
-    return groups;
   }
 
   private long getSortWord(int group, int depth) {
@@ -221,9 +251,33 @@ final class BytesKeyIndex implements KeyIndex {
     return pages.getPage(addresses[group]);
   }
 
-  private int findOrAdd(int offset, int length) {
+  /** Reads both ends of each key. No branch depends on them, so the cache misses overlap. */
+  private void prefetchKeys(int[] groups, int start, int end) {
+    long sum = 0;
+    for (int index = start; index < end; index++) {
+      long address = addresses[groups[index]];
+      byte[] page = pages.getPage(address);
+      int offset = KeyPages.getOffset(address);
+      sum += page[offset] + page[offset + KeyPages.getLength(address)];
+    }
+    prefetchSum = sum;
+  }
+
+  /** As {@link #prefetchKeys}, for the first slot of each hash. */
+  private void prefetchSlots(int[] hashes, int count) {
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum += slots[hashes[index] & (slots.length - 1)];
+    }
+    prefetchSum = sum;
+  }
+
+  private int computeSlotHash(int offset, int length) {
+    return (int) Bytes.computeHash(probeBytes.getArray(), offset, length, SLOT_SEED);
+  }
+
+  private int findOrAdd(int offset, int length, int hash) {
     byte[] probe = probeBytes.getArray();
-    int hash = (int) Bytes.computeHash(probe, offset, length, SLOT_SEED);
     int mask = slots.length - 1;
     for (int slot = hash & mask; ; slot = (slot + 1) & mask) {
       long entry = slots[slot];

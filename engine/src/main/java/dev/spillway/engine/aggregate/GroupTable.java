@@ -231,23 +231,26 @@ public final class GroupTable implements OutputState {
     return writer.toBuffer();
   }
 
-  /** Returns all groups in key order. */
-  public int[] sortGroups() {
-    return keys.sortGroups();
+  public int[] listGroups() {
+    return keys.listGroups();
+  }
+
+  /** Sorts distinct {@code groups} by key, in place. */
+  public void sortGroups(int[] groups) {
+    keys.sortGroups(groups);
   }
 
   public int compareGroups(int left, int right) {
     return keys.compareGroups(left, right);
   }
 
-  /**
-   * Loads the keys and results of {@code count} groups from index {@code start} into rows from 0.
-   */
-  public void load(
-      int[] groups, int start, int count, ValueVector[] keyVectors, ValueVector[] resultVectors) {
-    for (int row = 0; row < count; row++) {
-      keys.load(groups[start + row], keyVectors, row);
-    }
+  /** Loads the keys of {@code count} groups from index {@code start} into rows from 0. */
+  public void loadKeys(int[] groups, int start, int count, ValueVector[] keyVectors) {
+    keys.load(groups, start, count, keyVectors);
+  }
+
+  /** As {@link #loadKeys}, for the results of the aggregates. */
+  public void loadResults(int[] groups, int start, int count, ValueVector[] resultVectors) {
     for (int index = 0; index < accumulators.length; index++) {
       for (int row = 0; row < count; row++) {
         try {

@@ -49,8 +49,8 @@ public interface KeyIndex {
   /** Reads {@code groupCount} keys of {@code types}, and throws unless they can be merged. */
   void validate(WireReader reader, int groupCount, List<DataType> types);
 
-  /** Sets {@code row} of each key vector to the key of {@code group}. */
-  void load(int group, ValueVector[] keys, int row);
+  /** Loads the keys of {@code count} groups from index {@code start} into rows from 0. */
+  void load(int[] groups, int start, int count, ValueVector[] keys);
 
   /** Hashes all keys. The result is the same in every process and release. */
   long computeKeyHash(int group);
@@ -63,6 +63,15 @@ public interface KeyIndex {
   /** Compares two groups by key, with NULL lowest. */
   int compareGroups(int left, int right);
 
-  /** Returns all groups in the order of {@link #compareGroups}. */
-  int[] sortGroups();
+  /** Sorts distinct {@code groups} in place, in the order of {@link #compareGroups}. */
+  void sortGroups(int[] groups);
+
+  /** Returns all groups, in order of first appearance. */
+  default int[] listGroups() {
+    int[] groups = new int[getSize()];
+    for (int group = 0; group < groups.length; group++) {
+      groups[group] = group;
+    }
+    return groups;
+  }
 }

@@ -47,11 +47,7 @@ final class LongKeyIndex implements KeyIndex {
   /** Writes the keys, with 0 for NULL, after the index of the NULL key plus 1. */
   @Override
   public void write(WireWriter writer, int[] groups) {
-    int nullIndex = nullGroup < 0 ? -1 : groups.length - 1;
-    while (nullIndex >= 0 && groups[nullIndex] != nullGroup) {
-      nullIndex--;
-    }
-    writer.writeVarInt(nullIndex + 1);
+    writer.writeVarInt(findNullIndex(groups) + 1);
     for (int group : groups) {
       writer.writeSignedVarLong(keyByGroup[group]);
     }
@@ -86,12 +82,15 @@ final class LongKeyIndex implements KeyIndex {
   }
 
   @Override
-  public void load(int group, ValueVector[] keys, int row) {
+  public void load(int[] groups, int start, int count, ValueVector[] keys) {
     for (ValueVector key : keys) {
-      if (group == nullGroup) {
-        key.setNull(row);
-      } else {
-        key.setRaw(row, KeyEncoding.fromSortable(key.type, keyByGroup[group]));
+      for (int row = 0; row < count; row++) {
+        int group = groups[start + row];
+        if (group == nullGroup) {
+          key.setNull(row);
+        } else {
+          key.setRaw(row, KeyEncoding.fromSortable(key.type, keyByGroup[group]));
+        }
       }
     }
   }
@@ -109,18 +108,26 @@ final class LongKeyIndex implements KeyIndex {
   }
 
   @Override
-  public int[] sortGroups() {
-    int[] groups = new int[size];
-    long[] keys = new long[size];
-    int start = nullGroup < 0 ? 0 : 1;
-    int count = start;
-    for (int group = 0; group < size; group++) {
-      int index = group == nullGroup ? 0 : count++;
-      groups[index] = group;
-      keys[index] = keyByGroup[group] ^ Long.MIN_VALUE;
+  public void sortGroups(int[] groups) {
+    int nullIndex = findNullIndex(groups);
+    if (nullIndex >= 0) {
+      groups[nullIndex] = groups[0];
+      groups[0] = nullGroup;
     }
-    new RadixSorter(keys, groups).sort(start, size);
-    return groups;
+    long[] keys = new long[groups.length];
+    for (int index = 0; index < groups.length; index++) {
+      keys[index] = keyByGroup[groups[index]] ^ Long.MIN_VALUE;
+    }
+    new RadixSorter(keys, groups).sort(nullIndex < 0 ? 0 : 1, groups.length);
+  }
+
+  /** Returns the index of the NULL key's group in {@code groups}, or -1. */
+  private int findNullIndex(int[] groups) {
+    int index = nullGroup < 0 ? -1 : groups.length - 1;
+    while (index >= 0 && groups[index] != nullGroup) {
+      index--;
+    }
+    return index;
   }
 
   private int findOrAddNull() {

@@ -60,12 +60,19 @@ final class GroupCursor {
    * expression must be compiled before the first call.
    */
   int load(int[] groups, int start) {
+    int count = loadWithoutKeys(groups, start);
+    table.loadKeys(groups, start, count, keys);
+    return count;
+  }
+
+  /** As {@link #load}, for expressions that read no group key. */
+  int loadWithoutKeys(int[] groups, int start) {
     if (literalBytes < 0) {
       literalBytes = arena.getSize();
     }
     arena.setSize(literalBytes);
     int count = Math.min(capacity, groups.length - start);
-    table.load(groups, start, count, keys, aggregates);
+    table.loadResults(groups, start, count, aggregates);
     rows.selectAll(count);
     compiler.startBatch();
     return count;

@@ -97,7 +97,9 @@ final class TopKSelector {
   Ranking getRanking() {
     IntStream.Builder groups = IntStream.builder();
     IntStream.Builder rowNumbers = IntStream.builder();
-    for (int partition : partitions.sortGroups()) {
+    int[] sortedPartitions = partitions.listGroups();
+    partitions.sortGroups(sortedPartitions);
+    for (int partition : sortedPartitions) {
       Entry[] entries = heaps.get(partition).toArray(new Entry[0]);
       Arrays.sort(entries, RANK_ORDER);
       for (int index = 0; index < entries.length; index++) {

@@ -4,6 +4,7 @@ import dev.spillway.engine.aggregate.GroupTable;
 import dev.spillway.engine.batch.RecordBatchWriter;
 import dev.spillway.engine.expression.Evaluator;
 import dev.spillway.engine.json.JsonOutput;
+import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.TopK;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.vector.ByteArena;
@@ -11,6 +12,7 @@ import dev.spillway.engine.vector.RowFailures;
 import dev.spillway.engine.vector.ValueVector;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -87,19 +89,41 @@ public final class ViewFinalizer {
   public RowSource openRows(long unlistedOmissionCount) {
     RowEncoder encoder = new RowEncoder(view, cursor);
     if (view.topK().isEmpty()) {
-      return createRowSource(
-          encoder, table.sortGroups(), () -> filterRows(having, "HAVING"), unlistedOmissionCount);
+      int[] groups = applyHaving();
+      table.sortGroups(groups);
+      return createRowSource(encoder, groups, () -> {}, unlistedOmissionCount);
     }
     Evaluator rankFilter = cursor.compiler.compile(view.topK().get().filter());
     TopKSelector.Ranking ranking = rankGroups(view.topK().get());
     Runnable filter =
         () -> {
-          for (int row = 0; row < cursor.rows.count; row++) {
+          int count = cursor.rows.count;
+          for (int row = 0; row < count; row++) {
             cursor.rowNumbers.setRaw(row, ranking.rowNumbers[evaluatedGroupCount + row]);
           }
           filterRows(rankFilter, "WHERE");
+          recordOmissions(ranking.groups, evaluatedGroupCount, count);
         };
     return createRowSource(encoder, ranking.groups, filter, unlistedOmissionCount);
+  }
+
+  /** Returns the groups that pass HAVING. It reads the table in memory order. */
+  private int[] applyHaving() {
+    int[] groups = table.listGroups();
+    if (view.having().equals(Expression.Literal.TRUE)) {
+      return groups;
+    }
+    boolean readsKeys = view.having().containsMatch(Expression.GroupKeyReference.class::isInstance);
+    int passedCount = 0;
+    for (int start = 0; start < groups.length; start += cursor.capacity) {
+      int count = readsKeys ? cursor.load(groups, start) : cursor.loadWithoutKeys(groups, start);
+      filterRows(having, "HAVING");
+      recordOmissions(groups, start, count);
+      for (int index = 0; index < cursor.rows.count; index++) {
+        groups[passedCount++] = groups[start + cursor.rows.rows[index]];
+      }
+    }
+    return Arrays.copyOf(groups, passedCount);
   }
 
   /** {@code filter} narrows the cursor's rows after each load of {@code groups}. */
@@ -112,7 +136,6 @@ public final class ViewFinalizer {
         }
         int count = cursor.load(groups, evaluatedGroupCount);
         filter.run();
-        recordOmissions(groups, evaluatedGroupCount, count);
         encoder.evaluateRows();
         evaluatedGroupCount += count;
       }
@@ -134,7 +157,7 @@ public final class ViewFinalizer {
 
   private TopKSelector.Ranking rankGroups(TopK topK) {
     TopKSelector selector = new TopKSelector(topK, cursor);
-    int[] groups = IntStream.range(0, table.getGroupCount()).toArray();
+    int[] groups = table.listGroups();
     for (int start = 0; start < groups.length; start += cursor.capacity) {
       int count = cursor.load(groups, start);
       filterRows(having, "HAVING");
