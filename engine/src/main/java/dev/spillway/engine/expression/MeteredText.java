@@ -2,31 +2,14 @@ package dev.spillway.engine.expression;
 
 import dev.spillway.engine.vector.DataException;
 
-/**
- * The input of a regular expression, which fails a match that reads it too often. One match is
- * linear in the input, but finding all matches can be quadratic.
- */
+/** The input of a regular expression, which fails a search that reads it too often. */
 final class MeteredText implements CharSequence {
-  /** Character reads times the instructions of the pattern. */
-  private static final long MAX_STEP_COUNT = 500_000_000;
-
-  /** The matcher reads a character for its step and for the assertions on both sides. */
-  private static final int READS_PER_STEP = 3;
-
   private final String text;
   private long remainingReadCount;
 
-  private MeteredText(String text, long maxReadCount) {
+  MeteredText(String text, long maxReadCount) {
     this.text = text;
     remainingReadCount = maxReadCount;
-  }
-
-  /** Returns {@code text} itself if it is too short to reach the limit. */
-  static CharSequence wrap(String text, int instructionCount) {
-    long maxReadCount = MAX_STEP_COUNT / instructionCount;
-    return (long) READS_PER_STEP * text.length() * text.length() <= maxReadCount
-        ? text
-        : new MeteredText(text, maxReadCount);
   }
 
   @Override

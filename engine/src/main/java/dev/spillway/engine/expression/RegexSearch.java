@@ -1,0 +1,18 @@
+package dev.spillway.engine.expression;
+
+import org.jspecify.annotations.Nullable;
+
+/** The matches of one pattern in one input at a time, as in {@link java.util.regex.Matcher}. */
+interface RegexSearch {
+  void setInput(String input);
+
+  boolean findNext();
+
+  int getMatchLength();
+
+  @Nullable String getGroup(int group);
+
+  void appendReplacement(StringBuilder output, String template);
+
+  void appendTail(StringBuilder output);
+}
