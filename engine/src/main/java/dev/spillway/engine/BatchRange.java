@@ -1,6 +1,7 @@
 package dev.spillway.engine;
 
 import java.nio.ByteBuffer;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param baseOffset the offset of the batch's first record, not of the range's
  * @param declaredCount the record count for which the batch was acknowledged
  * @param firstRecord the index in the batch of the range's first record
- * @param poisonReason if not null, the records become dead letters without being evaluated
+ * @param poisonReasons if not null, the reasons for which outputs dead-letter the records without
+ *     evaluating them, by view id. The negated table id stands for all views
  */
 public record BatchRange(
     ByteBuffer batch,
@@ -20,7 +22,7 @@ public record BatchRange(
     int declaredCount,
     int firstRecord,
     int recordCount,
-    @Nullable String poisonReason) {
+    @Nullable Map<Integer, String> poisonReasons) {
   public BatchRange {
     if (firstRecord < 0 || recordCount < 0 || recordCount > declaredCount - firstRecord) {
       throw new IllegalArgumentException(

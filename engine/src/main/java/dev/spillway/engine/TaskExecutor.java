@@ -20,6 +20,8 @@ import dev.spillway.engine.vector.Selection;
 import dev.spillway.engine.vector.ValueVector;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +62,9 @@ public final class TaskExecutor {
   private final long[] textByRow = new long[VECTOR_CAPACITY];
   private int rowCount;
   private int vectorTextBytes;
+
+  /** The {@link BatchRange#poisonReasons} that all decoded rows share. */
+  private Map<Integer, String> poisonReasons = Map.of();
 
   /** Throws {@link IllegalStateException} if {@code udfs} lacks a function that a view calls. */
   public TaskExecutor(TablePlan plan, ClassLoader udfs) {
@@ -119,6 +124,12 @@ public final class TaskExecutor {
     rowCount = 0;
     arena.setSize(literalBytes);
     for (int rangeIndex = 0; rangeIndex < ranges.size() && !isDiscarded(output); rangeIndex++) {
+      Map<Integer, String> rangeReasons =
+          Objects.requireNonNullElse(ranges.get(rangeIndex).poisonReasons(), Map.of());
+      if (rowCount > 0 && !rangeReasons.equals(poisonReasons)) {
+        aggregateRows(ranges, output, literalBytes);
+      }
+      poisonReasons = rangeReasons;
       decodeRange(ranges, rangeIndex, output);
       recordCount += ranges.get(rangeIndex).recordCount();
       if (arena.getSize() - literalBytes > MAX_PENDING_TEXT_BYTES) {
@@ -143,9 +154,10 @@ public final class TaskExecutor {
       return;
     }
     int batchEnd = arena.getSize();
+    String tablePoisonReason = poisonReasons.get(-plan.table().id());
     for (int index = 0; index < range.recordCount(); index++) {
       long text = reader.getValue(index);
-      String reason = range.poisonReason() != null ? range.poisonReason() : decodeRecord(text);
+      String reason = tablePoisonReason != null ? tablePoisonReason : decodeRecord(text);
       int recordIndex = range.firstRecord() + index;
       if (reason != null) {
         output.rejectRecord(range, recordIndex, TaskOutput.ALL_VIEWS, reason, getPayload(text));
@@ -184,13 +196,19 @@ public final class TaskExecutor {
     rows.selectAll(rowCount);
     compiler.startBatch();
     for (int viewIndex = 0; viewIndex < views.length; viewIndex++) {
+      String poisonReason =
+          poisonReasons.isEmpty() ? null : poisonReasons.get(plan.views().get(viewIndex).id());
+      if (poisonReason != null) {
+        for (int row = 0; row < rowCount; row++) {
+          rejectRow(ranges, output, row, viewIndex, poisonReason);
+        }
+        continue;
+      }
       RowFailures failures = views[viewIndex].aggregate(rows, output.getTables(), viewIndex);
       for (int row = 0; row < rowCount && !failures.isEmpty(); row++) {
         String reason = failures.getReason(row);
         if (reason != null) {
-          BatchRange range = ranges.get(rangeIndexByRow[row]);
-          output.rejectRecord(
-              range, recordIndexByRow[row], viewIndex, reason, getPayload(textByRow[row]));
+          rejectRow(ranges, output, row, viewIndex, reason);
         }
       }
     }
@@ -199,6 +217,13 @@ public final class TaskExecutor {
     vectorTextBytes = 0;
     rowCount = 0;
     arena.setSize(retainedBytes);
+  }
+
+  private void rejectRow(
+      List<BatchRange> ranges, TaskOutput output, int row, int viewIndex, String reason) {
+    BatchRange range = ranges.get(rangeIndexByRow[row]);
+    output.rejectRecord(
+        range, recordIndexByRow[row], viewIndex, reason, getPayload(textByRow[row]));
   }
 
   private @Nullable ByteBuffer getPayload(long text) {

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
@@ -153,7 +154,15 @@ class DeadLetterTest {
   void poisonedRecordsAreNotEvaluated() {
     BatchRange whole = createRange(0, 0, List.of("{'id':1}", "{'id':2}"));
     BatchRange poisoned =
-        new BatchRange(whole.batch(), 0, 0, whole.arrivalMillis(), 2, 1, 1, "executor hung");
+        new BatchRange(
+            whole.batch(),
+            0,
+            0,
+            whole.arrivalMillis(),
+            2,
+            1,
+            1,
+            Map.of(DEAD_LETTERS, "executor hung"));
 
     Pipeline pipeline = new Pipeline(COUNT_PLAN, List.of(poisoned), 0);
 

@@ -86,7 +86,7 @@ final class Pipeline {
                 whole.declaredCount(),
                 first,
                 count,
-                whole.poisonReason()));
+                whole.poisonReasons()));
         first += count;
       }
     }

@@ -59,7 +59,7 @@ final class ScanPlanner {
    */
   List<Scan> listScans(Slice slice) {
     Set<Integer> pendingIds = slice.listPendingOutputIds();
-    boolean isJoint = slice.hasJointDeadLetters() && pendingIds.contains(-slice.tableId());
+    boolean isJoint = isJoint(slice);
     boolean isSeparated = !isJoint && isSeparated(slice.tableId());
     Map<List<?>, List<ViewDefinition>> viewsByCost = new LinkedHashMap<>();
     List<ViewDefinition> sharedViews = new ArrayList<>();
@@ -77,6 +77,20 @@ final class ScanPlanner {
     scans.add(createScan(slice, sharedViews, true));
     scans.removeIf(scan -> Collections.disjoint(scan.outputIds, pendingIds));
     return scans;
+  }
+
+  /**
+   * Returns whether a separation would put the expensive views of {@code scan} in several scans.
+   */
+  static boolean isSeparable(Slice slice, Scan scan) {
+    Set<List<Expression>> callLists = new HashSet<>();
+    scan.plan.views().forEach(view -> callLists.add(listExpensiveCalls(view)));
+    callLists.remove(List.of());
+    return callLists.size() > 1 && !isJoint(slice);
+  }
+
+  private static boolean isJoint(Slice slice) {
+    return slice.hasJointDeadLetters() && slice.listPendingOutputIds().contains(-slice.tableId());
   }
 
   private static Scan createScan(

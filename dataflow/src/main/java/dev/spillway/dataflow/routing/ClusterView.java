@@ -5,6 +5,7 @@ import dev.spillway.log.state.Command;
 import dev.spillway.log.state.InputChunk;
 import dev.spillway.log.state.Membership;
 import java.nio.ByteBuffer;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -36,7 +37,7 @@ interface ClusterView {
   void validatePartial(RoutedPlan plan, ByteBuffer partial, long recordCount);
 
   /** Returns the committed marks of a partition, by offset. */
-  NavigableMap<Long, String> getPoisonReasons(int tableId, int partition);
+  NavigableMap<Long, Map<Integer, String>> getPoisonReasons(int tableId, int partition);
 
   /** Proposes a mark. It may be lost; only {@link #getPoisonReasons} shows that it stands. */
   void proposePoisonMark(Command.Condemn mark);

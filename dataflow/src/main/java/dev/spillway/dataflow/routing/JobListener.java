@@ -1,6 +1,7 @@
 package dev.spillway.dataflow.routing;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /** Receives the output of a {@link Job} on the main loop. */
 public interface JobListener {
@@ -26,6 +27,19 @@ public interface JobListener {
    * mark.
    */
   default boolean isDryRun() {
+    return false;
+  }
+
+  /** Returns the views whose code can end an executor. A poison mark applies to them first. */
+  default List<Integer> listSuspectViewIds() {
+    return List.of();
+  }
+
+  /**
+   * Returns whether the suspect views have different calls. Such a job gets no poison mark, because
+   * its lost executors cause it to be replaced by one job per set of calls.
+   */
+  default boolean isSeparable() {
     return false;
   }
 }

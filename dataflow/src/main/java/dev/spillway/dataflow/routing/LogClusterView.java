@@ -9,6 +9,7 @@ import dev.spillway.log.state.InputChunk;
 import dev.spillway.log.state.Membership;
 import dev.spillway.log.state.Slice;
 import java.nio.ByteBuffer;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -74,7 +75,7 @@ record LogClusterView(ReplicatedLog log) implements ClusterView {
   }
 
   @Override
-  public NavigableMap<Long, String> getPoisonReasons(int tableId, int partition) {
+  public NavigableMap<Long, Map<Integer, String>> getPoisonReasons(int tableId, int partition) {
     return log.getState().getPoisonedRecords().getReasons(tableId, partition);
   }
 

@@ -6,6 +6,7 @@ import static dev.spillway.dataflow.routing.Nanos.SECOND;
 import dev.spillway.log.state.Command;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -18,6 +19,9 @@ import org.slf4j.LoggerFactory;
  * failed alone on three executors that each reported the cause, or on six that vanished just after
  * confirming its start. A killed or paused executor reports nothing, and any success ends the
  * suspicion. The record is skipped only once the mark is visible in the replicated state.
+ *
+ * <p>The mark applies to the job's suspect views. A record that still ends executors then gets a
+ * second mark, for all views.
  */
 final class PoisonIsolator {
   private static final Logger LOG = LoggerFactory.getLogger(PoisonIsolator.class);
@@ -89,6 +93,8 @@ final class PoisonIsolator {
       PendingMark pending = iterator.next();
       if (!pending.task().isOpen() || isCommitted(pending.mark())) {
         iterator.remove();
+        pending.task().isMarked = true;
+        pending.task().evidenceWeight = 0;
         taskQueue.accept(pending.task());
       }
     }
@@ -101,7 +107,7 @@ final class PoisonIsolator {
   private void addEvidence(Attempt attempt, @Nullable String reason, long nowNanos) {
     Task task = attempt.task;
     boolean wasMarked = task.evidenceWeight >= POISON_WEIGHT;
-    if (attempt.isStarted) {
+    if (attempt.isStarted && !task.ledger.listener.isSeparable()) {
       task.evidenceWeight += reason == null ? 1 : REPORTED_FAILURE_WEIGHT;
     }
     if (reason == null) {
@@ -120,12 +126,15 @@ final class PoisonIsolator {
     }
     RecordRange record = task.ranges.getFirst();
     String cause = reason == null ? "the executor ended without a report" : reason;
+    int tableId = task.ledger.plan.getTableId();
+    List<Integer> viewIds = task.ledger.listener.listSuspectViewIds();
     Command.Condemn mark =
         new Command.Condemn(
-            task.ledger.plan.plan.table().id(),
+            tableId,
             record.batch().partition(),
             record.getFirstOffset(),
-            cause.substring(0, Math.min(cause.length(), MAX_REASON_LENGTH)));
+            cause.substring(0, Math.min(cause.length(), MAX_REASON_LENGTH)),
+            task.isMarked || viewIds.isEmpty() ? List.of(-tableId) : viewIds);
     LOG.warn(
         "The record at partition {}, offset {} of table {} ended {} executors and is dead-lettered",
         mark.partition(),
@@ -139,6 +148,10 @@ final class PoisonIsolator {
   }
 
   private boolean isCommitted(Command.Condemn mark) {
-    return cluster.getPoisonReasons(mark.tableId(), mark.partition()).containsKey(mark.offset());
+    return cluster
+        .getPoisonReasons(mark.tableId(), mark.partition())
+        .getOrDefault(mark.offset(), Map.of())
+        .keySet()
+        .containsAll(mark.outputIds());
   }
 }

@@ -31,10 +31,10 @@ record RecordRange(ChunkContent chunk, InputBatch batch, int firstRecord, int re
   }
 
   /** Appends this range to {@code output}, with each poison record as a range of its own. */
-  void resolve(NavigableMap<Long, String> poisonReasons, List<BatchRange> output) {
+  void resolve(NavigableMap<Long, Map<Integer, String>> poisonReasons, List<BatchRange> output) {
     int startRecord = firstRecord;
     if (!poisonReasons.isEmpty()) {
-      for (Map.Entry<Long, String> mark :
+      for (Map.Entry<Long, Map<Integer, String>> mark :
           poisonReasons.subMap(getFirstOffset(), getFirstOffset() + recordCount).entrySet()) {
         int poisonRecord = (int) (mark.getKey() - batch.baseOffset());
         addRange(startRecord, poisonRecord, null, output);
@@ -46,7 +46,10 @@ record RecordRange(ChunkContent chunk, InputBatch batch, int firstRecord, int re
   }
 
   private void addRange(
-      int startRecord, int endRecord, @Nullable String poisonReason, List<BatchRange> output) {
+      int startRecord,
+      int endRecord,
+      @Nullable Map<Integer, String> poisonReasons,
+      List<BatchRange> output) {
     if (startRecord < endRecord) {
       output.add(
           new BatchRange(
@@ -57,7 +60,7 @@ record RecordRange(ChunkContent chunk, InputBatch batch, int firstRecord, int re
               batch.recordCount(),
               startRecord,
               endRecord - startRecord,
-              poisonReason));
+              poisonReasons));
     }
   }
 }

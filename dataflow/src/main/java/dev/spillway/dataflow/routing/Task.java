@@ -29,6 +29,9 @@ final class Task {
   /** Evidence that this task's only record is poison. */
   int evidenceWeight;
 
+  /** Whether a poison mark that this task caused has committed. */
+  boolean isMarked;
+
   /** How long an executor must have been ready before it gets this task. */
   long minExecutorAgeNanos;
 

@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -36,7 +37,7 @@ final class FakeCluster implements ClusterView {
   static final TablePlan OTHER_PLAN =
       new TablePlan(new TableDefinition(2, "lookups", "", false, List.of(), List.of()), List.of());
 
-  final NavigableMap<Long, String> poisonReasons = new TreeMap<>();
+  final NavigableMap<Long, Map<Integer, String>> poisonReasons = new TreeMap<>();
   final List<Command.Condemn> proposedPoisonMarks = new ArrayList<>();
   boolean isCommittingPoisonMarks = true;
   long queuedRecordCount;
@@ -150,7 +151,7 @@ final class FakeCluster implements ClusterView {
   }
 
   @Override
-  public NavigableMap<Long, String> getPoisonReasons(int tableId, int partition) {
+  public NavigableMap<Long, Map<Integer, String>> getPoisonReasons(int tableId, int partition) {
     return poisonReasons;
   }
 
@@ -158,7 +159,12 @@ final class FakeCluster implements ClusterView {
   public void proposePoisonMark(Command.Condemn mark) {
     proposedPoisonMarks.add(mark);
     if (isCommittingPoisonMarks) {
-      time.schedule(20 * Nanos.MILLISECOND, () -> poisonReasons.put(mark.offset(), mark.reason()));
+      time.schedule(
+          20 * Nanos.MILLISECOND,
+          () -> {
+            var reasons = poisonReasons.computeIfAbsent(mark.offset(), _ -> new TreeMap<>());
+            mark.outputIds().forEach(id -> reasons.put(id, mark.reason()));
+          });
     }
   }
 }

@@ -138,12 +138,12 @@ final class FakeExecutor implements Connection {
     for (BatchRange range : task.ranges()) {
       long offset = range.baseOffset() + range.firstRecord();
       var poison = fixture.poisonByOffset.subMap(offset, offset + range.recordCount());
-      if (range.poisonReason() == null && !poison.isEmpty()) {
+      if (range.poisonReasons() == null && !poison.isEmpty()) {
         fail(task, poison.values().iterator().next());
         return;
       }
       partial.writeVarInt((int) offset).writeVarInt(range.recordCount());
-      partial.writeBoolean(range.poisonReason() != null);
+      partial.writeBoolean(range.poisonReasons() != null);
     }
     long callNanos = isBusyWithOtherPlan() ? fixture.otherNanosPerRecord : fixture.nanosPerRecord;
     if (callNanos > task.timeoutMillis() * MILLISECOND) {

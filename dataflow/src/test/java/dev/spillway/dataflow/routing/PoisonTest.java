@@ -4,6 +4,7 @@ import static dev.spillway.dataflow.routing.RouterFixture.CONFIG;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -50,7 +51,7 @@ class PoisonTest {
   @Test
   void appliesThePoisonMarkOfAnotherNodeWithoutAFailure() {
     fixture.poisonByOffset.put(5L, FakeExecutor.Poison.EXIT);
-    fixture.cluster.poisonReasons.put(5L, "exit");
+    fixture.cluster.poisonReasons.put(5L, Map.of(-FakeCluster.PLAN.table().id(), "exit"));
     fixture.submitJob(100);
     fixture.assertExactCoverage();
     assertThat(fixture.attemptCount).isOne();

@@ -48,8 +48,13 @@ public sealed interface Command {
   /** Replaces the catalog. Rejected unless the current version is {@code expectedVersion}. */
   record UpdateCatalog(long expectedVersion, Catalog catalog) implements Command {}
 
-  /** Decides that a record crashes or hangs its executor. The first reason stands. */
-  record Condemn(int tableId, int partition, long offset, String reason) implements Command {}
+  /**
+   * Decides that a record crashes or hangs its executor. The first reason of an output stands.
+   *
+   * @param outputIds the views that skip the record, or {@code -tableId} for all of the table's
+   */
+  record Condemn(int tableId, int partition, long offset, String reason, List<Integer> outputIds)
+      implements Command {}
 
   /** Writes to the key-value store; an empty value deletes. Rejected if the store is full. */
   record PutValues(Map<String, String> values) implements Command {}

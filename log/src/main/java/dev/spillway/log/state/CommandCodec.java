@@ -42,9 +42,15 @@ final class CommandCodec {
           writer.writeByte(9).writeVarLong(chunkId).writeVarInt(nodeId);
       case Command.UpdateCatalog(long expectedVersion, Catalog catalog) ->
           catalog.writeTo(writer.writeByte(10).writeVarLong(expectedVersion));
-      case Command.Condemn(int tableId, int partition, long offset, String reason) -> {
-        writer.writeByte(11).writeVarInt(tableId).writeVarInt(partition);
+      case Command.Condemn(
+              int tableId,
+              int partition,
+              long offset,
+              String reason,
+              List<Integer> outputIds) -> {
+        writer.writeByte(50).writeVarInt(tableId).writeVarInt(partition);
         writer.writeVarLong(offset).writeString(reason);
+        writer.writeList(outputIds, (id, target) -> target.writeInt(id));
       }
       case Command.StoreJarChunk(String hash, int index, int count, ChunkDescriptor chunk) ->
           chunk.writeTo(
@@ -98,9 +104,23 @@ final class CommandCodec {
               ResultHeader.readFrom(reader), reader.readOptional(ChunkDescriptor::readFrom));
       case 9 -> new Command.AddReplica(reader.readVarLong(), reader.readVarInt());
       case 10 -> new Command.UpdateCatalog(reader.readVarLong(), Catalog.readFrom(reader));
-      case 11 ->
+      case 11 -> {
+        // Up to entry version 3, a mark applied to all views.
+        int tableId = reader.readVarInt();
+        yield new Command.Condemn(
+            tableId,
+            reader.readVarInt(),
+            reader.readVarLong(),
+            reader.readString(),
+            List.of(-tableId));
+      }
+      case 50 ->
           new Command.Condemn(
-              reader.readVarInt(), reader.readVarInt(), reader.readVarLong(), reader.readString());
+              reader.readVarInt(),
+              reader.readVarInt(),
+              reader.readVarLong(),
+              reader.readString(),
+              reader.readList(WireReader::readInt));
       case 30 ->
           new Command.StoreJarChunk(
               reader.readString(),

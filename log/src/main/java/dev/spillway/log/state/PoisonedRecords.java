@@ -16,24 +16,29 @@ public final class PoisonedRecords {
   private record Mark(Command.Condemn record, long timeMillis) {}
 
   private final Deque<Mark> marks = new ArrayDeque<>();
-  private final Map<List<Integer>, NavigableMap<Long, String>> reasonsByPartition = new HashMap<>();
+  private final Map<List<Integer>, NavigableMap<Long, Map<Integer, String>>> reasonsByPartition =
+      new HashMap<>();
 
   public boolean isEmpty() {
     return marks.isEmpty();
   }
 
-  /** Returns the reason for each condemned offset of a partition. */
-  public NavigableMap<Long, String> getReasons(int tableId, int partition) {
-    NavigableMap<Long, String> reasons = reasonsByPartition.get(List.of(tableId, partition));
+  /** Returns the reasons of a partition's marks, by offset and output id. */
+  public NavigableMap<Long, Map<Integer, String>> getReasons(int tableId, int partition) {
+    NavigableMap<Long, Map<Integer, String>> reasons =
+        reasonsByPartition.get(List.of(tableId, partition));
     return reasons == null
         ? Collections.emptyNavigableMap()
         : Collections.unmodifiableNavigableMap(reasons);
   }
 
   void add(Command.Condemn record, long timeMillis) {
-    NavigableMap<Long, String> reasons =
+    NavigableMap<Long, Map<Integer, String>> reasons =
         reasonsByPartition.computeIfAbsent(getKey(record), _ -> new TreeMap<>());
-    if (reasons.putIfAbsent(record.offset(), record.reason()) == null) {
+    Map<Integer, String> reasonByOutputId =
+        reasons.computeIfAbsent(record.offset(), _ -> new TreeMap<>());
+    if (!reasonByOutputId.keySet().containsAll(record.outputIds())) {
+      record.outputIds().forEach(id -> reasonByOutputId.putIfAbsent(id, record.reason()));
       marks.add(new Mark(record, timeMillis));
     }
   }

@@ -1,8 +1,12 @@
 package dev.spillway.systemtest;
 
-/** A UDF that fails in the way that its argument names. */
+/** A UDF that fails in the way that its argument names, and one that never fails. */
 public final class FaultyFunctions {
   private FaultyFunctions() {}
+
+  public static boolean isPresent(String command) {
+    return !command.isEmpty();
+  }
 
   public static boolean perform(String command) {
     while (command.equals("hang")) {

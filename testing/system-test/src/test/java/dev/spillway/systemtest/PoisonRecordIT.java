@@ -17,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A UDF that throws, hangs or ends its process costs exactly the record that causes it. */
+/** A UDF that throws, hangs or ends its process costs its own view one record, and others none. */
 class PoisonRecordIT {
   private static final int GOOD_RECORD_COUNT = 300;
   private static final String SCRIPT =
@@ -27,6 +27,13 @@ class PoisonRecordIT {
       CREATE VIEW totals AS SELECT window_start, COUNT(*) AS event_count
       FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival), INTERVAL '1' SECOND))
       WHERE perform(command) GROUP BY window_start, window_end;
+      CREATE FUNCTION is_present AS 'dev.spillway.systemtest.FaultyFunctions.isPresent';
+      CREATE VIEW other_udf AS SELECT window_start, COUNT(*) AS event_count
+      FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival), INTERVAL '1' SECOND))
+      WHERE is_present(command) GROUP BY window_start, window_end;
+      CREATE VIEW no_udf AS SELECT window_start, COUNT(*) AS event_count
+      FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival), INTERVAL '1' SECOND))
+      GROUP BY window_start, window_end;
       """;
 
   @TempDir private static Path directory;
@@ -59,13 +66,12 @@ class PoisonRecordIT {
     String poisonRecord = "{\"command\":\"" + command + "\"}";
     long arrivalMillis = sendEvents(command, goodRecords + poisonRecord + "\n" + goodRecords);
 
-    JsonNode window = awaitWindow(arrivalMillis);
-    assertThat(window.path("acknowledged_count").asInt()).isEqualTo(GOOD_RECORD_COUNT + 1);
-    assertThat(window.path("dead_letter_count").asInt()).isOne();
-    assertThat(window.path("rows").path(0).path("event_count").asInt())
-        .isEqualTo(GOOD_RECORD_COUNT);
+    assertWindow("totals", arrivalMillis, 1);
+    assertWindow("other_udf", arrivalMillis, 0);
+    assertWindow("no_udf", arrivalMillis, 0);
     List<JsonNode> deadLetters = awaitDeadLetters(arrivalMillis);
     assertThat(deadLetters).hasSize(1);
+    assertThat(deadLetters.getFirst().path("view").asText()).isEqualTo("totals");
     assertThat(deadLetters.getFirst().path("payload").asText()).isEqualTo(poisonRecord);
     assertThat(deadLetters.getFirst().path("reason").asText()).contains(expectedReason);
     assertThat(cluster.getNode(1).getProcess().pid()).isEqualTo(nodePid);
@@ -83,8 +89,17 @@ class PoisonRecordIT {
     return getArrivalMillis(new ObjectMapper().readTree(response.body()));
   }
 
-  private static JsonNode awaitWindow(long timeMillis) {
-    String path = "/v1/views/totals/windows?from=%d&to=%d".formatted(timeMillis, timeMillis + 1);
+  private static void assertWindow(String view, long timeMillis, int deadLetterCount) {
+    JsonNode window = awaitWindow(view, timeMillis);
+    assertThat(window.path("acknowledged_count").asInt()).as(view).isEqualTo(GOOD_RECORD_COUNT + 1);
+    assertThat(window.required("dead_letter_count").asInt()).as(view).isEqualTo(deadLetterCount);
+    assertThat(window.path("rows").path(0).path("event_count").asInt())
+        .as(view)
+        .isEqualTo(GOOD_RECORD_COUNT + 1 - deadLetterCount);
+  }
+
+  private static JsonNode awaitWindow(String view, long timeMillis) {
+    String path = "/v1/views/%s/windows?from=%d&to=%d".formatted(view, timeMillis, timeMillis + 1);
     return await("the window")
         .atMost(LocalCluster.TIMEOUT)
         .until(() -> cluster.getJson(0, path).path("windows").path(0), JsonNode::isObject);

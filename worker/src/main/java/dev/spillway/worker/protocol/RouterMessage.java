@@ -7,7 +7,9 @@ import dev.spillway.engine.BatchRange;
 import dev.spillway.engine.plan.TablePlan;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** A message from a router to an executor, which handles messages one at a time, in order. */
 public sealed interface RouterMessage {
@@ -84,10 +86,13 @@ public sealed interface RouterMessage {
       writer.writeVarLong(range.baseOffset()).writeVarLong(range.arrivalMillis());
       writer.writeVarInt(range.declaredCount());
       writer.writeVarInt(range.firstRecord()).writeVarInt(range.recordCount());
-      String poisonReason = range.poisonReason();
-      writer.writeBoolean(poisonReason != null);
-      if (poisonReason != null) {
-        writer.writeString(poisonReason);
+      Map<Integer, String> poisonReasons = range.poisonReasons();
+      writer.writeBoolean(poisonReasons != null);
+      if (poisonReasons != null) {
+        writer.writeVarInt(poisonReasons.size());
+        for (Map.Entry<Integer, String> entry : poisonReasons.entrySet()) {
+          writer.writeInt(entry.getKey()).writeString(entry.getValue());
+        }
       }
     }
 
@@ -101,10 +106,18 @@ public sealed interface RouterMessage {
             descriptors.readVarInt(),
             descriptors.readVarInt(),
             descriptors.readVarInt(),
-            descriptors.readBoolean() ? descriptors.readString() : null);
+            descriptors.readBoolean() ? readPoisonReasons(descriptors) : null);
       } catch (IllegalArgumentException e) {
         throw new FormatException("invalid record range: " + e.getMessage());
       }
+    }
+
+    private static Map<Integer, String> readPoisonReasons(WireReader reader) {
+      Map<Integer, String> reasons = new HashMap<>();
+      for (int count = reader.readCount(); count > 0; count--) {
+        reasons.put(reader.readInt(), reader.readString());
+      }
+      return reasons;
     }
 
     private static RunTask readFrom(WireReader reader) {
