@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -22,6 +23,8 @@ import org.apache.kafka.common.utils.Utils;
 
 /** Runs one window through executors, combiners and mergers, with a seeded split of the work. */
 final class Pipeline {
+  private static final Comparator<String> DEAD_LETTER_ORDER =
+      Comparator.comparing(Pipeline::parsePosition, Arrays::compare);
   static final long WINDOW_START = 1_800_000_000_000L;
   static final ClassLoader UDFS = Pipeline.class.getClassLoader();
 
@@ -131,6 +134,15 @@ final class Pipeline {
     return chunks;
   }
 
+  private static String parseView(String deadLetter) {
+    return Pattern.compile("'view':([^,]+)")
+        .matcher(deadLetter)
+        .results()
+        .findFirst()
+        .orElseThrow()
+        .group(1);
+  }
+
   private static long[] parsePosition(String deadLetter) {
     Matcher matcher = Pattern.compile("'partition':(\\d+),'offset':(\\d+)").matcher(deadLetter);
     assertThat(matcher.find()).isTrue();
@@ -153,7 +165,10 @@ final class Pipeline {
       assertThat(rows).hasSize(expectedSize);
     }
     if (outputId == Plans.DEAD_LETTERS) {
-      rows.sort(Comparator.comparing(row -> parsePosition(row), Arrays::compare));
+      // Only each view's own rows have a specified order.
+      assertThat(rows.stream().collect(Collectors.groupingBy(Pipeline::parseView)).values())
+          .allSatisfy(viewRows -> assertThat(viewRows).isSortedAccordingTo(DEAD_LETTER_ORDER));
+      rows.sort(DEAD_LETTER_ORDER);
     }
     return rows;
   }
