@@ -140,19 +140,38 @@ public final class ChunkRepair {
     }
     if (keptCount > 0
         && keptCount >= Math.min(ChunkTable.REPLICA_COUNT, membership.getPermanentCount())) {
-      // The last replica may not have the chunk yet, so only it can tell that the list is safe.
-      return keptCount < chunk.replicas().size()
-          && chunk.replicas().stream().filter(keptNodeIds::contains).toList().getLast() == localId;
+      return keptCount < chunk.replicas().size() && isLastKeptReplica(chunk, keptNodeIds);
     }
     List<Member> candidates =
         membership.getActiveMembers().stream()
             .filter(member -> !chunk.replicas().contains(member.nodeId()))
             .toList();
-    return !candidates.isEmpty()
-        && candidates
-                .get(Math.floorMod(ProposalId.getCounter(chunk.chunkId()), candidates.size()))
-                .nodeId()
-            == localId;
+    if (candidates.isEmpty()) {
+      // Otherwise the drain of one lost node would wait for the return of another.
+      return keptCount > 0
+          && hasSurplusLostReplica(chunk, membership)
+          && isLastKeptReplica(chunk, keptNodeIds);
+    }
+    return candidates
+            .get(Math.floorMod(ProposalId.getCounter(chunk.chunkId()), candidates.size()))
+            .nodeId()
+        == localId;
+  }
+
+  /** The last replica may not have the chunk yet, so only it can tell that the list is safe. */
+  private boolean isLastKeptReplica(ChunkDescriptor chunk, Set<Integer> keptNodeIds) {
+    return chunk.replicas().stream().filter(keptNodeIds::contains).toList().getLast() == localId;
+  }
+
+  /** Returns whether the list has every permanent member, and draining ones that are all down. */
+  private static boolean hasSurplusLostReplica(ChunkDescriptor chunk, Membership membership) {
+    for (Member member : membership.getMembers()) {
+      boolean isListed = chunk.replicas().contains(member.nodeId());
+      if (member.isDraining() ? (isListed && member.isLive()) : !isListed) {
+        return false;
+      }
+    }
+    return chunk.replicas().size() > membership.getPermanentCount();
   }
 
   private void startCopy(long chunkId) {
