@@ -2,9 +2,7 @@ package dev.spillway.log.consensus;
 
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.transport.Clock;
-import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -13,15 +11,12 @@ import java.util.Map;
  * only time in which this replica ran, so its own pause causes no suspicion.
  */
 final class FailureDetector {
-  private static final int MAX_DOUBLINGS = 3;
-  private static final long SUSPICION_MEMORY_MILLIS = 10_000;
   private static final long ELECTION_MEMORY_MILLIS = 60_000;
 
   private final Clock clock;
-  private final long baseTimeoutMillis;
   private final long tickMillis;
   private final RecentEvents elections;
-  private final RecentEvents suspicions;
+  private final AdaptiveTimeout timeout;
   private final Map<VoterId, Long> lastResponseMillis = new HashMap<>();
   private long lastTickMillis;
   private long runningMillisAtTick;
@@ -34,8 +29,7 @@ final class FailureDetector {
   FailureDetector(Clock clock, LogConfig.Timing timing) {
     this.clock = clock;
     elections = new RecentEvents(clock, ELECTION_MEMORY_MILLIS);
-    suspicions = new RecentEvents(clock, SUSPICION_MEMORY_MILLIS);
-    baseTimeoutMillis = timing.electionTimeoutMillis();
+    timeout = new AdaptiveTimeout(clock, timing.electionTimeoutMillis());
     tickMillis = timing.getTickMillis();
     lastTickMillis = clock.getMonotonicMillis();
   }
@@ -79,7 +73,7 @@ final class FailureDetector {
     if (lastResponseMillis.put(sender, nowMillis) == null) {
       lastResponseMillis
           .values()
-          .removeIf(millis -> nowMillis - millis > 2 * (baseTimeoutMillis << MAX_DOUBLINGS));
+          .removeIf(millis -> nowMillis - millis > 2 * timeout.getMaxMillis());
     }
   }
 
@@ -100,17 +94,13 @@ final class FailureDetector {
     boolean wasTrusted = isLeaderTrusted;
     isLeaderTrusted = false;
     if (wasTrusted) {
-      suspicions.record();
+      timeout.recordStall();
     }
     return wasTrusted;
   }
 
-  /**
-   * One stall leaves the timeout as it is. A series, as with slow disks or loss everywhere,
-   * lengthens it.
-   */
   long getTimeoutMillis() {
-    return baseTimeoutMillis << Math.clamp(suspicions.count() - 1, 0, MAX_DOUBLINGS);
+    return timeout.getMillis();
   }
 
   long getLeaderSilenceMillis() {
@@ -130,31 +120,5 @@ final class FailureDetector {
   private long getRunningMillis() {
     return runningMillisAtTick
         + Math.min(clock.getMonotonicMillis() - lastTickMillis, tickMillis * 3 / 2);
-  }
-
-  /** Counts the events of the last {@code memoryMillis}. */
-  private static final class RecentEvents {
-    private final Clock clock;
-    private final long memoryMillis;
-    private final Deque<Long> timesMillis = new ArrayDeque<>();
-
-    RecentEvents(Clock clock, long memoryMillis) {
-      this.clock = clock;
-      this.memoryMillis = memoryMillis;
-    }
-
-    void record() {
-      removeExpired();
-      timesMillis.add(clock.getMonotonicMillis());
-    }
-
-    int count() {
-      removeExpired();
-      return timesMillis.size();
-    }
-
-    private void removeExpired() {
-      timesMillis.removeIf(millis -> clock.getMonotonicMillis() - millis > memoryMillis);
-    }
   }
 }

@@ -7,6 +7,7 @@ import dev.spillway.log.state.Member;
 import dev.spillway.log.state.Membership;
 import dev.spillway.log.state.NodeReport;
 import dev.spillway.log.state.SequencerState;
+import dev.spillway.transport.Clock;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -30,6 +31,7 @@ final class HealthMonitor {
   private static final class Health {
     final SlownessDetector slowness;
     long nextStepSecond;
+    boolean wasSilent;
 
     Health(SlownessDetector slowness) {
       this.slowness = slowness;
@@ -38,15 +40,17 @@ final class HealthMonitor {
 
   private final LogConfig.Timing timing;
   private final NodeSessions sessions;
+  private final AdaptiveTimeout silenceTimeout;
   private final Map<Integer, Health> healthByIncarnation = new HashMap<>();
   private long second;
   private long eventCount;
   private boolean isLoadHigh = true;
 
   /** A node that has no work in {@code state} must prove its health to this leader too. */
-  HealthMonitor(LogConfig.Timing timing, NodeSessions sessions, SequencerState state) {
+  HealthMonitor(Clock clock, LogConfig.Timing timing, NodeSessions sessions, SequencerState state) {
     this.timing = timing;
     this.sessions = sessions;
+    silenceTimeout = new AdaptiveTimeout(clock, timing.nodeTimeoutMillis());
     second = getSecond(state.getTimeMillis());
     eventCount = state.getEventCount();
     for (Member member : state.getMembership().getLiveMembers()) {
@@ -107,7 +111,12 @@ final class HealthMonitor {
           getRoundTripMillis(member) > roundTripLimitMillis
               || getInputDelayMillis(member) > inputLimitMillis
               || getStallPercent(member) > stallLimitPercent;
-      getHealth(member).slowness.record(isOutlier, elapsedMillis);
+      Health health = getHealth(member);
+      health.slowness.record(isOutlier, elapsedMillis);
+      if (health.wasSilent && !member.isSilent()) {
+        silenceTimeout.recordStall();
+      }
+      health.wasSilent = member.isSilent();
     }
   }
 
@@ -148,7 +157,7 @@ final class HealthMonitor {
 
   private boolean isSilent(Member member) {
     return sessions.get(member.nodeId()).getIncarnationSilenceMillis()
-        >= timing.nodeTimeoutMillis();
+        >= (member.isSilent() ? timing.nodeTimeoutMillis() : silenceTimeout.getMillis());
   }
 
   private boolean isSlow(Member member) {
