@@ -22,6 +22,13 @@ final class AdaptiveTimeout {
     stalls.record();
   }
 
+  /** Sets the timeout to its maximum for {@link #MEMORY_MILLIS}. */
+  void expectStalls() {
+    for (int count = 0; count <= MAX_DOUBLINGS; count++) {
+      recordStall();
+    }
+  }
+
   long getMillis() {
     return baseMillis << Math.clamp(stalls.count() - 1, 0, MAX_DOUBLINGS);
   }

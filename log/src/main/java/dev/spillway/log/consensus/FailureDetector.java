@@ -99,6 +99,11 @@ final class FailureDetector {
     return wasTrusted;
   }
 
+  /** After a restart of all voters, a leader is silent while its cold JVM replays the log. */
+  void expectReplay() {
+    timeout.expectStalls();
+  }
+
   long getTimeoutMillis() {
     return timeout.getMillis();
   }

@@ -78,6 +78,9 @@ final class RaftReplica {
             .setStore(store)
             .build();
     var _ = node.start();
+    if (!floor.equals(LogPosition.EMPTY)) {
+      elections.getDetector().expectReplay();
+    }
     elections.start();
   }
 
