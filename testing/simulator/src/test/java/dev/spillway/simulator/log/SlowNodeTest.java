@@ -120,6 +120,18 @@ class SlowNodeTest {
   }
 
   @Test
+  void longStallsOfAllFollowersSoonStopCountingAsSilence() {
+    ProposingCluster run = new ProposingCluster(5, 9, true);
+
+    for (int stallCount = 0; stallCount < 16; stallCount++) {
+      run.stall((run.victimId + 1 + stallCount % 4) % 5, 450);
+      int silentCount = 5 - run.getMembership().getResponsiveMembers().size();
+      assertThat(silentCount).isLessThanOrEqualTo(stallCount < 2 ? 1 : 0);
+      run.cluster.runForMillis(50);
+    }
+  }
+
+  @Test
   void delayOnEveryLinkChangesNothing() {
     ProposingCluster run = new ProposingCluster(5, 6, true);
     int epoch = run.getMembership().getEpoch();
