@@ -1,0 +1,17 @@
+# The scope of a poison mark
+
+## Problem
+
+A mark made its record a dead letter of the table, so one view's UDF changed the rows of the others. Once late scans were separated, it
+was worse: the cheap scan, which reports the table's dead letters, finished before the mark existed. The UDF's view then skipped the record,
+and no dead letter appeared. `PoisonRecordIT` failed in 3 of its 4 cases.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Skip the record in every view that calls any UDF | Not built. It needs no new format, but a second UDF view would count the record or not, depending on which scan ran first |
+| Store the views in the mark | Chosen. Each view reports its own dead letter, as for an exception |
+
+A job whose views make different calls gets no mark; its lost executors separate it first. A record that still ends executors after its mark
+gets a second one for the whole table, because the cause is then outside those views. Marks of entry version 3 keep applying to the table.
