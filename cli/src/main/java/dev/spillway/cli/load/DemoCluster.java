@@ -13,10 +13,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** A local cluster with the Curio example, on free ports and in a temporary directory. */
+/** A local cluster with the Curio example, in a temporary directory. */
 final class DemoCluster implements AutoCloseable {
   static final int MIN_START_DELAY_MILLIS = 100;
   static final int MAX_START_DELAY_MILLIS = 300;
@@ -27,9 +29,8 @@ final class DemoCluster implements AutoCloseable {
   private final Process process;
   private final Target target;
 
-  private DemoCluster(Installation installation, int nodeCount) throws IOException {
-    int kafkaPort = PortPlan.findFreeRange(2 * nodeCount);
-    int httpPort = kafkaPort + nodeCount;
+  private DemoCluster(Installation installation, int nodeCount, int kafkaPort, int httpPort)
+      throws IOException {
     directory = Files.createTempDirectory("spillway-demo-");
     List<String> arguments =
         List.of(
@@ -53,9 +54,23 @@ final class DemoCluster implements AutoCloseable {
                 .toList());
   }
 
-  /** Returns when the cluster is ready. It is also stopped if this process is interrupted. */
-  static DemoCluster start(Installation installation, int nodeCount) throws IOException {
-    DemoCluster cluster = new DemoCluster(installation, nodeCount);
+  /**
+   * Returns when the cluster is ready. It is also stopped if this process is interrupted. A null
+   * port selects a free one.
+   */
+  static DemoCluster start(
+      Installation installation,
+      int nodeCount,
+      @Nullable Integer kafkaPort,
+      @Nullable Integer httpPort)
+      throws IOException {
+    int freePort = PortPlan.findFreeRange(2 * nodeCount);
+    DemoCluster cluster =
+        new DemoCluster(
+            installation,
+            nodeCount,
+            Objects.requireNonNullElse(kafkaPort, freePort),
+            Objects.requireNonNullElse(httpPort, freePort + nodeCount));
     Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
     BufferedReader output = cluster.process.inputReader();
     StringBuilder earlierLines = new StringBuilder();

@@ -52,6 +52,18 @@ public final class DemoCommand implements Callable<Integer> {
       description = "Length of the burst (default: ${DEFAULT-VALUE}).")
   private int holdSeconds = 15;
 
+  @Option(
+      names = "--kafka-port",
+      paramLabel = "P",
+      description = "Node i listens for Kafka clients on P + i (default: free ports).")
+  private @Nullable Integer kafkaPort;
+
+  @Option(
+      names = "--http-port",
+      paramLabel = "P",
+      description = "Node i serves HTTP and the dashboard on P + i (default: free ports).")
+  private @Nullable Integer httpPort;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     PrintWriter output = command.commandLine().getOut();
@@ -68,7 +80,7 @@ public final class DemoCommand implements Callable<Integer> {
         DemoCluster.MIN_START_DELAY_MILLIS,
         DemoCluster.MAX_START_DELAY_MILLIS);
     output.flush();
-    try (DemoCluster cluster = DemoCluster.start(installation, NODE_COUNT)) {
+    try (DemoCluster cluster = DemoCluster.start(installation, NODE_COUNT, kafkaPort, httpPort)) {
       output.printf("Dashboard: %s/%n%n", cluster.getTarget().httpAddresses().getFirst());
       FraudScorer scorer = FraudScorer.load(installation.getExampleUdfJar());
       RunOptions options =

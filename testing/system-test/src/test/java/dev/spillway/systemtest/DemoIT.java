@@ -11,9 +11,14 @@ import org.junit.jupiter.api.io.TempDir;
 class DemoIT {
   @Test
   void checksEveryRowAndLeavesNoProcess(@TempDir Path directory) throws IOException {
-    List<String> arguments = List.of("demo", "--burst-rate", "3000", "--hold", "1");
-    try (CommandProcess demo = CommandProcess.start(directory, "", arguments)) {
-      demo.awaitLine("Dashboard: http://127.0.0.1:");
+    try (PortBlock ports = PortBlock.reserve();
+        CommandProcess demo =
+            CommandProcess.start(
+                directory,
+                "",
+                List.of(
+                    "demo", "--burst-rate=3000", "--hold=1", "--http-port=" + ports.getPort(0)))) {
+      demo.awaitLine("Dashboard: http://127.0.0.1:" + ports.getPort(0));
       List<ProcessHandle> processes = demo.getHandle().descendants().toList();
 
       CommandProcess.Result result = demo.awaitResult();
