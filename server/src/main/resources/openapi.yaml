@@ -149,6 +149,10 @@ paths:
       x-right: read
       parameters:
         - $ref: "#/components/parameters/recentLimit"
+        - name: max_payload_length
+          in: query
+          description: Keeps this many characters of a longer `payload`, and adds `payload_truncated` to its row.
+          schema: {type: integer, minimum: 0}
       responses: &recentRowsResponses
         "200":
           description: The rows, oldest first.
@@ -271,6 +275,32 @@ paths:
           application/json:
             schema: {$ref: "#/components/schemas/RetentionLimits"}
       responses: *retentionResponses
+  /v1/consumer-groups:
+    get:
+      operationId: getConsumerGroups
+      summary: Read how far each Kafka consumer group is behind
+      x-right: read
+      responses:
+        "200":
+          description: One entry for each group and topic with committed offsets.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [lags]
+                properties:
+                  lags:
+                    type: array
+                    items:
+                      type: object
+                      required: [group, topic, lag_rows, lost_rows, retention_use]
+                      properties:
+                        group: {type: string}
+                        topic: {type: string}
+                        lag_rows: {$ref: "#/components/schemas/Count"}
+                        lost_rows: {$ref: "#/components/schemas/Count"}
+                        retention_use: {type: number, description: The fraction of the age or size limit that the unread rows take.}
+        default: {$ref: "#/components/responses/Error"}
   /metrics:
     get:
       operationId: getMetrics

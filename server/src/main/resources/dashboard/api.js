@@ -1,8 +1,13 @@
 /**
  * @typedef {{id: number, state: string, voter: boolean, http_address: string, worker_count: number,
- *   backlog_ms: number}} NodeStatus
+ *   backlog_ms: number, disk_full: boolean, overload_reason: string | null}} NodeStatus
+ * @typedef {{name: string, delay_ms: number, refusal_reason: string | null}} TableStatus
+ * @typedef {{client_id: string, rejected_batch_count: number, last_time: string}} RejectedClient
+ * @typedef {{group: string, topic: string, lag_rows: number, lost_rows: number, retention_use: number}} GroupLag
  * @typedef {{node: number, sequencer_leader: number | null, plan: string, plan_epoch: number,
- *   worker_count: number, key_group_count: number, nodes: NodeStatus[]}} Status
+ *   worker_count: number, key_group_count: number, nodes: NodeStatus[], serving: boolean, time: string,
+ *   dead_letter_count: number, tables: TableStatus[],
+ *   producers: {table: string, non_idempotent_clients: RejectedClient[]}[]}} Status
  * @typedef {{time: string, input_rate: number, delay_ms: number | null, worker_count: number}} Sample
  * @typedef {{name: string, type: string}} Column
  * @typedef {{name: string, table: string, sql: string, window_ms: number, columns: Column[],
@@ -23,9 +28,18 @@ export class ApiError extends Error {
   }
 }
 
-/** @param {string} token */
+/** Returns false, and stores nothing, if a header cannot hold the token. @param {string} token */
 export function storeToken(token) {
-  sessionStorage.setItem(TOKEN_STORAGE_KEY, token);
+  const isValid = /^[ -~]+$/.test(token);
+  if (isValid) {
+    sessionStorage.setItem(TOKEN_STORAGE_KEY, token);
+  }
+  return isValid;
+}
+
+/** @param {unknown} error of a request */
+export function describeError(error) {
+  return error instanceof ApiError ? error.message : "The node does not respond.";
 }
 
 /** @param {string} path */

@@ -1,54 +1,82 @@
-import { createElement } from "./dom.js";
+import { createElement, updateText } from "./dom.js";
 import { formatCompact, formatDecimal, formatTime } from "./format.js";
 import uPlot from "./uplot.js";
 
 /** @import { Sample } from "./api.js" */
+/** @typedef {{millis: number, value: number | null}} Point */
 
-const CHART_HEIGHT = 150;
+const CHART_HEIGHT = 130;
+const MAX_SAMPLE_INTERVAL_MILLIS = 2500;
 const MIN_TIME_SPAN_SECONDS = 60;
 const INTEGER_TICK_STEPS = Array.from({ length: 10 }, (_, power) => [1, 2, 5].map((n) => n * 10 ** power)).flat();
 
-/** One figure of the activity history: its current value (or the value under the cursor) and its time series. */
-export class ActivityChart {
-  #output = createElement("output", "");
-  #field;
+/**
+ * Returns one field of the samples, with null wherever the node took none, up to nowMillis.
+ * @param {Sample[]} samples @param {"input_rate" | "delay_ms" | "worker_count"} field @param {number} nowMillis
+ * @returns {Point[]}
+ */
+export function selectPoints(samples, field, nowMillis) {
+  const times = [...samples.map((sample) => Date.parse(sample.time)), nowMillis];
+  return samples.flatMap((sample, index) => {
+    const point = { millis: times[index], value: sample[field] };
+    const hasGap = times[index + 1] - point.millis > MAX_SAMPLE_INTERVAL_MILLIS;
+    return hasGap ? [point, { millis: times[index + 1] - 1, value: null }] : [point];
+  });
+}
+
+/** A time series under a headline figure. The value under the cursor appears in the caption, with its time. */
+export class Chart {
+  output = createElement("output", "", "–");
+  #caption = createElement("p", "caption");
+  #description;
   #plot;
 
   /**
    * @param {HTMLElement} parent
-   * @param {{field: "input_rate" | "delay_ms" | "worker_count", title: string, description: string, unit: string,
-   *   colorVariable: string, minAxisValue: number}} options
+   * @param {{title: string, description: string, unit: string, colorVariable: string, minAxisValue: number,
+   *   hasBars?: boolean}} options
    */
-  constructor(parent, { field, title, description, unit, colorVariable, minAxisValue }) {
-    this.#field = field;
-    this.#output.id = field;
+  constructor(parent, { title, description, unit, colorVariable, minAxisValue, hasBars }) {
+    this.#description = description;
+    this.output.ariaLive = "off";
     const container = createElement("div", "");
-    const heading = createElement("h2", "", title, createElement("span", "muted", description));
-    const value = createElement("p", "muted", this.#output, ` ${unit}`);
-    parent.append(createElement("article", "card", createElement("div", "chart-header", heading, value), container));
+    const value = createElement("p", "muted", this.output, ` ${unit}`);
+    const header = createElement("div", "chart-header", createElement("h2", "", title), value);
+    this.element = createElement("article", "card", header, this.#caption, container);
+    parent.append(this.element);
 
     const color = getColor(colorVariable);
-    this.#output.style.color = color;
+    this.element.style.setProperty("--series", color);
     const options = createPlotOptions(color, minAxisValue);
-    options.hooks = { setCursor: [() => this.#renderValue()] };
+    options.hooks = { setCursor: [() => this.#renderCaption()] };
+    if (hasBars) {
+      Object.assign(options.series[1], { paths: uPlot.paths.bars?.({ size: [0.9, 24, 2] }), fill: color, width: 0 });
+    }
     this.#plot = new uPlot(options, [[], []], container);
-    new ResizeObserver(() => this.#plot.setSize({ width: container.clientWidth, height: CHART_HEIGHT }))
-      .observe(container);
+    this.resizeObserver =
+      new ResizeObserver(() => this.#plot.setSize({ width: container.clientWidth, height: CHART_HEIGHT }));
+    this.resizeObserver.observe(container);
   }
 
-  /** @param {Sample[]} samples */
-  render(samples) {
-    this.#plot.setData([
-      samples.map((sample) => Date.parse(sample.time) / 1000),
-      samples.map((sample) => sample[this.#field]),
-    ]);
-    this.#renderValue();
+  /** @param {Point[]} points @param {string | number | null | undefined} headline */
+  render(points, headline) {
+    this.#plot.setData([points.map((point) => point.millis / 1000), points.map((point) => point.value)]);
+    this.element.dataset.gapCount = String(points.filter((point) => point.value === null).length);
+    updateText(this.output, formatDecimal(headline ?? "–"));
+    this.#renderCaption();
   }
 
-  #renderValue() {
-    const values = this.#plot?.data[1] ?? [];
-    const value = values[this.#plot?.cursor.idx ?? values.length - 1];
-    this.#output.textContent = typeof value === "number" ? formatDecimal(Math.round(value)) : "–";
+  destroy() {
+    this.resizeObserver.disconnect();
+    this.#plot.destroy();
+  }
+
+  #renderCaption() {
+    const index = this.#plot?.cursor.idx ?? -1;
+    const seconds = this.#plot?.data[0][index];
+    updateText(this.#caption, seconds === undefined
+      ? this.#description
+      : `at ${formatTime(seconds * 1000)}: ${formatDecimal(this.#plot.data[1][index] ?? "no data")}`);
   }
 }
 
@@ -68,13 +96,13 @@ function createPlotOptions(color, minAxisValue) {
     cursor: { y: false, drag: { x: false }, sync: { key: "activity" } },
     scales: {
       x: { range: (_plot, min, max) => [Math.min(min, max - MIN_TIME_SPAN_SECONDS), max] },
-      y: { range: (_plot, _min, max) => [0, Math.max(minAxisValue, max * 1.15)] },
+      y: { range: (_plot, min, max) => [Math.min(0, min * 1.15), Math.max(minAxisValue, max * 1.15)] },
     },
     axes: [
       {
         ...axis,
         size: 24,
-        space: 100,
+        space: 58,
         grid: { show: false },
         values: (_plot, seconds) => seconds.map((second) => formatTime(second * 1000)),
       },

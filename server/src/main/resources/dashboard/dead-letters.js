@@ -1,37 +1,56 @@
-import { createElement, createPlaceholder, createTable } from "./dom.js";
-import { formatTime, formatValue } from "./format.js";
+import { describeError, fetchExactJson } from "./api.js";
+import { createElement, createPlaceholder, updateChildren, updateText } from "./dom.js";
+import { formatCount, formatTime, formatValue } from "./format.js";
 
 /** @import { Row } from "./api.js" */
 
-const TITLES = ["Arrived", "Source", "Offset", "Reason", "Payload"];
-const MAX_TEXT_LENGTH = 1000;
+const PATH = "v1/dead-letters?limit=20&max_payload_length=4096";
 
-/** @param {HTMLElement} container @param {Row[]} deadLetters */
-export function renderDeadLetters(container, deadLetters) {
-  const content = deadLetters.length === 0
-    ? createPlaceholder("None within retention.")
-    : createTable(TITLES.map((title) => createElement("th", "", title)), deadLetters.toReversed().map(createCells));
-  // An unchanged table stays in the document, so that text can be selected and copied.
-  if (container.firstChild?.isEqualNode(content) !== true) {
-    container.replaceChildren(content);
+/** The newest dead letters. They are loaded only when their count changes, and not while one is expanded. */
+export class DeadLetterList {
+  #container;
+  #caption;
+  #loadedCount = -1;
+  #isLoading = false;
+
+  /** @param {HTMLElement} container @param {HTMLElement} caption */
+  constructor(container, caption) {
+    this.#container = container;
+    this.#caption = caption;
+  }
+
+  /** @param {number} totalCount */
+  async refresh(totalCount) {
+    updateText(this.#caption, `${formatCount(totalCount, "record")} in total${this.#isExpanded() ? " · paused while one is expanded" : ""}`);
+    if (this.#isLoading || this.#isExpanded() || totalCount === this.#loadedCount) {
+      return;
+    }
+    this.#isLoading = true;
+    /** @type {{rows: Row[]} | string} */
+    const result = await fetchExactJson(PATH).catch(describeError);
+    this.#isLoading = false;
+    if (typeof result === "string") {
+      updateChildren(this.#container, createPlaceholder(result));
+    } else if (!this.#isExpanded()) {
+      this.#loadedCount = totalCount;
+      const entries = result.rows.toReversed().map(createEntry);
+      updateChildren(this.#container, ...(entries.length > 0 ? entries : [createPlaceholder("None within retention.")]));
+    }
+  }
+
+  #isExpanded() {
+    return this.#container.querySelector("[open]") !== null;
   }
 }
 
-/** @param {Row} deadLetter */
-function createCells(deadLetter) {
-  return [
-    createElement("td", "muted", formatTime(String(deadLetter.arrival_time))),
-    createElement("td", "", formatValue(deadLetter.view ?? deadLetter.table)),
-    createElement("td", "muted", `${deadLetter.partition}:${deadLetter.offset}`),
-    createTruncatedCell("", deadLetter.reason),
-    createTruncatedCell("code", deadLetter.payload),
-  ];
-}
-
-/** @param {string} className @param {unknown} value */
-function createTruncatedCell(className, value) {
-  const text = formatValue(value).slice(0, MAX_TEXT_LENGTH);
-  const cell = createElement("td", className, text);
-  cell.title = text;
-  return cell;
+/** @param {Row} row */
+function createEntry(row) {
+  const summary = createElement("summary", "",
+    createElement("span", "muted", formatTime(String(row.arrival_time))),
+    createElement("span", "muted", formatValue(row.view ?? row.table)),
+    formatValue(row.reason));
+  const caption = `Table ${row.table}, partition ${row.partition}, offset ${row.offset}`
+    + ` · ${row.payload_truncated ? "the start of " : ""}${formatCount(String(row.payload_length), "byte")}`;
+  return createElement("details", "", summary,
+    createElement("p", "code", formatValue(row.payload)), createElement("p", "caption", caption));
 }

@@ -14,17 +14,42 @@ export function createElement(tag, className, ...children) {
 }
 
 /**
- * @param {string} tag
- * @param {Record<string, string | number>} attributes
- * @param {...(Node | string)} children
+ * Like replaceChildren, but modifies the existing nodes, which keep their focus, selection and pending clicks.
+ * Event listeners are not copied, so they belong on the parent.
+ * @param {Node} parent
+ * @param {...Node} children
  */
-export function createSvgElement(tag, attributes, ...children) {
-  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
-  for (const [name, value] of Object.entries(attributes)) {
-    element.setAttribute(name, String(value));
+export function updateChildren(parent, ...children) {
+  [...parent.childNodes].slice(children.length).forEach((node) => node.remove());
+  children.forEach((child, index) => {
+    const existing = parent.childNodes[index];
+    if (existing === undefined) {
+      parent.appendChild(child);
+    } else if (existing instanceof HTMLElement && child instanceof HTMLElement && existing.tagName === child.tagName) {
+      copyAttributes(child, existing);
+      updateChildren(existing, ...child.childNodes);
+    } else if (!existing.isEqualNode(child)) {
+      existing.replaceWith(child);
+    }
+  });
+}
+
+/** @param {HTMLElement} source @param {HTMLElement} target */
+function copyAttributes(source, target) {
+  target.getAttributeNames().filter((name) => !source.hasAttribute(name)).forEach((name) => target.removeAttribute(name));
+  for (const { name, value } of source.attributes) {
+    if (name === "style") {
+      // The content security policy forbids setting this attribute directly.
+      target.style.cssText = value;
+    } else if (target.getAttribute(name) !== value) {
+      target.setAttribute(name, value);
+    }
   }
-  element.append(...children);
-  return element;
+}
+
+/** @param {Node} parent @param {string} text */
+export function updateText(parent, text) {
+  updateChildren(parent, new Text(text));
 }
 
 /** @param {HTMLElement[]} headerCells @param {HTMLElement[][]} rows */

@@ -20,6 +20,11 @@ export function formatCount(count, noun) {
   return `${formatDecimal(count)} ${noun}${Number(count) === 1 ? "" : "s"}`;
 }
 
+/** @param {number} millis */
+export function formatDuration(millis) {
+  return millis < 1000 ? `${millis} ms` : `${formatDecimal(Math.round(millis / 100) / 10)} s`;
+}
+
 /** @param {unknown} value */
 export function formatValue(value) {
   if (value === null || value === undefined) {

@@ -1,84 +1,117 @@
-import { ApiError, fetchExactJson, fetchJson, storeToken } from "./api.js";
-import { ActivityChart } from "./charts.js";
-import { renderDeadLetters } from "./dead-letters.js";
-import { getElement } from "./dom.js";
-import { formatCount } from "./format.js";
+import { getDelaySeverity, listAlerts, renderAlerts } from "./alerts.js";
+import { ApiError, describeError, fetchJson, storeToken } from "./api.js";
+import { Chart, selectPoints } from "./charts.js";
+import { DeadLetterList } from "./dead-letters.js";
+import { getElement, updateText } from "./dom.js";
+import { markCurrent, markStale } from "./header.js";
+import { findHistoryView, KeyHistory } from "./history.js";
 import { renderNodes } from "./nodes.js";
-import { PlanDiagram } from "./plan.js";
+import { renderPlan } from "./plan.js";
 import { ViewGrid } from "./views.js";
 
-/** @import { Catalog, Row, Sample, Status } from "./api.js" */
+/** @import { Catalog, GroupLag, Sample, Status, View } from "./api.js" */
+/** @import { Key } from "./rows.js" */
 
 const POLL_INTERVAL_MILLIS = 1000;
+const GROUP_POLL_INTERVAL_MILLIS = 5000;
 
-const charts = [
-  new ActivityChart(getElement("charts"), {
-    field: "input_rate", title: "Input rate", description: "acknowledged", unit: "events/s",
-    colorVariable: "--input", minAxisValue: 10,
-  }),
-  new ActivityChart(getElement("charts"), {
-    field: "worker_count", title: "Workers", description: "short-lived", unit: "running",
-    colorVariable: "--burst", minAxisValue: 4,
-  }),
-  new ActivityChart(getElement("charts"), {
-    field: "delay_ms", title: "Result delay", description: "window end to commit, slowest view", unit: "ms",
-    colorVariable: "--healthy", minAxisValue: 200,
-  }),
-];
-const planDiagram = new PlanDiagram(getElement("plan"));
-const viewGrid = new ViewGrid(getElement("views"));
+const charts = /** @type {const} */ ([
+  { field: "input_rate", title: "Input rate", description: "acknowledged", unit: "events/s",
+    colorVariable: "--input", minAxisValue: 10 },
+  { field: "worker_count", title: "Workers", description: "short-lived", unit: "running",
+    colorVariable: "--burst", minAxisValue: 4 },
+  { field: "delay_ms", title: "Result delay", description: "window end to commit, slowest view", unit: "ms",
+    colorVariable: "--healthy", minAxisValue: 200 },
+]).map((options) => {
+  const chart = new Chart(getElement("charts"), options);
+  chart.output.id = options.field;
+  return { field: options.field, chart };
+});
+const viewGrid = new ViewGrid(getElement("views"), openHistory);
+const deadLetters = new DeadLetterList(getElement("dead-letters"), getElement("dead-letter-count"));
 
-/** @param {Status} status */
-function renderHeader(status) {
-  const badge = getElement("plan-badge");
-  badge.hidden = false;
-  badge.className = `badge ${status.plan}`;
-  badge.textContent = `${status.plan} plan`;
-  const liveCount = status.nodes.filter((node) => node.state !== "down").length;
-  getElement("cluster-summary").textContent =
-    `${liveCount} of ${formatCount(status.nodes.length, "node")} live · served by node ${status.node}`;
-  getElement("plan-caption").textContent = `epoch ${status.plan_epoch} · `
-    + (status.plan === "burst" ? "partial aggregation is split across workers" : "everything runs on the nodes");
+/** @type {View[]} */
+let views = [];
+/** @type {GroupLag[]} */
+let groupLags = [];
+/** @type {KeyHistory | null} */
+let keyHistory = null;
+let clusterTimeMillis = 0;
+
+/** @param {View} view @param {Key} key */
+function openHistory(view, key) {
+  closeHistory();
+  const container = getElement("history");
+  container.hidden = false;
+  keyHistory = new KeyHistory(container, findHistoryView(view, views), key, closeHistory);
+  void keyHistory.refresh(clusterTimeMillis);
+  container.scrollIntoView();
+}
+
+function closeHistory() {
+  keyHistory?.destroy();
+  keyHistory = null;
+  getElement("history").hidden = true;
+}
+
+/** @param {Status} status @param {Catalog} catalog @param {Sample[]} samples */
+function renderActivity(status, catalog, samples) {
+  const headlines = {
+    input_rate: selectPoints(samples, "input_rate", clusterTimeMillis).at(-1)?.value ?? null,
+    worker_count: status.worker_count,
+    delay_ms: Math.max(0, ...status.tables.map((table) => table.delay_ms)),
+  };
+  charts.forEach(({ field, chart }) => chart.render(selectPoints(samples, field, clusterTimeMillis), headlines[field]));
+  getElement("delay_ms").className = getDelaySeverity(headlines.delay_ms) ?? "";
+  renderPlan(getElement("plan"), status, catalog, headlines.input_rate);
+  updateText(getElement("plan-caption"), `epoch ${status.plan_epoch} · `
+    + (status.plan === "burst" ? "partial aggregation is split across workers" : "everything runs on the nodes"));
 }
 
 async function refreshPage() {
   /** @type {[Status, Catalog, {samples: Sample[]}]} */
   const [status, catalog, { samples }] =
     await Promise.all([fetchJson("v1/status"), fetchJson("v1/catalog"), fetchJson("v1/activity")]);
-  renderHeader(status);
-  renderNodes(getElement("nodes"), status);
-  const latestSample = samples.at(-1);
-  if (latestSample !== undefined) {
-    // The status is up to a second newer than the sample, and the page must show one worker count.
-    latestSample.worker_count = status.worker_count;
+  if (!status.serving || status.sequencer_leader === null) {
+    throw new ApiError(503, `Node ${status.node} has no connection to a leader.`);
   }
-  planDiagram.render(status, catalog, latestSample?.input_rate ?? 0);
-  charts.forEach((chart) => chart.render(samples));
-  /** @type {[{rows: Row[]}, void]} */
-  const [deadLetters] = await Promise.all([fetchExactJson("v1/dead-letters?limit=20"), viewGrid.refresh(catalog.views)]);
-  renderDeadLetters(getElement("dead-letters"), deadLetters.rows);
+  getElement("token-form").hidden = true;
+  views = catalog.views;
+  clusterTimeMillis = Date.parse(status.time);
+  const alerts = listAlerts(status, groupLags);
+  markCurrent(status, alerts);
+  renderAlerts(getElement("alerts"), alerts);
+  renderNodes(getElement("nodes"), status);
+  renderActivity(status, catalog, samples);
+  // These requests can be slow, and must not delay the next status.
+  viewGrid.refresh(views, clusterTimeMillis);
+  void deadLetters.refresh(status.dead_letter_count);
+  void keyHistory?.refresh(clusterTimeMillis);
 }
 
-/** @param {unknown} error null when the last refresh succeeded */
-function renderConnectionState(error) {
-  const requiresToken = error instanceof ApiError && (error.status === 401 || error.status === 403);
-  getElement("token-form").hidden = !requiresToken;
-  const banner = getElement("connection-error");
-  banner.hidden = error === null;
-  banner.textContent = error instanceof ApiError ? error.message : "The node does not respond. Retrying every second.";
-  document.querySelector("main")?.classList.toggle("stale", error !== null);
+/** @param {unknown} error */
+function renderFailure(error) {
+  getElement("token-form").hidden = !(error instanceof ApiError && (error.status === 401 || error.status === 403));
+  markStale(describeError(error));
 }
 
-async function pollNode() {
+/** After a failure, the previous lags and their alerts remain. */
+async function refreshGroupLags() {
+  groupLags = await fetchJson("v1/consumer-groups").then((body) => body.lags, () => groupLags);
+}
+
+/** @param {() => Promise<void>} refresh @param {number} intervalMillis */
+async function pollWhileVisible(refresh, intervalMillis) {
   const startMillis = performance.now();
   if (!document.hidden) {
-    renderConnectionState(await refreshPage().then(() => null, (error) => error));
+    await refresh();
   }
-  setTimeout(pollNode, Math.max(0, startMillis + POLL_INTERVAL_MILLIS - performance.now()));
+  setTimeout(() => pollWhileVisible(refresh, intervalMillis), startMillis + intervalMillis - performance.now());
 }
 
 getElement("token-form").addEventListener("submit", (event) => {
   event.preventDefault();
-  storeToken(/** @type {HTMLInputElement} */ (getElement("token-input")).value.trim());
+  getElement("token-error").hidden = storeToken(/** @type {HTMLInputElement} */ (getElement("token-input")).value.trim());
 });
-void pollNode();
+void pollWhileVisible(() => refreshPage().catch(renderFailure), POLL_INTERVAL_MILLIS);
+void pollWhileVisible(refreshGroupLags, GROUP_POLL_INTERVAL_MILLIS);

@@ -1,4 +1,4 @@
-import { createElement, createTable } from "./dom.js";
+import { createElement, createTable, updateChildren } from "./dom.js";
 import { formatDecimal } from "./format.js";
 
 /** @import { NodeStatus, Status } from "./api.js" */
@@ -9,17 +9,18 @@ export function renderNodes(container, status) {
     ...["Node", "State", "Role"].map((title) => createElement("th", "", title)),
     ...["Workers", "Backlog"].map((title) => createElement("th", "numeric", title)),
   ];
-  container.replaceChildren(createTable(headerCells, status.nodes.map((node) => createCells(node, status))));
+  updateChildren(container, createTable(headerCells, status.nodes.map((node) => createCells(node, status))));
 }
 
 /** @param {NodeStatus} node @param {Status} status */
 function createCells(node, status) {
   const isDown = node.state === "down";
+  const state = node.disk_full && !isDown ? "disk full" : node.state;
   const followerRole = node.voter ? "voter" : "member";
   const role = node.id === status.sequencer_leader ? "leader" : followerRole;
   return [
     createElement("td", "", `${node.id} `, createElement("span", "muted code", node.http_address)),
-    createElement("td", "", createElement("span", `badge ${node.state}`, node.state)),
+    createElement("td", "", createElement("span", `badge ${node.disk_full ? "error" : node.state}`, state)),
     createElement("td", role === "leader" ? "" : "muted", role),
     createElement("td", "numeric", isDown ? "–" : formatDecimal(node.worker_count)),
     createElement("td", "numeric", isDown ? "–" : `${formatDecimal(node.backlog_ms)} ms`),

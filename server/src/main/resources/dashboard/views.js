@@ -1,35 +1,39 @@
-import { ApiError, fetchExactJson } from "./api.js";
-import { createElement, createPlaceholder, createTable } from "./dom.js";
-import { formatCount, formatDecimal, formatTime, formatValue } from "./format.js";
+import { describeError, fetchExactJson } from "./api.js";
+import { createElement, createPlaceholder, createTable, updateChildren, updateText } from "./dom.js";
+import { formatCount, formatDuration, formatTime } from "./format.js";
+import { createRowCells, getKey, isMeasure, listColumns } from "./rows.js";
 
+/** @import { KeyListener } from "./rows.js" */
 /** @import { Column, ResultWindow, Row, View } from "./api.js" */
 
 const ROW_LIMIT = 10;
-const NUMERIC_TYPE = /^(INT|BIGINT|DOUBLE|DECIMAL)/;
-const WINDOW_COLUMNS = ["window_start", "window_end", "window_time"];
+const MAX_OVERDUE_MILLIS = 3000;
 
 /** One card per view of the catalog; cards keep their sort order and key filter while their view exists. */
 export class ViewGrid {
   #container;
+  #onSelectKey;
   /** @type {Map<string, ViewCard>} by SQL text, so that a redefined view gets a new card */
   #cards = new Map();
 
-  /** @param {HTMLElement} container */
-  constructor(container) {
+  /** @param {HTMLElement} container @param {KeyListener} onSelectKey */
+  constructor(container, onSelectKey) {
+    this.#onSelectKey = onSelectKey;
     this.#container = container;
   }
 
-  /** @param {View[]} views */
-  async refresh(views) {
+  /** @param {View[]} views @param {number} nowMillis */
+  refresh(views, nowMillis) {
     const previousCards = this.#cards;
-    this.#cards = new Map(views.map((view) => [view.sql, previousCards.get(view.sql) ?? new ViewCard(view)]));
+    this.#cards = new Map(views.map((view) =>
+      [view.sql, previousCards.get(view.sql) ?? new ViewCard(view, this.#onSelectKey)]));
     const cards = [...this.#cards.values()];
     if (cards.length === 0) {
       this.#container.replaceChildren(createPlaceholder("No views are defined. Create one with spillway sql."));
     } else if (cards.length !== previousCards.size || cards.some((card) => !card.element.isConnected)) {
       this.#container.replaceChildren(...cards.map((card) => card.element));
     }
-    await Promise.all(cards.map((card) => card.refresh()));
+    cards.forEach((card) => card.poll(nowMillis));
   }
 }
 
@@ -40,45 +44,93 @@ class ViewCard {
   #barColumn;
   #orderColumn;
   #requestCount = 0;
+  #isLoading = false;
+  #windowEndMillis = Infinity;
+  #badge = createElement("span", "badge warning");
   #keyInput = createElement("input", "");
-  #caption = createElement("p", "view-caption");
+  #caption = createElement("p", "caption");
   #body = createElement("div", "scrollable");
 
-  /** @param {View} view */
-  constructor(view) {
+  /** @param {View} view @param {KeyListener} onSelectKey */
+  constructor(view, onSelectKey) {
     this.#view = view;
-    const columns = view.columns.filter((column) => !WINDOW_COLUMNS.includes(column.name));
-    const isRank = (/** @type {Column} */ column) => column.name === view.rank_column;
-    this.#columns = [...columns.filter(isRank), ...columns.filter((column) => !isRank(column))];
-    this.#barColumn = columns.find((column) => this.#isMeasure(column))?.name;
+    this.#columns = listColumns(view);
+    this.#barColumn = this.#columns.find((column) => isMeasure(view, column))?.name;
     this.#orderColumn = view.rank_column ?? this.#barColumn;
 
     const heading = createElement("h2", "", view.name);
     heading.title = view.sql;
     this.#keyInput.hidden = view.key_columns.length === 0;
     this.#keyInput.placeholder = this.#keyInput.ariaLabel = `Find ${view.key_columns[0]}`;
-    this.#keyInput.addEventListener("input", () => void this.refresh());
-    const header = createElement("div", "view-header", heading, this.#keyInput);
+    this.#keyInput.addEventListener("input", () => void this.#refresh());
+    this.#keyInput.addEventListener("keydown", (event) => {
+      if (event.key === "Enter" && view.key_columns.length === 1 && this.#keyInput.value.trim() !== "") {
+        onSelectKey(view, { [view.key_columns[0]]: this.#keyInput.value.trim() });
+      }
+    });
+    this.#addClickListener(onSelectKey);
+    const header = createElement("div", "view-header", heading, this.#badge, this.#keyInput);
     this.element = createElement("article", "card", header, this.#caption, this.#body);
     this.element.dataset.view = view.name;
   }
 
-  async refresh() {
-    const requestNumber = ++this.#requestCount;
-    let content;
-    try {
-      /** @type {ResultWindow} */
-      const resultWindow = await fetchExactJson(this.#buildPath());
-      this.#caption.textContent = `${this.#view.window_ms / 1000} s window ending ${formatTime(resultWindow.window_end)}`
-        + ` · ${formatCount(resultWindow.row_count, "row")}`;
-      content = resultWindow.rows.length > 0
-        ? this.#createTable(resultWindow.rows)
-        : createPlaceholder("No rows in this window.");
-    } catch (error) {
-      content = createPlaceholder(error instanceof ApiError ? error.message : "The node does not respond.");
+  /** @param {number} nowMillis */
+  poll(nowMillis) {
+    const isOutdated = nowMillis - this.#windowEndMillis > this.#view.window_ms + MAX_OVERDUE_MILLIS;
+    this.#body.classList.toggle("stale", isOutdated);
+    const label = isOutdated ? "not current" : "";
+    updateText(this.#badge, this.#hasSelection() ? "paused" : label);
+    if (!this.#isLoading) {
+      void this.#refresh();
     }
-    if (requestNumber === this.#requestCount) {
-      this.#body.replaceChildren(content);
+  }
+
+  #hasSelection() {
+    const selection = getSelection();
+    return selection !== null && !selection.isCollapsed && this.#body.contains(selection.anchorNode);
+  }
+
+  /** @param {KeyListener} onSelectKey */
+  #addClickListener(onSelectKey) {
+    const getData = (/** @type {Event} */ event) => ({ .../** @type {HTMLElement} */ (event.target).dataset });
+    /** @type {Record<string, string | undefined>} A new window can change a row between the press and the release. */
+    let pressedData = {};
+    this.#body.addEventListener("pointerdown", (event) => (pressedData = getData(event)));
+    this.#body.addEventListener("click", (event) => {
+      const data = event.detail > 0 ? pressedData : getData(event);
+      const column = this.#columns.find(({ name }) => name === data.column);
+      if (data.key !== undefined) {
+        onSelectKey(this.#view, JSON.parse(data.key));
+      } else if (column !== undefined) {
+        this.#orderColumn = column.name;
+        this.#barColumn = isMeasure(this.#view, column) ? column.name : this.#barColumn;
+        getSelection()?.removeAllRanges();
+        void this.#refresh();
+      }
+    });
+  }
+
+  async #refresh() {
+    const requestNumber = ++this.#requestCount;
+    this.#isLoading = true;
+    /** @type {ResultWindow | string} */
+    const result = await fetchExactJson(this.#buildPath()).catch(describeError);
+    if (requestNumber !== this.#requestCount) {
+      return;
+    }
+    this.#isLoading = false;
+    if (typeof result === "string") {
+      updateText(this.#caption, "");
+      updateChildren(this.#body, createPlaceholder(result));
+    } else if (!this.#hasSelection()) {
+      this.#windowEndMillis = Date.parse(result.window_end);
+      updateText(this.#caption, `${formatDuration(this.#view.window_ms)} window ending ${formatTime(result.window_end)}`
+        + ` · ${formatCount(result.row_count, "row")}`);
+      updateChildren(
+        this.#body,
+        this.#createTable(result.rows),
+        ...(result.rows.length > 0 ? [] : [createPlaceholder("No rows in this window.")]),
+      );
     }
   }
 
@@ -98,20 +150,14 @@ class ViewCard {
     return this.#orderColumn === this.#view.rank_column;
   }
 
-  /** @param {Column} column */
-  #isMeasure(column) {
-    return NUMERIC_TYPE.test(column.type)
-      && !this.#view.key_columns.includes(column.name)
-      && column.name !== this.#view.rank_column;
-  }
-
   /** @param {Row[]} rows */
   #createTable(rows) {
     const barColumn = this.#barColumn;
     const maxValue = barColumn === undefined ? 0 : Math.max(...rows.map((row) => Number(row[barColumn])));
     return createTable(
       this.#columns.map((column) => this.#createHeaderCell(column)),
-      rows.map((row) => this.#columns.map((column) => this.#createCell(column, row[column.name], maxValue))),
+      rows.flatMap((row) =>
+        createRowCells(this.#view, this.#columns, row, (cell, column) => this.#decorateCell(cell, column, row, maxValue))),
     );
   }
 
@@ -119,28 +165,24 @@ class ViewCard {
   #createHeaderCell(column) {
     const isRank = column.name === this.#view.rank_column;
     const button = createElement("button", "", isRank ? "#" : column.name);
-    button.addEventListener("click", () => {
-      this.#orderColumn = column.name;
-      this.#barColumn = this.#isMeasure(column) ? column.name : this.#barColumn;
-      void this.refresh();
-    });
-    const cell = createElement("th", this.#isMeasure(column) ? "numeric" : "", button);
+    button.dataset.column = column.name;
+    const cell = createElement("th", isMeasure(this.#view, column) ? "numeric" : "", button);
     if (column.name === this.#orderColumn) {
       cell.ariaSort = this.#isAscending() ? "ascending" : "descending";
     }
     return cell;
   }
 
-  /** @param {Column} column @param {unknown} value @param {number} maxValue */
-  #createCell(column, value, maxValue) {
-    const text = formatValue(value);
-    const isMuted = value === null || column.name === this.#view.rank_column;
-    const cell = createElement("td", isMuted ? "muted" : "", this.#isMeasure(column) ? formatDecimal(text) : text);
-    cell.classList.toggle("numeric", this.#isMeasure(column));
-    if (column.name === this.#barColumn && maxValue > 0) {
+  /** @param {HTMLElement} cell @param {Column} column @param {Row} row @param {number} maxValue */
+  #decorateCell(cell, column, row, maxValue) {
+    if (this.#view.key_columns.includes(column.name)) {
+      const button = createElement("button", "link", ...cell.childNodes);
+      button.title = "Show the last five minutes";
+      button.dataset.key = JSON.stringify(getKey(this.#view, row));
+      cell.append(button);
+    } else if (column.name === this.#barColumn && maxValue > 0) {
       cell.classList.add("bar");
-      cell.style.setProperty("--fraction", `${(100 * Math.max(0, Number(value))) / maxValue}%`);
+      cell.style.setProperty("--fraction", `${(100 * Math.max(0, Number(row[column.name]))) / maxValue}%`);
     }
-    return cell;
   }
 }

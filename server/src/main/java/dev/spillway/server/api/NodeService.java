@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /**
  * What the Kafka and HTTP endpoints need from their node. Every method may be called from any
@@ -51,6 +52,10 @@ public interface NodeService {
   ResultStreams getResults();
 
   RetentionService getRetention();
+
+  /** Returns the lags of all Kafka consumer groups, computed on {@code executor}. */
+  CompletableFuture<Map<RetentionService.Subscription, RetentionService.Lag>> loadGroupLags(
+      Executor executor);
 
   /** Applies all statements or none. Fails with the planner's {@code SqlException} if invalid. */
   CompletableFuture<SqlResult> executeSql(String script);

@@ -21,6 +21,9 @@ public interface RetentionService {
   /** {@code limitBytes} is the size limit in effect, configured or derived from the disks. */
   record Status(ClusterSettings settings, long limitBytes, List<Usage> usages) {}
 
+  /** A topic for which a consumer group has committed offsets. */
+  record Subscription(String groupId, String topicName) {}
+
   /** The next offset that a consumer reads. */
   record Position(int streamId, int partition, long offset) {}
 

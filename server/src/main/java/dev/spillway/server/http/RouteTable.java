@@ -9,6 +9,7 @@ import static dev.spillway.server.http.protocol.Route.forPost;
 import dev.spillway.server.api.NodeService;
 import dev.spillway.server.http.cluster.ActivityHistory;
 import dev.spillway.server.http.cluster.CatalogApi;
+import dev.spillway.server.http.cluster.ConsumerGroupApi;
 import dev.spillway.server.http.cluster.MetricsApi;
 import dev.spillway.server.http.cluster.RetentionApi;
 import dev.spillway.server.http.cluster.StatusApi;
@@ -34,6 +35,7 @@ final class RouteTable {
   private final CatalogApi catalog;
   private final StatusApi status;
   private final RetentionApi retention;
+  private final ConsumerGroupApi consumerGroups;
   private final ActivityHistory activity;
   private final MetricsApi metrics;
 
@@ -52,6 +54,7 @@ final class RouteTable {
     catalog = new CatalogApi(node);
     status = new StatusApi(node);
     retention = new RetentionApi(node);
+    consumerGroups = new ConsumerGroupApi(node);
     activity = new ActivityHistory(node);
     activity.start(threads.eventLoops.next());
     metrics = new MetricsApi(node, activity, registry);
@@ -97,7 +100,12 @@ final class RouteTable {
                 "order_by",
                 "limit")
             .allowLimitedRight(),
-        forGet("/v1/dead-letters", READ, runBlocking(results::getRecentDeadLetters), "limit")
+        forGet(
+                "/v1/dead-letters",
+                READ,
+                runBlocking(results::getRecentDeadLetters),
+                "limit",
+                "max_payload_length")
             .allowLimitedRight(),
         forGet("/v1/receipts", READ, runBlocking(results::getRecentReceipts), "limit")
             .allowLimitedRight(),
@@ -110,6 +118,7 @@ final class RouteTable {
         Route.forDelete("/v1/nodes/{id}/drain", ADMIN, status::readmitNode),
         forGet("/v1/retention", READ, retention::getRetention),
         forPost("/v1/retention", ADMIN, RetentionApi.MAX_BODY_BYTES, retention::setRetention),
+        forGet("/v1/consumer-groups", READ, consumerGroups::getLags),
         forGet("/metrics", READ, runBlocking(_ -> metrics.getMetrics())),
         forGet("/healthz", null, _ -> status.checkLiveness()),
         forGet("/readyz", null, _ -> CompletableFuture.completedFuture(status.checkReadiness())),

@@ -11,6 +11,8 @@ import dev.spillway.server.api.ClusterView;
 import dev.spillway.server.api.NodeService;
 import dev.spillway.server.api.ResultStreams;
 import dev.spillway.server.api.RetentionService;
+import dev.spillway.server.kafka.group.GroupLags;
+import dev.spillway.server.kafka.metadata.MetadataCache;
 import dev.spillway.server.streams.LogResultStreams;
 import dev.spillway.transport.Scheduler;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -21,6 +23,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Serves the endpoints from the node's log. Construct it before the log starts. */
@@ -135,6 +138,12 @@ final class LogNodeService implements NodeService, LogListener {
   @Override
   public ResultStreams getResults() {
     return results;
+  }
+
+  @Override
+  public CompletableFuture<Map<RetentionService.Subscription, RetentionService.Lag>> loadGroupLags(
+      Executor executor) {
+    return new GroupLags(this, new MetadataCache(this)).loadLags(_ -> true, executor);
   }
 
   @Override

@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 
 /** A node with the real SQL planner, which records appends and answers them as told. */
 final class FakeNode implements NodeService {
@@ -114,6 +115,12 @@ final class FakeNode implements NodeService {
   public CompletableFuture<AppendResult> append(ProducerBatch batch) {
     appended.add(batch);
     return outcome;
+  }
+
+  @Override
+  public CompletableFuture<Map<RetentionService.Subscription, RetentionService.Lag>> loadGroupLags(
+      Executor executor) {
+    return CompletableFuture.completedFuture(Map.of());
   }
 
   @Override

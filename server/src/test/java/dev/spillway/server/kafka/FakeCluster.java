@@ -38,6 +38,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -210,6 +211,12 @@ final class FakeCluster implements AutoCloseable {
       CompletableFuture<AppendResult> outcome = sequencer.apply(batch);
       appends.add(new Append(nodeId, batch));
       return outcome;
+    }
+
+    @Override
+    public CompletableFuture<Map<RetentionService.Subscription, RetentionService.Lag>>
+        loadGroupLags(Executor executor) {
+      return CompletableFuture.completedFuture(Map.of());
     }
 
     @Override

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Samples the cluster once a second, so that a dashboard opened mid-burst shows how it began. */
 public final class ActivityHistory {
   private static final int MAX_SAMPLE_COUNT = 300;
+  private static final long MAX_INTERVAL_MILLIS = 2_000;
 
   private record Sample(long timeMillis, long inputRate, long delayMillis, int workerCount) {}
 
@@ -25,13 +26,14 @@ public final class ActivityHistory {
   // Guarded by this.
   private final Deque<Sample> samples = new ArrayDeque<>();
   private @Nullable ClusterStatus latestStatus;
+  private boolean wasContinuous;
 
   public ActivityHistory(NodeService node) {
     this.node = node;
   }
 
   public void start(ScheduledExecutorService executor) {
-    var _ = executor.scheduleAtFixedRate(() -> requestSample(executor), 0, 1, TimeUnit.SECONDS);
+    var _ = executor.scheduleWithFixedDelay(() -> requestSample(executor), 0, 1, TimeUnit.SECONDS);
   }
 
   public synchronized Response getActivity() {
@@ -69,7 +71,17 @@ public final class ActivityHistory {
   synchronized void addSample(@Nullable ClusterStatus status) {
     ClusterStatus previous = latestStatus;
     latestStatus = status;
-    if (status == null || previous == null || status.timeMillis() <= previous.timeMillis()) {
+    if (status == null
+        || previous == null
+        || status.sequencerLeader() < 0
+        || status.timeMillis() <= previous.timeMillis()
+        || status.timeMillis() - previous.timeMillis() > MAX_INTERVAL_MILLIS) {
+      wasContinuous = false;
+      return;
+    }
+    // The first status after a gap may predate the node's catch-up, which is not input.
+    if (!wasContinuous) {
+      wasContinuous = true;
       return;
     }
     long inputRate =

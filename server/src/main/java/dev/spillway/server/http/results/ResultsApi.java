@@ -20,6 +20,7 @@ import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 
 /** The read operations on views and system streams. Every handler blocks. */
 public final class ResultsApi {
@@ -130,14 +131,25 @@ public final class ResultsApi {
   }
 
   public Response getRecentDeadLetters(Request request) {
-    return getRecentRows(request, DEAD_LETTERS, ResultStreams.DEAD_LETTERS);
+    Optional<Integer> maxLength =
+        request.findIntParameter("max_payload_length", 0, Integer.MAX_VALUE);
+    return getRecentRows(
+        request,
+        DEAD_LETTERS,
+        ResultStreams.DEAD_LETTERS,
+        rows ->
+            maxLength
+                .map(length -> DeadLetterPayloads.truncatePayloads(rows, length))
+                .orElse(rows));
   }
 
   public Response getRecentReceipts(Request request) {
-    return getRecentRows(request, WINDOW_RECEIPTS, ResultStreams.WINDOW_RECEIPTS);
+    return getRecentRows(
+        request, WINDOW_RECEIPTS, ResultStreams.WINDOW_RECEIPTS, UnaryOperator.identity());
   }
 
-  private Response getRecentRows(Request request, String name, int streamId) {
+  private Response getRecentRows(
+      Request request, String name, int streamId, UnaryOperator<RowSet> transform) {
     CatalogLookup.checkServing(node.getCluster());
     int limit = request.findIntParameter("limit", 1, MAX_RECENT_ROWS).orElse(DEFAULT_RECENT_ROWS);
     OffsetRange range = Futures.await(results.getOffsetRange(streamId, 0));
@@ -145,7 +157,7 @@ public final class ResultsApi {
     RowCursor cursor =
         new RowCursor(results, request.getUser(), name, streamId, startOffset, range);
     return Response.ofStream(
-        Response.JSON_TYPE, output -> cursor.writeRows(range.endOffset(), output));
+        Response.JSON_TYPE, output -> cursor.writeRows(range.endOffset(), transform, output));
   }
 
   private WindowCursor openWindowCursor(Request request) {

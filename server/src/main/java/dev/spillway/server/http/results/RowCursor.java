@@ -9,6 +9,7 @@ import dev.spillway.server.http.protocol.ApiException;
 import dev.spillway.server.http.protocol.BodyOutput;
 import dev.spillway.server.http.protocol.Json;
 import java.io.IOException;
+import java.util.function.UnaryOperator;
 
 /** Follows a system stream, which is addressed by offset: each event holds the next few rows. */
 final class RowCursor implements Subscription.Cursor {
@@ -44,11 +45,12 @@ final class RowCursor implements Subscription.Cursor {
   }
 
   /** Writes the rows below {@code endOffset}, all of them published, as one JSON object. */
-  void writeRows(long endOffset, BodyOutput output) throws IOException, InterruptedException {
+  void writeRows(long endOffset, UnaryOperator<RowSet> transform, BodyOutput output)
+      throws IOException, InterruptedException {
     output.write(Json.encodeWithOpenArray(Json.createObject().put("view", name), "rows"));
     int rowCount = 0;
     while (nextOffset < endOffset) {
-      RowSet rows = readRows(endOffset);
+      RowSet rows = transform.apply(readRows(endOffset));
       if (rows.getScannedCount() == 0) {
         throw new IOException(name + " ends before offset " + nextOffset);
       }

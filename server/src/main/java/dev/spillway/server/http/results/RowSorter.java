@@ -9,7 +9,7 @@ import java.util.PriorityQueue;
 final class RowSorter {
   private static final int CANDIDATE_OVERHEAD_BYTES = 192;
 
-  private record Candidate(ColumnValue value, long rowIndex, ByteBuffer json) {
+  private record Candidate(boolean isGroup, ColumnValue value, long rowIndex, ByteBuffer json) {
     long getMemoryBytes() {
       String text = value.text();
       return CANDIDATE_OVERHEAD_BYTES
@@ -20,7 +20,10 @@ final class RowSorter {
     /** Returns a candidate that does not keep its page in memory. */
     Candidate copy() {
       return new Candidate(
-          value, rowIndex, ByteBuffer.allocate(json.remaining()).put(json.duplicate()).flip());
+          isGroup,
+          value,
+          rowIndex,
+          ByteBuffer.allocate(json.remaining()).put(json.duplicate()).flip());
     }
   }
 
@@ -39,7 +42,8 @@ final class RowSorter {
     this.maxBytes = maxBytes;
     // Ties keep the stored order, so that every node, and every evaluation, gives the same bytes.
     order =
-        Comparator.comparing(
+        Comparator.comparing(Candidate::isGroup)
+            .thenComparing(
                 Candidate::value,
                 query.isDescending() ? ColumnValue.ORDER.reversed() : ColumnValue.ORDER)
             .thenComparingLong(Candidate::rowIndex);
@@ -52,18 +56,22 @@ final class RowSorter {
 
   /** Throws {@link ApiException} if the rows within the query's limit exceed {@code maxBytes}. */
   void addPage(RowSet page) {
-    query.findMatches(page).stream()
-        .forEach(
-            row ->
-                addMatch(
-                    new Candidate(
-                        page.readValue(row, column), scannedCount + row, page.getRow(row))));
+    query.findMatches(page).stream().forEach(row -> addMatch(readCandidate(page, row)));
     scannedCount += page.getRowCount();
   }
 
   RowSet toRowSet() {
     return RowSet.copyOf(
         lastFirst.stream().sorted(order).map(Candidate::json).toList(), matchedCount, scannedCount);
+  }
+
+  /** A row that reports omitted groups sorts before the groups, so that a limit cannot hide it. */
+  private Candidate readCandidate(RowSet page, int row) {
+    ColumnValue value = page.readValue(row, column);
+    boolean isGroup =
+        !value.equals(ColumnValue.NULL)
+            || page.readValue(row, "_omitted_group_count").equals(ColumnValue.NULL);
+    return new Candidate(isGroup, value, scannedCount + row, page.getRow(row));
   }
 
   private void addMatch(Candidate candidate) {

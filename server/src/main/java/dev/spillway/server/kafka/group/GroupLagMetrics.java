@@ -2,25 +2,16 @@ package dev.spillway.server.kafka.group;
 
 import dev.spillway.server.api.NodeService;
 import dev.spillway.server.api.RetentionService.Lag;
-import dev.spillway.server.api.RetentionService.Position;
-import dev.spillway.server.kafka.group.GroupStore.CommittedOffset;
-import dev.spillway.server.kafka.group.GroupStore.StreamPartition;
+import dev.spillway.server.api.RetentionService.Subscription;
 import dev.spillway.server.kafka.metadata.ClusterMetadata;
 import dev.spillway.server.kafka.metadata.MetadataCache;
-import dev.spillway.server.kafka.metadata.Topic;
 import io.netty.channel.EventLoop;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,8 +19,6 @@ import org.slf4j.LoggerFactory;
 public final class GroupLagMetrics implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(GroupLagMetrics.class);
   private static final long REFRESH_INTERVAL_SECONDS = 5;
-
-  private record Subscription(String groupId, String topicName) {}
 
   private final NodeService node;
   private final MetadataCache cache;
@@ -79,15 +68,16 @@ public final class GroupLagMetrics implements AutoCloseable {
         .callback(
             gauge ->
                 lags.forEach(
-                    (key, lag) -> gauge.call(value.applyAsDouble(lag), key.groupId, key.topicName)))
+                    (key, lag) ->
+                        gauge.call(value.applyAsDouble(lag), key.groupId(), key.topicName())))
         .register(registry);
   }
 
   private void refreshLags() {
+    ClusterMetadata metadata = cache.getMetadata();
     var _ =
-        new GroupStore(node)
-            .loadAllOffsets(eventLoop)
-            .thenCompose(this::computeLags)
+        new GroupLags(node, cache)
+            .loadLags(groupId -> metadata.isLocal(metadata.getCoordinator(groupId)), eventLoop)
             .whenComplete(
                 (latest, failure) -> {
                   lags = failure == null ? latest : Map.of();
@@ -95,46 +85,5 @@ public final class GroupLagMetrics implements AutoCloseable {
                     LOG.debug("Cannot read the offsets of consumer groups", failure);
                   }
                 });
-  }
-
-  private CompletableFuture<Map<Subscription, Lag>> computeLags(
-      Map<String, Map<StreamPartition, CommittedOffset>> offsetsByGroupId) {
-    ClusterMetadata metadata = cache.getMetadata();
-    Map<Integer, String> topicNames =
-        metadata.topics().values().stream().collect(Collectors.toMap(Topic::id, Topic::name));
-    Map<Subscription, List<Position>> positions = new HashMap<>();
-    offsetsByGroupId.forEach(
-        (groupId, offsets) ->
-            offsets.forEach(
-                (key, committed) -> {
-                  String topicName = topicNames.get(key.streamId());
-                  if (topicName != null && metadata.isLocal(metadata.getCoordinator(groupId))) {
-                    positions
-                        .computeIfAbsent(
-                            new Subscription(groupId, topicName), _ -> new ArrayList<>())
-                        .add(new Position(key.streamId(), key.partition(), committed.offset()));
-                  }
-                }));
-    return node.getRetention()
-        .computeLags(positions.values().stream().flatMap(List::stream).toList())
-        .thenApplyAsync(lagByPosition -> sumPartitions(positions, lagByPosition), eventLoop);
-  }
-
-  private static Map<Subscription, Lag> sumPartitions(
-      Map<Subscription, List<Position>> positions, Map<Position, Lag> lagByPosition) {
-    Map<Subscription, Lag> sums = new HashMap<>();
-    positions.forEach(
-        (subscription, partitions) ->
-            partitions.stream()
-                .map(lagByPosition::get)
-                .filter(Objects::nonNull)
-                .reduce(
-                    (first, second) ->
-                        new Lag(
-                            first.rowCount() + second.rowCount(),
-                            first.lostCount() + second.lostCount(),
-                            Math.max(first.retentionUse(), second.retentionUse())))
-                .ifPresent(sum -> sums.put(subscription, sum)));
-    return sums;
   }
 }

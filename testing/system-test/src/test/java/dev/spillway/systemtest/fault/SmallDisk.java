@@ -11,7 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** A tmpfs, on which writes really fail with ENOSPC. Mounting it needs root. */
-final class SmallDisk implements Closeable {
+public final class SmallDisk implements Closeable {
   private final Path directory;
 
   private SmallDisk(Path directory) {
@@ -19,7 +19,7 @@ final class SmallDisk implements Closeable {
   }
 
   /** Skips the test if this process may not mount. */
-  static SmallDisk mount(Path directory, long sizeBytes) throws IOException {
+  public static SmallDisk mount(Path directory, long sizeBytes) throws IOException {
     Files.createDirectories(directory);
     assumeTrue(
         runCommand("mount", "-t", "tmpfs", "-o", "size=" + sizeBytes, "tmpfs", directory + "") == 0,
@@ -28,7 +28,7 @@ final class SmallDisk implements Closeable {
   }
 
   /** Adds to a file, as another program would, until at most {@code freeBytes} are left. */
-  void fill(long freeBytes) throws IOException {
+  public void fill(long freeBytes) throws IOException {
     byte[] block = new byte[4096];
     try (OutputStream output = new FileOutputStream(getFiller().toFile(), true)) {
       while (directory.toFile().getUsableSpace() > freeBytes) {

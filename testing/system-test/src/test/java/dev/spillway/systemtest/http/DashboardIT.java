@@ -2,37 +2,30 @@ package dev.spillway.systemtest.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import com.sun.security.auth.module.UnixSystem;
 import dev.spillway.systemtest.LocalCluster;
-import dev.spillway.testkit.LoadRun;
-import dev.spillway.testkit.RunOptions;
-import dev.spillway.testkit.workload.LoadSpec;
-import dev.spillway.testkit.workload.RateProfile;
-import dev.spillway.testkit.workload.Workload;
-import java.io.File;
-import java.nio.file.Files;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
-import org.openqa.selenium.OutputType;
-import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.WebDriverException;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.logging.LogType;
 
-/** The dashboard in Chromium. Needs {@code chromium} and {@code chromedriver} on the PATH. */
+/** Results and interaction on the dashboard, in Chromium. The tests share one node. */
 class DashboardIT {
   private static final String MARKUP = "<img src=x onerror=alert(1)>";
   private static final String TOP_ITEMS_SQL =
@@ -44,148 +37,226 @@ class DashboardIT {
           FROM TABLE(TUMBLE(TABLE orders, DESCRIPTOR(arrival), INTERVAL '1' SECOND))
           GROUP BY window_start, window_end, item))
       WHERE row_num <= 2;
+      CREATE VIEW totals AS SELECT item, SUM(quantity) AS total, 10 / MIN(quantity) AS ratio
+        FROM TABLE(TUMBLE(TABLE orders, DESCRIPTOR(arrival), INTERVAL '1' SECOND))
+        GROUP BY window_start, window_end, item HAVING 10 / (MIN(quantity) + 1) >= 0;
       """;
 
-  @TempDir Path directory;
-  private ChromeDriver browser;
+  @TempDir static Path directory;
+  private static LocalCluster cluster;
+
+  @AutoClose("quit")
+  private final Browser browser = new Browser();
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster =
+        LocalCluster.builder(directory)
+            .withNodes(1)
+            .withOptions("--max-workers", "0")
+            .withSql(TOP_ITEMS_SQL)
+            .start();
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
 
   @BeforeEach
-  void startBrowser() {
-    Optional<File> chromium = findProgram("chromium");
-    Optional<File> driver = findProgram("chromedriver");
-    assumeTrue(
-        chromium.isPresent() && driver.isPresent(), "chromium or chromedriver is not on the PATH");
-    ChromeOptions options = new ChromeOptions().setBinary(chromium.get());
-    options.addArguments(
-        "--headless",
-        "--disable-gpu",
-        "--disable-quic",
-        "--no-first-run",
-        "--disable-background-networking",
-        "--disable-component-update",
-        "--disable-sync",
-        "--disable-dev-shm-usage",
-        "--window-size=1500,1100");
-    if (new UnixSystem().getUid() == 0) {
-      options.addArguments("--no-sandbox");
-    }
-    browser =
-        new ChromeDriver(
-            new ChromeDriverService.Builder().usingDriverExecutable(driver.get()).build(), options);
+  void openDashboard() {
+    browser.get(cluster.getHttpUri(0).toString());
   }
 
   @AfterEach
-  void stopBrowser() {
-    if (browser != null) {
-      browser.quit();
-    }
+  void assertNoBrowserErrors() {
+    assertThat(browser.manage().logs().get(LogType.BROWSER).getAll())
+        .extracting(LogEntry::getMessage)
+        .allMatch(
+            message -> message.contains("/windows/latest"),
+            "only a view's first window may be missing");
   }
 
   @Test
-  void showsLiveResultsAndKeepsEventTextAsText() throws Exception {
-    try (LocalCluster cluster =
-        LocalCluster.builder(directory).withNodes(1).withSql(TOP_ITEMS_SQL).start()) {
-      browser.get(cluster.getHttpUri(0).toString());
-      String events =
-          Orders.formatEvent(MARKUP, 7)
-              + Orders.formatEvent("third", 1)
-              + "{\"item\":\"large\",\"quantity\":9007199254740993}\n"
-              + MARKUP;
-      awaitWhileProducing(
-          cluster, events, List.of("1", "large", "9,007,199,254,740,993", "2", MARKUP, "7"));
-      awaitTexts("#dead-letters td.code", payloads -> payloads.contains(MARKUP));
-      assertThat(browser.findElements(By.cssSelector("main img"))).isEmpty();
-      assertThat(browser.findElements(By.cssSelector("#charts canvas"))).hasSize(3);
-      awaitTexts("#plan-badge", List.of("steady plan")::equals);
-      Files.write(Path.of("target/dashboard.png"), browser.getScreenshotAs(OutputType.BYTES));
+  void showsLiveResultsAndKeepsEventTextAsText() {
+    String events =
+        Orders.formatEvent(MARKUP, 7)
+            + Orders.formatEvent("third", 1)
+            + "{\"item\":\"large\",\"quantity\":9007199254740993}\n"
+            + MARKUP;
 
-      browser.findElement(By.cssSelector("[data-view=top_items] input")).sendKeys("large");
-      awaitWhileProducing(cluster, events, List.of("1", "large", "9,007,199,254,740,993"));
+    String cells = "[data-view=top_items] td";
+    awaitWhileProducing(
+        events, cells, List.of("1", "large", "9,007,199,254,740,993", "2", MARKUP, "7")::equals);
+    browser.awaitTexts("#dead-letters .code", payloads -> payloads.contains(MARKUP));
+    assertThat(browser.readTexts("main img")).isEmpty();
+    assertThat(browser.readTexts("#charts canvas")).hasSize(3);
 
-      assertThat(browser.manage().logs().get(LogType.BROWSER).getAll())
-          .extracting(LogEntry::getMessage)
-          .allMatch(
-              message -> message.contains("/windows/latest"),
-              "only a view's first window may be missing");
-      cluster.executeSql(0, "DROP VIEW top_items");
-      awaitTexts("#views", texts -> texts.getFirst().startsWith("No views"));
-    }
+    browser.awaitElement("[data-view=top_items] input").sendKeys(MARKUP, Keys.ENTER);
+    awaitWhileProducing(events, cells, List.of("2", MARKUP, "7")::equals);
+    browser.awaitText("#history h2", MARKUP);
   }
 
   @Test
-  void drawsThePlanAsItReshapesAndCollapses() throws Exception {
-    LoadSpec spec = LoadSpec.of(Workload.COUNTS, 3, RateProfile.constant(25_000, 120));
-    try (LocalCluster cluster =
-        LocalCluster.builder(directory)
-            .withNodes(1)
-            .withFraud()
-            .withSetting("node.cores", 0.1)
-            .withOptions("--max-workers", "2")
-            .start()) {
-      browser.get(cluster.getHttpUri(0).toString());
-      awaitTexts("#plan-badge", List.of("steady plan")::equals);
-      try (LoadRun _ = LoadRun.start(spec, cluster.getTarget(), RunOptions.DEFAULT)) {
-        awaitTexts("#plan.burst circle", circles -> !circles.isEmpty());
-        awaitTexts("#input_rate", rates -> rates.getFirst().matches("[1-9].*"));
-        awaitTexts("[data-view=top_products] tbody tr", rows -> rows.size() == 10);
-      }
-      awaitTexts("#plan-badge", List.of("steady plan")::equals);
-      awaitTexts("#plan circle", List::isEmpty);
-    }
+  void addsAndRemovesTheCardOfAView() throws Exception {
+    cluster.executeSql(
+        0,
+        """
+        CREATE VIEW counts AS SELECT COUNT(*) AS order_count
+        FROM TABLE(TUMBLE(TABLE orders, DESCRIPTOR(arrival), INTERVAL '1' SECOND))
+        GROUP BY window_start, window_end
+        """);
+    browser.awaitElement("[data-view=counts]");
+    // A request for a dropped view would log an error in the browser.
+    browser.executeScript(
+        """
+        const fetchResource = fetch;
+        fetch = (path, options) => path.includes('/counts/') ? Promise.reject() : fetchResource(path, options);
+        """);
+    browser.awaitText("[data-view=counts]", "does not respond");
+    cluster.executeSql(0, "DROP VIEW counts");
+    browser.awaitTexts("[data-view=counts]", List::isEmpty);
   }
 
   @Test
-  void asksForATokenAndShowsNodeFailures() throws Exception {
-    String token = UUID.randomUUID().toString();
-    try (LocalCluster cluster =
-        LocalCluster.builder(directory).withSql(Orders.SQL).withToken(token).start()) {
-      browser.get(cluster.getHttpUri(0).toString());
-      await()
-          .atMost(LocalCluster.TIMEOUT)
-          .until(() -> browser.findElement(By.id("token-input")).isDisplayed());
-      browser.findElement(By.id("token-input")).sendKeys(token, Keys.ENTER);
-      awaitTexts("#nodes .badge", List.of("live", "live", "live")::equals);
+  void keepsFocusClicksAndSelectionAcrossRefreshes() {
+    WebElement sortButton = browser.awaitElement("[data-view=totals] [data-column=item]");
+    browser.awaitElement("[data-view=totals] input").sendKeys(Keys.TAB);
+    awaitRefreshes();
+    assertThat(browser.switchTo().activeElement()).isEqualTo(sortButton);
 
-      cluster.getNode(2).pause();
-      awaitTexts("#nodes .badge", List.of("live", "live", "down")::equals);
-      cluster.killAll();
-      awaitTexts(
-          "#connection-error:not([hidden])",
-          texts -> texts.toString().contains("does not respond"));
-    }
-  }
+    new Actions(browser).clickAndHold(sortButton).perform();
+    awaitRefreshes();
+    new Actions(browser).release().perform();
+    browser.awaitTexts("[data-view=totals] [aria-sort]", List.of("item")::equals);
 
-  private void awaitWhileProducing(
-      LocalCluster cluster, String events, List<String> expectedCells) {
     await()
         .atMost(LocalCluster.TIMEOUT)
         .until(
             () -> {
-              Orders.sendEvents(
-                  cluster, 0, events, "Idempotency-Key", UUID.randomUUID().toString());
-              return readTexts("[data-view=top_items] td");
+              sendEvents(Orders.formatEvent("selected", 1));
+              return browser.executeScript(
+                  """
+          const cell = document.querySelector('[data-view=totals] td');
+          cell?.textContent === 'selected' && getSelection().selectAllChildren(cell);
+          return cell?.textContent;
+          """);
             },
-            expectedCells::equals);
+            "selected"::equals);
+    awaitRefreshes();
+    assertThat(browser.executeScript("return String(getSelection()).trim()")).isEqualTo("selected");
+    browser.awaitText("[data-view=totals] .badge", "paused");
   }
 
-  private void awaitTexts(String selector, Predicate<List<String>> condition) {
-    await(selector).atMost(LocalCluster.TIMEOUT).until(() -> readTexts(selector), condition);
+  @Test
+  void clickOnATopItemShowsItsEarlierUnrankedSale() {
+    sendEvents(
+        Orders.formatEvent("lamp", 2) + Orders.formatEvent("a", 8) + Orders.formatEvent("b", 9));
+    Orders.awaitWindows(cluster, 0, "totals");
+    await()
+        .atMost(LocalCluster.TIMEOUT)
+        .ignoreExceptionsInstanceOf(WebDriverException.class)
+        .until(
+            () -> {
+              sendEvents(Orders.formatEvent("lamp", 100));
+              browser.findElement(By.cssSelector("[data-view=top_items] [data-key*=lamp]")).click();
+              return browser.readTexts("#history .view-header h2");
+            },
+            List.of("item lamp last five minutes in totals")::equals);
+
+    browser.awaitTexts("#history tr:last-child td.numeric", List.of("2", "5")::equals);
+    assertThat(browser.readTexts("#history canvas")).hasSize(2);
+    Orders.awaitWindows(cluster, 0, "totals");
+    sendEvents(Orders.formatEvent("lamp", 1));
+    browser.awaitTexts("#history tr:first-child td.numeric", List.of("1", "10")::equals);
   }
 
-  /** One script call, because the page replaces its tables every second. */
-  private List<String> readTexts(String selector) {
-    Object texts =
-        browser.executeScript(
-            "return [...document.querySelectorAll(arguments[0])].map(e => e.textContent)",
-            selector);
-    return ((List<?>) texts).stream().map(String::valueOf).toList();
+  @Test
+  void showsErrorRowsAsErrors() {
+    String errors = "[data-view=totals] td.error";
+    awaitWhileProducing(
+        Orders.formatEvent("zero", 0),
+        errors,
+        texts -> texts.toString().matches(".*Error: .*ratio.*"));
+
+    StringBuilder events = new StringBuilder(Orders.formatEvent("omitted", -1));
+    for (int index = 0; index < 20; index++) {
+      events.append(Orders.formatEvent("item-" + index, 1));
+    }
+    awaitWhileProducing(
+        events.toString(), errors, texts -> texts.toString().contains("1 group omitted: "));
   }
 
-  private static Optional<File> findProgram(String name) {
-    return Pattern.compile(File.pathSeparator)
-        .splitAsStream(System.getenv("PATH"))
-        .map(entry -> new File(entry, name))
-        .filter(File::canExecute)
-        .findFirst();
+  @Test
+  void loadsTruncatedDeadLettersOnce() {
+    Orders.awaitWindows(cluster, 0, "totals");
+    long previousCount = cluster.getStatus().path("dead_letter_count").asLong();
+    String event = "{\"item\":\"%s\",\"quantity\":bad}".formatted("y".repeat(2000));
+    sendEvents(Orders.formatEvent("valid", 1) + ("x".repeat(1_100_000) + "\n").repeat(3) + event);
+    browser.awaitTexts("#dead-letters .code", payloads -> payloads.contains(event));
+    browser.awaitText("#dead-letters", "the start of 1,100,000 bytes");
+    browser.awaitText("#dead-letter-count", (previousCount + 4) + " records in total");
+    awaitRefreshes();
+    String script =
+        "return performance.getEntries().filter(e => e.name.includes('v1/dead-letters')).reduce((sum, e) => sum + e.transferSize, 0)";
+    long byteCount = (Long) browser.executeScript(script);
+    awaitRefreshes();
+
+    assertThat(byteCount).isBetween(1L, 200_000L).isEqualTo(browser.executeScript(script));
+  }
+
+  @Test
+  void fitsAPhoneAndKeepsHeadlinesCurrentAfterATap() {
+    browser.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", 390, "height", 844, "deviceScaleFactor", 1, "mobile", false));
+    browser.awaitTexts("#input_rate", List.of("0")::equals);
+    awaitRefreshes();
+    assertThat(browser.awaitElement("#plan span").getRect().height).isGreaterThanOrEqualTo(12);
+    assertThat((Long) browser.executeScript("return document.documentElement.scrollWidth"))
+        .isLessThanOrEqualTo(390);
+
+    browser.awaitElement("#charts .u-over").click();
+    browser.awaitTexts("#charts .caption", texts -> texts.getFirst().startsWith("at "));
+    awaitWhileProducing(
+        Orders.formatEvent("tap", 1).repeat(5000),
+        "#input_rate",
+        texts -> texts.getFirst().contains(","));
+  }
+
+  @Test
+  void showsRejectedProducers() {
+    Orders.sendEvents(cluster, 0, Orders.formatEvent("a", 1), "User-Agent", MARKUP);
+
+    browser.awaitText("#alerts .warning", "lacks idempotence: table orders rejected 1 ");
+    browser.awaitText("#alerts .warning", MARKUP);
+    browser.awaitText("#health-badge", "alert");
+  }
+
+  private void awaitRefreshes() {
+    String selector = "[data-view=top_items] .caption";
+    for (int count = 0; count < 2; count++) {
+      List<String> previous = browser.readTexts(selector);
+      browser.awaitTexts(selector, texts -> !texts.equals(previous));
+    }
+  }
+
+  private void awaitWhileProducing(
+      String events, String selector, Predicate<List<String>> condition) {
+    await(selector)
+        .atMost(LocalCluster.TIMEOUT)
+        .until(
+            () -> {
+              sendEvents(events);
+              return browser.readTexts(selector);
+            },
+            condition);
+  }
+
+  private static void sendEvents(String events) {
+    assertThat(
+            Orders.sendEvents(cluster, 0, events, "Idempotency-Key", UUID.randomUUID().toString())
+                .statusCode())
+        .isEqualTo(200);
   }
 }

@@ -1,0 +1,55 @@
+import { createElement } from "./dom.js";
+import { formatCount, formatDecimal, formatValue } from "./format.js";
+
+/** @import { Column, Row, View } from "./api.js" */
+/** @typedef {Record<string, string>} Key the value of each key column, as a key filter takes it */
+/** @typedef {(view: View, key: Key) => void} KeyListener */
+
+const NUMERIC_TYPE = /^(INT|BIGINT|DOUBLE|DECIMAL)/;
+const WINDOW_COLUMNS = ["window_start", "window_end", "window_time"];
+
+/** Returns the columns to show, the rank first. @param {View} view */
+export function listColumns(view) {
+  return view.columns
+    .filter((column) => !WINDOW_COLUMNS.includes(column.name))
+    .sort((first, second) => Number(second.name === view.rank_column) - Number(first.name === view.rank_column));
+}
+
+/** @param {View} view @param {Column} column */
+export function isMeasure(view, column) {
+  return NUMERIC_TYPE.test(column.type) && !view.key_columns.includes(column.name) && column.name !== view.rank_column;
+}
+
+/** @param {View} view @param {Row} row @returns {Key} */
+export function getKey(view, row) {
+  return Object.fromEntries(view.key_columns.map((name) => [name, String(row[name])]));
+}
+
+/**
+ * Returns the table rows of one result row: its values, if it has any, and its error, if it has one.
+ * @param {View} view @param {Column[]} columns @param {Row} row
+ * @param {(cell: HTMLElement, column: Column) => void} [decorateCell]
+ */
+export function createRowCells(view, columns, row, decorateCell) {
+  if (row._omitted_group_count !== undefined) {
+    return [[createErrorCell(`${formatCount(String(row._omitted_group_count), "group")} omitted: ${row._error}`, columns)]];
+  }
+  const cells = columns.map((column) => {
+    const value = row[column.name];
+    const cell = isMeasure(view, column)
+      ? createElement("td", "numeric", formatDecimal(formatValue(value)))
+      : createElement("td", "", formatValue(value));
+    cell.classList.toggle("muted", value === null || column.name === view.rank_column);
+    cell.classList.toggle("error", row._error !== undefined);
+    decorateCell?.(cell, column);
+    return cell;
+  });
+  return row._error === undefined ? [cells] : [cells, [createErrorCell(`Error: ${row._error}`, columns)]];
+}
+
+/** @param {string} message @param {Column[]} columns */
+function createErrorCell(message, columns) {
+  const cell = createElement("td", "error", message);
+  cell.colSpan = columns.length;
+  return cell;
+}
