@@ -13,13 +13,16 @@ from datetime import datetime
 from .cluster import Cluster
 from .host import Host
 from .json_log import JsonLog, JsonObject
+from .large_state.workload import LARGE_TOP
 from .processes import map_parallel
 
 SAMPLE_INTERVAL_SECONDS = 1
 COLLAPSE_TIMEOUT_SECONDS = 60
-SPILLED_BYTES = "spillway_merge_spilled_bytes_total"
+RECOMPUTED_RECORDS = "spillway_merge_recomputed_records_total"
+# No API names the owner of a result. The node that commits one logs this, if it is late.
+LARGE_RESULT_MESSAGE = f"Late window: {LARGE_TOP.name} ending".encode()
 COUNTER_PATTERN = re.compile(
-    r"^(spillway_merge_(?:spilled|speculative|suspen)\w+_total\S*) (\S+)", re.MULTILINE
+    r"^(spillway_merge_(?:hedge|recomputed|speculative|suspen)\w+_total\S*) (\S+)", re.MULTILINE
 )
 
 
@@ -28,7 +31,9 @@ class Monitor:
 
     def __init__(self, cluster: Cluster) -> None:
         self.leader = cluster.nodes[0]
+        self.large_result_owner: Host | None = None
         self._cluster = cluster
+        self._large_result_counts: Counter[Host] = Counter()
         self._status_log = JsonLog(cluster.event_log.path.with_name("status.ndjson"))
         self._clock_offset_seconds = 0.0
         self._worker_counts = [0]
@@ -53,9 +58,9 @@ class Monitor:
         """Sleeps until the cluster's time is `phase_seconds` past the start of a window."""
         time.sleep((phase_seconds - time.time() - self._clock_offset_seconds) % window_seconds)
 
-    def has_spilled(self, node: Host) -> bool:
-        """Returns whether the current process of `node` has spilled a lane."""
-        return self._counters_by_pid.get(node.process.pid, {}).get(SPILLED_BYTES, 0) > 0
+    def has_recomputed(self, node: Host) -> bool:
+        """Returns whether the current process of `node` has aggregated records from replicas."""
+        return self._counters_by_pid.get(node.process.pid, {}).get(RECOMPUTED_RECORDS, 0) > 0
 
     def sum_counters(self) -> Counter[str]:
         """Returns lower bounds, which lack what each process counted after its last sample."""
@@ -72,8 +77,15 @@ class Monitor:
             time.sleep(SAMPLE_INTERVAL_SECONDS)
         return []
 
+    def _update_large_result_owner(self, node: Host) -> None:
+        result_count = node.log_file.read_bytes().count(LARGE_RESULT_MESSAGE)
+        if result_count > self._large_result_counts[node]:
+            self._large_result_counts[node] = result_count
+            self.large_result_owner = node
+
     def _sample_node(self, node: Host) -> tuple[JsonObject, float]:
         """Stores the counters of `node`. Returns its status, or {}, and the time of that."""
+        self._update_large_result_owner(node)
         pid = node.process.pid
         if counters := COUNTER_PATTERN.findall(node.fetch_body("/metrics") or ""):
             self._counters_by_pid[pid] = {name: int(float(value)) for name, value in counters}

@@ -1,7 +1,5 @@
 """Power losses, erased disks, signals and partitions of nodes."""
 
-import re
-import subprocess
 import time
 from functools import partial
 from signal import SIGKILL, SIGTERM, Signals
@@ -9,12 +7,11 @@ from signal import SIGKILL, SIGTERM, Signals
 from ..host import Host, cut_power
 from ..large_state.workload import LARGE_TOP, WIDE_TOTALS, View
 from ..processes import map_parallel, pause_processes
-from ..protocols import create_kcat_command
 from .injector import Fault, Injector
 
 READINESS_TIMEOUT_SECONDS = 40
-SPILL_TIMEOUT_SECONDS = 20
-# A window of LARGE_TOP has just ended, and one of WIDE_TOTALS is long enough to be spilled.
+RECOMPUTATION_TIMEOUT_SECONDS = 20
+# A window of LARGE_TOP has just ended, and one of WIDE_TOTALS has 15 s of input to recover.
 POWER_LOSS_PHASE_SECONDS = 15
 
 
@@ -32,7 +29,7 @@ class NodeFaults(Injector):
         partition: Fault = partial(self._partition_minority, blocks_input=True, blocks_output=True)
         return [
             partial(self._cut_all_power, WIDE_TOTALS),
-            partial(self._cut_all_power, WIDE_TOTALS, interrupts_spill=True),
+            partial(self._cut_all_power, WIDE_TOTALS, interrupts_recomputation=True),
             partial(self._cut_all_power, LARGE_TOP, erases_disk=True),
             *[self._kill_node, self._pause_node] * 4,
             *[self._terminate_node, self._cut_node_power, self._erase_disk] * 3,
@@ -113,7 +110,7 @@ class NodeFaults(Injector):
         cut_power(nodes, erased_node)
 
     def _cut_all_power(
-        self, view: View, erases_disk: bool = False, interrupts_spill: bool = False
+        self, view: View, erases_disk: bool = False, interrupts_recomputation: bool = False
     ) -> None:
         """Cuts the power late in a window of `view`, and injects a fault into the recovery."""
         if time.monotonic() + WIDE_TOTALS.window_seconds > self.deadline:
@@ -125,18 +122,18 @@ class NodeFaults(Injector):
         # Three voters resume only with all three disks.
         erased_node = node if erases_disk and self._has_five_voters() else None
         self._cut_power("all nodes", self.cluster.nodes, erased_node)
-        if interrupts_spill:
-            self._cut_spilling_node_power()
+        if interrupts_recomputation:
+            self._cut_recomputing_node_power()
         time.sleep(self.rng.uniform(1, 11))
         inject_fault = self.rng.choice([self._kill_node, self._terminate_node, self._pause_node])
         inject_fault(waits_for_majority=False)
         time.sleep(self.choose_interval_seconds() + self.rng.uniform(0, 5))
 
-    def _cut_spilling_node_power(self) -> None:
-        deadline = time.monotonic() + SPILL_TIMEOUT_SECONDS
+    def _cut_recomputing_node_power(self) -> None:
+        deadline = time.monotonic() + RECOMPUTATION_TIMEOUT_SECONDS
         while time.monotonic() < deadline:
-            if node := next(filter(self.monitor.has_spilled, self.cluster.nodes), None):
-                self._cut_power("a spilling node", [node])
+            if node := next(filter(self.monitor.has_recomputed, self.cluster.nodes), None):
+                self._cut_power("a recomputing node", [node])
                 return
             time.sleep(0.1)
 
@@ -150,14 +147,10 @@ class NodeFaults(Injector):
         pause_processes([owner.process.pid], seconds)
 
     def _wait_for_large_result(self) -> Host:
-        """Returns the node that merges LARGE_TOP, or else the leader, just after a window's end."""
+        """Returns the last known owner of LARGE_TOP, or the leader, just after a window's end."""
         self._choose_targets()
-        leader = self.monitor.leader
-        command = [*create_kcat_command(leader.network.address, LARGE_TOP.name), "-L", "-m", "2"]
-        metadata = subprocess.run(command, capture_output=True, text=True, check=False).stdout
-        match = re.search(r"partition 0, leader (\d+)", metadata)
         self._wait_until_after_phase(LARGE_TOP, 0)
-        return self.cluster.nodes[int(match[1])] if match else leader
+        return self.monitor.large_result_owner or self.monitor.leader
 
     def _wait_until_after_phase(self, view: View, phase_seconds: float) -> None:
         delay_seconds = self.rng.uniform(0.05, 0.45)

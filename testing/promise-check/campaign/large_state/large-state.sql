@@ -3,7 +3,7 @@ CREATE TABLE wide_input (item BIGINT, amount BIGINT, width INT, arrival_time AS 
 CREATE TABLE large_input (item BIGINT, amount BIGINT, width INT, arrival_time AS PROCTIME());
 CREATE TABLE trial_input (item BIGINT, amount BIGINT, width INT, arrival_time AS PROCTIME());
 
--- Long keys in a long window, whose recomputation spills lanes.
+-- Long keys in a long window, which a fault interrupts between its panes.
 CREATE VIEW wide_totals AS
 SELECT window_start, window_end, RPAD(CAST(item AS STRING), 8000, 'x') AS id,
   COUNT(*) AS event_count, SUM(amount) AS total
