@@ -217,6 +217,99 @@ Every answer was exact, but **all producers waited 30.2 s, and one producer of t
 Run 9's violation did not recur, and nodes restart sooner, but **producers fared worse in this sequence of node faults than in run 9**. There the power loss found almost no backlog, and 4 s of service split the stall into 15.5 and 8.2 s.
 What remains is that all input is refused until the oldest window is published, and that every further failover repeats a part of the recomputation. No commit has passed this schedule.
 
+## Run 6 in detail
+
+On the earlier commit `b9bcf99`, all checks passed in 1,060 s with 205 faults. They did not include `OFFSET_LOOKUP`, `RANGE_ORDER` and the last three. The cluster was 8 virtual machines of 3 cores
+for nodes, 3 of 7 cores for workers, and one for the clients. It had the default timeouts, `node.cores=2`,
+`router.max-workers=40` and, to provoke refusals, `limits.max-delay-ms=4000`. In the first 530 s, node faults mostly came one
+after another, each at a chosen state. In the last 440 s they were random and overlapped. Worker hosts failed throughout.
+
+| Fault | Count |
+|---|---|
+| Power loss of all nodes, which drops unsynced writes: while voters write a Raft snapshot or checkpoint; while a voter is replaced; at other times, once with an erased disk | 3; 2; 2 |
+| Power loss of one node; of all worker hosts; a destroyed and replaced machine | 2; 1; 1 |
+| A node is killed and its disk erased, as soon as every node is ready after the previous such fault | 12 |
+| A node gets SIGKILL; SIGTERM. Twice the leader and the node with its backups were killed within 200 ms | 18; 14 |
+| A node is paused for 0.15 to 5 s; all nodes are | 24; 1 |
+| Partitions of 3 to 15 s. Three are one-way, and one separates only two nodes | 7 |
+| Disks at 15 to 60 operations per second; 30% packet loss | 3; 1 |
+| Six clocks set back by 2 minutes, for 104 s; steps of one clock by 45 s to 1 hour; skews of up to 1.5 s | 1; 3; 11 |
+| A launcher is killed; a host's workers are killed; are paused; a resident executor is killed | 48; 18; 17; 16 |
+
+| History | |
+|---|---|
+| Events acknowledged | 45,607,820 |
+| Requests acknowledged more than once | 12,970 |
+| Requests that were always refused | 11,393, of which none was counted |
+| Requests given up with an unknown outcome | 16,637, of which 321 were counted, once |
+| Windows; dead letters | 4,689; 45,884 |
+| Rows read over Kafka; windows read over HTTP | 10,891,643; 12,785 |
+| Workers | Up to 39, and some in 95% of the status samples |
+| Speculative chunks, from the nodes' metrics | About 41,600, of which 4,500 were not used |
+| Longest time without progress: of all producers; of all subscribers; of one client | 17.9 s; 13.7 s; 25.5 s |
+
+No node exited by itself. The two longest stalls of all clients each include a power loss of all nodes, so the last row is not a
+failover time. Checking took 76 s. The check says nothing about faults at 3 million events/s. As a control, a build of `e50a6c6`
+without `fsync` failed 11 checks after one power loss.
+
+## The campaign of runs 9 to 11
+
+Eight nodes with 1 GiB heaps, a launcher and the clients share 22 cores of a 32-core AMD EPYC virtual machine, for 660 s. The settings are those above, but with `node.cores=1`,
+`router.max-workers=24` and a base rate of 1,800 events/s, so a burst offers 27,000. [Three more tables](../testing/promise-check/campaign/large_state/large-state.sql)
+have their own HTTP producers and oracle. `LARGE_STATE` compares each of their windows in a resumed stream, in a later HTTP read and over Kafka, and also has the limit of 30 s.
+
+Each node has its own network namespace, and its own ext4 file system on a loop device in memory. A power loss shuts that file system down without a flush.
+A preloaded library shifts the clocks and slows the disks; every sync takes at least 1 ms. As a control, three nodes of `2696745` without `fsync` failed 13 checks after one power loss, and passed all with it.
+
+Three random sequences of faults run concurrently, and none waits until clients are served:
+
+| Faults of | The next starts after |
+|---|---|
+| Nodes, including partitions | 0.5 to 2.5 s, once at most one node is not ready. A disk is erased only when all are. A power loss of all nodes needs no ready node, and another fault follows 1 to 11 s into the restart |
+| Disks, links and clocks, for 4 to 12 s | 3 to 9 s |
+| Workers, resident executors and the launcher | 3 to 9 s |
+
+ext4 can hide a missing sync of a directory, and the nodes' class archive is on a disk that does not fail. The load suspends no merge for lack of memory, and has no compressed HTTP request.
+
+## Run 11 in detail
+
+On commit `ac073f9`, with seed 90108 and 216 faults, no event was lost or repeated and every result was exact, but **the limit of 30 s without progress did not hold**. That failed
+`RECOVERY` and `LARGE_STATE`; the other 20 checks passed. The machine's other cores were idle.
+
+| Fault | Count |
+|---|---|
+| Power loss of all nodes, twice with an erased disk | 8 |
+| Power loss of one node; of the owner of a large result just after its window's end; of a spilling node; of two nodes; of the worker host | 9; 5; 1; 3; 7 |
+| A node's disk is erased | 6 |
+| A node gets SIGKILL; two do; a node gets SIGTERM; a pause of 0.15 to 5 s | 14; 3; 9; 15 |
+| Partitions of 2 to 6 s. Four are one-way, and three separate only two nodes | 12 |
+| A disk with 30 to 500 ms per sync and 5 MB/s; a node with 2 to 30% packet loss | 14; 13 |
+| Six clocks set back by 2 minutes; steps of one clock by 45 s or 1 hour; skews of up to 1.5 s | 4; 9; 4 |
+| SIGKILL, SIGTERM or a pause of workers; of a resident executor; of the launcher | 39; 20; 21 |
+
+| History | |
+|---|---|
+| Events acknowledged; windows; dead letters | 10,793,959; 2,972; 11,539 |
+| Requests that were always refused | 5,832, of which none was counted |
+| Requests given up with an unknown outcome | 24,730, of which 2,116 were counted, once |
+| Other tables: events; batches rejected as too large | 4,307,000; 17, of which none was counted |
+| From the nodes' metrics: spilled lanes; speculative chunks | At least 590 MB; 9,134 |
+| Leader changes seen | 39 |
+| Longest time without progress: of all producers; of all subscribers; of one client | 30.2 s; 17.1 s; 33.5 s, and 45.1 s in the other tables |
+
+All producers waited over 30 s once. All nodes had lost power 4 s after an earlier outage, with its input not yet aggregated. They needed 10 s to restart. A partition and the loss of two leaders
+then interrupted the recomputation, during which all input is refused. The next longest stall of all producers was 20.1 s.
+
+## Aiming faults after the redesign
+
+No limit, order of faults or random draw changed. Two faults had lost their targets:
+
+- Nothing spills, so the second power loss of a recovery now hits the first node that reports recomputed records. Only a recomputation could spill, so this comes no later.
+- Kafka metadata now names the sequencer's leader for every result partition. The owner of a large result is instead the last node that logged a late commit of it.
+  That can be a standby, or the owner of one key group, and is the leader until a window is 300 ms late. Copying the product's formula was rejected, because it depends on internal output ids.
+
+The recorder's table and top-k view were renamed, so that it can run beside the benchmark's `events` and `top_products`.
+
 ## Found and fixed
 
 **Two wrong clocks of eight stopped all windows for 44 s (run 3).** One node was an hour ahead and another 45 s.

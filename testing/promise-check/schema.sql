@@ -1,7 +1,7 @@
 -- The table and views of the promise check. Workload.java and View.java describe the same schema.
 CREATE FUNCTION fraud_score AS 'curio.FraudModel.computeScore';
 
-CREATE TABLE events (
+CREATE TABLE checked_events (
   request_id BIGINT,
   event_bit BIGINT,
   product_id BIGINT,
@@ -15,22 +15,22 @@ CREATE TABLE events (
 -- Each event of a request has its own power of two, so a count and a sum identify a set of events.
 CREATE VIEW request_events AS
 SELECT window_start, window_end, request_id, COUNT(*) AS event_count, SUM(event_bit) AS event_mask
-FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival_time), INTERVAL '0.5' SECOND))
+FROM TABLE(TUMBLE(TABLE checked_events, DESCRIPTOR(arrival_time), INTERVAL '0.5' SECOND))
 GROUP BY window_start, window_end, request_id;
 
 CREATE VIEW product_totals AS
 SELECT window_start, window_end, product_id, COUNT(*) AS event_count, SUM(amount) AS revenue
-FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival_time), INTERVAL '3' SECOND))
+FROM TABLE(TUMBLE(TABLE checked_events, DESCRIPTOR(arrival_time), INTERVAL '3' SECOND))
 GROUP BY window_start, window_end, product_id;
 
-CREATE VIEW top_products AS
+CREATE VIEW ranked_products AS
 SELECT window_start, window_end, product_id, event_count, row_num
 FROM (
   SELECT *, ROW_NUMBER() OVER (
     PARTITION BY window_start, window_end ORDER BY event_count DESC, product_id) AS row_num
   FROM (
     SELECT window_start, window_end, product_id, COUNT(*) AS event_count
-    FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival_time), INTERVAL '1' SECOND))
+    FROM TABLE(TUMBLE(TABLE checked_events, DESCRIPTOR(arrival_time), INTERVAL '1' SECOND))
     GROUP BY window_start, window_end, product_id))
 WHERE row_num <= 10;
 
@@ -42,5 +42,5 @@ SELECT window_start, window_end, COUNT(*) AS event_count,
     + fraud_score(viewer_id, ip, user_agent, 4) + fraud_score(viewer_id, ip, user_agent, 5)
     + fraud_score(viewer_id, ip, user_agent, 6) + fraud_score(viewer_id, ip, user_agent, 7)
     AS BIGINT)) AS risk
-FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival_time), INTERVAL '1' SECOND))
+FROM TABLE(TUMBLE(TABLE checked_events, DESCRIPTOR(arrival_time), INTERVAL '1' SECOND))
 GROUP BY window_start, window_end;

@@ -129,7 +129,7 @@ class CheckerTest {
         new Defect(
             Promise.EXACT_RESULTS,
             "wrong rank",
-            replaceText("top_products", "\"row_num\":10", "\"row_num\":9")),
+            replaceText("ranked_products", "\"row_num\":10", "\"row_num\":9")),
         new Defect(
             Promise.EXACT_RESULTS,
             "a window is skipped",
@@ -188,23 +188,23 @@ class CheckerTest {
         new Defect(
             Promise.CONTIGUOUS_READS,
             "a gap",
-            editRows("ASSIGNED", "top_products", rows -> rows.remove(3))),
+            editRows("ASSIGNED", "ranked_products", rows -> rows.remove(3))),
         new Defect(
             Promise.CONTIGUOUS_READS,
             "a repeat",
-            editRows("GROUP", "top_products", rows -> rows.add(rows.getLast()))),
+            editRows("GROUP", "ranked_products", rows -> rows.add(rows.getLast()))),
         new Defect(
             Promise.CONTIGUOUS_READS,
             "a node lacks the end",
-            editRows("REREAD", "top_products", List::removeLast)),
+            editRows("REREAD", "ranked_products", List::removeLast)),
         new Defect(
             Promise.GROUP_OFFSETS,
             "resumes after an unread row",
-            editRows("GROUP", "top_products", List::removeFirst)),
+            editRows("GROUP", "ranked_products", List::removeFirst)),
         new Defect(
             Promise.GROUP_OFFSETS,
             "a commit is lost",
-            entries -> entries.addFirst(new Entry.Commit("top_products", 0, 1))),
+            entries -> entries.addFirst(new Entry.Commit("ranked_products", 0, 1))),
         new Defect(
             Promise.WHOLE_WINDOWS,
             "rows are missing",
@@ -228,11 +228,11 @@ class CheckerTest {
         new Defect(
             Promise.OFFSET_LOOKUP,
             "the window's first row is skipped",
-            append(new Entry.OffsetLookup("top_products", 0, START + 1000, 11))),
+            append(new Entry.OffsetLookup("ranked_products", 0, START + 1000, 11))),
         new Defect(
             Promise.OFFSET_LOOKUP,
             "the window is not found",
-            append(new Entry.OffsetLookup("top_products", 0, START, Entry.NO_OFFSET))));
+            append(new Entry.OffsetLookup("ranked_products", 0, START, Entry.NO_OFFSET))));
   }
 
   private static List<Defect> listRecoveryDefects() {

@@ -58,8 +58,8 @@ final class SampleHistory {
           (topic, rows) ->
               sample.entries.add(new Entry.Fetch(kind.name(), topic, 0, rows, HORIZON)));
     }
-    sample.entries.add(new Entry.OffsetLookup("top_products", 0, START + 1000, 10));
-    sample.entries.add(new Entry.OffsetLookup("top_products", 0, HORIZON, Entry.NO_OFFSET));
+    sample.entries.add(new Entry.OffsetLookup("ranked_products", 0, START + 1000, 10));
+    sample.entries.add(new Entry.OffsetLookup("ranked_products", 0, HORIZON, Entry.NO_OFFSET));
     sample.entries.add(new Entry.End(HORIZON, HORIZON));
     return sample.entries;
   }
@@ -137,7 +137,7 @@ final class SampleHistory {
                           + ",\"revenue\":"
                           + BigDecimal.valueOf(group.stream().mapToLong(Event::cents).sum(), 2))
               .toList();
-      case TOP_PRODUCTS ->
+      case RANKED_PRODUCTS ->
           IntStream.rangeClosed(1, 10)
               .mapToObj(rank -> formatProduct(products.get(rank - 1)) + ",\"row_num\":" + rank)
               .toList();

@@ -88,7 +88,7 @@ final class ExpectedResults {
           "{\"product_id\":" + product.productId + ",\"event_count\":" + product.eventCount;
       if (view == View.PRODUCT_TOTALS) {
         rows.add(prefix + ",\"revenue\":" + BigDecimal.valueOf(product.cents, 2) + "}");
-      } else if (view == View.TOP_PRODUCTS && rows.size() < TOP_COUNT) {
+      } else if (view == View.RANKED_PRODUCTS && rows.size() < TOP_COUNT) {
         rows.add(prefix + ",\"row_num\":" + (rows.size() + 1) + "}");
       }
     }

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 public enum View {
   REQUEST_EVENTS(500, "request_id"),
   PRODUCT_TOTALS(3000, "product_id"),
-  TOP_PRODUCTS(1000, "product_id"),
+  RANKED_PRODUCTS(1000, "product_id"),
   RISK_TOTALS(1000, "");
 
   /** The view whose window length is a multiple of all the others. */

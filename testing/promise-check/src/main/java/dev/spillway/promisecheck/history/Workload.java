@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives every event from a seed, a request id and an index, so a history stores only those. */
 public record Workload(long seed) {
-  public static final String TABLE = "events";
+  public static final String TABLE = "checked_events";
   public static final int EVENTS_PER_REQUEST = 60;
 
   private static final int PRODUCT_COUNT = 500;
