@@ -68,6 +68,28 @@ With uniform keys, string keys or 20 views, the delay is the time to sort, encod
 apart from zstd, at a quarter. [A faster level](close-to-commit.md#options) had been rejected before. The next chunk of a result is encoded only once
 the previous one has committed, about 14 ms later; overlapping the two was not tried.
 
+## HAVING and string keys
+
+`354d7a4` with the new scenarios and `ab68158`, in turn on a 32-core machine, with six JMH processes and two clusters at once. The host was busy in the third pair.
+Figures are means of `MergeBenchmark` in ns per group. The commits also differ in other work, so each change is read from the stage that it touches.
+
+| Change | Stage | Before | After | Kept |
+|---|---|---|---|---|
+| HAVING before the sort, without keys unless it reads them | `encodeRows`, `SELECTIVE_HAVING` | 117 / 105 / 105 | 12 / 9 / 15 | Yes |
+| Hash 128 keys and read their slots before probing | `combine`, `STRING_KEY`, a million events | 144 / 187 / 157 | 69 / 88 / 104 | Yes |
+| Read keys ahead of copying them | `split`, the same | 93 / 94 / 130 | 90 / 100 / 134 | No |
+| Read keys ahead of decoding them | `encodeRows`, the same | 321 / 390 / 321 | 457 / 348 / 570 | Yes; see below |
+| None | `encodeRows`, `COUNTS` | 317 / 352 / 479 | 470 / 415 / 677 | |
+
+**Encoding became slower between the commits.** Rows got record keys in `c03bbee`, which is the likely cause but was not timed apart. Without and with
+the read-ahead alone, on three cores of a busy machine, 400,000 string keys took 548 / 591 / 604 and 516 / 307 / 388 ns.
+
+Zstd is 37% of the samples of encoding, and the rest of the profile is flat, so the floor is about 120 ns per row. A zstd hash table of 256 entries made
+short rows 6 to 12% smaller with no clear change in time. It was not tried on long rows, and not kept.
+
+`JsonBenchmark.parseWarm` on `COUNTS` took 155 / 147 / 139 ns before and 156 / 123 / 177 after. With 500 keyed producers, a node's 198 Java samples
+were spread over the log's state (17%), consensus (11%), the codec and Kafka's wire format (9% each), so the produce handler was not changed.
+
 ## The method
 
 | Attempt | Result |

@@ -81,19 +81,12 @@ final class BytesKeyIndex implements KeyIndex {
   /** Writes all lengths, then all bytes. */
   @Override
   public void write(WireWriter writer, int[] groups) {
-    int byteCount = 0;
     for (int group : groups) {
       writer.writeVarInt(getKeyLength(group));
-      byteCount += getKeyLength(group);
     }
-    writer.writeVarInt(byteCount);
-    for (int start = 0; start < groups.length; start += PREFETCH_KEY_COUNT) {
-      int end = Math.min(start + PREFETCH_KEY_COUNT, groups.length);
-      prefetchKeys(groups, start, end);
-      for (int index = start; index < end; index++) {
-        int group = groups[index];
-        writer.writeRaw(getKeyPage(group), getKeyOffset(group), getKeyLength(group));
-      }
+    writer.writeVarInt(countKeyBytes(groups));
+    for (int group : groups) {
+      writer.writeRaw(getKeyPage(group), getKeyOffset(group), getKeyLength(group));
     }
   }
 
