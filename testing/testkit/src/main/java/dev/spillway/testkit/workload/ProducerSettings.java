@@ -37,6 +37,8 @@ public record ProducerSettings(
     STICKY,
     /** The viewer id is the record key. */
     KEYED,
+    /** As {@link #KEYED}, but all even viewer ids share one key, and so one partition. */
+    HOT_KEY,
     /** Producer {@code p} uses only partition {@code p} modulo the partition count. */
     FIXED
   }
