@@ -1,5 +1,6 @@
 package dev.spillway.cli;
 
+import dev.spillway.cli.client.AutoscaleCommand;
 import dev.spillway.cli.client.DrainCommand;
 import dev.spillway.cli.client.ExplainCommand;
 import dev.spillway.cli.client.HttpLoadCommand;
@@ -12,6 +13,7 @@ import dev.spillway.cli.load.DemoCommand;
 import dev.spillway.cli.load.LoadCommand;
 import dev.spillway.cli.node.LauncherCommand;
 import dev.spillway.cli.node.NodeCommand;
+import dev.spillway.cli.node.StandaloneWorkerCommand;
 import dev.spillway.server.config.ConfigurationException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -35,6 +37,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ClusterCommand.class,
       NodeCommand.class,
       LauncherCommand.class,
+      StandaloneWorkerCommand.class,
+      AutoscaleCommand.class,
       DrainCommand.class,
       LoadCommand.class,
       SqlCommand.class,

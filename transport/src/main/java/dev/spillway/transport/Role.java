@@ -4,5 +4,8 @@ package dev.spillway.transport;
 public enum Role {
   NODE,
   LAUNCHER,
-  WORKER
+  WORKER,
+
+  /** A worker that has yet to exchange its single-use ticket for a credential. */
+  TICKET_HOLDER
 }

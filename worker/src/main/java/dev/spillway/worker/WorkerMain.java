@@ -17,6 +17,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The executor process. It avoids loggers and option parsers, because its start-up time is part of
@@ -34,6 +36,8 @@ public final class WorkerMain {
   public static final String CREDENTIAL_VARIABLE = "SPILLWAY_WORKER_CREDENTIAL";
   public static final String TLS_CA_FILE_VARIABLE = "SPILLWAY_WORKER_TLS_CA_FILE";
 
+  private static volatile @Nullable Credential processCredential;
+
   private final Watchdog watchdog;
 
   private WorkerMain(List<String> nodes, boolean isTraining) {
@@ -42,6 +46,16 @@ public final class WorkerMain {
   }
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
+    String credential = System.getenv(CREDENTIAL_VARIABLE);
+    if (credential == null) {
+      throw new IllegalStateException(CREDENTIAL_VARIABLE + " is not set");
+    }
+    runExecutor(arguments, Credential.decode(credential));
+  }
+
+  static void runExecutor(String[] arguments, Credential credential)
+      throws IOException, InterruptedException {
+    processCredential = credential;
     if (arguments.length < 3) {
       throw new IllegalArgumentException("expected a mode, an id or file, and a node address");
     }
@@ -111,15 +125,13 @@ public final class WorkerMain {
   }
 
   static BlockingConnection connect(String node) throws IOException {
-    String credential = System.getenv(CREDENTIAL_VARIABLE);
-    if (credential == null) {
-      throw new IllegalStateException(CREDENTIAL_VARIABLE + " is not set");
-    }
+    return connect(node, Objects.requireNonNull(processCredential));
+  }
+
+  static BlockingConnection connect(String node, Credential credential) throws IOException {
     String caFile = System.getenv(TLS_CA_FILE_VARIABLE);
     return BlockingConnection.connect(
-        Address.parse(node),
-        Credential.decode(credential),
-        caFile == null ? null : Path.of(caFile));
+        Address.parse(node), credential, caFile == null ? null : Path.of(caFile));
   }
 
   /** The parent holds the other end of standard input, so the stream ends when the parent does. */

@@ -3,9 +3,11 @@ package dev.spillway.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.worker.FakeNode.Peer;
+import dev.spillway.worker.launcher.CommandPlatform;
 import dev.spillway.worker.launcher.FaultPlan;
 import dev.spillway.worker.launcher.Launcher;
 import dev.spillway.worker.launcher.LauncherConfig;
+import dev.spillway.worker.launcher.WorkerPlatform;
 import dev.spillway.worker.protocol.ExecutorRole;
 import dev.spillway.worker.protocol.LauncherReport;
 import dev.spillway.worker.protocol.LauncherRequest;
@@ -27,6 +29,7 @@ class LauncherTest {
   @TempDir private Path directory;
   private FakeNode node;
   private Launcher launcher;
+  private WorkerPlatform platform;
 
   @AfterEach
   void stopProcesses() {
@@ -112,13 +115,34 @@ class LauncherTest {
     assertThat(children).isNotEmpty().noneMatch(ProcessHandle::isAlive);
   }
 
+  @Test
+  void freesTheSlotOfACommandThatFails() throws Exception {
+    platform = new CommandPlatform("exit 1");
+    assertLaunchFails();
+  }
+
+  @Test
+  void freesTheSlotWhenAPlatformThrows() throws Exception {
+    platform =
+        _ -> {
+          throw new IllegalStateException("quota exceeded");
+        };
+    assertLaunchFails();
+  }
+
+  private void assertLaunchFails() throws Exception {
+    Peer link = startLauncher(500, 0);
+    link.connection.send(new LauncherRequest.Launch(List.of(1L)).encode());
+    assertThat(awaitEndedWorkers(link)).isEqualTo(new LauncherReport(500, 500, List.of(1L)));
+  }
+
   private Peer startLauncher(int maxWorkers, long delayMillis)
       throws IOException, InterruptedException {
     node = new FakeNode();
     LauncherConfig config =
         new LauncherConfig(
             List.of(node.address), maxWorkers, null, delayMillis, delayMillis, FaultPlan.NONE);
-    launcher = new Launcher(config, FakeNode.createCommand(List.of(), directory));
+    launcher = new Launcher(config, FakeNode.createCommand(List.of(), directory), platform);
     launcher.start();
     return node.awaitLauncher();
   }

@@ -41,6 +41,16 @@ public final class StatusCommand extends ClientCommand {
         getOutput().println("refused: " + table.path("refusal_reason").asText());
       }
     }
+    for (JsonNode table : status.path("producers")) {
+      for (JsonNode producer : table.path("non_idempotent_clients")) {
+        getOutput()
+            .printf(
+                "rejected: %s batches of client %s for table %s; set enable.idempotence=true%n",
+                producer.path("rejected_batch_count"),
+                producer.path("client_id"),
+                table.path("table"));
+      }
+    }
     printTable(
         List.of("VIEW", "TABLE", "WINDOW_MS"),
         catalog.path("views"),

@@ -1,6 +1,5 @@
 package dev.spillway.cli.cluster;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.spillway.server.config.Configuration;
 import dev.spillway.server.config.Settings;
@@ -12,10 +11,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The supervisor's requests to its nodes. None is retried, because the callers poll. */
@@ -62,9 +58,9 @@ final class NodeClient {
 
   Optional<NodeScaler.Load> readLoad() {
     try {
-      JsonNode status = json.readTree(send("GET", contactId, "/v1/status"));
-      if (status.path("serving").asBoolean()) {
-        return Optional.of(parseLoad(status));
+      var load = NodeScaler.Load.parseStatus(json.readTree(send("GET", contactId, "/v1/status")));
+      if (load.isPresent()) {
+        return load;
       }
     } catch (IOException ignored) {
       // The next sample comes from another node.
@@ -87,22 +83,6 @@ final class NodeClient {
     } catch (IOException ignored) {
       // Either the id was never drained, or its node exits at once and is ordered again.
     }
-  }
-
-  private static NodeScaler.Load parseLoad(JsonNode status) {
-    Set<Integer> liveNodeIds =
-        status
-            .path("nodes")
-            .valueStream()
-            .filter(node -> node.path("state").asText().equals("live"))
-            .map(node -> node.path("id").asInt())
-            .collect(Collectors.toSet());
-    return new NodeScaler.Load(
-        Instant.parse(status.path("time").asText()).toEpochMilli(),
-        status.path("event_count").asLong(),
-        status.path("plan").asText().equals("burst"),
-        status.path("delay_ms").asLong(),
-        liveNodeIds);
   }
 
   /** Returns the body of a successful response, or throws with the body of another. */

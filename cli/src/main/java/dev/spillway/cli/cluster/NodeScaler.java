@@ -1,8 +1,12 @@
 package dev.spillway.cli.cluster;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -10,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  * Orders all additional nodes when a burst lasts, and drains them when it is over. Once they have
  * taken the load the cluster looks calm, so the end of a burst is judged by the input rate.
  */
-final class NodeScaler {
-  static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
+public final class NodeScaler {
+  public static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
+  public static final long DEFAULT_IDLE_MILLIS = 15_000;
 
   /** A shorter overload is left to workers. */
   private static final long MIN_BURST_MILLIS = 3_000;
@@ -26,14 +31,36 @@ final class NodeScaler {
    *
    * @param liveNodeIds the members that are up and not draining
    */
-  record Load(
+  public record Load(
       long timeMillis,
       long eventCount,
       boolean isReshaped,
       long delayMillis,
-      Set<Integer> liveNodeIds) {}
+      Set<Integer> liveNodeIds) {
+    /** Reads a response of {@code /v1/status}. It has no sample if its node does not serve. */
+    public static Optional<Load> parseStatus(JsonNode status) {
+      if (!status.path("serving").asBoolean()) {
+        return Optional.empty();
+      }
+      Set<Integer> liveNodeIds =
+          status
+              .path("nodes")
+              .valueStream()
+              .filter(node -> node.path("state").asText().equals("live"))
+              .map(node -> node.path("id").asInt())
+              .collect(Collectors.toSet());
+      return Optional.of(
+          new Load(
+              Instant.parse(status.path("time").asText()).toEpochMilli(),
+              status.path("event_count").asLong(),
+              status.path("plan").asText().equals("burst"),
+              status.path("delay_ms").asLong(),
+              liveNodeIds));
+    }
+  }
 
   private final Provisioner provisioner;
+  private final IntConsumer readmitter;
   private final IntConsumer drainer;
   private final int nodeCount;
   private final int maxNodeCount;
@@ -46,20 +73,22 @@ final class NodeScaler {
   private double peakRate;
 
   /** The ids from {@code nodeCount} to below {@code maxNodeCount} are for additional nodes. */
-  NodeScaler(
+  public NodeScaler(
       Provisioner provisioner,
+      IntConsumer readmitter,
       IntConsumer drainer,
       int nodeCount,
       int maxNodeCount,
       long idleMillis) {
     this.provisioner = provisioner;
+    this.readmitter = readmitter;
     this.drainer = drainer;
     this.nodeCount = nodeCount;
     this.maxNodeCount = maxNodeCount;
     this.idleMillis = idleMillis;
   }
 
-  void update(Load load) {
+  public void update(Load load) {
     Load last = previous;
     previous = load;
     if (last == null || load.timeMillis <= last.timeMillis) {
@@ -71,7 +100,7 @@ final class NodeScaler {
     overloadMillis = isOverloaded ? overloadMillis + elapsedMillis : 0;
     if (overloadMillis >= MIN_BURST_MILLIS && rate > 0) {
       peakRate = Math.max(peakRate, rate);
-      IntStream.range(nodeCount, maxNodeCount).forEach(provisioner::startNode);
+      IntStream.range(nodeCount, maxNodeCount).forEach(this::orderNode);
     }
     boolean isCalm = !isOverloaded && (peakRate == 0 || rate < CALM_RATE_SHARE * peakRate);
     calmMillis = isCalm ? calmMillis + elapsedMillis : 0;
@@ -81,6 +110,13 @@ final class NodeScaler {
           .filter(load.liveNodeIds::contains)
           .sorted()
           .forEach(drainer::accept);
+    }
+  }
+
+  private void orderNode(int nodeId) {
+    if (!provisioner.getNodeIds().contains(nodeId)) {
+      readmitter.accept(nodeId);
+      provisioner.startNode(nodeId);
     }
   }
 }

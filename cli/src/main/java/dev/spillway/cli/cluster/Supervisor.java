@@ -74,7 +74,6 @@ final class Supervisor implements Provisioner, AutoCloseable {
   @Override
   public synchronized void startNode(int nodeId) {
     if (!nodes.containsKey(nodeId)) {
-      client.readmitNode(nodeId);
       Duration delay =
           Duration.ofMillis(configuration.get(Settings.PROVISIONER_DELAY_MILLIS, 60_000L));
       addNode(nodeId).scheduleStart(System.nanoTime() + delay.toNanos());
@@ -236,10 +235,11 @@ final class Supervisor implements Provisioner, AutoCloseable {
     NodeScaler scaler =
         new NodeScaler(
             this,
+            client::readmitNode,
             client::drainNode,
             layout.nodeCount(),
             layout.maxNodeCount(),
-            configuration.get(Settings.PROVISIONER_IDLE_MILLIS, 15_000L));
+            configuration.get(Settings.PROVISIONER_IDLE_MILLIS, NodeScaler.DEFAULT_IDLE_MILLIS));
     while (true) {
       client.readLoad().ifPresent(scaler::update);
       Thread.sleep(NodeScaler.SAMPLE_INTERVAL);

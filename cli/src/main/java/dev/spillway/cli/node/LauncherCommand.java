@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
 /** {@code spillway launcher}: starts short-lived workers on this host when nodes ask for them. */
 @Command(
     name = "launcher",
-    header = "Run the launcher of one worker host.",
+    header = "Run the launcher of one worker host or platform.",
     description = "The launcher connects to the nodes and listens on no port.%n",
     mixinStandardHelpOptions = true,
     sortOptions = false,
@@ -53,7 +53,7 @@ public final class LauncherCommand implements Callable<Integer> {
                 .load());
     Thread.setDefaultUncaughtExceptionHandler((_, error) -> FatalErrors.halt(error));
     parentWatch.start();
-    Launcher launcher = new Launcher(config.launcher(), config.process().createWorkerCommand());
+    Launcher launcher = config.createLauncher();
     Runtime.getRuntime().addShutdownHook(new Thread(launcher::close, "shutdown"));
     launcher.start();
     launcher.awaitClose();

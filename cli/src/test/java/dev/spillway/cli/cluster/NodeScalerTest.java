@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class NodeScalerTest implements Provisioner {
   private final Set<Integer> orderedIds = new TreeSet<>();
   private final Set<Integer> liveIds = new TreeSet<>(Set.of(0, 1, 2));
-  private final NodeScaler scaler = new NodeScaler(this, liveIds::remove, 3, 5, 15_000);
+  private final NodeScaler scaler = new NodeScaler(this, _ -> {}, liveIds::remove, 3, 5, 15_000);
   private long timeMillis;
   private long eventCount;
 

@@ -39,7 +39,7 @@ final class Launches {
     }
   }
 
-  private record Launch(Source source, long requestNanos) {}
+  private record Launch(Source source, long requestNanos, boolean isTicketRedeemed) {}
 
   Launches(RouterMetrics metrics) {
     this.metrics = metrics;
@@ -78,6 +78,15 @@ final class Launches {
   void launchWorkers(int workerCount, int incarnation, long nowNanos) {
     int missingCount = workerCount - launchFrom(false, workerCount, incarnation, nowNanos);
     launchFrom(true, missingCount, incarnation, nowNanos);
+  }
+
+  boolean redeemTicket(long workerId) {
+    Launch launch = launchesByWorkerId.get(workerId);
+    if (launch == null || launch.isTicketRedeemed()) {
+      return false;
+    }
+    launchesByWorkerId.put(workerId, new Launch(launch.source(), launch.requestNanos(), true));
+    return true;
   }
 
   /** Ends the launch of a worker that has connected. Returns false if none was pending. */
@@ -155,7 +164,7 @@ final class Launches {
     for (int index = 0; index < workerCount; index++) {
       long workerId = ((long) incarnation << Integer.SIZE) + ++lastWorkerNumber;
       workerIds.add(workerId);
-      launchesByWorkerId.put(workerId, new Launch(source, nowNanos));
+      launchesByWorkerId.put(workerId, new Launch(source, nowNanos, false));
     }
     if (workerCount > 0) {
       metrics.launches.inc(workerCount);

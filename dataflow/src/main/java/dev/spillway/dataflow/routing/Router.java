@@ -120,6 +120,11 @@ public final class Router implements JobRunner {
     return launcher;
   }
 
+  /** Returns true once for each worker that this router has requested and still expects. */
+  public boolean redeemTicket(long workerId) {
+    return launches.redeemTicket(workerId);
+  }
+
   public void addLauncher(WorkerLauncher launcher) {
     launches.addLauncher(launcher, clock.getMonotonicNanos());
   }

@@ -91,6 +91,8 @@ public final class Settings {
       defineWorkerCount("launcher.max-workers");
   public static final Setting<String> LAUNCHER_CPUS =
       define("launcher.worker-cpus", ValueParsers::parseCpuList);
+  public static final Setting<String> LAUNCHER_COMMAND = define("launcher.command", text -> text);
+  public static final Setting<String> LAUNCHER_PLATFORM = define("launcher.platform", text -> text);
   public static final Setting<Long> MIN_START_DELAY_MILLIS =
       define("launcher.min-start-delay-ms", createLongParser(0, 600_000));
   public static final Setting<Long> MAX_START_DELAY_MILLIS =

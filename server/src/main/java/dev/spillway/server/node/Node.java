@@ -115,6 +115,7 @@ public final class Node implements AutoCloseable {
         .join();
     log.start();
     new ResultArchiver(log, mainLoop, registry).start();
+    transport.setTicketRedeemer(router::redeemTicket);
     transport.bind(
         (connection, identity) -> {
           if (identity.isResident() && !residents.hasStarted(identity.workerId())) {

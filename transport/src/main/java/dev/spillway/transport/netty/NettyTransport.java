@@ -25,6 +25,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,7 @@ public final class NettyTransport implements AutoCloseable {
   private final @Nullable SSLContext serverTls;
   private final ExecutorScheduler mainLoop;
   private final NettyPeerNetwork peerNetwork;
+  private volatile LongPredicate ticketRedeemer = _ -> false;
 
   /** {@code errorHandler} receives what a task or a listener throws. */
   public NettyTransport(
@@ -73,6 +75,11 @@ public final class NettyTransport implements AutoCloseable {
     return new ExecutorScheduler(group.next(), errorHandler);
   }
 
+  /** {@code redeemer} runs on the main loop, and decides whether a worker id's ticket is valid. */
+  public void setTicketRedeemer(LongPredicate redeemer) {
+    ticketRedeemer = redeemer;
+  }
+
   /**
    * Opens the internal port. Call it after every peer channel has its listener. The acceptors run
    * on the main loop for each process that has authenticated.
@@ -88,6 +95,12 @@ public final class NettyTransport implements AutoCloseable {
               case WORKER -> {
                 WorkerIdentity identity = handshake.getWorkerIdentity();
                 yield createMainLoopRoute(connection -> workerAcceptor.apply(connection, identity));
+              }
+              case TICKET_HOLDER -> {
+                WorkerIdentity identity = handshake.getWorkerIdentity();
+                var redemption = new TicketRedemption(settings.secret(), ticketRedeemer);
+                yield createMainLoopRoute(
+                    connection -> redemption.acceptConnection(connection, identity));
               }
               case LAUNCHER -> createMainLoopRoute(launcherAcceptor);
             };

@@ -48,12 +48,22 @@ public final class ClusterSecret {
 
   /** Returns a credential with which one worker can act as itself and as nothing else. */
   public Credential createWorkerCredential(WorkerIdentity identity) {
-    WireWriter subject = new WireWriter().writeLong(identity.workerId());
-    subject.writeBoolean(identity.isResident()).writeBytes(Hmac.generateRandomBytes(12));
-    return deriveCredential(Role.WORKER, HexFormat.of().formatHex(subject.toArray()));
+    return deriveCredential(Role.WORKER, createWorkerSubject(identity));
   }
 
-  /** Reverses {@link #createWorkerCredential}. */
+  /** Returns a credential that the requesting node exchanges once for that of the worker. */
+  public Credential createTicket(long workerId) {
+    return deriveCredential(
+        Role.TICKET_HOLDER, createWorkerSubject(new WorkerIdentity(workerId, false)));
+  }
+
+  private static String createWorkerSubject(WorkerIdentity identity) {
+    WireWriter subject = new WireWriter().writeLong(identity.workerId());
+    subject.writeBoolean(identity.isResident()).writeBytes(Hmac.generateRandomBytes(12));
+    return HexFormat.of().formatHex(subject.toArray());
+  }
+
+  /** Reverses {@link #createWorkerSubject}. */
   static WorkerIdentity parseWorkerSubject(String subject) throws ProtocolException {
     try {
       WireReader reader = new WireReader(HexFormat.of().parseHex(subject));

@@ -3,6 +3,7 @@ package dev.spillway.transport.security;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.transport.Role;
+import java.net.ProtocolException;
 import java.util.HexFormat;
 
 /** A key that proves one role and subject. The cluster secret cannot be recovered from it. */
@@ -24,6 +25,11 @@ public final class Credential {
     WireReader reader = new WireReader(HexFormat.of().parseHex(text));
     reader.readVersion("credential", FORMAT_VERSION);
     return new Credential(reader.readEnum(Role.values()), reader.readString(), reader.readBytes());
+  }
+
+  /** Requires the role {@link Role#WORKER}. */
+  public long getWorkerId() throws ProtocolException {
+    return ClusterSecret.parseWorkerSubject(subject).workerId();
   }
 
   /** Returns secret text for a child's environment. Other users can read a command line. */

@@ -101,7 +101,7 @@ public final class Handshake {
       return credential.role;
     }
 
-    /** Requires the role {@link Role#WORKER}. */
+    /** Requires the role {@link Role#WORKER} or {@link Role#TICKET_HOLDER}. */
     public WorkerIdentity getWorkerIdentity() throws ProtocolException {
       return ClusterSecret.parseWorkerSubject(credential.subject);
     }

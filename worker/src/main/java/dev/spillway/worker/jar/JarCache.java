@@ -43,6 +43,11 @@ public record JarCache(Path directory) {
     return new JarCache(cacheDirectory.toAbsolutePath().normalize().resolve("jars"));
   }
 
+  /** Returns the workers' cache directory on a host without a node. */
+  public static Path getDefaultCacheDirectory() {
+    return Path.of(System.getProperty("user.home"), ".cache/spillway/workers");
+  }
+
   public Path getFile(String hash) {
     return directory.resolve(hash + ".jar");
   }

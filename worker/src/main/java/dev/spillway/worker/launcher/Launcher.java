@@ -16,12 +16,13 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The stand-in for a function platform on one host. It dials every node and starts workers on their
- * request. It holds no state that a worker needs, so its death affects only new launches.
+ * Dials every node and starts workers on their request. It holds no state that a worker needs, so
+ * its death affects only new launches.
  */
 public final class Launcher implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Launcher.class);
@@ -29,6 +30,7 @@ public final class Launcher implements AutoCloseable {
   private final LauncherConfig config;
   private final WorkerCommand command;
   private final WorkerProcesses workers;
+  private final boolean hasLocalWorkers;
   private final Map<Address, NodeLink> linksByNode = new HashMap<>();
   private final CountDownLatch closed = new CountDownLatch(1);
 
@@ -43,10 +45,12 @@ public final class Launcher implements AutoCloseable {
           Thread.ofPlatform().daemon().name("aot-trainer").factory(),
           new ThreadPoolExecutor.DiscardOldestPolicy());
 
-  public Launcher(LauncherConfig config, WorkerCommand command) {
+  /** Without a {@code platform}, workers are child processes. */
+  public Launcher(LauncherConfig config, WorkerCommand command, @Nullable WorkerPlatform platform) {
     this.config = config;
     this.command = command;
-    workers = new WorkerProcesses(config, command);
+    workers = new WorkerProcesses(config, command, platform);
+    hasLocalWorkers = platform == null && config.maxWorkers() > 0;
   }
 
   /** Starts to dial the nodes, and returns. */
@@ -74,7 +78,7 @@ public final class Launcher implements AutoCloseable {
   private void applyConfiguration(Address node, LauncherRequest.Configure configuration) {
     updateLiveNodes();
     updateLinks();
-    if (!configuration.plans().isEmpty() && config.maxWorkers() > 0) {
+    if (!configuration.plans().isEmpty() && hasLocalWorkers) {
       trainer.execute(() -> buildAotCache(configuration.plans(), node));
     }
   }

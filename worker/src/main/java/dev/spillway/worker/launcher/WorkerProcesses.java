@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The launcher's children, from the request to the exit. Thread-safe. */
+/** The launcher's workers, from the request to the exit. Thread-safe. */
 @SuppressWarnings("FutureReturnValueIgnored") // The scheduled tasks handle their own failures.
 final class WorkerProcesses {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerProcesses.class);
@@ -28,6 +28,7 @@ final class WorkerProcesses {
 
   private final LauncherConfig config;
   private final WorkerCommand command;
+  private final @Nullable WorkerPlatform platform;
   private final FaultInjector faults;
   private final int coreCount;
   private final ScheduledExecutorService scheduler =
@@ -42,6 +43,9 @@ final class WorkerProcesses {
     final LongConsumer endListener;
 
     /** Null during the start delay. */
+    @Nullable WorkerHandle handle;
+
+    /** Null also for a worker on a platform. */
     @Nullable Process process;
 
     /** Whether the requester has been fenced since, so that the worker serves another node. */
@@ -53,10 +57,14 @@ final class WorkerProcesses {
     }
   }
 
-  WorkerProcesses(LauncherConfig config, WorkerCommand command) {
+  WorkerProcesses(LauncherConfig config, WorkerCommand command, @Nullable WorkerPlatform platform) {
     this.config = config;
     this.command = command;
-    coreCount = Math.min(config.maxWorkers(), Runtime.getRuntime().availableProcessors());
+    this.platform = platform;
+    coreCount =
+        platform != null
+            ? config.maxWorkers()
+            : Math.min(config.maxWorkers(), Runtime.getRuntime().availableProcessors());
     faults = new FaultInjector(config.faults());
   }
 
@@ -121,8 +129,8 @@ final class WorkerProcesses {
   private synchronized void end(long workerId) {
     Slot slot = slotsByWorkerId.remove(workerId);
     if (slot != null) {
-      if (slot.process != null) {
-        slot.process.destroyForcibly();
+      if (slot.handle != null) {
+        slot.handle.terminator().run();
       }
       slot.endListener.accept(workerId);
     }
@@ -130,15 +138,19 @@ final class WorkerProcesses {
 
   /** Kills every worker and waits for the exits. */
   void close() {
-    List<Process> processes;
+    List<WorkerHandle> handles;
     synchronized (this) {
       scheduler.shutdownNow();
-      processes = getProcesses();
+      handles =
+          slotsByWorkerId.values().stream()
+              .map(slot -> slot.handle)
+              .filter(Objects::nonNull)
+              .toList();
       List.copyOf(slotsByWorkerId.keySet()).forEach(this::end);
     }
     // A spawn in progress kills its process when it finds no slot.
     scheduler.close();
-    processes.forEach(process -> process.onExit().join());
+    handles.forEach(handle -> handle.exit().handle((_, _) -> true).join());
   }
 
   private void spawn(long workerId) {
@@ -147,11 +159,18 @@ final class WorkerProcesses {
       return;
     }
     try {
-      Process process = command.startWorker(workerId, nodes, config.workerCpus());
-      attachProcess(workerId, process, nodes);
-      process.onExit().thenRun(() -> end(workerId));
-    } catch (IOException e) {
-      LOG.error("Cannot start worker {}: {}", workerId, e.getMessage());
+      Process process = null;
+      WorkerHandle handle;
+      if (platform == null) {
+        process = command.startWorker(workerId, nodes, config.workerCpus());
+        handle = new WorkerHandle(process.onExit(), process::destroyForcibly);
+      } else {
+        handle = platform.startWorker(command.createStandaloneEnvironment(workerId, nodes));
+      }
+      attachWorker(workerId, handle, process, nodes);
+      handle.exit().whenComplete((_, _) -> end(workerId));
+    } catch (IOException | RuntimeException e) {
+      LOG.error("Cannot start worker {}: {}", workerId, e.toString());
       end(workerId);
     }
   }
@@ -172,12 +191,14 @@ final class WorkerProcesses {
     return nodes;
   }
 
-  private synchronized void attachProcess(long workerId, Process process, List<Address> dialOrder) {
+  private synchronized void attachWorker(
+      long workerId, WorkerHandle handle, @Nullable Process process, List<Address> dialOrder) {
     Slot slot = slotsByWorkerId.get(workerId);
     if (slot == null) {
-      process.destroyForcibly();
+      handle.terminator().run();
       return;
     }
+    slot.handle = handle;
     slot.process = process;
     if (slot.isMoved && !liveNodes.containsAll(dialOrder)) {
       announceLiveNodes(slot);

@@ -7,15 +7,17 @@ import dev.spillway.transport.Role;
 import dev.spillway.transport.WorkerIdentity;
 import dev.spillway.transport.blocking.BlockingConnection;
 import dev.spillway.transport.security.ClusterSecret;
+import dev.spillway.worker.StandaloneWorker;
+import dev.spillway.worker.WorkerClassPath;
 import dev.spillway.worker.WorkerMain;
 import dev.spillway.worker.jar.JarCache;
 import dev.spillway.worker.jar.JarDownloader;
-import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -155,15 +157,14 @@ public final class WorkerCommand {
   }
 
   private JavaRuntime createRuntime(List<String> jarHashes) throws IOException {
-    List<Path> classPath =
-        WorkerClassPath.getEntries(jarHashes.stream().map(jarCache::getFile).toList());
+    List<Path> udfJars = jarHashes.stream().map(jarCache::getFile).toList();
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(javaOptions);
     command.add("-cp");
-    command.add(
-        classPath.stream().map(Path::toString).collect(Collectors.joining(File.pathSeparator)));
-    return new JavaRuntime(command, new AotCache(directory, classPath, command));
+    command.add(WorkerClassPath.formatClassPath(udfJars));
+    return new JavaRuntime(
+        command, new AotCache(directory, WorkerClassPath.getEntries(udfJars), command));
   }
 
   private Process startExecutor(
@@ -192,19 +193,41 @@ public final class WorkerCommand {
     command.addAll(options);
     command.add(WorkerMain.class.getName());
     command.addAll(arguments);
+    Map<String, String> variables = createTlsEnvironment();
+    variables.put(WorkerMain.CREDENTIAL_VARIABLE, secret.createWorkerCredential(identity).encode());
+    return createChildProcess(command, variables);
+  }
+
+  /** Returns the variables that {@code spillway worker} needs, with a new ticket. */
+  public Map<String, String> createStandaloneEnvironment(long workerId, List<Address> nodes) {
+    Map<String, String> variables = createTlsEnvironment();
+    variables.put(StandaloneWorker.ID_VARIABLE, Long.toString(workerId));
+    variables.put(
+        StandaloneWorker.NODES_VARIABLE,
+        nodes.stream().map(Address::toString).collect(Collectors.joining(",")));
+    variables.put(StandaloneWorker.TICKET_VARIABLE, secret.createTicket(workerId).encode());
+    return variables;
+  }
+
+  /** Prepares {@code command} with this process's output, and with none of its settings. */
+  public static ProcessBuilder createChildProcess(
+      List<String> command, Map<String, String> variables) {
     ProcessBuilder builder =
         new ProcessBuilder(command)
             .redirectOutput(ProcessBuilder.Redirect.INHERIT)
             .redirectError(ProcessBuilder.Redirect.INHERIT);
-    Map<String, String> environment = builder.environment();
     // The parent's settings may include the cluster secret, which user code must not see.
-    environment.keySet().removeIf(name -> name.startsWith("SPILLWAY_"));
-    environment.put(
-        WorkerMain.CREDENTIAL_VARIABLE, secret.createWorkerCredential(identity).encode());
-    if (tlsCaFile != null) {
-      environment.put(WorkerMain.TLS_CA_FILE_VARIABLE, tlsCaFile.toString());
-    }
+    builder.environment().keySet().removeIf(name -> name.startsWith("SPILLWAY_"));
+    builder.environment().putAll(variables);
     return builder;
+  }
+
+  private Map<String, String> createTlsEnvironment() {
+    Map<String, String> variables = new HashMap<>();
+    if (tlsCaFile != null) {
+      variables.put(WorkerMain.TLS_CA_FILE_VARIABLE, tlsCaFile.toString());
+    }
+    return variables;
   }
 
   private static List<String> getPinning(@Nullable String cpus) {

@@ -119,7 +119,7 @@ class ArchitectureTest {
     "dataflow,  codec transport engine engine.batch engine.plan log log.state worker.protocol",
     "server,    codec transport.. engine.batch engine.plan sql log log.config log.state dataflow.. worker..",
     "testkit,   ''",
-    "cli,       transport.. worker.launcher server.. testkit..",
+    "cli,       transport.. worker worker.launcher server.. testkit..",
   })
   void moduleUsesOnlyTheListedPackages(String module, String allowedPackages) {
     Class<?>[] sharedClasses =

@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.spillway.systemtest.ClientProcess;
+import dev.spillway.systemtest.CommandProcess;
 import dev.spillway.systemtest.FrameSocket;
 import dev.spillway.systemtest.LocalCluster;
 import java.io.IOException;
@@ -146,6 +147,14 @@ class ProducerStateIT {
             .at("/producers/0");
     assertThat(table.required("table").asText()).isEqualTo(TABLE);
     assertThat(table.at("/non_idempotent_clients/0/client_id").asText()).isEqualTo("checkout");
+    await()
+        .untilAsserted(
+            () ->
+                assertThat(
+                        CommandProcess.run(
+                                cluster.getDirectory(), "status", "--url=" + cluster.getHttpUri(0))
+                            .output())
+                    .contains("rejected: 2 batches of client \"checkout\""));
   }
 
   /** Sends the events with ids and sequences from {@code start} to {@code end}, with new times. */

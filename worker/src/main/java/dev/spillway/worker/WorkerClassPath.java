@@ -1,12 +1,13 @@
-package dev.spillway.worker.process;
+package dev.spillway.worker;
 
+import java.io.File;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** Finds the few files that a worker loads, among those of the running process. */
-final class WorkerClassPath {
+public final class WorkerClassPath {
   /** One class of each module and library. */
   private static final List<String> CLASS_NAMES =
       List.of(
@@ -21,7 +22,12 @@ final class WorkerClassPath {
 
   private WorkerClassPath() {}
 
-  static List<Path> getEntries(List<Path> udfJars) {
+  public static String formatClassPath(List<Path> udfJars) {
+    return String.join(
+        File.pathSeparator, getEntries(udfJars).stream().map(Path::toString).toList());
+  }
+
+  public static List<Path> getEntries(List<Path> udfJars) {
     return Stream.concat(CLASS_NAMES.stream().map(WorkerClassPath::findLocation), udfJars.stream())
         .map(path -> path.toAbsolutePath().normalize())
         .distinct()

@@ -1,0 +1,70 @@
+package dev.spillway.cli.client;
+
+import dev.spillway.cli.client.ApiClient.Idempotency;
+import dev.spillway.cli.cluster.NodeScaler;
+import dev.spillway.cli.cluster.Provisioner;
+import dev.spillway.server.config.Plugins;
+import java.io.IOException;
+import java.net.http.HttpRequest;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code spillway autoscale}: runs the {@link NodeScaler} with a user's {@link Provisioner}. */
+@Command(name = "autoscale", header = "Add nodes in a lasting burst, and drain them afterwards.")
+public final class AutoscaleCommand extends ClientCommand {
+  @Option(
+      names = "--provisioner",
+      paramLabel = "CLASS",
+      required = true,
+      description = "A service provider of dev.spillway.cli.cluster.Provisioner.")
+  private String className = "";
+
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      required = true,
+      description = "The number of permanent nodes. Added nodes get the ids from N.")
+  private int nodeCount;
+
+  @Option(
+      names = "--max-nodes",
+      paramLabel = "N",
+      required = true,
+      description = "The number of nodes in a burst.")
+  private int maxNodeCount;
+
+  @Override
+  void execute(ApiClient client) throws CommandException, InterruptedException {
+    if (nodeCount < 1 || maxNodeCount < nodeCount) {
+      throw new CommandException(
+          CommandException.EXIT_INVALID_INPUT,
+          "--nodes is %d, expected 1 to --max-nodes, which is %d"
+              .formatted(nodeCount, maxNodeCount));
+    }
+    NodeScaler scaler =
+        new NodeScaler(
+            Plugins.loadProvider(Provisioner.class, "--provisioner", className),
+            nodeId -> sendDrainRequest(client, "DELETE", nodeId),
+            nodeId -> sendDrainRequest(client, "POST", nodeId),
+            nodeCount,
+            maxNodeCount,
+            NodeScaler.DEFAULT_IDLE_MILLIS);
+    while (true) {
+      NodeScaler.Load.parseStatus(client.getJson("/v1/status")).ifPresent(scaler::update);
+      Thread.sleep(NodeScaler.SAMPLE_INTERVAL);
+    }
+  }
+
+  /** A failure is only reported, because the scaler repeats a request that had no effect. */
+  private void sendDrainRequest(ApiClient client, String method, int nodeId) {
+    String path = "/v1/nodes/" + nodeId + "/drain";
+    var request = HttpRequest.newBuilder().method(method, HttpRequest.BodyPublishers.noBody());
+    try {
+      client.send(path, request, Idempotency.IDEMPOTENT).close();
+    } catch (CommandException | IOException e) {
+      printDiagnostic(method + " " + path + " failed: " + e.getMessage());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

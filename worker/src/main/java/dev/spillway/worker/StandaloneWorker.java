@@ -1,0 +1,79 @@
+package dev.spillway.worker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.spillway.codec.FormatException;
+import dev.spillway.transport.blocking.BlockingConnection;
+import dev.spillway.transport.security.Credential;
+import dev.spillway.worker.jar.JarCache;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * {@code spillway worker}: a worker on a host without a launcher. It exchanges a single-use ticket
+ * for its credential, so the platform's records of its environment hold no lasting secret.
+ */
+public final class StandaloneWorker {
+  public static final String ID_VARIABLE = "SPILLWAY_WORKER_ID";
+  public static final String NODES_VARIABLE = "SPILLWAY_WORKER_NODES";
+  public static final String TICKET_VARIABLE = "SPILLWAY_WORKER_TICKET";
+
+  private StandaloneWorker() {}
+
+  /** Does not return. */
+  public static void main() throws InterruptedException {
+    try {
+      runWorker(List.of(getVariable(NODES_VARIABLE).split("[,\\s]+", -1)), readTicket());
+    } catch (IllegalArgumentException | IOException e) {
+      System.err.println("error: " + e.getMessage());
+      System.exit(e instanceof IOException ? 1 : 2);
+    }
+  }
+
+  private static void runWorker(List<String> nodes, Credential ticket)
+      throws IOException, InterruptedException {
+    Credential credential = redeemTicket(nodes.getFirst(), ticket);
+    if (System.getProperty(JarCache.DIRECTORY_PROPERTY) == null) {
+      Path directory = JarCache.createIn(JarCache.getDefaultCacheDirectory()).directory();
+      System.setProperty(JarCache.DIRECTORY_PROPERTY, directory.toString());
+    }
+    // A UDF must see the same libraries as in any other executor, and not those of the server.
+    System.setProperty("java.class.path", WorkerClassPath.formatClassPath(List.of()));
+    List<String> arguments = new ArrayList<>(nodes);
+    arguments.addAll(0, List.of("worker", Long.toString(credential.getWorkerId())));
+    WorkerMain.runExecutor(arguments.toArray(new String[0]), credential);
+  }
+
+  private static Credential redeemTicket(String node, Credential ticket) throws IOException {
+    try (BlockingConnection socket = WorkerMain.connect(node, ticket)) {
+      socket.setReceiveTimeout(SharedWorker.ROUTER_TIMEOUT_MILLIS);
+      ByteBuffer response = socket.receive();
+      if (response == null) {
+        throw new IOException("it has been used, or its launch was cancelled or has timed out");
+      }
+      return Credential.decode(UTF_8.decode(response).toString());
+    } catch (IOException e) {
+      throw new IOException("cannot redeem the ticket at " + node + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static Credential readTicket() {
+    String text = getVariable(TICKET_VARIABLE);
+    try {
+      return Credential.decode(text);
+    } catch (FormatException | IllegalArgumentException e) {
+      throw new IllegalArgumentException(TICKET_VARIABLE + " is malformed", e);
+    }
+  }
+
+  private static String getVariable(String name) {
+    String value = System.getenv().getOrDefault(name, "").strip();
+    if (value.isEmpty()) {
+      throw new IllegalArgumentException(name + " is not set; see 'spillway worker --help'");
+    }
+    return value;
+  }
+}
