@@ -99,6 +99,10 @@ final class EntryAppender {
     }
   }
 
+  boolean isHandingOver() {
+    return successor != null;
+  }
+
   private void transferIfDrained() {
     if (successor != null && inFlightCount == 0) {
       var _ =

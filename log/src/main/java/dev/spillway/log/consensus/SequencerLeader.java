@@ -192,13 +192,17 @@ final class SequencerLeader {
     long runningMillis = Math.min(elapsedMillis, tickMillis * 3 / 2);
     lastTickMillis = nowMillis;
     sessions.getAll().forEach(session -> session.addSilence(runningMillis));
-    voters.step();
+    // MicroRaft never ends a transfer whose target is removed, so the two exclude each other.
+    if (!appender.isHandingOver()) {
+      voters.step();
+    }
     if (replica.getState().getClusterId() == 0 && voters.isComplete()) {
       initialize();
     }
     // A disk that blocks this loop must count, but one pause of the whole host must not suffice.
     handover
         .update(Math.min(elapsedMillis, config.timing().nodeTimeoutMillis() / 4))
+        .filter(_ -> !voters.isChanging())
         .ifPresent(appender::handOver);
     updateRampSteps(nowMillis, runningMillis);
     superviseMembers();

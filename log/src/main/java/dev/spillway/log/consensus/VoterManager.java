@@ -218,6 +218,10 @@ final class VoterManager {
     track(raft.changeMembership(id, mode, raft.getCommittedMembers().getLogIndex()));
   }
 
+  boolean isChanging() {
+    return isChanging;
+  }
+
   /** The next step repeats a change that failed. */
   private void track(CompletableFuture<?> change) {
     isChanging = true;
