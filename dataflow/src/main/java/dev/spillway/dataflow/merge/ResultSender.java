@@ -103,7 +103,8 @@ final class ResultSender {
             chunk.rowCount(),
             chunk.recordCount(),
             chunk.deadLetterCount(),
-            chunk.deadLetterDigest());
+            chunk.deadLetterDigest(),
+            target.generation());
     int byteCount = chunk.batches().remaining();
     var _ =
         context

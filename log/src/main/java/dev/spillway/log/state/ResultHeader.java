@@ -11,6 +11,7 @@ import dev.spillway.codec.WireWriter;
  * @param rowCount of this chunk; 0 only if the whole result has no rows
  * @param recordCount the input records that the result covers, dead letters included
  * @param deadLetterDigest identifies the records outside panes that failed in this view only
+ * @param generation see {@link PendingWindow#getGeneration}
  */
 public record ResultHeader(
     int outputId,
@@ -22,7 +23,8 @@ public record ResultHeader(
     int rowCount,
     long recordCount,
     long deadLetterCount,
-    long deadLetterDigest) {
+    long deadLetterDigest,
+    int generation) {
 
   /**
    * Returns the header of this chunk as a result of its own, after results that cover its input.
@@ -38,7 +40,8 @@ public record ResultHeader(
         rowCount,
         0,
         isLastChunk ? deadLetterCount : 0,
-        0);
+        0,
+        generation);
   }
 
   static ResultHeader readFrom(WireReader reader) {
@@ -53,13 +56,14 @@ public record ResultHeader(
         reader.readVarInt(),
         reader.readVarLong(),
         reader.readVarLong(),
-        isVersion3 ? 0 : reader.readVarLong());
+        isVersion3 ? 0 : reader.readVarLong(),
+        isVersion3 ? 0 : reader.readVarInt());
   }
 
   void writeTo(WireWriter writer) {
     writer.writeVarInt(outputId).writeVarLong(windowStartMillis).writeVarLong(paneEndMillis);
     writer.writeVarInt(group).writeVarInt(chunkIndex).writeBoolean(isLastChunk);
     writer.writeVarInt(rowCount).writeVarLong(recordCount).writeVarLong(deadLetterCount);
-    writer.writeVarLong(deadLetterDigest);
+    writer.writeVarLong(deadLetterDigest).writeVarInt(generation);
   }
 }

@@ -282,6 +282,7 @@ public final class WindowTable {
             .orElse(null);
     if (window == null
         || window.isComplete()
+        || window.getGeneration() != header.generation()
         || window.endMillis() > nowMillis
         || header.group() >= window.getResultGroupCount()
         || window.hasResult(header.group())

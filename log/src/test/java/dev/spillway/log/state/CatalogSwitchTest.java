@@ -216,7 +216,7 @@ class CatalogSwitchTest {
         long recordCount = window.getRecordCount(group);
         sequencer.commitChunk(
             new ResultHeader(
-                view.id(), window.startMillis(), 0, group, 0, true, 1, recordCount, 0, 0),
+                view.id(), window.startMillis(), 0, group, 0, true, 1, recordCount, 0, 0, 0),
             0);
       }
     }

@@ -114,7 +114,17 @@ class PaneTest {
     long deadLetterCount = digest == 0 ? 0 : 1;
     return sequencer.commitChunk(
         new ResultHeader(
-            VIEW_ID, START, paneEndMillis, group, 0, true, 1, recordCount, deadLetterCount, digest),
+            VIEW_ID,
+            START,
+            paneEndMillis,
+            group,
+            0,
+            true,
+            1,
+            recordCount,
+            deadLetterCount,
+            digest,
+            0),
         0);
   }
 

@@ -145,7 +145,8 @@ class RetentionTest {
                     outputId, "output", new OutputState.Version(1, 1000, 1, Optional.empty()), 0));
     ChunkDescriptor chunk = createChunk(byteCount);
     chunks.add(chunk, 1);
-    var header = new ResultHeader(outputId, output.getNextWindowStart(), 0, 0, 0, true, 1, 1, 0, 0);
+    var header =
+        new ResultHeader(outputId, output.getNextWindowStart(), 0, 0, 0, true, 1, 1, 0, 0, 0);
     index.publish(
         output,
         1,

@@ -103,7 +103,7 @@ final class SequencerFixture {
 
   long commitResult(int outputId, long windowStart, int rowCount, long recordCount, int replicaId) {
     return commitChunk(
-        new ResultHeader(outputId, windowStart, 0, 0, 0, true, rowCount, recordCount, 0, 0),
+        new ResultHeader(outputId, windowStart, 0, 0, 0, true, rowCount, recordCount, 0, 0, 0),
         replicaId);
   }
 
