@@ -31,7 +31,12 @@ final class ScaleRun {
    * @param trafficByKind the totals of each node that had such traffic
    */
   record Report(
-      int workerCount, long maxWindowDelayMillis, Map<String, List<Totals>> trafficByKind) {
+      int workerCount,
+      long maxWindowDelayMillis,
+      long entryCount,
+      int snapshotBytes,
+      Map<String, List<Totals>> trafficByKind,
+      Map<String, Totals> leaderTrafficByKind) {
     /** Returns the statistics over nodes of one kind of traffic, per second. */
     LongSummaryStatistics getRate(String kind, ToLongFunction<Totals> quantity) {
       return trafficByKind.getOrDefault(kind, List.of()).stream()
@@ -41,28 +46,36 @@ final class ScaleRun {
 
     String formatTable() {
       StringBuilder table = new StringBuilder();
-      table.append("%d workers; worst window %d ms%n".formatted(workerCount, maxWindowDelayMillis));
       table.append(
-          "%-16s %5s %14s %13s %14s %13s%n"
+          "%d workers; worst window %d ms; %d entries/s; snapshot of %d bytes%n"
+              .formatted(
+                  workerCount, maxWindowDelayMillis, entryCount / MEASURED_SECONDS, snapshotBytes));
+      table.append(
+          "%-16s %5s %14s %13s %14s %13s %16s %13s%n"
               .formatted(
                   "traffic",
                   "nodes",
                   "mean message/s",
                   "max message/s",
                   "mean byte/s",
-                  "max byte/s"));
+                  "max byte/s",
+                  "leader message/s",
+                  "leader byte/s"));
       for (String kind : trafficByKind.keySet()) {
         LongSummaryStatistics messages = getRate(kind, Totals::messageCount);
         LongSummaryStatistics bytes = getRate(kind, Totals::byteCount);
+        Totals leader = leaderTrafficByKind.getOrDefault(kind, new Totals(0, 0));
         table.append(
-            "%-16s %5d %14.0f %13d %14.0f %13d%n"
+            "%-16s %5d %14.0f %13d %14.0f %13d %16d %13d%n"
                 .formatted(
                     kind,
                     messages.getCount(),
                     messages.getAverage(),
                     messages.getMax(),
                     bytes.getAverage(),
-                    bytes.getMax()));
+                    bytes.getMax(),
+                    leader.messageCount() / MEASURED_SECONDS,
+                    leader.byteCount() / MEASURED_SECONDS));
       }
       return table.toString();
     }
@@ -77,7 +90,12 @@ final class ScaleRun {
     simulation.getWorld().runAfter(endMillis, endMillis, measurement::stop);
     simulation.run(null);
     return new Report(
-        measurement.workerCount, measurement.maxWindowDelayMillis, measurement.trafficByKind);
+        measurement.workerCount,
+        measurement.maxWindowDelayMillis,
+        measurement.entryCount,
+        measurement.snapshotBytes,
+        measurement.trafficByKind,
+        measurement.leaderTrafficByKind);
   }
 
   private static Scenario createScenario(int nodeCount, int workerCount) {
@@ -100,6 +118,9 @@ final class ScaleRun {
   private static final class Measurement implements Checker {
     private final Simulation simulation;
     private final Map<String, List<Totals>> trafficByKind = new TreeMap<>();
+    private Map<String, Totals> leaderTrafficByKind = Map.of();
+    private long entryCount;
+    private int snapshotBytes;
     private int workerCount;
     private long maxWindowDelayMillis;
     private boolean isRunning;
@@ -110,11 +131,16 @@ final class ScaleRun {
 
     void start() {
       isRunning = true;
+      entryCount = -getLeader().getLog().getState().getEntryCount();
       simulation.getCluster().listNodes().forEach(node -> node.getProcess().getTraffic().reset());
     }
 
     void stop() {
       isRunning = false;
+      NodeProcess leader = getLeader();
+      entryCount += leader.getLog().getState().getEntryCount();
+      snapshotBytes = leader.getLog().getState().encodeSnapshot().remaining();
+      leaderTrafficByKind = Map.copyOf(leader.getProcess().getTraffic().getTotals());
       for (NodeProcess node : simulation.getCluster().listNodes()) {
         workerCount += node.getWorkerCount();
         node.getProcess()
@@ -124,6 +150,10 @@ final class ScaleRun {
                 (kind, totals) ->
                     trafficByKind.computeIfAbsent(kind, _ -> new ArrayList<>()).add(totals));
       }
+    }
+
+    private NodeProcess getLeader() {
+      return simulation.getCluster().pickMachine(true).findNode().orElseThrow();
     }
 
     @Override
