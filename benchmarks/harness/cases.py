@@ -40,6 +40,7 @@ BURST_CASES = {
     "2000-producers": BurstCase(70_000, "--producers 2000"),
     "few-producers": BurstCase(1_400_000, "--producers 6"),
     "keyed-records": BurstCase(700_000, "--partitioning keyed"),
+    "hot-partition": BurstCase(500_000, "--partitioning hot_key"),
     "http": BurstCase(800_000, "--protocol http"),
     "string-keys": BurstCase(380_000, "--extra-views by_session"),
     "composite-keys": BurstCase(500_000, "--extra-views by_product_country_type"),

@@ -131,7 +131,8 @@ final class SpecOptions {
       names = "--partitioning",
       paramLabel = "NAME",
       description =
-          "sticky (no record key; the default), keyed (by viewer) or fixed (one partition per"
+          "sticky (no record key; the default), keyed (by viewer), hot_key (half of the"
+              + " records share one key) or fixed (one partition per"
               + " producer).")
   private ProducerSettings.Partitioning partitioning = ProducerSettings.Partitioning.STICKY;
 

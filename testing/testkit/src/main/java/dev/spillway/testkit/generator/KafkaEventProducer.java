@@ -31,7 +31,7 @@ final class KafkaEventProducer implements EventProducer {
   private final EventGenerator generator;
   private final AckLog acks;
   private final String tableName;
-  private final boolean isKeyed;
+  private final Partitioning partitioning;
   private final @Nullable Integer partition;
   private @Nullable RunClock clock;
   private @Nullable EventEncoder encoder;
@@ -41,7 +41,7 @@ final class KafkaEventProducer implements EventProducer {
     this.generator = generator;
     this.acks = acks;
     producer = createProducer(target, settings);
-    isKeyed = settings.partitioning() == Partitioning.KEYED;
+    partitioning = settings.partitioning();
     tableName = target.getTableName();
     int partitionCount = producer.partitionsFor(tableName).size();
     partition =
@@ -77,7 +77,7 @@ final class KafkaEventProducer implements EventProducer {
   @SuppressWarnings("FutureReturnValueIgnored") // The callback receives the outcome.
   public void sendEvent(long eventIndex) {
     Event event = generator.generateEvent(eventIndex);
-    byte[] key = isKeyed ? Long.toString(event.viewerId()).getBytes(US_ASCII) : null;
+    byte[] key = createKey(event.viewerId());
     byte[] value = requireNonNull(encoder).encodeEvent(event);
     producer.send(
         new ProducerRecord<>(tableName, partition, CREATE_TIME, key, value),
@@ -104,5 +104,13 @@ final class KafkaEventProducer implements EventProducer {
   @Override
   public void close() {
     producer.close(Duration.ZERO);
+  }
+
+  private byte @Nullable [] createKey(long viewerId) {
+    return switch (partitioning) {
+      case STICKY, FIXED -> null;
+      case KEYED -> Long.toString(viewerId).getBytes(US_ASCII);
+      case HOT_KEY -> Long.toString(viewerId % 2 == 0 ? 0 : viewerId).getBytes(US_ASCII);
+    };
   }
 }

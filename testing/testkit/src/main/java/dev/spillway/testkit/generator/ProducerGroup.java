@@ -49,7 +49,8 @@ final class ProducerGroup implements AutoCloseable {
     }
     if (settings.protocol() == ProducerSettings.Protocol.PRE_ENCODED
         && (generator.getSpec().events().badRecordInterval() > 0
-            || settings.partitioning() == ProducerSettings.Partitioning.KEYED)) {
+            || settings.partitioning() == ProducerSettings.Partitioning.KEYED
+            || settings.partitioning() == ProducerSettings.Partitioning.HOT_KEY)) {
       throw new IllegalArgumentException(
           "--protocol pre_encoded supports neither --bad-record-interval nor --partitioning keyed");
     }
