@@ -18,6 +18,7 @@
     <module>testing/testkit</module>
     <module>testing/simulator</module>
     <module>examples/curio</module>
+    <module>examples/kafka-connect</module>
     <module>cli</module>
     <module>testing/system-test</module>
     <module>testing/promise-check</module>
@@ -32,6 +33,7 @@
     <!-- -Dtest names tests of one module, so the other modules match none. -->
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-.*</errorprone.options>
+    <kafka.version>4.4.0</kafka.version>
   </properties>
 
   <dependencyManagement>
@@ -127,7 +129,7 @@
       <dependency>
         <groupId>org.apache.kafka</groupId>
         <artifactId>kafka-clients</artifactId>
-        <version>4.4.0</version>
+        <version>${kafka.version}</version>
       </dependency>
       <dependency>
         <groupId>com.github.luben</groupId>

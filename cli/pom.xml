@@ -32,6 +32,12 @@
       <version>${project.version}</version>
       <scope>provided</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.spillway</groupId>
+      <artifactId>spillway-connect</artifactId>
+      <version>${project.version}</version>
+      <scope>provided</scope>
+    </dependency>
   </dependencies>
 
   <!-- target/lib holds everything that bin/spillway runs. This module's jar is written last. -->
@@ -80,7 +86,7 @@
               <goal>copy-dependencies</goal>
             </goals>
             <configuration>
-              <includeArtifactIds>curio-udf</includeArtifactIds>
+              <includeArtifactIds>curio-udf,spillway-connect</includeArtifactIds>
               <stripVersion>true</stripVersion>
               <outputDirectory>${project.build.directory}/lib/examples</outputDirectory>
             </configuration>

@@ -77,6 +77,12 @@ public final class ClientProcess implements AutoCloseable {
     return new Result(process.exitValue(), Files.readString(outputFile), readErrors());
   }
 
+  /** Sends SIGTERM and waits for the exit. */
+  public void terminate() throws IOException {
+    process.destroy();
+    awaitResult();
+  }
+
   private String readErrors() throws IOException {
     return Files.readString(errorFile);
   }

@@ -10,7 +10,7 @@ import java.net.ServerSocket;
  * Consecutive loopback ports that no concurrent test takes, also while their node is down. A socket
  * on the port after the last one holds the reservation.
  */
-final class PortBlock implements Closeable {
+public final class PortBlock implements Closeable {
   static final int SIZE = 48;
 
   /** Above the internal ports that {@code cluster start} chooses, and below the ephemeral ports. */
@@ -24,7 +24,7 @@ final class PortBlock implements Closeable {
     this.lock = lock;
   }
 
-  static PortBlock reserve() throws IOException {
+  public static PortBlock reserve() throws IOException {
     for (int lockPort = MIN_PORT + SIZE; lockPort < MAX_PORT; lockPort += SIZE + 1) {
       try {
         return reserve(lockPort);
@@ -49,7 +49,7 @@ final class PortBlock implements Closeable {
     }
   }
 
-  int getPort(int index) {
+  public int getPort(int index) {
     return lock.getLocalPort() - SIZE + index;
   }
 

@@ -1,0 +1,28 @@
+# Worker platforms and Kafka Connect
+
+A user could not start workers on a container or function platform without a fork, and Kafka Connect delivered nothing from a source
+partition that the table lacked.
+
+## Workers
+
+- The extension point is in the launcher, not `Router.addLauncher`: a platform's SDK would otherwise run on a node's main loop.
+- We assumed that a worker's credential was single-use. It is valid until the secret changes, because a worker reconnects to other nodes,
+  and platforms record environments. So a platform gets a ticket, which the requester exchanges once while the launch is pending.
+  An expiry time in the credential would need synchronized clocks, and would still allow a second use.
+- `bin/spillway` has the server's libraries on its class path, which would hide a UDF's own versions of them on platform workers only.
+  The worker narrows `java.class.path`, from which the UDF loader is built.
+- A plugged-in provisioner is useless under `cluster start`, which listens on loopback, so it has its own command.
+
+## Kafka Connect
+
+| Option | Outcome |
+|---|---|
+| Raise `cluster.partitions` | Not tried: it is fixed at creation, and a source topic can grow |
+| Accept any partition number on the server | Not tried: the Java producer waits for the partition to appear in the metadata |
+| A transformation that clears the partition | Chosen. 1,200 events from 12 partitions were counted once in a table with 2, also across SIGTERM. After SIGKILL, all 1,200 since the last offset flush were counted again |
+
+## Python and Go clients
+
+confluent-kafka 2.14, kafka-python 2.3, franz-go 1.22 and sarama 1.62 each sent 3,000 events in each of three runs to three nodes, with
+the documented settings. A node was killed in two of the runs. Every event was counted once, and each client read keyed results.
+The Go clients were built from source, with their calls to compression libraries adapted to Debian's older versions.

@@ -1,0 +1,149 @@
+package dev.spillway.systemtest.kafka;
+
+import static dev.spillway.systemtest.kafka.EventTable.TABLE;
+import static dev.spillway.systemtest.kafka.EventTable.VIEW;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.spillway.systemtest.ClientProcess;
+import dev.spillway.systemtest.CommandProcess;
+import dev.spillway.systemtest.LocalCluster;
+import dev.spillway.systemtest.PortBlock;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Uuid;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An Apache Kafka broker feeds a table through Kafka Connect and the example's connector. */
+class KafkaConnectIT {
+  private static final int SOURCE_PARTITION_COUNT = 12;
+  private static final int EVENT_COUNT = 1_200;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  @Test
+  void mirrorsMorePartitionsThanTheTableHasAndRepeatsEventsOnlyAfterACrash() throws Exception {
+    try (PortBlock ports = PortBlock.reserve();
+        ClientProcess _ = startBroker(ports.getPort(0), ports.getPort(1));
+        LocalCluster cluster =
+            EventTable.defineCluster(directory)
+                .withNodes(1)
+                .withSetting("cluster.partitions", 2)
+                .start()) {
+      String broker = "127.0.0.1:" + ports.getPort(0);
+      List<String> connectCommand = configureConnect(broker, cluster, ports.getPort(2));
+
+      sendEvents(broker, "stopped");
+      try (ClientProcess connect = ClientProcess.start(directory, connectCommand, List.of())) {
+        awaitEventCount(cluster, EVENT_COUNT);
+        connect.terminate();
+      }
+
+      sendEvents(broker, "killed");
+      try (ClientProcess _ = ClientProcess.start(directory, connectCommand, List.of())) {
+        List<JsonNode> rows = awaitEventCount(cluster, 2 * EVENT_COUNT);
+        EventTable.assertIds(rows, "stopped", EVENT_COUNT);
+        EventTable.assertIds(rows, "killed", EVENT_COUNT);
+      }
+
+      // The killed worker had not saved its offsets.
+      try (ClientProcess _ = ClientProcess.start(directory, connectCommand, List.of())) {
+        List<JsonNode> rows = awaitEventCount(cluster, 3 * EVENT_COUNT);
+        EventTable.assertIds(rows, "stopped", EVENT_COUNT);
+        assertThat(EventTable.sumMember(rows, "event_count")).isEqualTo(3 * EVENT_COUNT);
+      }
+    }
+  }
+
+  private ClientProcess startBroker(int port, int controllerPort) throws IOException {
+    String settings =
+        """
+        process.roles=broker,controller
+        node.id=1
+        listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d
+        controller.listener.names=CONTROLLER
+        controller.quorum.voters=1@127.0.0.1:%2$d
+        log.dirs=%3$s/kafka
+        num.partitions=%4$d
+        """
+            .formatted(port, controllerPort, directory, SOURCE_PARTITION_COUNT);
+    String file = writeFile("broker.properties", settings);
+    ClientProcess.run(
+        directory,
+        createJavaCommand(
+            "kafka.tools.StorageTool",
+            "format",
+            "--config=" + file,
+            "--cluster-id=" + Uuid.randomUuid()),
+        List.of());
+    return ClientProcess.start(directory, createJavaCommand("kafka.Kafka", file), List.of());
+  }
+
+  private List<String> configureConnect(String broker, LocalCluster cluster, int httpPort)
+      throws IOException {
+    String workerSettings =
+        """
+        bootstrap.servers=%s
+        listeners=http://127.0.0.1:%d
+        key.converter=org.apache.kafka.connect.json.JsonConverter
+        value.converter=org.apache.kafka.connect.json.JsonConverter
+        offset.storage.file.filename=%s/offsets
+        offset.flush.interval.ms=3600000
+        plugin.discovery=service_load
+        plugin.path=%s/examples
+        """
+            .formatted(broker, httpPort, directory, CommandProcess.INSTALLATION.libraryDirectory());
+    String connectorSettings =
+        Files.readString(
+                CommandProcess.INSTALLATION
+                    .home()
+                    .resolve("examples/kafka-connect/mirror.properties"))
+            .replace("kafka:9092", broker)
+            .replace("spillway:9092", cluster.getBootstrapServers());
+    return createJavaCommand(
+        "org.apache.kafka.connect.cli.ConnectStandalone",
+        writeFile("worker.properties", workerSettings),
+        writeFile("mirror.properties", connectorSettings));
+  }
+
+  private String writeFile(String name, String content) throws IOException {
+    return Files.writeString(directory.resolve(name), content).toString();
+  }
+
+  private static List<String> createJavaCommand(String... arguments) {
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    List<String> command =
+        new ArrayList<>(List.of(java, "-Xmx512m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"));
+    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
+    command.addAll(List.of(arguments));
+    return command;
+  }
+
+  private static void sendEvents(String broker, String run) {
+    try (var producer =
+        EventTable.createProducer(broker, Map.of("max.in.flight.requests.per.connection", 1))) {
+      for (int id = 0; id < EVENT_COUNT; id++) {
+        var _ =
+            producer.send(
+                new ProducerRecord<>(
+                    TABLE,
+                    id % SOURCE_PARTITION_COUNT,
+                    "key-" + id,
+                    EventTable.createEvent(run, id)));
+      }
+    }
+  }
+
+  private static List<JsonNode> awaitEventCount(LocalCluster cluster, int count) {
+    EventTable.readRows(cluster, VIEW, rows -> EventTable.sumMember(rows, "event_count") >= count);
+    return EventTable.readView(cluster);
+  }
+}
