@@ -39,7 +39,7 @@
       <artifactId>jackson-databind</artifactId>
       <scope>test</scope>
     </dependency>
-    <!-- Runs the fuzz targets; see docs/engine.md. -->
+    <!-- Runs the fuzz targets; see docs/development.md. -->
     <dependency>
       <groupId>com.code-intelligence</groupId>
       <artifactId>jazzer</artifactId>

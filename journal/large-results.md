@@ -22,7 +22,7 @@ A window is decoded in pages whose bounds depend only on their first row, so a s
 - A filter runs on the thread that has the page. As a queued task it kept an evicted page in memory.
 - An external sort would remove the limit on `order_by`, but would let any reader fill the disk. It was not built.
 
-The second case of [http.md](../docs/http.md#performance) was run alternately, on cores that other work shared (load average 19 to 70).
+The second case of [the HTTP runs](http-ingest.md#many-producers-and-subscribers) was run alternately, on cores that other work shared (load average 19 to 70).
 Figures are the p50 in ms of each run. One more run of whole windows failed with 503.
 
 | | Top-k | One product | Whole view | CPU seconds of the HTTP threads |
@@ -60,5 +60,5 @@ Another program can still take the space after the admission.
 
 ## Paging on idle cores
 
-The second case of [http.md](../docs/http.md#performance) on `506d1e4`, in turn with that table's runs, had these p50 / p99 in ms: top-k 41/90, 40/54, 44/60; one product 233/400, 198/267, 216/325;
+The second case of [the HTTP runs](http-ingest.md#many-producers-and-subscribers) on `506d1e4`, in turn with that table's runs, had these p50 / p99 in ms: top-k 41/90, 40/54, 44/60; one product 233/400, 198/267, 216/325;
 whole view 353/525, 321/386, 348/467. So **the median for one product is about 40 ms later** than before, and the other ranges overlap. The commits differ in more than paging.

@@ -47,3 +47,24 @@ to 2.1 with the JDK's TLS; the first 2 GB, before compilation, cost 1.6 and 5.6.
 
 A first version let nodes connect to launchers. Reversing that removed a listener, its private key and
 the nodes' list of worker hosts.
+
+## The cost of TLS
+
+| Internal connection | CPU-seconds per GB, sender and receiver together |
+|---|---|
+| Plain | 0.6 to 0.9 |
+| TLS 1.3 | 1.7 to 2.1 |
+
+These are three 2 GB rounds of 200 KB messages after a warm-up round, over loopback, on three cores of a
+shared AMD EPYC virtual machine. TLS also lengthens each worker's start, because it loads the JDK's TLS
+classes.
+
+| Producers | Node CPU per event without TLS, µs | With TLS, µs | Difference, µs |
+|---|---|---|---|
+| Kafka, zstd batches | 5.5, 4.3, 3.5 | 6.1, 4.4, 4.7 | 0.6, 0.1, 1.2 |
+| HTTP | 6.0, 6.1, 5.9 | 6.4, 6.9, 6.9 | 0.4, 0.8, 1.1 |
+
+These are three alternating runs of `spillway load --base-rate 100000 --warm-up 0 --lead 12 --bursts 0
+--producers 8`, after two warm-up runs, against one node on four cores of the same busy machine, with
+`tls.internal = false`. They count the whole node process, including the merge and the subscribers'
+fetches, but not its executors. The Kafka figures fall from run to run, so read only the differences.

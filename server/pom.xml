@@ -66,7 +66,7 @@
       <artifactId>commons-text</artifactId>
       <version>1.15.0</version>
     </dependency>
-    <!-- Runs the fuzz targets; see docs/security.md. -->
+    <!-- Runs the fuzz targets; see docs/development.md. -->
     <dependency>
       <groupId>com.code-intelligence</groupId>
       <artifactId>jazzer</artifactId>

@@ -22,7 +22,7 @@
       <artifactId>spillway-sql</artifactId>
       <scope>test</scope>
     </dependency>
-    <!-- Runs the fuzz targets; see docs/security.md. -->
+    <!-- Runs the fuzz targets; see docs/development.md. -->
     <dependency>
       <groupId>com.code-intelligence</groupId>
       <artifactId>jazzer</artifactId>

@@ -11,7 +11,7 @@ import java.util.Arrays;
 /**
  * Checks that any payload is either read within its bounds or rejected with a DataException, that
  * the verdict does not depend on the range, and that {@link DecompressedSize}, which runs on a
- * node, bounds it without throwing. Also a Jazzer target (see docs/engine.md).
+ * node, bounds it without throwing. Also a Jazzer target (see docs/development.md).
  */
 public final class BatchFuzzTarget {
   private static final ByteArena ARENA = new ByteArena(0);

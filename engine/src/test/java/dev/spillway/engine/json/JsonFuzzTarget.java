@@ -17,7 +17,7 @@ import java.util.Optional;
 
 /**
  * Checks that the decoder and Jackson agree on any bytes: on the verdict, and on every bound value.
- * It is the oracle of the seeded test, and a Jazzer target (see docs/engine.md).
+ * It is the oracle of the seeded test, and a Jazzer target (see docs/development.md).
  */
 public final class JsonFuzzTarget {
   static final List<Column> COLUMNS =
