@@ -24,7 +24,7 @@ import picocli.CommandLine.Option;
     name = "start",
     header = "Start nodes and a launcher on loopback, and stay in the foreground.",
     description = {
-      "Prints a line that starts with 'ready'. A process that exits is restarted after 2 s. SIGTERM stops every process, and a second start on the same directory resumes. Logs are in DIR/logs.",
+      "Prints a line that starts with 'ready'. A process that exits is restarted after 0.5 s. SIGTERM stops every process, and a second start on the same directory resumes. Logs are in DIR/logs.",
       ""
     },
     mixinStandardHelpOptions = true,

@@ -25,7 +25,10 @@ import picocli.CommandLine.ExitCode;
  */
 final class Supervisor implements Provisioner, AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
-  private static final Duration RESTART_DELAY = Duration.ofSeconds(2);
+
+  /** Keeps the start of a JVM from competing with the failover for CPU. */
+  private static final Duration RESTART_DELAY = Duration.ofMillis(500);
+
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(6);
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(15);
   private static final String JAVA_OPTIONS_VARIABLE = "SPILLWAY_JAVA_OPTS";
@@ -170,8 +173,8 @@ final class Supervisor implements Provisioner, AutoCloseable {
         checkNoStartFailure(child, exitCode.getAsInt());
       }
       output.printf(
-          "%s exited with code %d; restarting it in %d s%n",
-          child.getName(), exitCode.getAsInt(), RESTART_DELAY.toSeconds());
+          "%s exited with code %d; restarting it in %d ms%n",
+          child.getName(), exitCode.getAsInt(), RESTART_DELAY.toMillis());
       child.scheduleStart(nowNanos + RESTART_DELAY.toNanos());
     }
     try {

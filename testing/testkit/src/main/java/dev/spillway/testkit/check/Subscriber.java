@@ -40,27 +40,19 @@ public final class Subscriber implements AutoCloseable {
   public Subscriber(Target target, TopicLog log) {
     this.log = log;
     Map<String, Object> config =
-        Map.of(
-            "auto.offset.reset",
-            "none",
-            "enable.auto.commit",
-            false,
-            "allow.auto.create.topics",
-            false,
-            "isolation.level",
-            "read_committed",
-            "max.poll.records",
-            MAX_POLL_RECORDS,
-            "max.partition.fetch.bytes",
-            4 << 20,
-            "fetch.max.bytes",
-            16 << 20,
-            "fetch.max.wait.ms",
-            target.requestTimeoutMillis() / 10,
-            "metadata.max.age.ms",
-            target.requestTimeoutMillis() / 10,
-            "request.timeout.ms",
-            (int) Math.ceil(0.4 * target.requestTimeoutMillis()));
+        Map.ofEntries(
+            Map.entry("auto.offset.reset", "none"),
+            Map.entry("enable.auto.commit", false),
+            Map.entry("allow.auto.create.topics", false),
+            Map.entry("isolation.level", "read_committed"),
+            Map.entry("max.poll.records", MAX_POLL_RECORDS),
+            Map.entry("max.partition.fetch.bytes", 4 << 20),
+            Map.entry("fetch.max.bytes", 16 << 20),
+            Map.entry("fetch.max.wait.ms", target.requestTimeoutMillis() / 10),
+            Map.entry("metadata.max.age.ms", target.requestTimeoutMillis() / 10),
+            // Above retry.backoff.ms, so that another node is asked for metadata after a timeout.
+            Map.entry("reconnect.backoff.ms", 60),
+            Map.entry("request.timeout.ms", (int) Math.ceil(0.3 * target.requestTimeoutMillis())));
     consumer =
         new KafkaConsumer<>(
             target.createKafkaConfig("consumer", config),
