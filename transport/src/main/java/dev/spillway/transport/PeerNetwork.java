@@ -23,4 +23,10 @@ public interface PeerNetwork {
    * buffers' positions do not change, and their content must not change afterwards.
    */
   void send(int nodeId, PeerChannel channel, ByteBuffer... parts);
+
+  /**
+   * Returns the recent TCP retransmissions per {@link PeerChannel#CONSENSUS} message to {@code
+   * nodeId}, or 0 if the operating system does not report them.
+   */
+  double getRetransmissionRate(int nodeId);
 }

@@ -63,7 +63,8 @@ final class RaftReplica {
     store = new RaftFileStore(environment.consensusDisk(), snapshotFiles, image);
     time = new ScaledTime(environment.clock(), environment.consensusLoop(), heartbeatPeriodMillis);
     elections = new ElectionDriver(config.timing(), environment, this, time);
-    probes = new VoterProbes(environment.clock(), this, heartbeatPeriodMillis);
+    probes =
+        new VoterProbes(environment.clock(), environment.network(), this, heartbeatPeriodMillis);
     transport = new RaftTransport(environment, floor, heartbeatPeriodMillis, elections::recordVote);
     node =
         RaftNode.newBuilder()

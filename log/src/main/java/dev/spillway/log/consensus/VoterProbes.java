@@ -3,6 +3,7 @@ package dev.spillway.log.consensus;
 import dev.spillway.log.consensus.ConsensusMessage.Probe;
 import dev.spillway.log.consensus.ConsensusMessage.ProbeReply;
 import dev.spillway.transport.Clock;
+import dev.spillway.transport.PeerNetwork;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,16 +16,24 @@ final class VoterProbes {
   /** The round trip to a voter that has never answered. */
   private static final long UNKNOWN_MILLIS = Integer.MAX_VALUE;
 
+  /** Above this rate most probes are still fast, but many windows wait for a retransmission. */
+  private static final double MAX_RETRANSMISSION_RATE = 0.01;
+
+  /** The minimum of Linux. It is added to the round trip of a link above that rate. */
+  private static final long RETRANSMISSION_TIMEOUT_MILLIS = 200;
+
   private record Sample(ProbeReply reply, long roundTripMillis) {}
 
   private final Clock clock;
+  private final PeerNetwork network;
   private final RaftReplica replica;
   private final long intervalMillis;
   private final Map<Integer, Sample> sampleByNodeId = new HashMap<>();
   private long lastProbeMillis;
 
-  VoterProbes(Clock clock, RaftReplica replica, long intervalMillis) {
+  VoterProbes(Clock clock, PeerNetwork network, RaftReplica replica, long intervalMillis) {
     this.clock = clock;
+    this.network = network;
     this.replica = replica;
     this.intervalMillis = intervalMillis;
     lastProbeMillis = clock.getMonotonicMillis();
@@ -69,10 +78,12 @@ final class VoterProbes {
   }
 
   private long getRoundTripMillis(VoterId id) {
+    boolean isLossy = network.getRetransmissionRate(id.nodeId()) > MAX_RETRANSMISSION_RATE;
     Sample sample = sampleByNodeId.get(id.nodeId());
     return sample == null
         ? UNKNOWN_MILLIS
-        : Math.max(sample.roundTripMillis(), getOverdueMillis(sample));
+        : Math.max(sample.roundTripMillis(), getOverdueMillis(sample))
+            + (isLossy ? RETRANSMISSION_TIMEOUT_MILLIS : 0);
   }
 
   /** Returns a lower bound on the age of the first probe that has no reply. */

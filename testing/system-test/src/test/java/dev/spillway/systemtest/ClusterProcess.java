@@ -14,8 +14,8 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * A node or the launcher of a {@link LocalCluster}. The supervisor restarts it 0.5 s after it exits;
- * the methods that end it return once it has exited, not once it is back.
+ * A node or the launcher of a {@link LocalCluster}. The supervisor restarts it 0.5 s after it
+ * exits; the methods that end it return once it has exited, not once it is back.
  */
 public final class ClusterProcess {
   private final Path root;

@@ -78,6 +78,12 @@ final class NettyPeerNetwork implements PeerNetwork {
     }
   }
 
+  @Override
+  public double getRetransmissionRate(int nodeId) {
+    Peer peer = peers.get(nodeId);
+    return peer == null ? 0 : peer.getLink(PeerChannel.CONSENSUS).getRetransmissionRate();
+  }
+
   ServerHandler.Route findRoute(PeerHello hello) throws ProtocolException {
     if (hello.receiverId() != settings.nodeId()) {
       throw new ProtocolException(

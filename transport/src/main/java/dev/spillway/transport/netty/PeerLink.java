@@ -3,8 +3,10 @@ package dev.spillway.transport.netty;
 import dev.spillway.transport.Address;
 import dev.spillway.transport.ExecutorScheduler;
 import dev.spillway.transport.PeerChannel;
+import dev.spillway.transport.RetransmissionRate;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollSocketChannel;
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -16,13 +18,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class PeerLink implements Session {
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int MESSAGES_PER_SAMPLE = 16;
 
   private final ExecutorScheduler loop;
   private final Connector connector;
   private final PeerHello hello;
   private final Supplier<Address> address;
   private final SendQueue queue;
+  private final RetransmissionRate retransmissions = new RetransmissionRate();
   private @Nullable Channel channel;
+  private int unsampledMessageCount;
+  private long sampledRetransmissionCount;
 
   /** True from the start of an attempt until the retry delay after its connection has closed. */
   private boolean started;
@@ -42,8 +48,25 @@ final class PeerLink implements Session {
     // The consensus loop blocks on fsync right after sending, and its messages must not wait.
     if (hello.channel() == PeerChannel.CONSENSUS && getEventLoop().inEventLoop()) {
       flush();
+      sampleRetransmissions();
     }
     return isQueued;
+  }
+
+  /** Thread-safe. */
+  double getRetransmissionRate() {
+    return retransmissions.getRate();
+  }
+
+  private void sampleRetransmissions() {
+    if (channel instanceof EpollSocketChannel socket
+        && socket.isActive()
+        && ++unsampledMessageCount == MESSAGES_PER_SAMPLE) {
+      long retransmissionCount = socket.tcpInfo().totalRetrans();
+      retransmissions.record(MESSAGES_PER_SAMPLE, retransmissionCount - sampledRetransmissionCount);
+      sampledRetransmissionCount = retransmissionCount;
+      unsampledMessageCount = 0;
+    }
   }
 
   /** Starts an attempt unless there is a connection or an attempt. Thread-safe. */
@@ -65,6 +88,7 @@ final class PeerLink implements Session {
   public void onAuthenticated(Channel authenticated) {
     SocketOptions.enableUnacknowledgedTimeout(authenticated);
     channel = authenticated;
+    sampledRetransmissionCount = 0;
     flush();
   }
 

@@ -4,6 +4,7 @@ import dev.spillway.transport.Address;
 import dev.spillway.transport.PeerChannel;
 import dev.spillway.transport.PeerListener;
 import dev.spillway.transport.PeerNetwork;
+import dev.spillway.transport.RetransmissionRate;
 import dev.spillway.transport.Scheduler;
 import java.nio.ByteBuffer;
 import java.util.EnumMap;
@@ -16,6 +17,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The links between nodes: delay, loss, duplication, reordering and one-way partitions. */
 public final class SimulatedNetwork {
@@ -139,13 +141,18 @@ public final class SimulatedNetwork {
   }
 
   /** As in TCP, the first retransmission is fast, and each further one waits twice as long. */
-  private long sampleRetransmissionNanos(int senderId, int receiverId) {
+  private long sampleRetransmissionNanos(
+      int senderId, int receiverId, @Nullable RetransmissionRate rate) {
     double probability =
         Math.max(
             packetLossByNodeId.getOrDefault(senderId, 0.0),
             packetLossByNodeId.getOrDefault(receiverId, 0.0));
     long delayNanos = 0;
-    if (sampleEvent(probability)) {
+    boolean isLost = sampleEvent(probability);
+    if (rate != null) {
+      rate.record(1, isLost ? 1 : 0);
+    }
+    if (isLost) {
       for (int count = 0; count < MAX_RETRANSMISSION_COUNT && sampleEvent(probability); count++) {
         delayNanos += RETRANSMISSION_TIMEOUT_NANOS << count;
       }
@@ -166,6 +173,8 @@ public final class SimulatedNetwork {
 
     /** Per known peer and channel, the time of the last delivery that keeps its order. */
     private final Map<Integer, long[]> lastDeliveryNanos = new HashMap<>();
+
+    private final Map<Integer, RetransmissionRate> retransmissionsByPeerId = new HashMap<>();
 
     Endpoint(int nodeId, SimulatedProcess process) {
       this.nodeId = nodeId;
@@ -205,7 +214,10 @@ public final class SimulatedNetwork {
                   + sampleDelayNanos()
                   + process.getHost().getSendDelayNanos()
                   + extraDelayNanos.getOrDefault(channel, 0L)
-                  + sampleRetransmissionNanos(nodeId, receiverId),
+                  + sampleRetransmissionNanos(
+                      nodeId,
+                      receiverId,
+                      channel == PeerChannel.CONSENSUS ? getRetransmissions(receiverId) : null),
               lastDeliveries[indexOf(channel)]);
       if (sampleEvent(conditions.reorderProbability())) {
         deliveryNanos += random.nextLong(conditions.maxReorderNanos() + 1);
@@ -217,6 +229,15 @@ public final class SimulatedNetwork {
         long delayNanos = sampleDelayNanos() + random.nextLong(conditions.maxReorderNanos() + 1);
         time.schedule(delayNanos, () -> deliver(receiverId, channel, frame));
       }
+    }
+
+    @Override
+    public double getRetransmissionRate(int peerId) {
+      return getRetransmissions(peerId).getRate();
+    }
+
+    private RetransmissionRate getRetransmissions(int peerId) {
+      return retransmissionsByPeerId.computeIfAbsent(peerId, _ -> new RetransmissionRate());
     }
 
     /** Returns the time until the last ordered consensus message reaches {@code receiverId}. */

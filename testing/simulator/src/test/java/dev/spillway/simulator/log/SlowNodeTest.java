@@ -94,6 +94,19 @@ class SlowNodeTest {
     assertThat(run.listOthers()).allMatch(Member::isWarm);
   }
 
+  @ParameterizedTest(name = "{0} nodes, leader: {1}")
+  @CsvSource({"3, false", "3, true", "8, false", "8, true"})
+  void lightPacketLossMovesTheLeadershipOnlyFromTheLossyNode(int nodeCount, boolean isLeader) {
+    for (int seed = 0; seed < 3; seed++) {
+      ProposingCluster run = new ProposingCluster(nodeCount, seed, isLeader);
+
+      run.cluster.network.setPacketLoss(run.victimId, 0.03);
+
+      assertThat(run.countLeaderChanges(2_000)).isEqualTo(isLeader ? 1 : 0);
+      assertThat(run.countLeaderChanges(2_000)).isZero();
+    }
+  }
+
   @Test
   void nodeWhoseInputIsSlowLosesItsWork() {
     ProposingCluster run = new ProposingCluster(3, 1, false);

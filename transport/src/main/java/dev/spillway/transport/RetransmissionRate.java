@@ -1,0 +1,20 @@
+package dev.spillway.transport;
+
+/** A moving average of one link's TCP retransmissions per message. One thread may write. */
+public final class RetransmissionRate {
+  /** About one second of a leader's messages to a voter. */
+  private static final double MEMORY_MESSAGE_COUNT = 200;
+
+  private volatile double rate;
+
+  /** Adds what the link has sent since the last call. {@code messageCount} must be positive. */
+  public void record(int messageCount, long retransmissionCount) {
+    double weight = -Math.expm1(-messageCount / MEMORY_MESSAGE_COUNT);
+    double previousRate = rate;
+    rate = previousRate + weight * ((double) retransmissionCount / messageCount - previousRate);
+  }
+
+  public double getRate() {
+    return rate;
+  }
+}
