@@ -90,6 +90,32 @@ short rows 6 to 12% smaller with no clear change in time. It was not tried on lo
 `JsonBenchmark.parseWarm` on `COUNTS` took 155 / 147 / 139 ns before and 156 / 123 / 177 after. With 500 keyed producers, a node's 198 Java samples
 were spread over the log's state (17%), consensus (11%), the codec and Kafka's wire format (9% each), so the produce handler was not changed.
 
+Further attempts on `encodeRows` of `COUNTS` stayed within the noise of a busy machine, and none was kept. These are minimums of 40 iterations, in ns per row.
+
+| Variant | Three JVMs |
+|---|---|
+| Unchanged | 345 / 380 / 542 |
+| The smaller hash table | 310 / 344 / 367 |
+| Batches of 60 KiB | 319 / 326 / 423 |
+| No copy of the first prefix, and a path for one digit | 311 / 319 / 391 |
+| All three | 358 / 359 / 449 |
+| As a bound: no record keys | 309 / 364 / 397 |
+| As a bound: no compression | 218 / 229 / 250 |
+
+## After the redesign of the dataflow
+
+`354d7a4` and the tree of `57b94f4` before its rebase, in turn on a quiet 32-core machine. The three cases ran at once, each with three nodes on three cores,
+at a constant rate after 14 to 24 s of warm-up. All were exact. **Each became slower, and the cause was not isolated.**
+
+| Case | | Before | After |
+|---|---|---|---|
+| A million groups in 10 s, 150,000 events/s | p99, ms | 469 / 403 / 522 | 921 / 581 / 740 |
+| | CPU-seconds per million | 7.6 / 7.3 / 7.9 | 10.4 / 8.9 / 9.2 |
+| `--partitioning hot_key`, 300,000/s | p99, ms | 109 / 101 / 107 | 134 / 175 / 139 |
+| | CPU-seconds per million | 4.4 / 4.2 / 4.7 | 5.2 / 5.2 / 4.8 |
+| 2,000 producers, 45,000/s | p99, ms | 271 / 258 / 275 | 378 / 410 / 428 |
+| | CPU-seconds per million | 33 / 36 / 39 | 61 / 51 / 55 |
+
 ## The method
 
 | Attempt | Result |
