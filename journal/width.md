@@ -110,11 +110,13 @@ at a constant rate after 14 to 24 s of warm-up. All were exact. **Each became sl
 | Case | | Before | After |
 |---|---|---|---|
 | A million groups in 10 s, 150,000 events/s | p99, ms | 469 / 403 / 522 | 921 / 581 / 740 |
-| | CPU-seconds per million | 7.6 / 7.3 / 7.9 | 10.4 / 8.9 / 9.2 |
+| | Nodes' CPU-seconds | 20.2 / 19.3 / 20.8 | 28.3 / 24.1 / 25.0 |
 | `--partitioning hot_key`, 300,000/s | p99, ms | 109 / 101 / 107 | 134 / 175 / 139 |
-| | CPU-seconds per million | 4.4 / 4.2 / 4.7 | 5.2 / 5.2 / 4.8 |
+| | Nodes' CPU-seconds | 10.8 / 10.3 / 11.1 | 12.5 / 12.4 / 11.5 |
 | 2,000 producers, 45,000/s | p99, ms | 271 / 258 / 275 | 378 / 410 / 428 |
-| | CPU-seconds per million | 33 / 36 / 39 | 61 / 51 / 55 |
+| | Nodes' CPU-seconds | 10.7 / 11.2 / 11.6 | 16.8 / 12.8 / 13.4 |
+
+All processes of the last case took 33 / 36 / 39 and 61 / 51 / 55 CPU-seconds per million events, but the two harnesses count those events differently.
 
 ## The method
 
