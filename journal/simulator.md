@@ -109,3 +109,16 @@ so a design gains only what a stock consumer would see. The worst window of thre
   the real one (340 to 424 ms), and was still at 410 ms after 2 s.
 - In stalls and partitions, results were published within 241 to 320 ms. The rest is probably the client's request timeout, when it asks the silent node for metadata.
 - The first stalls took 1,450 ms, because they came within 10 s of the start, when failure timeouts were eight times as long. A run now idles first.
+
+## Kept progress and isolation on every seed
+
+- The first `KeptProgress` failed 3% of 2,500 seeds. Mostly it took empty windows for progress. It also made views wait for one with a UDF,
+  against isolation. It now counts only seconds with input, and long views without a UDF.
+- The first `IsolatedViews` missed its planted bug in 3,000 seeds, because the table's dead letters also held the input.
+- A key limit with a 10 s window admits a few batches per window, so the timeout is then 20 windows, as it was with 2 s windows.
+- Each separate scan was charged a record's whole cost. A scan without the UDF now costs 4% of it.
+- A voter was removed while it was the target of a handover. MicroRaft's transfer task then throws. The two now exclude each other.
+- The profile is flat: checkers take 6%, no method over 3%, and the JIT about a third of the first 500 seeds.
+- A chunk of a discarded result could be staged after the discard, and then blocked the same node's next result forever. Chunks now carry
+  the generation. Before that, 77 of 32,000 seeds from 110,000,000 failed, none with a wrong answer.
+- Open: a pane that lags the short views (seed 110001778), and a timeout with 200 bytes for flow control (seed 110008632).

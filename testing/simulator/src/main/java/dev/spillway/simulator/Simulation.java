@@ -34,6 +34,9 @@ public final class Simulation {
   private static final long PROGRESS_TIMEOUT_MILLIS = 40_000;
   private static final long POLL_MILLIS = 100;
 
+  /** A key limit may admit only one batch per window, and producers hold up to this many. */
+  private static final int MAX_KEY_LIMITED_WINDOW_COUNT = 20;
+
   private final World world;
   private final Cluster cluster;
   private final List<Producer> producers = new ArrayList<>();
@@ -41,6 +44,7 @@ public final class Simulation {
   private final List<Subscriber> subscribers = new ArrayList<>();
   private final List<Runnable> startActions = new ArrayList<>();
   private long lastArrivalMillis;
+  private boolean isKeyLimited;
 
   /** What a run did. Equal seeds give equal summaries. */
   public record Summary(
@@ -73,6 +77,9 @@ public final class Simulation {
               @Override
               public void onAnswer(Batch batch, AppendResult answer, boolean isRetryOfCommitted) {
                 lastArrivalMillis = Math.max(lastArrivalMillis, answer.arrivalMillis());
+                isKeyLimited |=
+                    answer.status() == AppendResult.Status.REFUSED
+                        && answer.message().contains("keys");
               }
             });
   }
@@ -193,13 +200,23 @@ public final class Simulation {
     return Optional.empty();
   }
 
+  private long getProgressTimeoutMillis() {
+    long windowMillis =
+        world.scenario().schema().getCatalog().views().stream()
+            .mapToLong(ViewDefinition::windowMillis)
+            .max()
+            .orElseThrow();
+    return Math.max(
+        PROGRESS_TIMEOUT_MILLIS, isKeyLimited ? MAX_KEY_LIMITED_WINDOW_COUNT * windowMillis : 0);
+  }
+
   private void waitUntilResolved(Supplier<Optional<String>> findProblem) {
     for (long waitedMillis = 0; ; waitedMillis += POLL_MILLIS) {
       Optional<String> problem = findProblem.get();
       if (problem.isEmpty()) {
         return;
       }
-      if (waitedMillis >= PROGRESS_TIMEOUT_MILLIS) {
+      if (waitedMillis >= getProgressTimeoutMillis()) {
         throw new InvariantViolation(
             "Progress", "after %d ms without faults, %s", waitedMillis, problem.get());
       }

@@ -30,17 +30,25 @@ class DelayTest {
     runAndCheckLimit(fault, false);
   }
 
-  @Disabled("A window still waits for every node, and a slow leader keeps leading")
   @ParameterizedTest
   @EnumSource
   void faultOfTheLeaderKeepsTheDelayLimit(NodeFault fault) {
     runAndCheckLimit(fault, true);
   }
 
-  @Disabled("A slow leader keeps leading")
   @ParameterizedTest
-  @EnumSource(names = {"HALF_CPU", "SLOW_LINK", "PACKET_LOSS", "SLOW_DISK"})
+  @EnumSource(names = {"HALF_CPU", "SLOW_LINK", "SLOW_DISK"})
   void delayIsNormalSoonAfterTheLeaderIsDegraded(NodeFault fault) {
+    runAndCheckNormalDelay(fault);
+  }
+
+  @Disabled("Results and closing entries have one path, and probes miss rare retransmissions")
+  @Test
+  void delayIsNormalSoonAfterTheLeaderLosesPackets() {
+    runAndCheckNormalDelay(NodeFault.PACKET_LOSS);
+  }
+
+  private static void runAndCheckNormalDelay(NodeFault fault) {
     DelayReport report = run(fault, true);
 
     assertThat(report.results())

@@ -14,9 +14,11 @@ class FanInTest {
     assertThat(few.workerCount()).isEqualTo(16);
     assertThat(many.workerCount()).isEqualTo(128);
     assertThat(getExchangeRate(many)).isPositive().isLessThanOrEqualTo(1.2 * getExchangeRate(few));
+    assertThat(many.getRate("EXCHANGE", Totals::messageCount).getAverage())
+        .isLessThanOrEqualTo(1.2 * few.getRate("EXCHANGE", Totals::messageCount).getAverage());
   }
 
-  /** In bytes, because the number of heartbeats depends on how long a window takes. */
+  /** In bytes per second. */
   private static double getExchangeRate(ScaleRun.Report report) {
     return report.getRate("EXCHANGE", Totals::byteCount).getAverage();
   }

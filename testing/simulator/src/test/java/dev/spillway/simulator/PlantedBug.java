@@ -4,6 +4,7 @@ import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.ClassDesc;
 import java.util.function.Consumer;
 
 /** A defect that {@link MutatingClassLoader} writes into the bytecode of one production method. */
@@ -49,6 +50,34 @@ enum PlantedBug {
       "isGarbage",
       replaceCall("contains", code -> code.pop2().pop().iconst_0()),
       "RetainedInput"),
+
+  /** A window has no panes, so a fault discards all its aggregation. */
+  NO_PANES(
+      "log.state.PendingWindow",
+      "getOrCreatePart",
+      prepend(code -> code.aload(0).areturn()),
+      "KeptProgress"),
+
+  /** A pane's result is released together with its input. */
+  PANE_DELETED_EARLY(
+      "log.state.WindowTable",
+      "addResultChunk",
+      redirectCall("releaseSlices", "discard"),
+      "RetainedInput: pane"),
+
+  /** A long view retains the input of its committed panes. */
+  INPUT_RETAINED_AFTER_PANE(
+      "log.state.WindowTable",
+      "addResultChunk",
+      replaceCall("releaseSlices", CodeBuilder::pop2),
+      "IsolatedViews"),
+
+  /** Each table is charged with the keys and memory of all tables. */
+  SHARED_TABLE_LIMITS(
+      "dataflow.admission.MemoryUsage",
+      "getSize",
+      prepend(PlantedBug::returnTotalSize),
+      "IsolatedRefusal"),
 
   /** A restarted voter resumes without hearing from enough other disks. */
   STALE_VOTER(
@@ -96,6 +125,26 @@ enum PlantedBug {
         code.with(element);
       }
     };
+  }
+
+  private static CodeTransform redirectCall(String calleeName, String replacementName) {
+    return (code, element) -> {
+      if (element instanceof InvokeInstruction call && isCall(call, calleeName)) {
+        code.invokevirtual(call.owner().asSymbol(), replacementName, call.typeSymbol());
+      } else {
+        code.with(element);
+      }
+    };
+  }
+
+  private static void returnTotalSize(CodeBuilder code) {
+    String packageName = "dev.spillway.dataflow.admission";
+    code.aload(0)
+        .getfield(
+            ClassDesc.of(packageName, "MemoryUsage"),
+            "total",
+            ClassDesc.of(packageName, "TableSize"))
+        .areturn();
   }
 
   private static CodeTransform prependToCall(String calleeName, Consumer<CodeBuilder> prefix) {

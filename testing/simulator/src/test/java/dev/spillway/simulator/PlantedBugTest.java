@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,12 +24,17 @@ class PlantedBugTest {
             .getMethod("runSeed", long.class);
     Pattern expectedFailure = Pattern.compile(bug.expectedFailurePattern);
 
+    AtomicLong nextSeed = new AtomicLong();
     Optional<String> failure =
         LongStream.range(0, MAX_SEED_COUNT)
             .parallel()
+            .map(_ -> nextSeed.getAndIncrement())
+            .filter(seed -> seed < MAX_SEED_COUNT)
             .mapToObj(seed -> describeOutcome(runSeed, seed))
             .filter(outcome -> expectedFailure.matcher(outcome).find())
-            .findFirst();
+            // The stream alone would let each thread finish its share of the seeds.
+            .peek(_ -> nextSeed.set(MAX_SEED_COUNT))
+            .findAny();
 
     assertThat(failure).as("a failure that matches %s", expectedFailure).isPresent();
     System.out.println(bug + ": " + failure.orElseThrow());

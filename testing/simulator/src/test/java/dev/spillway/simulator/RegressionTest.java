@@ -46,6 +46,7 @@ class RegressionTest {
     "70099472, the same with three key groups on one node",
     "80326196, a dropped contribution was requested again only after a timeout",
     "90088196, a late invitation revived a voter whose disk had lost its log",
+    "110003457, a chunk of a discarded result blocked the next result",
   })
   void seedPasses(long seed, String defect) {
     assertThatCode(() -> Simulation.runSeed(seed)).as(defect).doesNotThrowAnyException();

@@ -112,6 +112,7 @@ class RepeatedWorkTest {
     simulation.getWorld().history().addChecker(work);
     simulation.run(null);
     assertThat(work.getDistinctCount()).isGreaterThan((long) (10 * RECORDS_PER_SECOND));
+    assertThat(work.getRepeatedCount()).isGreaterThanOrEqualTo(repeatedCountBeforeFaults);
     return (work.getRepeatedCount() - repeatedCountBeforeFaults) / RECORDS_PER_SECOND;
   }
 }

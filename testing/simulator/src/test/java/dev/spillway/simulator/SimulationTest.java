@@ -11,7 +11,7 @@ class SimulationTest {
 
   @Test
   void everyInvariantHoldsAndTheClusterRecovers() {
-    int threadCount = Math.min(8, Runtime.getRuntime().availableProcessors());
+    int threadCount = Runtime.getRuntime().availableProcessors();
 
     Campaign.Result result = Campaign.run(0, SEED_COUNT, threadCount, (_, _) -> {});
 

@@ -36,6 +36,9 @@ public interface Checker {
   /** {@code isServing}: whether the node answers clients from {@code state}. */
   default void onEntryApplied(int nodeId, SequencerState state, boolean isServing) {}
 
+  /** A node is the first to have applied the latest entry of {@code state}. */
+  default void onNewState(SequencerState state) {}
+
   /** The position and limit of {@code bytes} are those of the synced range in its file. */
   default void onSynced(int nodeId, String path, ByteBuffer bytes) {}
 

@@ -17,8 +17,8 @@ import java.util.regex.Pattern;
 
 /**
  * Checks that the rows and receipt of each window equal those computed from the acknowledgements,
- * and each malformed event is a dead letter. A view omits exactly the events that are its own dead
- * letters.
+ * and each malformed event is a dead letter. Only a view with a UDF omits events: exactly the
+ * events that are its own dead letters.
  */
 final class ExactResults implements Checker {
   private static final Pattern VIEW_DEAD_LETTER =
@@ -63,7 +63,10 @@ final class ExactResults implements Checker {
       } else {
         List<Event> counted =
             events.stream()
-                .filter(event -> !failures.contains(Map.entry(window.outputName(), event.amount())))
+                .filter(
+                    event ->
+                        !Schema.hasFunction(window.outputName())
+                            || !failures.contains(Map.entry(window.outputName(), event.amount())))
                 .toList();
         List<String> expectedRows = Schema.computeExpectedRows(window.outputName(), counted);
         if (entry.getValue().size() < window.parts().size() && isDropped(window)) {

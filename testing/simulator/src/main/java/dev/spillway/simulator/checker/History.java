@@ -1,5 +1,6 @@
 package dev.spillway.simulator.checker;
 
+import dev.spillway.log.state.SequencerState;
 import dev.spillway.simulator.cluster.Schema;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class History {
   private final List<Checker> checkers = new ArrayList<>();
   private @Nullable InvariantViolation violation;
+  private long maxEntryCount;
 
   /** {@code copyCount} is the number of synced copies that an acknowledgement promises. */
   public History(Schema schema, int copyCount) {
@@ -24,10 +26,10 @@ public final class History {
             new OrderedWindows(schema),
             new RetainedInput(schema),
             new HonestRefusal(),
-            new NoStaleState()));
-    if (schema.equals(Schema.TWO_TABLES)) {
-      checkers.addAll(List.of(new KeptProgress(schema), new IsolatedRefusal(schema)));
-    }
+            new NoStaleState(),
+            new KeptProgress(schema),
+            new IsolatedViews(),
+            new IsolatedRefusal(schema)));
   }
 
   public void addChecker(Checker checker) {
@@ -39,6 +41,14 @@ public final class History {
       checkers.forEach(event);
     } catch (InvariantViolation e) {
       recordViolation(e);
+    }
+  }
+
+  public void recordEntry(int nodeId, SequencerState state, boolean isServing) {
+    record(checker -> checker.onEntryApplied(nodeId, state, isServing));
+    if (state.getEntryCount() > maxEntryCount) {
+      maxEntryCount = state.getEntryCount();
+      record(checker -> checker.onNewState(state));
     }
   }
 

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Checks that until every view has published a batch's window or committed all groups of its pane,
  * no node regards its chunk as garbage, and the last synced copy of the batch is neither deleted
- * nor overwritten.
+ * nor overwritten. A committed pane is no garbage until its window is published.
  */
 final class RetainedInput implements Checker {
   private final Map<Integer, Long> publishedEndByView = new HashMap<>();
@@ -103,6 +103,26 @@ final class RetainedInput implements Checker {
         state.getEntryCount() % 8 == 0
             ? neededChunks.stream().filter(chunk -> state.isGarbage(chunk.getKey())).toList()
             : List.of();
+  }
+
+  @Override
+  public void onNewState(SequencerState state) {
+    for (PendingWindow window : state.getWindows().getPendingWindows()) {
+      for (PendingWindow pane : window.getPanes()) {
+        if (pane.isComplete()
+            && IntStream.range(0, pane.getKeyGroupCount())
+                .mapToObj(pane::getResult)
+                .flatMap(List::stream)
+                .flatMap(result -> result.chunk().stream())
+                .anyMatch(chunk -> state.isGarbage(chunk.chunkId()))) {
+          throw new InvariantViolation(
+              RetainedInput.class,
+              "pane %d of %s may be deleted, but its window is not published",
+              pane.startMillis(),
+              pane.getName());
+        }
+      }
+    }
   }
 
   @Override

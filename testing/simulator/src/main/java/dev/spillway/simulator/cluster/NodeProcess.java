@@ -211,8 +211,7 @@ public final class NodeProcess {
 
     @Override
     public void onEntryApplied() {
-      boolean isServing = log.isServing();
-      world.history().record(checker -> checker.onEntryApplied(nodeId, log.getState(), isServing));
+      world.history().recordEntry(nodeId, log.getState(), log.isServing());
     }
   }
 }

@@ -135,11 +135,18 @@ public record Scenario(
         pick(random, List.of(150, 500, 1500)),
         random.nextInt(12) == 0 ? 20_000 : random.nextInt(2000, 6000),
         pick(random, List.of(LogConfig.Timing.DEFAULT, LogConfig.Timing.DEFAULT, SHORT_TIMEOUTS)),
-        Boolean.getBoolean("simulator.twoTables") ? Schema.TWO_TABLES : Schema.BASIC);
+        pickSchema(seed));
   }
 
   static <T> T pick(RandomGenerator random, List<T> choices) {
     return choices.get(random.nextInt(choices.size()));
+  }
+
+  /** Has its own generator, so that a new schema changes nothing else in a seed's scenario. */
+  private static Schema pickSchema(long seed) {
+    return pick(
+        new SplittableRandom(Long.reverse(~seed)),
+        List.of(Schema.BASIC, Schema.TWO_TABLES, Schema.UNRELIABLE_FUNCTION));
   }
 
   private static NetworkConditions pickNetwork(RandomGenerator random) {

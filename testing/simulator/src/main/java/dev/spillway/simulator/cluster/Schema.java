@@ -1,6 +1,7 @@
 package dev.spillway.simulator.cluster;
 
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.state.PublishedWindows;
 import dev.spillway.simulator.workload.Batch.Event;
@@ -20,6 +21,10 @@ import java.util.TreeMap;
 public final class Schema {
   private static final int TOP_PRODUCT_COUNT = 3;
   private static final int CATEGORY_COUNT = 3;
+
+  /** As in the fraud example, where a scan takes 0.7 microseconds per event, and the model 17. */
+  private static final double COST_SHARE_WITHOUT_FUNCTION = 0.04;
+
   private static final String SCRIPT =
       """
       CREATE TABLE events (product BIGINT, amount BIGINT, arrival_time AS PROCTIME())
@@ -158,6 +163,21 @@ public final class Schema {
   @Override
   public String toString() {
     return getCatalog().views().stream().map(ViewDefinition::name).toList().toString();
+  }
+
+  /** Returns the share of a record's cost that a scan with the views of {@code plan} has. */
+  double getCostShare(TablePlan plan) {
+    if (!equals(UNRELIABLE_FUNCTION)) {
+      return 1;
+    }
+    return plan.views().stream().anyMatch(view -> hasFunction(view.name()))
+        ? 1
+        : COST_SHARE_WITHOUT_FUNCTION;
+  }
+
+  /** Returns whether a view calls the {@link UnreliableFunction}. */
+  public static boolean hasFunction(String viewName) {
+    return viewName.startsWith("unreliable_");
   }
 
   /** Returns the rows, in sorted order, that a window with {@code events} must have. */

@@ -18,7 +18,9 @@ import dev.spillway.worker.protocol.WorkerMessage.Hello;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /** Runs the production {@link WorkerSession} in simulated processes. */
@@ -133,6 +135,7 @@ final class WorkerHosts {
       private final Connection router;
       private final ExecutorRole role;
       private final WorkerSession session;
+      private final Map<Integer, Double> costShareByPlanId = new HashMap<>();
 
       RouterLink(Connection router, ExecutorRole role) {
         this.router = router;
@@ -159,8 +162,15 @@ final class WorkerHosts {
         long nowNanos = world.time().getNowNanos();
         busyUntilNanos = Math.max(busyUntilNanos, nowNanos);
         RouterMessage message = RouterMessage.decode(bytes);
+        if (message instanceof RouterMessage.LoadPlan load) {
+          double costShare = world.scenario().schema().getCostShare(load.plan());
+          costShareByPlanId.put(load.planId(), costShare);
+          nanosPerRecord = (long) ((double) nanosPerRecord * costShare);
+        }
         long durationNanos;
         if (message instanceof RouterMessage.RunTask task) {
+          nanosPerRecord =
+              (long) ((double) nanosPerRecord * costShareByPlanId.getOrDefault(task.planId(), 1.0));
           durationNanos =
               nanosPerRecord * task.ranges().stream().mapToLong(BatchRange::recordCount).sum();
           busyUntilNanos += durationNanos;
