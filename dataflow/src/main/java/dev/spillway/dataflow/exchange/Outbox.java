@@ -26,8 +26,11 @@ import org.jspecify.annotations.Nullable;
  * which that node has delivered need no recomputation if it fails.
  */
 public final class Outbox {
-  /** A request that arrives sooner than this after a push has probably crossed it on the wire. */
-  private static final long FIRST_RESEND_MILLIS = 50;
+  /**
+   * A request that arrives sooner than this after a push has probably crossed it on the wire. Only
+   * the requester backs off, because only it knows whether it has dropped the contribution.
+   */
+  private static final long MIN_RESEND_MILLIS = 50;
 
   private static final long ENTRY_OVERHEAD_BYTES = 320;
 
@@ -51,7 +54,7 @@ public final class Outbox {
     }
   }
 
-  private record Entry(Contribution contribution, Map<Integer, Backoff> resendBackoffByNodeId) {
+  private record Entry(Contribution contribution, Map<Integer, Long> sentMillisByNodeId) {
     Entry(Contribution contribution) {
       this(contribution, new TreeMap<>());
     }
@@ -62,8 +65,7 @@ public final class Outbox {
     private final Map<Integer, List<Contribution>> contributionsByNodeId = new TreeMap<>();
 
     void add(int nodeId, Entry entry) {
-      entry.resendBackoffByNodeId.computeIfAbsent(
-          nodeId, _ -> new Backoff(context.getMonotonicMillis(), FIRST_RESEND_MILLIS));
+      entry.sentMillisByNodeId.put(nodeId, context.getMonotonicMillis());
       contributionsByNodeId.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(entry.contribution);
     }
 
@@ -135,8 +137,8 @@ public final class Outbox {
         missingIds.add(id);
         continue;
       }
-      Backoff backoff = entry.resendBackoffByNodeId.get(requesterId);
-      if (backoff == null || backoff.tryRetry(context.getMonotonicMillis())) {
+      Long sentMillis = entry.sentMillisByNodeId.get(requesterId);
+      if (sentMillis == null || context.getMonotonicMillis() - sentMillis >= MIN_RESEND_MILLIS) {
         context.metrics().resentContributions.inc();
         delivery.add(requesterId, entry);
       }
