@@ -24,6 +24,9 @@ public interface Checker {
   /** A subscriber has read one partition of a published window from some node. */
   default void onRowsRead(PublishedWindows window, int partition, List<String> rows) {}
 
+  /** A fault begins. {@code durationMillis} is 0 for one that needs no repair. */
+  default void onFault(long durationMillis) {}
+
   default void onProcessStarted(int nodeId) {}
 
   default void onInputCommitted(int tableId, InputChunk chunk) {}

@@ -5,6 +5,7 @@ import dev.spillway.simulator.cluster.Schema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,7 @@ public final class History {
   private long maxEntryCount;
 
   /** {@code copyCount} is the number of synced copies that an acknowledgement promises. */
-  public History(Schema schema, int copyCount) {
+  public History(Schema schema, int copyCount, LongSupplier millisClock) {
     checkers.addAll(
         List.of(
             new DurableAcknowledgement(copyCount),
@@ -27,7 +28,7 @@ public final class History {
             new RetainedInput(schema),
             new HonestRefusal(),
             new NoStaleState(),
-            new KeptProgress(schema),
+            new KeptProgress(schema, millisClock),
             new IsolatedViews(),
             new IsolatedRefusal(schema)));
   }

@@ -1,6 +1,5 @@
 package dev.spillway.simulator.checker;
 
-import dev.spillway.engine.BatchRange;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.PendingWindow;
@@ -12,12 +11,13 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 
 /**
  * Checks that a fault discards little aggregation. Every output commits its input within a second,
- * as a window or a pane. And no input is computed for a long view once the table's short views have
- * published two later seconds of input. A view with a UDF may fall behind, because the others must
- * not wait for it.
+ * as a window or a pane. A long view may fall two seconds of input behind the table's short views
+ * only during a fault and its recovery, or if it has a UDF, because the others must not wait for
+ * it.
  */
 final class KeptProgress implements Checker {
   private static final long SECOND_MILLIS = 1000;
@@ -25,20 +25,24 @@ final class KeptProgress implements Checker {
   /** A pane can commit after the short windows of the next second. */
   private static final long MAX_LATER_SECOND_COUNT = 1;
 
+  /** The longest backoff of a request, and the commit that follows it. */
+  private static final long RECOVERY_MILLIS = 2000;
+
   private final Schema schema;
-  private final Map<Integer, Arrival> arrivalByBatch = new HashMap<>();
+  private final LongSupplier clock;
+  private final Map<Map.Entry<Integer, Long>, Long> lagStartBySlice = new HashMap<>();
   private final Map<Integer, NavigableSet<Long>> inputSecondsByTable = new HashMap<>();
 
-  private record Arrival(int tableId, long millis) {}
+  private long faultEndMillis;
 
-  KeptProgress(Schema schema) {
+  KeptProgress(Schema schema, LongSupplier clock) {
+    this.clock = clock;
     this.schema = schema;
   }
 
   @Override
   public void onAnswer(Batch batch, AppendResult answer, boolean isRetryOfCommitted) {
     if (answer.isAcknowledged()) {
-      arrivalByBatch.put(batch.id(), new Arrival(batch.getTableId(), answer.arrivalMillis()));
       getInputSeconds(batch.getTableId()).add(answer.arrivalMillis() / SECOND_MILLIS);
     }
   }
@@ -46,6 +50,7 @@ final class KeptProgress implements Checker {
   @Override
   public void onNewState(SequencerState state) {
     for (Slice slice : state.getWindows().getSlices()) {
+      checkLag(state, slice);
       for (PendingWindow window : slice.listIncompleteWindows()) {
         if (window.endMillis() - slice.startMillis() > SECOND_MILLIS) {
           throw new InvariantViolation(
@@ -59,46 +64,53 @@ final class KeptProgress implements Checker {
     }
   }
 
-  @Override
-  public void onRangeSent(int batchId, BatchRange range, SequencerState state) {
-    Arrival arrival = arrivalByBatch.get(batchId);
-    if (arrival != null
-        && countLaterPublishedSeconds(state, arrival) > MAX_LATER_SECOND_COUNT
-        && isPendingInLongView(state, arrival)) {
-      throw new InvariantViolation(
-          KeptProgress.class,
-          "batch %d of time %d is computed for a long view at %d, after %d later seconds of input were published",
-          batchId,
-          arrival.millis(),
-          state.getTimeMillis(),
-          countLaterPublishedSeconds(state, arrival));
+  private void checkLag(SequencerState state, Slice slice) {
+    if (isPendingInLongView(slice)
+        && countLaterPublishedSeconds(state, slice) > MAX_LATER_SECOND_COUNT) {
+      long nowMillis = clock.getAsLong();
+      long lagStartMillis =
+          lagStartBySlice.computeIfAbsent(
+              Map.entry(slice.tableId(), slice.startMillis()), _ -> nowMillis);
+      if (nowMillis - Math.max(lagStartMillis, faultEndMillis) > RECOVERY_MILLIS) {
+        throw new InvariantViolation(
+            KeptProgress.class,
+            "a long view has not committed the input of time %d at %d, after %d later seconds of input were published",
+            slice.startMillis(),
+            state.getTimeMillis(),
+            countLaterPublishedSeconds(state, slice));
+      }
     }
+  }
+
+  @Override
+  public void onFault(long durationMillis) {
+    faultEndMillis = Math.max(faultEndMillis, clock.getAsLong() + durationMillis);
+  }
+
+  @Override
+  public void onProcessStarted(int nodeId) {
+    onFault(0);
   }
 
   private NavigableSet<Long> getInputSeconds(int tableId) {
     return inputSecondsByTable.computeIfAbsent(tableId, _ -> new TreeSet<>());
   }
 
-  private long countLaterPublishedSeconds(SequencerState state, Arrival arrival) {
-    return getInputSeconds(arrival.tableId())
-        .tailSet(arrival.millis() / SECOND_MILLIS, false)
+  private long countLaterPublishedSeconds(SequencerState state, Slice slice) {
+    return getInputSeconds(slice.tableId())
+        .tailSet(slice.startMillis() / SECOND_MILLIS, false)
         .stream()
         .takeWhile(
             second ->
                 schema.getCatalog().views().stream()
-                    .filter(view -> view.tableId() == arrival.tableId())
+                    .filter(view -> view.tableId() == slice.tableId())
                     .filter(view -> view.windowMillis() <= SECOND_MILLIS)
                     .allMatch(view -> isPublished(state, view, (second + 1) * SECOND_MILLIS - 1)))
         .count();
   }
 
-  private static boolean isPendingInLongView(SequencerState state, Arrival arrival) {
-    return state.getWindows().getSlices().stream()
-        .filter(slice -> slice.tableId() == arrival.tableId())
-        .filter(
-            slice ->
-                slice.startMillis() <= arrival.millis() && arrival.millis() < slice.endMillis())
-        .flatMap(slice -> slice.listIncompleteWindows().stream())
+  private static boolean isPendingInLongView(Slice slice) {
+    return slice.listIncompleteWindows().stream()
         .flatMap(window -> window.view().stream())
         .anyMatch(view -> view.windowMillis() > SECOND_MILLIS && !Schema.hasFunction(view.name()));
   }

@@ -93,6 +93,7 @@ public final class FaultInjector {
   private void inject(Fault fault, Machine machine) {
     world.trace(fault.name(), machine);
     faultCount++;
+    world.history().record(checker -> checker.onFault(0));
     switch (fault) {
       case KILL_NODE -> machine.findNode().ifPresent(this::kill);
       case CUT_POWER -> cutPower(machine);
@@ -279,6 +280,8 @@ public final class FaultInjector {
 
   private void repairLater(Runnable repair) {
     repairs.add(repair);
-    world.runAfter(10, world.pick(List.of(300, 1500, 5000)), repair);
+    int maxMillis = world.pick(List.of(300, 1500, 5000));
+    world.history().record(checker -> checker.onFault(maxMillis));
+    world.runAfter(10, maxMillis, repair);
   }
 }

@@ -26,7 +26,11 @@ public record World(
     UnreliableFunction.setSeed(scenario.seed());
     VirtualTime time = new VirtualTime();
     RandomGenerator random = new SplittableRandom(scenario.seed()).split();
-    History history = new History(scenario.schema(), Math.min(2, scenario.nodeCount()));
+    History history =
+        new History(
+            scenario.schema(),
+            Math.min(2, scenario.nodeCount()),
+            () -> TimeUnit.NANOSECONDS.toMillis(time.getNowNanos()));
     return new World(scenario, time, random, new SimulatedNetwork(time, random), history);
   }
 
