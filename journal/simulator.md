@@ -121,4 +121,7 @@ so a design gains only what a stock consumer would see. The worst window of thre
 - The profile is flat: checkers take 6%, no method over 3%, and the JIT about a third of the first 500 seeds.
 - A chunk of a discarded result could be staged after the discard, and then blocked the same node's next result forever. Chunks now carry
   the generation. Before that, 77 of 32,000 seeds from 110,000,000 failed, none with a wrong answer.
-- Open: a pane that lags the short views (seed 110001778), and a timeout with 200 bytes for flow control (seed 110008632).
+- A full queue drops contributions, and their sender doubled its own resend interval up to 1.6 s, so recovery crawled on idle nodes. Only the
+  requester backs off now: seed 110008632 ends after 7 s instead of failing after 44. The first guess, the order of suspended merges, was wrong.
+- In about 25 of the 32,000 seeds a fault hit a pane's merge while the short views went on. To prevent that, views would have to wait for each
+  other. `KeptProgress` now allows that lag until 2 s after a fault, and finds it whether or not input is computed again.
