@@ -17,7 +17,7 @@ import java.util.Map;
 /**
  * Decides on the leader which nodes are healthy, and so each one's {@link Member#rampStep}. A node
  * that is silent, slow or terminating loses its work at once. One that is healthy again gets it
- * back in steps. See journal/node-health.md.
+ * back in steps. See journal/leadership.md.
  */
 final class HealthMonitor {
   private static final long STEP_SECONDS = 4;

@@ -1,0 +1,75 @@
+# Slow nodes and slow leaders
+
+**Problem.** A leader was replaced only when it was silent. With 50 ms of extra delay it kept leading, and every window took 340 to 424 ms. Most reactions
+to a bad node ended in a fence, which discarded its work, so a rolling restart with a 1-minute view made windows 15 to 49 s late.
+
+**Design.** `HealthMonitor` moves the work of a silent, slow or terminating node, and leaves its state alone. Slow means an outlier among its peers for 300 ms, so a
+cause that all nodes share moves nothing. Voters probe each other, and a leader whose quorum round trip is an outlier hands over to the best of them. So does one
+that has lost its work or got SIGTERM. These parts were built together, and have no separate figures.
+
+In the simulator, in ms. The first two columns are means from `FailoverTest` and `SlowNodeTest`; the last is `bin/simulate delay --record-micros=100 --seeds=5` at `2f92151`.
+
+| Fault of the leader | No commit for | Work moved after | Worst window, median / worst seed |
+|---|---|---|---|
+| SIGTERM | 32 | 57 | 31 / 32 |
+| SIGKILL | 29 | 42 | 119 / 124 |
+| Stall | 177 | 336 | 225 / 454 |
+| Cut off | 179 | 336 | 373 / 478 |
+| +50 ms | | 834 (a follower's: 361) | 298 / 308, and 33 after 2 s |
+| Half its CPU | | | 70 / 74 |
+| 3% loss | | | 165 / 266, **and still 266 after 2 s** |
+
+A delayed leader's own partitions miss the target of 500 ms: the handover comes first, and the successor then measures the node afresh.
+
+## A leader that loses packets
+
+With 3% loss the leader kept leading, also on separate machines, where windows took up to 312 ms. A quorum hides loss: two of four voters nearly always answer at once.
+But a window needs the feed to reach every node.
+
+| Signal | |
+|---|---|
+| Followers that find the leader silent for 150 ms | Five in 12 s on separate machines: too rare |
+| The peak round trip of the probes | Not built: one collection pause would look the same |
+| The host's retransmission counter | Not built: one subscriber on a bad link would depose every leader in turn |
+| **`TCP_INFO` of each consensus connection** | Chosen. Above 1% of retransmissions, a link's round trip counts 200 ms more. A lossy follower affects one link, and so no other voter's quorum |
+
+The simulated leader now hands over within 2 s, once. The rule has no effect without Netty's epoll transport.
+
+## Subscribers of a stalled leader
+
+The simulator missed this one. The leader serves all subscribers, so a Java consumer has only that connection. After a request timeout, its metadata
+backoff and its reconnect backoff were both 20 ms. The client prefers a connection in progress to a new one, and a stalled process still accepts connections,
+so the consumer could ask the same node for metadata again and again.
+
+| Consumer's request timeout, reconnect backoff | Worst window of successive 2 s stalls of the leader, ms (3 nodes, a busy machine) |
+|---|---|
+| 400, 20 | 1,992 / 1,983 / 498 / 1,594 / 187, and in a second run 265 / 1,604 / 251 / 185 / 178 |
+| **300, 60** | 378 / 279 / 476 / 242 / 261 |
+
+The last stalls of a run were cheap, probably because the consumers had kept their connections to former leaders. A second connection from the start
+would then save about 150 ms more. We found no way to make a stock consumer open one without also delaying its rows.
+
+## False suspicions after a power loss
+
+We had guessed that a fixed timeout would do, now that silence discards nothing. It did not. Five cold nodes on four busy cores were declared silent
+in turn for 10 s, and each change moved key groups and restarted requests. `AdaptiveTimeout` now doubles the timeout from the second silent node that returns
+within 10 s. The election timeout also starts at its maximum after a restart of all voters, because cold leaders had been deposed up to three times in a row.
+
+| Five nodes on four busy cores | Declarations of silence | Latest window, s |
+|---|---|---|
+| Fixed timeout | 65 / 22 | 25 / 11 |
+| Adaptive timeout | 4 | 12 |
+| The same, and the longer first election timeout | 6 / 9 | 18 / 22 |
+
+The series of changes is gone, but **no gain in time is shown**: other work on those cores decided it.
+
+## MicroRaft
+
+It stays. Its `transferLeadership` needed one more workaround, of 20 lines: the target ignores the request while it lacks entries, so we repeat the request after each
+acknowledgement. Of the [libraries that we compared](raft-library.md), it had the shortest failover, and it runs in the simulator. A Raft of our own would replace the
+workarounds with new, unproven code for elections, replication and membership. A stalled leader costs 177 ms, of which 150 are our own timeout, so it would gain little time.
+
+## Not tried
+
+A leader without partitions in a burst. It would cost an eighth of the reference cluster's capacity. After a SIGKILL there, at 3 million events/s, the successor led after 76 ms, and the window
+took 574 ms. Of that, 347 ms were the last tasks of a survivor with 37% steal time, so that run does not show what the change would gain.
