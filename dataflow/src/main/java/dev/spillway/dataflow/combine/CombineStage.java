@@ -13,6 +13,7 @@ import dev.spillway.log.state.InputChunk;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.PendingWindow;
 import dev.spillway.log.state.Slice;
+import dev.spillway.engine.plan.TablePlan;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -32,6 +33,12 @@ public final class CombineStage {
 
   /** A job that loses more may hold a poison record, which must cost only the views at fault. */
   private static final int MAX_LOST_EXECUTORS = 2;
+
+  /**
+   * Each further scan sends, decompresses and decodes the input again. Below this cost, that takes
+   * over a tenth of the capacity from a table that is already late. See journal/scan-separation.md.
+   */
+  private static final double MIN_SEPARATION_NANOS_PER_RECORD = 50_000;
 
   private final NodeContext context;
   private final UnitJob.Dependencies dependencies;
@@ -188,12 +195,19 @@ public final class CombineStage {
         .values()
         .removeIf(millis -> context.getMonotonicMillis() - millis > STALL_MILLIS);
     for (UnitJob job : jobs) {
-      if ((isLate(job) || job.getLostExecutorCount() > MAX_LOST_EXECUTORS)
-          && !job.getScan().expensiveViewIds().isEmpty()) {
+      if (!job.getScan().expensiveViewIds().isEmpty()
+          && (job.getLostExecutorCount() > MAX_LOST_EXECUTORS
+              || (isLate(job) && (isSeparationCheap(job) || !isProgressing(job))))) {
         scans.separate(job.getSlice().tableId());
       }
     }
     List.copyOf(jobs).forEach(this::replanJob);
+  }
+
+  private boolean isSeparationCheap(UnitJob job) {
+    TablePlan plan = job.getScan().plan();
+    return dependencies.runner().isSlow(plan)
+        || dependencies.runner().getNanosPerRecord(plan) >= MIN_SEPARATION_NANOS_PER_RECORD;
   }
 
   private void replanJob(UnitJob job) {

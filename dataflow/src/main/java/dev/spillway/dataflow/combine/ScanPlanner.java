@@ -18,7 +18,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Decides which views of a table share a scan. All do, until a scan with an expensive view is late.
+ * Decides which views of a table share a scan. All do, until an expensive view makes a scan late.
  * Then the expensive views get scans of their own, so that they delay only themselves.
  */
 final class ScanPlanner {

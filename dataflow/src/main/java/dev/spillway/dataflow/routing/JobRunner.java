@@ -20,4 +20,7 @@ public interface JobRunner {
    * Returns the measured time that one record of {@code plan} takes, or 0 without a measurement.
    */
   double getNanosPerRecord(TablePlan plan);
+
+  /** Returns whether a UDF call of {@code plan} has recently blocked or ended an executor. */
+  boolean isSlow(TablePlan plan);
 }

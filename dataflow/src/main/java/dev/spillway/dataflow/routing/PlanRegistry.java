@@ -98,6 +98,11 @@ final class PlanRegistry {
     return millisByTableId;
   }
 
+  boolean isSlow(TablePlan plan) {
+    RoutedPlan routed = plans.get(plan);
+    return routed != null && routed.isSlow();
+  }
+
   /** Returns 0 for a plan that has no measurement. */
   double getNanosPerRecord(TablePlan plan) {
     RoutedPlan routed = plans.get(plan);

@@ -157,6 +157,11 @@ public final class Router implements JobRunner {
     return plans.getNanosPerRecord(plan);
   }
 
+  @Override
+  public boolean isSlow(TablePlan plan) {
+    return plans.isSlow(plan);
+  }
+
   private void tick() {
     long nowNanos = clock.getMonotonicNanos();
     long elapsedNanos = nowNanos - lastTickNanos;

@@ -81,6 +81,11 @@ class SpeculativeJobTest implements JobRunner, Job {
   }
 
   @Override
+  public boolean isSlow(TablePlan plan) {
+    return false;
+  }
+
+  @Override
   public double getNanosPerRecord(TablePlan plan) {
     return 0;
   }

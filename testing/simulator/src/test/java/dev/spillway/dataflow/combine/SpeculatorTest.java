@@ -134,6 +134,11 @@ class SpeculatorTest implements JobRunner, Job {
   }
 
   @Override
+  public boolean isSlow(TablePlan plan) {
+    return false;
+  }
+
+  @Override
   public double getNanosPerRecord(TablePlan plan) {
     return 0;
   }
