@@ -7,17 +7,18 @@ import dev.spillway.dataflow.exchange.Outbox;
 import dev.spillway.dataflow.exchange.Source;
 import dev.spillway.dataflow.routing.JobRunner;
 import dev.spillway.dataflow.runtime.NodeContext;
+import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.log.state.BatchDescriptor;
 import dev.spillway.log.state.CoverUnit;
 import dev.spillway.log.state.InputChunk;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.PendingWindow;
 import dev.spillway.log.state.Slice;
-import dev.spillway.engine.plan.TablePlan;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Runs the {@link UnitJob}s for this node's own input, and for shards that owners ask for. */
@@ -27,6 +28,12 @@ public final class CombineStage {
 
   /** A unit that is still missing this long after its slice is hedged whatever the budget. */
   private static final long UNLIMITED_HEDGE_MILLIS = 1000;
+
+  /**
+   * For this long after this node was late itself, a late peer is probably draining the same
+   * backlog, and a hedge would take the workers that the peer can borrow.
+   */
+  private static final long CATCH_UP_MILLIS = 2500;
 
   /** Without a partial for this long, the node lets its requesters ask other nodes. */
   private static final long STALL_MILLIS = 1000;
@@ -45,6 +52,9 @@ public final class CombineStage {
   private final ScanPlanner scans;
   private final HedgeBudget budget = new HedgeBudget();
   private final List<UnitJob> jobs = new ArrayList<>();
+
+  /** When this node's own input of each output was last late. */
+  private final Map<Integer, Long> lastLateMillisByOutputId = new HashMap<>();
 
   /** The own jobs whose slice is open. */
   private final List<UnitJob> openJobs = new ArrayList<>();
@@ -183,7 +193,8 @@ public final class CombineStage {
       }
     }
     return context.getState().getTimeMillis() - slice.endMillis() > UNLIMITED_HEDGE_MILLIS
-        || budget.trySpend(part.getRecordCount(unit));
+        || (!lastLateMillisByOutputId.containsKey(window.outputId())
+            && budget.trySpend(part.getRecordCount(unit)));
   }
 
   /** Cancels the work that no output needs, and separates the scans that are late. */
@@ -194,7 +205,12 @@ public final class CombineStage {
         .lastPartialMillisByTableId()
         .values()
         .removeIf(millis -> context.getMonotonicMillis() - millis > STALL_MILLIS);
+    long nowMillis = context.getMonotonicMillis();
+    lastLateMillisByOutputId.values().removeIf(millis -> nowMillis - millis > CATCH_UP_MILLIS);
     for (UnitJob job : jobs) {
+      if (job.getPart().isWhole() && isLate(job)) {
+        job.getScan().outputIds().forEach(id -> lastLateMillisByOutputId.put(id, nowMillis));
+      }
       if (!job.getScan().expensiveViewIds().isEmpty()
           && (job.getLostExecutorCount() > MAX_LOST_EXECUTORS
               || (isLate(job) && (isSeparationCheap(job) || !isProgressing(job))))) {

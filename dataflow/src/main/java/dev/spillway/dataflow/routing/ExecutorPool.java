@@ -122,12 +122,13 @@ final class ExecutorPool {
         : recentWorkerCpuNanos / recentWorkerNanos;
   }
 
-  /** Returns whether another router's worker could be asked for its lease. */
-  boolean hasWorkerToBorrow() {
+  /** Returns whether another router's worker may be idle. A busy one leaves a request open. */
+  boolean hasWorkerToBorrow(long nowNanos) {
     for (RemoteExecutor executor : executors) {
       if (executor.role == ExecutorRole.BORROWED
           && executor.hasReadyPlan()
-          && !executor.hasLease()) {
+          && !executor.hasLease()
+          && executor.getLeaseWaitNanos(nowNanos) < LEASE_ANSWER_NANOS) {
         return true;
       }
     }

@@ -71,7 +71,7 @@ final class ExecutorSelector {
     // The other half of the time is for the tasks that follow, and for wrong predictions.
     double deadlineNanos = (double) (task.ledger.endMillis - timeMillis) * MILLISECOND / 2;
     double slackNanos = TOLERANCE_NANOS + (double) task.ledger.estimateWaitingNanos() / cores;
-    boolean canBorrow = pool.hasWorkerToBorrow();
+    boolean canBorrow = pool.hasWorkerToBorrow(nowNanos);
 
     RemoteExecutor best = null;
     for (RemoteExecutor executor : candidates) {

@@ -57,7 +57,11 @@ final class TaskSizing {
         || (uncutNanos < thresholdNanos && ledger.canWaitForInput())) {
       return 0;
     }
-    long taskNanos = Math.clamp(uncutNanos / executorCount, thresholdNanos, FULL_TASK_NANOS);
+    // While later slices wait too, smaller tasks would only cost the node more.
+    long backlogNanos = ledger.plan.estimateNanos(ledger.plan.backlogRecordCount);
+    long taskNanos =
+        Math.clamp(
+            Math.max(uncutNanos, backlogNanos) / executorCount, thresholdNanos, FULL_TASK_NANOS);
     // A small remainder joins this task instead of becoming a message of its own.
     if (uncutNanos < taskNanos + taskNanos / 4) {
       return ledger.getUncutRecordCount();
