@@ -212,12 +212,18 @@ public final class CombineStage {
         job.getScan().outputIds().forEach(id -> lastLateMillisByOutputId.put(id, nowMillis));
       }
       if (!job.getScan().expensiveViewIds().isEmpty()
-          && (job.getLostExecutorCount() > MAX_LOST_EXECUTORS
+          && (mayHoldPoison(job)
               || (isLate(job) && (isSeparationCheap(job) || !isProgressing(job))))) {
         scans.separate(job.getSlice().tableId());
       }
     }
     List.copyOf(jobs).forEach(this::replanJob);
+  }
+
+  /** Workers that are killed together do not make the plan slow. */
+  private boolean mayHoldPoison(UnitJob job) {
+    return job.getLostExecutorCount() > MAX_LOST_EXECUTORS
+        && dependencies.runner().isSlow(job.getScan().plan());
   }
 
   private boolean isSeparationCheap(UnitJob job) {

@@ -61,6 +61,12 @@ final class ExecutorSelector {
             executor.isLate(nowNanos)
                 || executor.isRunning(task)
                 || executor.getReadyNanos(nowNanos) < task.minExecutorAgeNanos);
+    // Workers are often killed in groups, and a second loss would make the records suspects.
+    if (task.failureCount == 1
+        && !task.isIsolated
+        && candidates.stream().anyMatch(executor -> executor.isResident)) {
+      candidates.removeIf(executor -> !executor.isResident);
+    }
     long taskNanos = task.estimateNanos();
     double earliestNanos = Double.POSITIVE_INFINITY;
     double cores = 0;
