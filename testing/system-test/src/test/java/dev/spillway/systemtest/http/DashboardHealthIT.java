@@ -113,7 +113,7 @@ class DashboardHealthIT {
 
   @Test
   void showsLaggingConsumersAndLateResults() throws Exception {
-    try (LocalCluster cluster = startNode()) {
+    try (LocalCluster cluster = startNode(LocalCluster.builder(directory))) {
       commitFirstOffsets(cluster);
       Orders.sendEvents(cluster, 0, Orders.formatEvent("a", 1), "Idempotency-Key", "unread");
       cluster.send(
@@ -149,8 +149,10 @@ class DashboardHealthIT {
 
   @Test
   void showsAFullDiskAndTheRefusedTable() throws Exception {
-    try (SmallDisk disk = SmallDisk.mount(directory.resolve("cluster/node-0"), 3L << 29);
-        LocalCluster cluster = startNode()) {
+    try (SmallDisk disk = SmallDisk.mount(directory.resolve("cluster/node-0"), 128 << 20);
+        LocalCluster cluster =
+            startNode(
+                LocalCluster.builder(directory).withSetting("log.reserved-disk-bytes", 64 << 20))) {
       browser.awaitText("#health-badge", "healthy");
       disk.fill(1 << 20);
 
@@ -171,13 +173,9 @@ class DashboardHealthIT {
     }
   }
 
-  private LocalCluster startNode() throws IOException {
+  private LocalCluster startNode(LocalCluster.Builder builder) throws IOException {
     LocalCluster cluster =
-        LocalCluster.builder(directory)
-            .withNodes(1)
-            .withOptions("--max-workers", "0")
-            .withSql(Orders.SQL)
-            .start();
+        builder.withNodes(1).withOptions("--max-workers", "0").withSql(Orders.SQL).start();
     browser.get(cluster.getHttpUri(0).toString());
     return cluster;
   }
