@@ -4,7 +4,7 @@
 A leader whose syncs took 500 ms kept leading for 11 s. A follower with 30% loss was fenced, registered again 78 ms later and was given lanes to recompute.
 Each fault causes many silences that end before the timeout, and each such silence lengthens [the timeout](timeouts.md).
 
-**Decision.** The leader counts stalls per link, and compares links to find the faulty end ([the rules](../docs/operations.md#unstable-links)).
+**Decision.** The leader counts stalls per link, and compares links to find the faulty end.
 
 | Option | |
 |---|---|
