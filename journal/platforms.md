@@ -13,10 +13,15 @@ partition that the table lacked.
   The worker narrows `java.class.path`, from which the UDF loader is built.
 - A plugged-in provisioner is useless under `cluster start`, which listens on loopback, so it has its own command.
 
+One `fraud` burst from 2,000 to 30,000 events/s through `launcher.command` was exact over 528,000 events. Its one worker connected after
+1.07 s, including the injected 100 to 300 ms, and ran 8.8 of the 10.8 task CPU-seconds. The burst's p99 was 4.7 s, on three cores
+of a 32-core machine with a load average of 94. What the missing AOT cache costs on a quiet machine has not been measured.
+
 ## Kafka Connect
 
 | Option | Outcome |
 |---|---|
+| The connector alone | No event arrived in 90 s |
 | Raise `cluster.partitions` | Not tried: it is fixed at creation, and a source topic can grow |
 | Accept any partition number on the server | Not tried: the Java producer waits for the partition to appear in the metadata |
 | A transformation that clears the partition | Chosen. 1,200 events from 12 partitions were counted once in a table with 2, also across SIGTERM. After SIGKILL, all 1,200 since the last offset flush were counted again |
