@@ -9,6 +9,11 @@
   </parent>
   <artifactId>spillway-simulator</artifactId>
 
+  <properties>
+    <!-- Most test classes use one thread. -->
+    <forkCount>4</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.spillway</groupId>

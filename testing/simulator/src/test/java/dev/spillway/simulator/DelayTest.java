@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.simulator.cluster.NodeFault;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -37,18 +36,8 @@ class DelayTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"HALF_CPU", "SLOW_LINK", "SLOW_DISK"})
+  @EnumSource(names = {"HALF_CPU", "SLOW_LINK", "PACKET_LOSS", "SLOW_DISK"})
   void delayIsNormalSoonAfterTheLeaderIsDegraded(NodeFault fault) {
-    runAndCheckNormalDelay(fault);
-  }
-
-  @Disabled("Results and closing entries have one path, and probes miss rare retransmissions")
-  @Test
-  void delayIsNormalSoonAfterTheLeaderLosesPackets() {
-    runAndCheckNormalDelay(NodeFault.PACKET_LOSS);
-  }
-
-  private static void runAndCheckNormalDelay(NodeFault fault) {
     DelayReport report = run(fault, true);
 
     assertThat(report.results())
