@@ -238,6 +238,10 @@ final class PartitionWriter implements AutoCloseable {
       isDraining = true;
       resumeMillis = Time.SYSTEM.milliseconds() + backoffMillis;
       metadata.requestUpdate(false);
+      if (error == Errors.NOT_LEADER_OR_FOLLOWER) {
+        // A node holds a Java client's later batches until this one is resent, so abort them.
+        client.disconnect(response.destination());
+      }
     } else {
       delivery.onFailure().accept(error + " without an arrival time: " + outcome.errorMessage());
     }
