@@ -310,6 +310,17 @@ No limit, order of faults or random draw changed. Two faults had lost their targ
 
 The recorder's table and top-k view were renamed, so that it can run beside the benchmark's `events` and `top_products`.
 
+## The redesign on starved cores
+
+The product of `ccb9b8d` ran seed 90108 with 190 faults on 12 shared cores instead of 22 idle ones, at a load average of up to 109. **Four checks failed**, and 18 passed.
+
+| Check | Observed |
+|---|---|
+| `WINDOW_LATENESS` | `risk_totals` fell 411 s behind, while its table still accepted input at times, despite `limits.max-delay-ms=4000`. The probable cause is that the limit counts from the last outage or start |
+| `RECOVERY` | All producers waited 42.2 s, one client 279.5 s, and producers had not finished 60 s after the load |
+| `LARGE_STATE` | Six stalls of 32 to 41 s, all of `trial_input` around a power loss of all nodes. In the first it was refused for estimated backlogs of 4 to 33 s while its delay was below 100 ms |
+| `NO_LOSS` | 733,307 events. The recorder had given up on its producers, and ignores rows past its horizon, so this alone proves no loss |
+
 ## Found and fixed
 
 **Two wrong clocks of eight stopped all windows for 44 s (run 3).** One node was an hour ahead and another 45 s.
