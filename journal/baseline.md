@@ -45,4 +45,4 @@ The highest rate that it sustained was **2 million events/s** (p99 172 ms, 2.25 
 and the load on 18. At 3 million/s it was exact, but p99 was 3,027 ms. The generator was then 2.9 s behind while no window took over 375 ms, and
 the host was busy, so that limit may be the machine's. Each is one 17 s run of command 7 in the page below.
 
-Later versions are compared with the baseline in [performance-one-machine.md](../docs/performance-one-machine.md).
+Later versions are compared with the baseline in `docs/performance-one-machine.md` of commit `354d7a4`.

@@ -2,7 +2,7 @@
 
 The goal was a third of Flink + Kafka on `counts` at 800,000 events/s, which is about 1.75 CPU-seconds per million events.
 **It was not reached**: three nodes cost 1.9 to 2.0 against 4.9 to 5.9
-([the figures](../docs/performance-one-machine.md)).
+(the figures, in `docs/performance-one-machine.md` of commit `354d7a4`).
 
 ## What the profile showed
 

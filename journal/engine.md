@@ -3,7 +3,7 @@
 ## Problem
 
 Any split of a window into tasks must give the same rows, at under 500 ns per event, in a JVM that has
-just started. Current figures are in docs/engine-performance.md.
+just started. The figures are in `docs/engine-performance.md` of commit `354d7a4`.
 
 ## Decisions
 

@@ -90,7 +90,7 @@ Eight nodes on eight cores of a quiet machine, `fraud`, 30 s at 40,000 events/s 
 
 ## All changes together
 
-`506d1e4` ran in turn with the [one-machine profile](../docs/performance-one-machine.md#the-one-machine-profile). It had a burst p50 of 89 / 94 / 86 ms, a p99 of 177 / 236 / 183, and
+`506d1e4` ran in turn with the one-machine profile, in `docs/performance-one-machine.md` of commit `354d7a4`. It had a burst p50 of 89 / 94 / 86 ms, a p99 of 177 / 236 / 183, and
 191 / 255 / 199 in the first 10 s. Outside the burst its p99 was 80 / 98 / 90. So the burst gained about 30 ms, and **normal load lost about 30 ms and its goal**.
 We blamed the early compilation; the next section corrects that.
 

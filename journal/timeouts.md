@@ -19,7 +19,7 @@ pauses depend only on live data. A larger initial heap and small steps removed t
 
 The margin at 200 ms is thin on busy machines, and the rule about gaps is what widens it: pauses rarely jump from nothing to
 200 ms. One that does costs a fence. The new log line for long gaps also exposed the [snapshots](snapshots.md), which stopped
-all voters for 105 ms and more. We did not try less than 200 ms. The [soak](../docs/performance.md#soak) had no false
+all voters for 105 ms and more. We did not try less than 200 ms. The soak had no false
 suspicion in 28 minutes. Three 300 s bursts on nodes with high steal time had one, which cost a window of 411 ms and caused no second one.
 
 **The false fence at start-up** hit node 0 in 10 of 21 local runs on a busy machine, just before the first event. Stack samples of its main loop showed the first fetch of

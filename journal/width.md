@@ -1,7 +1,7 @@
 # Variants and wider queries
 
 The variants had run once each at fixed rates, and the wider views were computed but never read. `benchmarks/width` now searches each one's
-limit, with every row checked ([the figures](../docs/performance-width.md)). All runs here had three nodes on three cores and the load on seven,
+limit, with every row checked (the figures, in `docs/performance-width.md` of commit `354d7a4`). All runs here had three nodes on three cores and the load on seven,
 on a machine whose other cores were busy. Equal runs differed by up to 30% in CPU time.
 
 ## The first pass

@@ -13,8 +13,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * Decides when the changed definitions of a new catalog take effect. See
- * journal/replacing-definitions.md.
+ * Decides when the changed definitions of a new catalog take effect.
  *
  * <p>A view switches at the first time that no existing slice has passed and that is a boundary of
  * both its old and its new windows. A view refers to columns by index, so a table whose columns are

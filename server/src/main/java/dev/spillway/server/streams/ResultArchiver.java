@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Moves old windows from the sequencer's state into archive chunks, so that the state stays small
- * under any retention. Each history has one node that does so. See journal/retention.md.
+ * under any retention. Each history has one node that does so.
  */
 public final class ResultArchiver {
   private static final Logger LOG = LoggerFactory.getLogger(ResultArchiver.class);
