@@ -164,7 +164,9 @@ class DashboardIT {
             },
             List.of("item lamp last five minutes in totals")::equals);
 
-    browser.awaitTexts("#history tr:last-child td.numeric", List.of("2", "5")::equals);
+    // The history also lists the omitted groups of other tests, whose keys are unknown.
+    browser.awaitTexts(
+        "#history tr:nth-last-child(1 of :has(td.numeric)) td.numeric", List.of("2", "5")::equals);
     assertThat(browser.readTexts("#history canvas")).hasSize(2);
     Orders.awaitWindows(cluster, 0, "totals");
     sendEvents(Orders.formatEvent("lamp", 1));
