@@ -33,7 +33,7 @@ But a window needs the feed to reach every node.
 | The host's retransmission counter | Not built: one subscriber on a bad link would depose every leader in turn |
 | **`TCP_INFO` of each consensus connection** | Chosen. Above 1% of retransmissions, a link's round trip counts 200 ms more. A lossy follower affects one link, and so no other voter's quorum |
 
-The simulated leader now hands over within 2 s, once. The rule has no effect without Netty's epoll transport.
+The simulated leader now hands over within 2 s, once: the worst window is 40 / 115 ms, and 77 after 2 s. The rule has no effect without Netty's epoll transport.
 
 ## Subscribers of a stalled leader
 
@@ -45,6 +45,8 @@ so the consumer could ask the same node for metadata again and again.
 |---|---|
 | 400, 20 | 1,992 / 1,983 / 498 / 1,594 / 187, and in a second run 265 / 1,604 / 251 / 185 / 178 |
 | **300, 60** | 378 / 279 / 476 / 242 / 261 |
+
+On a quiet machine, with five nodes at 1.2 million events/s and one stall of 3 s, `80c5f5f` had 2,710 / 466 / 460 ms and `18b6a57` had 387 / 378 / 366, in turn.
 
 The last stalls of a run were cheap, probably because the consumers had kept their connections to former leaders. A second connection from the start
 would then save about 150 ms more. We found no way to make a stock consumer open one without also delaying its rows.
@@ -62,6 +64,21 @@ within 10 s. The election timeout also starts at its maximum after a restart of 
 | The same, and the longer first election timeout | 6 / 9 | 18 / 22 |
 
 The series of changes is gone, but **no gain in time is shown**: other work on those cores decided it.
+
+## Restarts
+
+Five nodes on a quiet machine, three runs each. The power losses include the local supervisor's restart delay.
+
+| Latest window | `80c5f5f`, delay of 2 s | `18b6a57`, delay of 0.5 s |
+|---|---|---|
+| Rolling restart, `fraud` at 30,000/s with a 1-minute view | 200 / 181 / 230 ms | |
+| SIGKILL of all nodes, the same load | 8.1 / 7.8 / 8.1 s | |
+| The same without that view, earlier in a run | 9.6 / 8.6 / 8.1 s | 7.9 / 6.6 / 5.7 s |
+| The same, `counts` at 1.2 million/s | 9.0 / 8.1 / 7.8 s | 6.9 / 6.8 / 6.4 s |
+
+The shorter delay explains nearly all of the difference. **At 3 million events/s the limit of 8 s is missed**: on separate machines the latest window took 9.5 s, and an
+acknowledgement 11 s. The voters resumed 3.9 s after the power loss, and a leader started 1.4 s later. Registration took 1.9 s more, and recomputation beside the producers'
+backlog 2.9 s. The two middle stages are probably the replay of 6,458 entries, first by the leader and then by the others. More frequent snapshots would shorten it; that is not measured.
 
 ## MicroRaft
 
