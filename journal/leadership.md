@@ -80,6 +80,13 @@ The shorter delay explains nearly all of the difference. **At 3 million events/s
 acknowledgement 11 s. The voters resumed 3.9 s after the power loss, and a leader started 1.4 s later. Registration took 1.9 s more, and recomputation beside the producers'
 backlog 2.9 s. The two middle stages are probably the replay of 6,458 entries, first by the leader and then by the others. More frequent snapshots would shorten it; that is not measured.
 
+## A deposed leader that never voted
+
+Four of 100,500 seeds ended without a leader. We suspected the removal of a restarted voter, which each of them showed, but it only made the other vote necessary.
+MicroRaft refuses pre-votes until its clock has passed the leader's timeout, and that clock moved only when our detector *began* to distrust a leader. A leader without
+a quorum distrusts itself, so after stepping down it never began again. An elected leader had moved the clock in its campaign, but one by handover had not, and refused every
+pre-vote. The clock now moves at each tick for as long as the leader is silent.
+
 ## MicroRaft
 
 It stays. Its `transferLeadership` needed one more workaround, of 20 lines: the target ignores the request while it lacks entries, so we repeat the request after each

@@ -104,6 +104,8 @@ final class ElectionDriver {
     if (!replica.isLeader(term)) {
       if (detector.getLeaderSilenceMillis() >= timeoutMillis) {
         replaceLeader("has been silent for " + detector.getLeaderSilenceMillis() + " ms");
+        // A deposed leader is distrusted already and does not campaign here, but it must vote.
+        time.skipTimeout();
       }
     } else if (hasHeardQuorumWithin(timeoutMillis)) {
       detector.trustLeader();

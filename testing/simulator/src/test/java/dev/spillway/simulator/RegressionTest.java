@@ -47,6 +47,7 @@ class RegressionTest {
     "80326196, a dropped contribution was requested again only after a timeout",
     "90088196, a late invitation revived a voter whose disk had lost its log",
     "110003457, a chunk of a discarded result blocked the next result",
+    "202193676, a leader that had stepped down refused every pre-vote",
   })
   void seedPasses(long seed, String defect) {
     assertThatCode(() -> Simulation.runSeed(seed)).as(defect).doesNotThrowAnyException();

@@ -85,6 +85,29 @@ class LogRecoveryTest {
   }
 
   @Test
+  void leaderByHandoverVotesAfterItHasSteppedDown() {
+    LogCluster cluster = new LogCluster(3, 10);
+    int founderId = cluster.getAnyLog().getLeaderId();
+    cluster.await(cluster.logs.get(founderId).shutDown());
+    cluster.kill(founderId);
+    cluster.start(founderId);
+    cluster.runForMillis(5_000);
+    ReplicatedLog restarted = cluster.logs.get(founderId);
+    int isolatedId = restarted.getLeaderId();
+    for (int nodeId : cluster.logs.keySet()) {
+      if (nodeId != isolatedId) {
+        cluster.network.blockLink(isolatedId, nodeId);
+        cluster.network.blockLink(nodeId, isolatedId);
+      }
+    }
+    cluster.runForMillis(2_000);
+    assertThat(restarted.getLeaderId()).isNotIn(isolatedId, -1);
+    cluster.kill(restarted.getLeaderId());
+    cluster.network.healPartitions();
+    cluster.append(1);
+  }
+
+  @Test
   void twoOfFourVotersCannotCommit() {
     LogCluster cluster = new LogCluster(5, 9);
     int leaderId = cluster.getAnyLog().getLeaderId();
