@@ -227,6 +227,11 @@ public final class ReplicatedLog {
     return store.isFull();
   }
 
+  /** Returns whether this node's disk has a synced copy of the chunk. */
+  public boolean storesChunk(long chunkId) {
+    return store.contains(chunkId);
+  }
+
   /** Keeps work away from the node until {@code isWarmedUp} holds, if the others can carry it. */
   public void setStartCondition(BooleanSupplier isWarmedUp) {
     link.setWarmUpCondition(isWarmedUp);

@@ -67,6 +67,7 @@ final class MergeTable {
     long expectedCount = window.getRecordCount(target.group());
     return new ResultSender.Result(
         target,
+        window.endMillis(),
         work,
         getMaxInlineFinishBytes(),
         chunkBytes -> encodeChunk(expectedCount, chunkBytes),

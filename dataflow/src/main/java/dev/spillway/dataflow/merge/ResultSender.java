@@ -7,15 +7,18 @@ import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.engine.ResultChunk;
 import dev.spillway.log.state.PendingWindow;
 import dev.spillway.log.state.ResultHeader;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.SequencedMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 
 /**
  * Passes one incarnation's results to the log, chunk by chunk. A chunk is encoded only when its
  * predecessor has been accepted, and while the uncommitted chunks of all results are below a limit.
+ * At the limit, outputs are served round-robin, each with its oldest result first.
  */
 final class ResultSender {
   /** The limit, in full chunks. Each merge thread can exceed it by one. */
@@ -23,6 +26,9 @@ final class ResultSender {
 
   /** A sender that is ahead counts as stalled if it stages no chunk for this long. */
   private static final long RIVAL_TIMEOUT_NANOS = 300_000_000;
+
+  private static final Comparator<Transfer> OLDEST_FIRST =
+      Comparator.comparingLong(transfer -> transfer.result.endMillis);
 
   private static final class Transfer {
     final Result result;
@@ -38,11 +44,13 @@ final class ResultSender {
   /**
    * A result whose merge is complete.
    *
+   * @param endMillis the end of its window or pane
    * @param encoder returns the next chunk for a size in bytes. It runs in {@code tableWork}
    * @param onEncoded runs on the main loop before the last chunk is replicated
    */
   record Result(
       MergeTarget target,
+      long endMillis,
       ComputeQueue.Sequence tableWork,
       int maxInlineBytes,
       IntFunction<ResultChunk> encoder,
@@ -51,39 +59,37 @@ final class ResultSender {
   private final NodeContext context;
   private final int chunkBytes;
   private final AtomicLong pendingBytes = new AtomicLong();
-  private final List<Transfer> deferredTransfers = new ArrayList<>();
+
+  /** The transfers that wait for the limit, by output id. The first output is served next. */
+  private final SequencedMap<Integer, PriorityQueue<Transfer>> queuesByOutputId =
+      new LinkedHashMap<>();
 
   ResultSender(NodeContext context, int chunkBytes) {
     this.context = context;
     this.chunkBytes = chunkBytes;
   }
 
-  /** Returns the size of the chunks that are encoded and not committed. */
+  /** Returns the size of the chunks that are reserved or encoded, and not committed. */
   long getPendingBytes() {
     return pendingBytes.get();
   }
 
   /** Sends the remaining chunks. It stops early if another node's result commits first. */
   void send(Result result) {
-    sendChunk(new Transfer(result));
-  }
-
-  private void sendChunk(Transfer transfer) {
-    Result result = transfer.result;
+    Transfer transfer = new Transfer(result);
+    // Reserving a full chunk here would make small results wait for busy merge threads.
     result.tableWork.submit(
         result.maxInlineBytes,
-        () -> tryEncodeChunk(result),
+        () -> isAtLimit() ? Optional.<ResultChunk>empty() : Optional.of(encodeChunk(result, 0)),
         encoded ->
-            encoded.ifPresentOrElse(chunk -> commitChunk(transfer, chunk), () -> defer(transfer)));
+            encoded.ifPresentOrElse(
+                chunk -> commitChunk(transfer, chunk), () -> enqueue(transfer)));
   }
 
-  private Optional<ResultChunk> tryEncodeChunk(Result result) {
-    if (isAtLimit()) {
-      return Optional.empty();
-    }
+  private ResultChunk encodeChunk(Result result, int reservedBytes) {
     ResultChunk chunk = result.encoder.apply(chunkBytes);
-    pendingBytes.addAndGet(chunk.batches().remaining());
-    return Optional.of(chunk);
+    pendingBytes.addAndGet(chunk.batches().remaining() - reservedBytes);
+    return chunk;
   }
 
   private void commitChunk(Transfer transfer, ResultChunk chunk) {
@@ -113,10 +119,10 @@ final class ResultSender {
             .thenAccept(
                 isAccepted -> {
                   pendingBytes.addAndGet(-byteCount);
-                  resumeDeferred();
                   if (isAccepted && !header.isLastChunk()) {
                     sendUnlessBehind(transfer, chunk.index() + 1);
                   }
+                  sendQueuedChunks();
                 });
   }
 
@@ -132,21 +138,36 @@ final class ResultSender {
       transfer.rivalChunkCount = rivalCount;
       context.mainLoop().schedule(RIVAL_TIMEOUT_NANOS, () -> sendUnlessBehind(transfer, sentCount));
     } else {
-      sendChunk(transfer);
+      enqueue(transfer);
     }
   }
 
-  private void defer(Transfer transfer) {
-    deferredTransfers.add(transfer);
-    // The pending chunks may all have committed since the merge thread saw them.
-    resumeDeferred();
+  private void enqueue(Transfer transfer) {
+    queuesByOutputId
+        .computeIfAbsent(transfer.result.target.outputId(), _ -> new PriorityQueue<>(OLDEST_FIRST))
+        .add(transfer);
+    sendQueuedChunks();
   }
 
-  private void resumeDeferred() {
-    if (!isAtLimit()) {
-      List<Transfer> transfers = List.copyOf(deferredTransfers);
-      deferredTransfers.clear();
-      transfers.forEach(this::sendChunk);
+  /** Reserves each chunk's size before it is encoded, so that no new result overtakes it. */
+  private void sendQueuedChunks() {
+    while (!queuesByOutputId.isEmpty() && !isAtLimit()) {
+      var first = queuesByOutputId.pollFirstEntry();
+      Transfer transfer = first.getValue().remove();
+      if (!first.getValue().isEmpty()) {
+        queuesByOutputId.putLast(first.getKey(), first.getValue());
+      }
+      Result result = transfer.result;
+      if (new Assignment(context.getState()).isPending(result.target)) {
+        pendingBytes.addAndGet(chunkBytes);
+        result.tableWork.submit(
+            result.maxInlineBytes,
+            () -> encodeChunk(result, chunkBytes),
+            chunk -> {
+              commitChunk(transfer, chunk);
+              sendQueuedChunks();
+            });
+      }
     }
   }
 

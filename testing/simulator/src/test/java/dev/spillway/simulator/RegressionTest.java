@@ -48,6 +48,9 @@ class RegressionTest {
     "90088196, a late invitation revived a voter whose disk had lost its log",
     "110003457, a chunk of a discarded result blocked the next result",
     "202193676, a leader that had stepped down refused every pre-vote",
+    "202050178, newer results overtook a pane at the limit of uncommitted chunks",
+    "202160144, the same for a long window",
+    "202212306, the checker expected a pane whose only copy was on a stopped node",
   })
   void seedPasses(long seed, String defect) {
     assertThatCode(() -> Simulation.runSeed(seed)).as(defect).doesNotThrowAnyException();

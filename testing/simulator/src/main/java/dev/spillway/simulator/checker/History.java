@@ -5,6 +5,7 @@ import dev.spillway.simulator.cluster.Schema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ public final class History {
   private final List<Checker> checkers = new ArrayList<>();
   private @Nullable InvariantViolation violation;
   private long maxEntryCount;
+  private LongPredicate isChunkOnline = _ -> true;
 
   /** {@code copyCount} is the number of synced copies that an acknowledgement promises. */
   public History(Schema schema, int copyCount, LongSupplier millisClock) {
@@ -28,9 +30,14 @@ public final class History {
             new RetainedInput(schema),
             new HonestRefusal(),
             new NoStaleState(),
-            new KeptProgress(schema, millisClock),
+            new KeptProgress(schema, millisClock, chunkId -> isChunkOnline.test(chunkId)),
             new IsolatedViews(),
             new IsolatedRefusal(schema)));
+  }
+
+  /** {@code predicate} returns whether a running node stores the chunk with an id. */
+  public void setChunkLookup(LongPredicate predicate) {
+    isChunkOnline = predicate;
   }
 
   public void addChecker(Checker checker) {

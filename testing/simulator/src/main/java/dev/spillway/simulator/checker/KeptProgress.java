@@ -8,10 +8,13 @@ import dev.spillway.log.state.Slice;
 import dev.spillway.simulator.cluster.Schema;
 import dev.spillway.simulator.workload.Batch;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 
 /**
  * Checks that a fault discards little aggregation. Every output commits its input within a second,
@@ -30,12 +33,14 @@ final class KeptProgress implements Checker {
 
   private final Schema schema;
   private final LongSupplier clock;
+  private final LongPredicate isChunkOnline;
   private final Map<Map.Entry<Integer, Long>, Long> lagStartBySlice = new HashMap<>();
   private final Map<Integer, NavigableSet<Long>> inputSecondsByTable = new HashMap<>();
 
   private long faultEndMillis;
 
-  KeptProgress(Schema schema, LongSupplier clock) {
+  KeptProgress(Schema schema, LongSupplier clock, LongPredicate isChunkOnline) {
+    this.isChunkOnline = isChunkOnline;
     this.clock = clock;
     this.schema = schema;
   }
@@ -67,6 +72,9 @@ final class KeptProgress implements Checker {
   private void checkLag(SequencerState state, Slice slice) {
     if (isPendingInLongView(slice)
         && countLaterPublishedSeconds(state, slice) > MAX_LATER_SECOND_COUNT) {
+      if (needsOfflinePane(slice)) {
+        onFault(0);
+      }
       long nowMillis = clock.getAsLong();
       long lagStartMillis =
           lagStartBySlice.computeIfAbsent(
@@ -80,6 +88,17 @@ final class KeptProgress implements Checker {
             countLaterPublishedSeconds(state, slice));
       }
     }
+  }
+
+  /** A fault lasts while a pane's only copies are on nodes that have not restarted yet. */
+  private boolean needsOfflinePane(Slice slice) {
+    return slice.listIncompleteWindows().stream()
+        .flatMap(window -> window.getPanes().stream())
+        .filter(PendingWindow::isComplete)
+        .flatMap(pane -> IntStream.range(0, pane.getKeyGroupCount()).mapToObj(pane::getResult))
+        .flatMap(List::stream)
+        .flatMap(result -> result.chunk().stream())
+        .anyMatch(chunk -> !isChunkOnline.test(chunk.chunkId()));
   }
 
   @Override

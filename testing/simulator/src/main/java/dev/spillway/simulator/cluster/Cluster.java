@@ -27,6 +27,9 @@ public final class Cluster {
   public Cluster(World world) {
     this.world = world;
     workerHosts = new WorkerHosts(world);
+    world
+        .history()
+        .setChunkLookup(id -> listNodes().stream().anyMatch(node -> node.getLog().storesChunk(id)));
     for (int nodeId = 0; nodeId < world.scenario().nodeCount(); nodeId++) {
       seeds.put(nodeId, getAddress(nodeId));
     }
