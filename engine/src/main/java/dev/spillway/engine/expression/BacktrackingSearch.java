@@ -1,6 +1,6 @@
 package dev.spillway.engine.expression;
 
-import java.util.OptionalInt;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -16,25 +16,37 @@ final class BacktrackingSearch implements RegexSearch {
   /** A repeated group takes about a stack frame per character of its pattern and repetition. */
   private static final int MAX_FRAME_COUNT = 2000;
 
+  private static final int ASCII_SIZE = 128;
+
   private final Matcher matcher;
   private final int maxInputLength;
+  private final boolean canBeEmpty;
 
-  private BacktrackingSearch(String regex, int maxInputLength) {
-    matcher = Pattern.compile(regex).matcher("");
-    this.maxInputLength = maxInputLength;
+  /** By character: whether a match that starts past index 0 can begin with it. */
+  private final boolean[] canBeFirst = new boolean[ASCII_SIZE];
+
+  private String input = "";
+  private int searchStart;
+  private int appendStart;
+
+  private BacktrackingSearch(
+      String regex, CommonRegexSyntax.Analysis analysis, int maxInputLength) {
+    matcher =
+        Pattern.compile(regex).matcher("").useTransparentBounds(true).useAnchoringBounds(false);
+    int groupLength = analysis.maxRepeatedGroupLength();
+    this.maxInputLength =
+        groupLength == 0 ? maxInputLength : Math.min(maxInputLength, MAX_FRAME_COUNT / groupLength);
+    canBeEmpty = analysis.canBeEmpty();
+    Matcher firstCharacter = Pattern.compile(analysis.firstCharacterRegex()).matcher("");
+    for (char character = 0; character < ASCII_SIZE; character++) {
+      canBeFirst[character] = firstCharacter.reset(String.valueOf(character)).matches();
+    }
   }
 
   /** Returns null unless {@code regex} has the {@link CommonRegexSyntax}. */
   static @Nullable BacktrackingSearch tryCreate(String regex, int maxInputLength) {
-    OptionalInt groupLength = CommonRegexSyntax.measureRepeatedGroups(regex);
-    if (groupLength.isEmpty()) {
-      return null;
-    }
-    return new BacktrackingSearch(
-        regex,
-        groupLength.getAsInt() == 0
-            ? maxInputLength
-            : Math.min(maxInputLength, MAX_FRAME_COUNT / groupLength.getAsInt()));
+    CommonRegexSyntax.Analysis analysis = CommonRegexSyntax.tryAnalyze(regex);
+    return analysis == null ? null : new BacktrackingSearch(regex, analysis, maxInputLength);
   }
 
   /** Returns whether a search of {@code input} that does not fail has the result of RE2/J. */
@@ -48,12 +60,25 @@ final class BacktrackingSearch implements RegexSearch {
 
   @Override
   public void setInput(String input) {
+    this.input = input;
+    searchStart = 0;
+    appendStart = 0;
     matcher.reset(new MeteredText(input, MAX_READS_PER_CHARACTER * (input.length() + 1L)));
   }
 
+  /** {@link Matcher#find} would try the pattern at every index, for up to 20 ns each. */
   @Override
   public boolean findNext() {
-    return matcher.find();
+    int length = input.length();
+    for (int start = searchStart; start <= length; start++) {
+      boolean isCandidate =
+          start == 0 || (start < length ? canBeFirst[input.charAt(start)] : canBeEmpty);
+      if (isCandidate && matcher.region(start, length).lookingAt()) {
+        searchStart = Math.max(matcher.end(), start + 1);
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override
@@ -66,13 +91,23 @@ final class BacktrackingSearch implements RegexSearch {
     return matcher.group(group);
   }
 
+  /** Each reference in {@code template} must be one digit that names an existing group. */
   @Override
   public void appendReplacement(StringBuilder output, String template) {
-    matcher.appendReplacement(output, template);
+    output.append(input, appendStart, matcher.start());
+    appendStart = matcher.end();
+    for (int index = 0; index < template.length(); index++) {
+      char character = template.charAt(index);
+      if (character == '$') {
+        output.append(Objects.requireNonNullElse(getGroup(template.charAt(++index) - '0'), ""));
+      } else {
+        output.append(character == '\\' ? template.charAt(++index) : character);
+      }
+    }
   }
 
   @Override
   public void appendTail(StringBuilder output) {
-    matcher.appendTail(output);
+    output.append(input, appendStart, input.length());
   }
 }

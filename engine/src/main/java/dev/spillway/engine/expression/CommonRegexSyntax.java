@@ -1,8 +1,9 @@
 package dev.spillway.engine.expression;
 
-import java.util.OptionalInt;
+import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Recognizes the RE2 patterns for which {@code java.util.regex} finds the same matches and groups
@@ -22,7 +23,8 @@ final class CommonRegexSyntax {
           "[^\\\\\\[\\](){}|*+?^$]|\\\\\\p{Punct}|%2$s|\\[\\^?-?(?:%1$s(?:-%1$s)?|%2$s)++-?\\]"
               .formatted(CLASS_CHARACTER, NAMED_CLASS));
   private static final Pattern FLAGS = Pattern.compile("\\(\\?[is]+\\)");
-  private static final Pattern ASSERTION = Pattern.compile("[$^]|\\\\[bBAz]");
+  private static final Pattern ASSERTION = Pattern.compile("\\$|\\\\[bBz]");
+  private static final Pattern INPUT_START = Pattern.compile("\\^|\\\\A");
   private static final Pattern OPTION = Pattern.compile("\\?\\??");
 
   /** Excludes a maximum of 0, for which RE2/J can report a group as empty and not as absent. */
@@ -30,42 +32,61 @@ final class CommonRegexSyntax {
       Pattern.compile("(?:[*+]|\\{(?!0(?:,0)?\\})%1$s(?:,%1$s?)?\\})\\??".formatted(COUNT));
 
   private final String regex;
+  private final StringJoiner firstCharacters = new StringJoiner("|");
   private int position;
   private int captureCount;
   private int maxRepeatedGroupLength;
   private boolean isCommon = true;
 
+  /**
+   * What a search needs to know about a pattern.
+   *
+   * @param maxRepeatedGroupLength 0 without a repeated group
+   * @param firstCharacterRegex matches the first character of each match that starts past index 0
+   */
+  record Analysis(int maxRepeatedGroupLength, boolean canBeEmpty, String firstCharacterRegex) {}
+
   private CommonRegexSyntax(String regex) {
     this.regex = regex;
   }
 
-  /**
-   * Returns the length of the longest repeated group of {@code regex}, or 0 without one. The result
-   * is empty if {@code regex}, which RE2 must accept, is outside the common syntax.
-   */
-  static OptionalInt measureRepeatedGroups(String regex) {
+  /** Returns null if {@code regex}, which RE2 must accept, is outside the common syntax. */
+  static @Nullable Analysis tryAnalyze(String regex) {
     if (regex.length() > MAX_LENGTH
         || regex.contains("&&")
         || !regex.chars().allMatch(CommonRegexSyntax::isPrintableAscii)) {
-      return OptionalInt.empty();
+      return null;
     }
     CommonRegexSyntax parser = new CommonRegexSyntax(regex);
     parser.trySkip(FLAGS);
-    parser.parseAlternatives();
-    return parser.isCommon ? OptionalInt.of(parser.maxRepeatedGroupLength) : OptionalInt.empty();
+    String flags = regex.substring(0, parser.position);
+    boolean canBeEmpty = parser.parseAlternatives(/* canBeFirst= */ true);
+    if (!parser.isCommon) {
+      return null;
+    }
+    String firstCharacter = canBeEmpty ? "." : flags + parser.firstCharacters;
+    return new Analysis(parser.maxRepeatedGroupLength, canBeEmpty, firstCharacter);
   }
 
   static boolean isPrintableAscii(int character) {
     return character >= ' ' && character <= '~';
   }
 
-  /** Each parse method returns whether its part can match the empty string. */
-  private boolean parseAlternatives() {
+  /**
+   * Each parse method returns whether its part can match the empty string. {@code canBeFirst}
+   * states that the part can begin a match that starts past index 0.
+   */
+  private boolean parseAlternatives(boolean canBeFirst) {
     int emptyCount = 0;
     do {
       boolean canBeEmpty = true;
+      boolean isAnchored = false;
       while (isCommon && position < regex.length() && "|)".indexOf(regex.charAt(position)) < 0) {
-        canBeEmpty &= trySkip(ASSERTION) || parseTerm();
+        if (trySkip(INPUT_START)) {
+          isAnchored = true;
+        } else if (!trySkip(ASSERTION)) {
+          canBeEmpty &= parseTerm(canBeFirst && canBeEmpty && !isAnchored);
+        }
       }
       emptyCount += canBeEmpty ? 1 : 0;
     } while (trySkip("|"));
@@ -73,15 +94,18 @@ final class CommonRegexSyntax {
     return emptyCount > 0;
   }
 
-  private boolean parseTerm() {
+  private boolean parseTerm(boolean canBeFirst) {
     int start = position;
     boolean isGroup = trySkip("(");
     if (isGroup && !trySkip("?:")) {
       captureCount++;
     }
     int outerCaptureCount = captureCount;
-    boolean canBeEmpty = isGroup && parseAlternatives();
+    boolean canBeEmpty = isGroup && parseAlternatives(canBeFirst);
     isCommon &= isGroup ? trySkip(")") : trySkip(CHARACTER);
+    if (canBeFirst && !isGroup) {
+      firstCharacters.add(regex.substring(start, position));
+    }
     if (trySkip(OPTION)) {
       isCommon &= !canBeEmpty;
       return true;

@@ -35,7 +35,7 @@ class RegexTest {
       } catch (PatternSyntaxException _) {
         continue;
       }
-      if (CommonRegexSyntax.measureRepeatedGroups(pattern).isEmpty()) {
+      if (CommonRegexSyntax.tryAnalyze(pattern) == null) {
         continue;
       }
       commonCount++;
@@ -59,7 +59,7 @@ class RegexTest {
         "(?i)^https?://(?:www\\.)?([\\w.-]+)(:(\\d{1,5}))?/.*$"
       })
   void ordinaryPatternsHaveTheCommonSyntax(String pattern) {
-    assertThat(CommonRegexSyntax.measureRepeatedGroups(pattern)).isPresent();
+    assertThat(CommonRegexSyntax.tryAnalyze(pattern)).isNotNull();
   }
 
   @Test
