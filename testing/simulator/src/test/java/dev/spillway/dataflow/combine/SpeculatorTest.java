@@ -3,13 +3,8 @@ package dev.spillway.dataflow.combine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import dev.spillway.dataflow.routing.Job;
-import dev.spillway.dataflow.routing.JobListener;
-import dev.spillway.dataflow.routing.JobRunner;
-import dev.spillway.dataflow.routing.RouterStatus;
 import dev.spillway.dataflow.runtime.DataflowMetrics;
 import dev.spillway.engine.plan.Catalog;
-import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.log.state.BatchDescriptor;
 import dev.spillway.log.state.InputBatch;
 import dev.spillway.log.state.InputChunk;
@@ -18,25 +13,22 @@ import dev.spillway.log.state.Slice;
 import dev.spillway.log.state.Slices;
 import dev.spillway.sql.SqlPlanner;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Which uncommitted batches are aggregated, under plans from the SQL planner. */
-class SpeculatorTest implements JobRunner, Job {
+class SpeculatorTest {
   private static final long CHUNK_ID = 7;
   private static final int TABLE_ID = 1;
   private static final long END_MILLIS = 1_000;
   private static final long DUE_MILLIS = END_MILLIS - 10;
   private static final List<BatchDescriptor> BATCHES = List.of(createBatch(TABLE_ID, 5, 100));
 
+  private final RecordingJobRunner runner = new RecordingJobRunner();
   private final Speculator speculator =
-      new Speculator(this, new DataflowMetrics(new PrometheusRegistry()));
-  private final List<InputChunk> startedChunks = new ArrayList<>();
-  private int cancelledCount;
+      new Speculator(runner, new DataflowMetrics(new PrometheusRegistry()));
 
   /** The commit sets the arrival time, and may do so in the next window. */
   @ParameterizedTest
@@ -57,7 +49,7 @@ class SpeculatorTest implements JobRunner, Job {
 
     speculator.startIfDue(slice, DUE_MILLIS, CHUNK_ID, BATCHES);
 
-    assertThat(startedChunks).hasSize(expectedCount);
+    assertThat(runner.startedChunks).hasSize(expectedCount);
   }
 
   @ParameterizedTest
@@ -65,7 +57,7 @@ class SpeculatorTest implements JobRunner, Job {
   void startsOnlyShortlyBeforeAWindowEnds(long sliceEndMillis, long nowMillis, int expectedCount) {
     speculator.startIfDue(createCountingSlice(sliceEndMillis), nowMillis, CHUNK_ID, BATCHES);
 
-    assertThat(startedChunks).hasSize(expectedCount);
+    assertThat(runner.startedChunks).hasSize(expectedCount);
   }
 
   @Test
@@ -75,7 +67,7 @@ class SpeculatorTest implements JobRunner, Job {
 
     speculator.startIfDue(createCountingSlice(END_MILLIS), DUE_MILLIS, CHUNK_ID, batches);
 
-    assertThat(startedChunks.getFirst().getBatches())
+    assertThat(runner.startedChunks.getFirst().getBatches())
         .extracting(InputBatch::byteOffset, InputBatch::length, InputBatch::recordCount)
         .containsExactly(tuple(70, 80, 2), tuple(150, 90, 3));
   }
@@ -90,7 +82,7 @@ class SpeculatorTest implements JobRunner, Job {
         InputChunk.create(CHUNK_ID, DUE_MILLIS, List.of(new InputBatch(80, 90, 0, 0, 3)));
 
     assertThat(speculator.take(slice.plan(), committed)).isNull();
-    assertThat(cancelledCount).isOne();
+    assertThat(runner.cancelledCount).isOne();
   }
 
   @Test
@@ -101,9 +93,9 @@ class SpeculatorTest implements JobRunner, Job {
 
     speculator.cancelDecided(chunkId -> chunkId == CHUNK_ID);
 
-    assertThat(cancelledCount).isOne();
-    assertThat(speculator.take(slice.plan(), startedChunks.getFirst())).isNull();
-    assertThat(speculator.take(slice.plan(), startedChunks.getLast())).isNotNull();
+    assertThat(runner.cancelledCount).isOne();
+    assertThat(speculator.take(slice.plan(), runner.startedChunks.getFirst())).isNull();
+    assertThat(speculator.take(slice.plan(), runner.startedChunks.getLast())).isNotNull();
   }
 
   private static Slice createCountingSlice(long endMillis) {
@@ -126,46 +118,5 @@ class SpeculatorTest implements JobRunner, Job {
 
   private static BatchDescriptor createBatch(int tableId, int recordCount, int length) {
     return new BatchDescriptor(tableId, 0, ProducerKey.forKafka(1, 0, 0), recordCount, 0, length);
-  }
-
-  @Override
-  public Job openJob(TablePlan plan, long endMillis, JobListener listener) {
-    return this;
-  }
-
-  @Override
-  public boolean isSlow(TablePlan plan) {
-    return false;
-  }
-
-  @Override
-  public double getNanosPerRecord(TablePlan plan) {
-    return 0;
-  }
-
-  @Override
-  public RouterStatus getStatus() {
-    throw new UnsupportedOperationException("the speculator reads no status");
-  }
-
-  @Override
-  public void addChunk(InputChunk chunk) {
-    startedChunks.add(chunk);
-  }
-
-  @Override
-  public void addUnstoredChunk(InputChunk chunk, ByteBuffer content) {
-    throw new AssertionError("a speculative chunk is in the log");
-  }
-
-  @Override
-  public void flush() {}
-
-  @Override
-  public void close() {}
-
-  @Override
-  public void cancel() {
-    cancelledCount++;
   }
 }

@@ -184,18 +184,20 @@ final class LogCluster {
     IntStream.range(0, batchCount).forEach(_ -> appendNext());
   }
 
+  static List<InputChunk> listInputChunks(ReplicatedLog log) {
+    return log.getState().getWindows().getSlices().stream()
+        .flatMap(slice -> slice.getUnits().stream())
+        .flatMap(unit -> unit.getChunks().stream())
+        .toList();
+  }
+
   /** Asserts that every running node can read each acknowledged batch, once. */
   void assertNothingLost() {
     waitUntilReady();
     runForMillis(200);
     for (ReplicatedLog log : logs.values()) {
       List<Integer> sequences = new ArrayList<>();
-      List<InputChunk> chunks =
-          log.getState().getWindows().getSlices().stream()
-              .flatMap(slice -> slice.getUnits().stream())
-              .flatMap(unit -> unit.getChunks().stream())
-              .toList();
-      for (InputChunk chunk : chunks) {
+      for (InputChunk chunk : listInputChunks(log)) {
         ByteBuffer content = await(log.readChunk(chunk.chunkId()));
         chunk.getBatches().forEach(batch -> sequences.add(content.getInt(batch.byteOffset())));
       }

@@ -11,7 +11,6 @@ import dev.spillway.log.state.InputBatch;
 import dev.spillway.log.state.InputChunk;
 import java.nio.ByteBuffer;
 import java.util.EnumSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -77,12 +76,7 @@ class RegroupedRetryTest {
   private static Map<Long, StoredRecord> readRecords(LogCluster cluster) {
     ReplicatedLog log = cluster.getAnyLog();
     Map<Long, StoredRecord> records = new TreeMap<>();
-    List<InputChunk> chunks =
-        log.getState().getWindows().getSlices().stream()
-            .flatMap(slice -> slice.getUnits().stream())
-            .flatMap(unit -> unit.getChunks().stream())
-            .toList();
-    for (InputChunk chunk : chunks) {
+    for (InputChunk chunk : LogCluster.listInputChunks(log)) {
       ByteBuffer content = cluster.await(log.readChunk(chunk.chunkId()));
       for (InputBatch batch : chunk.getBatches()) {
         ByteArena arena = new ByteArena(0);

@@ -2,10 +2,6 @@ package dev.spillway.dataflow.combine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.spillway.dataflow.routing.Job;
-import dev.spillway.dataflow.routing.JobListener;
-import dev.spillway.dataflow.routing.JobRunner;
-import dev.spillway.dataflow.routing.RouterStatus;
 import dev.spillway.engine.BatchRange;
 import dev.spillway.engine.TaskExecutor;
 import dev.spillway.engine.plan.TableDefinition;
@@ -18,12 +14,12 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
-class SpeculativeJobTest implements JobRunner, Job {
+class SpeculativeJobTest {
   private static final TablePlan PLAN = createPlan("events");
 
   private final List<Optional<List<ByteBuffer>>> outcomes = new ArrayList<>();
-  private final SpeculativeJob job = new SpeculativeJob(this, PLAN, 1000, createChunk(5));
-  private boolean isCancelled;
+  private final RecordingJobRunner runner = new RecordingJobRunner();
+  private final SpeculativeJob job = new SpeculativeJob(runner, PLAN, 1000, createChunk(5));
 
   @Test
   void partialsAreHeldUntilTheJobIsCovered() {
@@ -43,7 +39,7 @@ class SpeculativeJobTest implements JobRunner, Job {
     job.whenFinished(outcomes::add);
 
     assertThat(outcomes).containsExactly(Optional.empty());
-    assertThat(isCancelled).isTrue();
+    assertThat(runner.cancelledCount).isOne();
   }
 
   @Test
@@ -52,7 +48,7 @@ class SpeculativeJobTest implements JobRunner, Job {
     job.onExecutorLost();
 
     assertThat(outcomes).containsExactly(Optional.empty());
-    assertThat(isCancelled).isTrue();
+    assertThat(runner.cancelledCount).isOne();
   }
 
   @Test
@@ -73,44 +69,5 @@ class SpeculativeJobTest implements JobRunner, Job {
 
   private static ByteBuffer computePartial(BatchRange... ranges) {
     return new TaskExecutor(PLAN, ClassLoader.getPlatformClassLoader()).execute(List.of(ranges));
-  }
-
-  @Override
-  public Job openJob(TablePlan plan, long endMillis, JobListener listener) {
-    return this;
-  }
-
-  @Override
-  public boolean isSlow(TablePlan plan) {
-    return false;
-  }
-
-  @Override
-  public double getNanosPerRecord(TablePlan plan) {
-    return 0;
-  }
-
-  @Override
-  public RouterStatus getStatus() {
-    throw new UnsupportedOperationException("a speculative job reads no status");
-  }
-
-  @Override
-  public void addChunk(InputChunk chunk) {}
-
-  @Override
-  public void addUnstoredChunk(InputChunk chunk, ByteBuffer content) {
-    throw new AssertionError("a speculative chunk is in the log");
-  }
-
-  @Override
-  public void flush() {}
-
-  @Override
-  public void close() {}
-
-  @Override
-  public void cancel() {
-    isCancelled = true;
   }
 }
