@@ -15,6 +15,7 @@ import dev.spillway.log.state.NodeReport;
 import dev.spillway.log.state.PendingWindow;
 import dev.spillway.log.state.Refusal;
 import dev.spillway.log.state.SequencerState;
+import dev.spillway.log.state.Slice;
 import dev.spillway.transport.Clock;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.ArrayList;
@@ -92,7 +93,9 @@ public final class AdmissionController implements Admission {
         router.backlogMillisByTableId(),
         router.millisPerRecordByTableId(),
         state.getNodes()::isDecided);
-    delays.update(findOldestWindowEnds(), state.getTimeMillis(), log.isServing());
+    Map<Integer, Long> oldestEnds = findOldestWindowEnds();
+    delays.update(
+        oldestEnds, sumLaterInputMillis(oldestEnds), state.getTimeMillis(), log.isServing());
     log.reserveResultBytes(usage.getTotal().getDiskBytes());
     diskQuotaBytes = log.computeDiskQuotaBytes();
     List<Refusal> refusals = sampleRefusals();
@@ -155,6 +158,18 @@ public final class AdmissionController implements Admission {
       endMillisByTableId.merge(window.tableId(), window.endMillis(), Math::min);
     }
     return endMillisByTableId;
+  }
+
+  /** Returns, by table id, the total length of the closed slices after {@code oldestEnds}. */
+  private Map<Integer, Long> sumLaterInputMillis(Map<Integer, Long> oldestEnds) {
+    Map<Integer, Long> millisByTableId = new HashMap<>();
+    for (Slice slice : log.getState().getWindows().getSlices()) {
+      if (slice.isClosed()
+          && slice.startMillis() >= oldestEnds.getOrDefault(slice.tableId(), Long.MAX_VALUE)) {
+        millisByTableId.merge(slice.tableId(), slice.endMillis() - slice.startMillis(), Long::sum);
+      }
+    }
+    return millisByTableId;
   }
 
   /** Returns how long ago the oldest window without a result ended. */

@@ -5,7 +5,8 @@ import java.util.Map;
 
 /**
  * How long each table's oldest window has waited for its result. A wait counts from the end of the
- * last outage at the earliest, because windows that an outage delayed are no sign of overload.
+ * last outage at the earliest, because windows that an outage delayed are no sign of overload. It
+ * is at least the duration of the input after that window, which no outage or restart resets.
  */
 final class WindowDelays {
   /** A working sequencer commits many entries in this time. */
@@ -17,6 +18,7 @@ final class WindowDelays {
   private final long maxDelayMillis;
   private final Map<Integer, Long> recoveryEndByTableId = new HashMap<>();
   private Map<Integer, Long> oldestEndByTableId = Map.of();
+  private Map<Integer, Long> laterInputMillisByTableId = Map.of();
   private long timeMillis;
   private long outageEndMillis;
 
@@ -26,13 +28,20 @@ final class WindowDelays {
 
   /**
    * {@code nowMillis} is the sequencer's time, and {@code isServing} whether this node has work.
+   * {@code laterInputMillis} has, by table id, the total length of the closed slices after its
+   * oldest window.
    */
-  void update(Map<Integer, Long> oldestEnds, long nowMillis, boolean isServing) {
+  void update(
+      Map<Integer, Long> oldestEnds,
+      Map<Integer, Long> laterInputMillis,
+      long nowMillis,
+      boolean isServing) {
     if (!isServing || nowMillis - timeMillis > OUTAGE_MILLIS) {
       outageEndMillis = nowMillis;
     }
     timeMillis = nowMillis;
     oldestEndByTableId = oldestEnds;
+    laterInputMillisByTableId = laterInputMillis;
     recoveryEndByTableId.values().removeIf(endMillis -> endMillis <= nowMillis);
     for (int tableId : oldestEnds.keySet()) {
       if (computeDelayMillis(tableId) > maxDelayMillis) {
@@ -43,7 +52,9 @@ final class WindowDelays {
 
   long computeDelayMillis(int tableId) {
     long endMillis = oldestEndByTableId.getOrDefault(tableId, timeMillis);
-    return Math.max(0, timeMillis - Math.max(endMillis, outageEndMillis));
+    return Math.max(
+        laterInputMillisByTableId.getOrDefault(tableId, 0L),
+        timeMillis - Math.max(endMillis, outageEndMillis));
   }
 
   boolean isRecovering(int tableId) {

@@ -31,9 +31,17 @@ class WindowDelaysTest {
     assertThat(delays.isRecovering(1)).isTrue();
   }
 
+  @Test
+  void laterInputCountsAcrossAnOutage() {
+    delays.update(OLDEST_ENDS, Map.of(1, 3_500L), 60_000, true);
+
+    assertThat(delays.computeDelayMillis(1)).isEqualTo(3_500);
+    assertThat(delays.isRecovering(1)).isTrue();
+  }
+
   private void run(long startMillis, long endMillis) {
     for (long timeMillis = startMillis; timeMillis <= endMillis; timeMillis += 50) {
-      delays.update(OLDEST_ENDS, timeMillis, true);
+      delays.update(OLDEST_ENDS, Map.of(), timeMillis, true);
     }
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.spillway.dataflow.DataflowConfig;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.PublishedWindows;
+import dev.spillway.log.state.SequencerState;
 import dev.spillway.simulator.checker.Checker;
 import dev.spillway.simulator.cluster.Scenario;
 import dev.spillway.simulator.environment.DelayDistribution;
@@ -14,7 +15,7 @@ import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/** Keeps all nodes without power for longer than the delay limit, in virtual time. */
+/** Checks the delay limit across power losses of all nodes, in virtual time. */
 class OutageAdmissionTest implements Checker {
   private static final int MAX_DELAY_MILLIS = 10_000;
   private static final int OUTAGE_START_MILLIS = 5_500;
@@ -23,6 +24,7 @@ class OutageAdmissionTest implements Checker {
   private final Set<String> refusalReasons = new HashSet<>();
   private long maxDelayMillis;
   private long lastArrivalMillis;
+  private long maxPendingInputMillis;
 
   @Test
   void windowsThatTheOutageDelayedCauseNoRefusal() {
@@ -32,16 +34,7 @@ class OutageAdmissionTest implements Checker {
         new Simulation(
             Scenario.withoutFaults(3, 8, 70, workers, config, OUTAGE_END_MILLIS + 10_000));
     for (int millis = OUTAGE_START_MILLIS; millis < OUTAGE_END_MILLIS; millis += 10) {
-      simulation
-          .getWorld()
-          .runAfter(
-              millis,
-              millis,
-              () ->
-                  simulation
-                      .getCluster()
-                      .listNodes()
-                      .forEach(node -> node.getProcess().cutPower()));
+      schedulePowerLoss(simulation, millis);
     }
     simulation.getWorld().history().addChecker(this);
 
@@ -50,6 +43,44 @@ class OutageAdmissionTest implements Checker {
     assertThat(maxDelayMillis).isGreaterThan(MAX_DELAY_MILLIS);
     assertThat(lastArrivalMillis - SimulatedClock.EPOCH_MILLIS).isGreaterThan(OUTAGE_END_MILLIS);
     assertThat(refusalReasons).noneMatch(reason -> reason.contains("limit"));
+  }
+
+  /**
+   * Offers twice the capacity. Pending input also includes the oldest window and the open slice.
+   */
+  @Test
+  void repeatedOutagesDoNotLetTheBacklogGrow() {
+    int limitMillis = 4000;
+    var workers = new Scenario.Workers(20_000_000, 0, 0, DelayDistribution.NONE);
+    DataflowConfig config = DataflowConfig.DEFAULT.withMaxDelayMillis(limitMillis);
+    Scenario scenario = Scenario.withoutFaults(3, 6, 70, workers, config, 90_000);
+    Simulation simulation = new Simulation(scenario);
+    for (int millis = 8000; millis < scenario.loadMillis(); millis += 6000) {
+      schedulePowerLoss(simulation, millis);
+    }
+    simulation.getWorld().history().addChecker(this);
+    simulation.run(null);
+
+    assertThat(maxPendingInputMillis).isBetween((long) limitMillis, limitMillis + 3000L);
+  }
+
+  private static void schedulePowerLoss(Simulation simulation, int millis) {
+    simulation
+        .getWorld()
+        .runAfter(
+            millis,
+            millis,
+            () ->
+                simulation.getCluster().listNodes().forEach(node -> node.getProcess().cutPower()));
+  }
+
+  @Override
+  public void onNewState(SequencerState state) {
+    long pendingMillis =
+        state.getWindows().getSlices().stream()
+            .mapToLong(slice -> slice.endMillis() - slice.startMillis())
+            .sum();
+    maxPendingInputMillis = Math.max(maxPendingInputMillis, pendingMillis);
   }
 
   @Override
