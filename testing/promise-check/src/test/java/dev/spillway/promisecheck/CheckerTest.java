@@ -73,6 +73,22 @@ class CheckerTest {
         new Defect(
             Promise.NO_DUPLICATE,
             "a dead letter repeats",
+            editRows(EVERY_READER, "dead_letters", rows -> repeatRow(rows, rows.getFirst()))),
+        new Defect(
+            Promise.NO_LOSS,
+            "a view's dead letter is missing",
+            editRows(EVERY_READER, "dead_letters", List::removeLast)),
+        new Defect(
+            Promise.DEAD_LETTERS,
+            "a dead letter names another view",
+            replaceText("dead_letters", "product_totals", "risk_totals")),
+        new Defect(
+            Promise.DEAD_LETTERS,
+            "a wrong type fails every view",
+            replaceText("dead_letters", "\"product_totals\"", "null")),
+        new Defect(
+            Promise.NO_DUPLICATE,
+            "a view's dead letter repeats",
             editRows(EVERY_READER, "dead_letters", rows -> repeatRow(rows, rows.getLast()))),
         new Defect(
             Promise.ACKNOWLEDGED_WINDOW,

@@ -18,10 +18,11 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
- * The history of a correct cluster. Requests 0 (HTTP, with a bad event) and 1 (Kafka) are
- * acknowledged, 2 is refused, and 3 (HTTP) has an unknown outcome but is counted.
+ * The history of a correct cluster. Requests 0 (HTTP, with a truncated event) and 1 (Kafka, with a
+ * wrong type) are acknowledged, 2 is refused, and 3 (HTTP) has an unknown outcome but is counted.
  */
 final class SampleHistory {
   static final long START = 1_800_000_000_000L;
@@ -31,7 +32,9 @@ final class SampleHistory {
   static final Workload WORKLOAD =
       LongStream.iterate(0, seed -> seed + 1)
           .mapToObj(Workload::new)
-          .filter(workload -> workload.createEvent(0, 5).isBad())
+          .filter(workload -> workload.createEvent(0, 5).isTruncated())
+          .filter(workload -> workload.createEvent(1, 7).hasWrongType())
+          .filter(workload -> countBadEvents(workload) == 2)
           .findFirst()
           .orElseThrow();
 
@@ -69,6 +72,18 @@ final class SampleHistory {
         requestId, 0, EVENTS_PER_REQUEST, 0, requestId * EVENTS_PER_REQUEST, arrivalMillis, START);
   }
 
+  private static long countBadEvents(Workload workload) {
+    return ARRIVALS.keySet().stream()
+        .flatMap(requestId -> streamEvents(workload, requestId))
+        .filter(Event::isBad)
+        .count();
+  }
+
+  private static Stream<Event> streamEvents(Workload workload, long requestId) {
+    return IntStream.range(0, EVENTS_PER_REQUEST)
+        .mapToObj(index -> workload.createEvent(requestId, index));
+  }
+
   private void addRequests() {
     entries.addAll(
         List.of(
@@ -91,7 +106,7 @@ final class SampleHistory {
   private void addWindow(View view, long start) {
     long end = start + view.getWindowMillis();
     List<Event> events = listEvents(start, end);
-    List<Event> goodEvents = events.stream().filter(event -> !event.isBad()).toList();
+    List<Event> goodEvents = events.stream().filter(event -> !event.isDeadLetterOf(view)).toList();
     String bounds =
         "{\"window_start\":\"%s\",\"window_end\":\"%s\","
             .formatted(Instant.ofEpochMilli(start), Instant.ofEpochMilli(end));
@@ -157,8 +172,9 @@ final class SampleHistory {
     addRow(
         View.DEAD_LETTERS,
         START,
-        "{\"window_start\":\"%s\",\"arrival_time\":\"%s\",\"partition\":0,\"offset\":%d,\"payload\":\"%s\"}"
+        "{\"view\":%s,\"window_start\":\"%s\",\"arrival_time\":\"%s\",\"partition\":0,\"offset\":%d,\"payload\":\"%s\"}"
             .formatted(
+                event.isTruncated() ? "null" : "\"product_totals\"",
                 Instant.ofEpochSecond(arrival.getEpochSecond()),
                 arrival,
                 event.requestId() * EVENTS_PER_REQUEST + event.index(),
@@ -174,10 +190,7 @@ final class SampleHistory {
     return ARRIVALS.keySet().stream()
         .sorted()
         .filter(requestId -> ARRIVALS.get(requestId) >= start && ARRIVALS.get(requestId) < end)
-        .flatMap(
-            requestId ->
-                IntStream.range(0, EVENTS_PER_REQUEST)
-                    .mapToObj(index -> WORKLOAD.createEvent(requestId, index)))
+        .flatMap(requestId -> streamEvents(WORKLOAD, requestId))
         .toList();
   }
 }

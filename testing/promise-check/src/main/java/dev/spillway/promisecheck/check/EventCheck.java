@@ -10,8 +10,10 @@ import dev.spillway.promisecheck.history.View;
 import dev.spillway.promisecheck.history.Workload;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Finds each single event in {@code request_events} or {@code dead_letters}, and compares that with
@@ -27,6 +29,9 @@ final class EventCheck {
 
   /** By request and event index: the start of the {@code request_events} window that holds it. */
   private final Map<Long, long[]> windowStarts = new HashMap<>();
+
+  /** The events that are a dead letter of one view. The other views count them. */
+  private final Set<Workload.Event> viewDeadLetters = new HashSet<>();
 
   EventCheck(History history, Topics topics, Ledger ledger, Report report) {
     this.history = history;
@@ -74,7 +79,12 @@ final class EventCheck {
     }
     int index = event.index();
     long arrivalMillis = Json.getMillis(row, "arrival_time");
-    addEvent(event, REQUEST_EVENTS.getWindowStart(arrivalMillis), true);
+    long windowStart = REQUEST_EVENTS.getWindowStart(arrivalMillis);
+    if (row.hasNonNull("view")) {
+      addViewDeadLetter(event, row.path("view").asText(), windowStart);
+    } else {
+      addEvent(event, windowStart, true);
+    }
     Ledger.RequestState state = ledger.requests.get(event.requestId());
     Entry.Acknowledgement acknowledgement = state == null ? null : state.findAcknowledgement(index);
     boolean hasWrongPosition =
@@ -90,11 +100,26 @@ final class EventCheck {
     }
   }
 
+  private void addViewDeadLetter(Workload.Event event, String viewName, long windowStart) {
+    report.addCount("dead letters of one view", 1);
+    if (!event.hasWrongType()
+        || !viewName.equals(View.PRODUCT_TOTALS.getTopic())
+        || getWindowStarts(event.requestId())[event.index()] != windowStart) {
+      report.addViolation(
+          Promise.DEAD_LETTERS,
+          describe(event) + " is a dead letter of " + viewName + " in window " + windowStart);
+    }
+    if (!viewDeadLetters.add(event)) {
+      report.addViolation(
+          Promise.NO_DUPLICATE, describe(event) + " is a dead letter of " + viewName + " twice");
+    }
+  }
+
   private void addEvent(Workload.Event event, long windowStart, boolean isDeadLetter) {
     if (!ledger.requests.containsKey(event.requestId())) {
       report.addViolation(Promise.REFUSED_NOT_COUNTED, event + " was never sent");
     }
-    if (event.isBad() != isDeadLetter) {
+    if (event.isTruncated() != isDeadLetter) {
       report.addViolation(
           Promise.DEAD_LETTERS, event + (isDeadLetter ? " is a dead letter" : " is in a result"));
     }
@@ -116,6 +141,10 @@ final class EventCheck {
       if (starts[index] != NOT_COUNTED) {
         isCounted = true;
         expected.addEvent(event, starts[index]);
+        if (event.hasWrongType() && !viewDeadLetters.contains(event)) {
+          report.addViolation(
+              Promise.NO_LOSS, describe(event) + " has a wrong type, but no dead letter");
+        }
       }
       if (acknowledgement != null) {
         checkAcknowledgedEvent(event, acknowledgement, starts[index]);

@@ -5,12 +5,11 @@ import dev.spillway.promisecheck.history.Workload;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
 
 /** Evaluates the views of {@code schema.sql} over the counted events. */
 final class ExpectedResults {
@@ -22,8 +21,12 @@ final class ExpectedResults {
     private long risk;
     private final Map<Integer, ProductTotals> products = new HashMap<>();
 
-    private ProductTotals getProduct(int productId) {
-      return products.computeIfAbsent(productId, ProductTotals::new);
+    private void addEvent(Workload.Event event) {
+      eventCount++;
+      risk += event.getRisk();
+      ProductTotals product = products.computeIfAbsent(event.productId(), ProductTotals::new);
+      product.eventCount++;
+      product.cents += event.cents();
     }
   }
 
@@ -37,45 +40,37 @@ final class ExpectedResults {
     }
   }
 
-  /** By the start of a {@code request_events} window, whose length divides all others. */
-  private final NavigableMap<Long, Totals> slices = new TreeMap<>();
+  private final Map<View, Map<Long, Totals>> windowsByView = new EnumMap<>(View.class);
 
+  /** {@code sliceStart} is that of a {@code request_events} window, whose length divides all. */
   void addEvent(Workload.Event event, long sliceStart) {
-    Totals totals = slices.computeIfAbsent(sliceStart, _ -> new Totals());
-    if (event.isBad()) {
-      totals.deadLetterCount++;
-      return;
+    for (View view : View.values()) {
+      Totals totals =
+          getWindows(view).computeIfAbsent(view.getWindowStart(sliceStart), _ -> new Totals());
+      if (event.isDeadLetterOf(view)) {
+        totals.deadLetterCount++;
+      } else {
+        totals.addEvent(event);
+      }
     }
-    totals.eventCount++;
-    totals.risk += event.getRisk();
-    ProductTotals product = totals.getProduct(event.productId());
-    product.eventCount++;
-    product.cents += event.cents();
   }
 
   /** Returns the start of each window of {@code view} that has events. */
   Set<Long> getWindowStarts(View view) {
-    return Set.copyOf(slices.keySet().stream().map(view::getWindowStart).toList());
+    return Set.copyOf(getWindows(view).keySet());
   }
 
-  Totals computeTotals(View view, long windowStart) {
-    var totals = new Totals();
-    for (Totals slice : slices.subMap(windowStart, windowStart + view.getWindowMillis()).values()) {
-      totals.eventCount += slice.eventCount;
-      totals.deadLetterCount += slice.deadLetterCount;
-      totals.risk += slice.risk;
-      for (ProductTotals part : slice.products.values()) {
-        ProductTotals product = totals.getProduct(part.productId);
-        product.eventCount += part.eventCount;
-        product.cents += part.cents;
-      }
-    }
-    return totals;
+  Totals getTotals(View view, long windowStart) {
+    return getWindows(view).getOrDefault(windowStart, new Totals());
+  }
+
+  private Map<Long, Totals> getWindows(View view) {
+    return windowsByView.computeIfAbsent(view, _ -> new HashMap<>());
   }
 
   /** Returns each row as the JSON members that follow the window bounds. */
   List<String> computeRows(View view, long windowStart) {
-    Totals totals = computeTotals(view, windowStart);
+    Totals totals = getTotals(view, windowStart);
     List<ProductTotals> ranking =
         totals.products.values().stream()
             .sorted(

@@ -93,7 +93,7 @@ final class ResultCheck {
       windowStarts.add(windowStart);
       checkCounts(Promise.RECEIPTS, "the receipt", view, receipt);
       if (Json.getLong(receipt, "processed_count")
-          != expected.computeTotals(view, windowStart).eventCount) {
+          != expected.getTotals(view, windowStart).eventCount) {
         report.addViolation(Promise.RECEIPTS, "wrong processed_count in " + receipt);
       }
     }
@@ -113,7 +113,7 @@ final class ResultCheck {
 
   private void checkCounts(Promise promise, String source, View view, JsonNode json) {
     long windowStart = Json.getMillis(json, "window_start");
-    ExpectedResults.Totals totals = expected.computeTotals(view, windowStart);
+    ExpectedResults.Totals totals = expected.getTotals(view, windowStart);
     List<Long> expectedValues =
         List.of(
             windowStart + view.getWindowMillis(),

@@ -31,19 +31,33 @@ public record Workload(long seed) {
   private static final int[] RISK_BY_VIEWER =
       IntStream.range(0, VIEWER_COUNT).map(Workload::computeRisk).toArray();
 
-  /** A bad event is truncated or has an unquoted word, and must become a dead letter. */
+  /** A bad event is truncated or has a wrong type, and must become a dead letter. */
   public record Event(
       long requestId, int index, int productId, int cents, int viewerId, boolean isBad) {
     public int getRisk() {
       return RISK_BY_VIEWER[viewerId];
     }
 
+    /** Returns whether the JSON is invalid, so that no view counts the event. */
+    public boolean isTruncated() {
+      return isBad && cents % 2 == 0;
+    }
+
+    /** Returns whether {@code amount} is text, which fails only {@link View#PRODUCT_TOTALS}. */
+    public boolean hasWrongType() {
+      return isBad && !isTruncated();
+    }
+
+    public boolean isDeadLetterOf(View view) {
+      return isTruncated() || (hasWrongType() && view == View.PRODUCT_TOTALS);
+    }
+
     public String toJson() {
       String prefix = "{\"request_id\":" + requestId + ",\"event_bit\":" + (1L << index);
-      if (isBad && cents % 2 == 0) {
+      if (isTruncated()) {
         return prefix + ",\"product_id\":";
       }
-      String amount = isBad ? "free" : BigDecimal.valueOf(cents, 2).toPlainString();
+      String amount = isBad ? "\"free\"" : BigDecimal.valueOf(cents, 2).toPlainString();
       return prefix
           + ",\"product_id\":"
           + productId
