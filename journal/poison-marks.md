@@ -15,3 +15,6 @@ and no dead letter appeared. `PoisonRecordIT` failed in 3 of its 4 cases.
 
 A job whose views make different calls gets no mark; its lost executors separate it first. A record that still ends executors after its mark
 gets a second one for the whole table, because the cause is then outside those views. Marks of entry version 3 keep applying to the table.
+
+A mark for the whole table first made one dead letter of the table, which had the original problem again: a separated scan does not report the table's
+dead letters, and no digest covers them. Each view that skips such a record now reports it.

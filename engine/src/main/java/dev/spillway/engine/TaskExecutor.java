@@ -157,9 +157,15 @@ public final class TaskExecutor {
     String tablePoisonReason = poisonReasons.get(-plan.table().id());
     for (int index = 0; index < range.recordCount(); index++) {
       long text = reader.getValue(index);
-      String reason = tablePoisonReason != null ? tablePoisonReason : decodeRecord(text);
+      String reason = tablePoisonReason == null ? decodeRecord(text) : null;
       int recordIndex = range.firstRecord() + index;
-      if (reason != null) {
+      if (tablePoisonReason != null) {
+        // Other scans and copies may precede the mark, and only a view's dead letters have a
+        // digest.
+        for (int viewIndex = 0; viewIndex < views.length; viewIndex++) {
+          output.rejectRecord(range, recordIndex, viewIndex, tablePoisonReason, getPayload(text));
+        }
+      } else if (reason != null) {
         output.rejectRecord(range, recordIndex, TaskOutput.ALL_VIEWS, reason, getPayload(text));
       } else {
         arrivalTimes.values[rowCount] = range.arrivalMillis();

@@ -173,6 +173,31 @@ class DeadLetterTest {
         .contains("'offset':1", "executor hung", ":2}");
   }
 
+  /** The table's dead letters may come from a scan or a copy that ran before the mark existed. */
+  @Test
+  void viewReportsARecordThatIsMarkedForAllViews() {
+    BatchRange whole = createRange(0, 0, List.of("{'id':1}"));
+    var marked =
+        new BatchRange(
+            whole.batch(), 0, 0, whole.arrivalMillis(), 1, 0, 1, Map.of(DEAD_LETTERS, "exit"));
+    Combiner combiner = new Combiner(COUNT_PLAN);
+    combiner.add(new TaskExecutor(COUNT_PLAN, Pipeline.UDFS).execute(List.of(marked)));
+
+    ResultChunk rows = mergeOutput(combiner, 1);
+    ResultChunk viewDeadLetters = mergeOutput(combiner, -1);
+
+    assertThat(rows.deadLetterCount()).isEqualTo(1);
+    assertThat(viewDeadLetters.rowCount()).isEqualTo(1);
+    assertThat(rows.deadLetterDigest()).isNotZero().isEqualTo(viewDeadLetters.deadLetterDigest());
+    assertThat(mergeOutput(combiner, DEAD_LETTERS).rowCount()).isZero();
+  }
+
+  private static ResultChunk mergeOutput(Combiner combiner, int outputId) {
+    WindowMerger merger = new WindowMerger(COUNT_PLAN, outputId);
+    merger.add(combiner.split(outputId, 1)[0]);
+    return merger.finish(Pipeline.WINDOW_START, Pipeline.WINDOW_START + 1000).encodeAll();
+  }
+
   @Test
   void deadLettersStayCompressedAndLongPayloadsAreCut() {
     List<String> events = new ArrayList<>(Collections.nCopies(5000, "not JSON ".repeat(400)));
