@@ -46,6 +46,9 @@ public final class Simulation {
   private long lastArrivalMillis;
   private boolean isKeyLimited;
 
+  /** The time of the latest new acknowledgement since the key limit first refused input. */
+  private long keyLimitedCommitMillis;
+
   /** What a run did. Equal seeds give equal summaries. */
   public record Summary(
       long fingerprint,
@@ -80,6 +83,9 @@ public final class Simulation {
                 isKeyLimited |=
                     answer.status() == AppendResult.Status.REFUSED
                         && answer.message().contains("keys");
+                if (isKeyLimited && answer.isAcknowledged() && !isRetryOfCommitted) {
+                  keyLimitedCommitMillis = getNowMillis();
+                }
               }
             });
   }
@@ -106,7 +112,7 @@ public final class Simulation {
         });
     return new Summary(
         world.time().getFingerprint(),
-        TimeUnit.NANOSECONDS.toMillis(world.time().getNowNanos()),
+        getNowMillis(),
         faults.getFaultCount(),
         producers.stream().mapToLong(Producer::getAcknowledgedCount).sum(),
         producers.stream().mapToLong(Producer::getRefusalCount).sum(),
@@ -200,14 +206,21 @@ public final class Simulation {
     return Optional.empty();
   }
 
-  private long getProgressTimeoutMillis() {
+  private long getNowMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(world.time().getNowNanos());
+  }
+
+  /** Only batches that the key limit admits one by one extend the timeout, in a ready cluster. */
+  private boolean isTimedOut(long waitedMillis) {
     long windowMillis =
         world.scenario().schema().getCatalog().views().stream()
             .mapToLong(ViewDefinition::windowMillis)
             .max()
             .orElseThrow();
-    return Math.max(
-        PROGRESS_TIMEOUT_MILLIS, isKeyLimited ? MAX_KEY_LIMITED_WINDOW_COUNT * windowMillis : 0);
+    return waitedMillis >= PROGRESS_TIMEOUT_MILLIS
+        && (waitedMillis >= MAX_KEY_LIMITED_WINDOW_COUNT * windowMillis
+            || getNowMillis() - keyLimitedCommitMillis >= PROGRESS_TIMEOUT_MILLIS
+            || cluster.findUnreadyReason().isPresent());
   }
 
   private void waitUntilResolved(Supplier<Optional<String>> findProblem) {
@@ -216,7 +229,7 @@ public final class Simulation {
       if (problem.isEmpty()) {
         return;
       }
-      if (waitedMillis >= getProgressTimeoutMillis()) {
+      if (isTimedOut(waitedMillis)) {
         throw new InvariantViolation(
             "Progress", "after %d ms without faults, %s", waitedMillis, problem.get());
       }

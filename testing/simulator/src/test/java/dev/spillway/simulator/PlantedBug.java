@@ -58,6 +58,13 @@ enum PlantedBug {
       prepend(code -> code.aload(0).areturn()),
       "KeptProgress"),
 
+  /** Panes are merged only when their window ends. */
+  PANES_COMMITTED_LATE(
+      "dataflow.merge.GroupMerge",
+      "applyState",
+      redirectCall("endMillis", "windowEndMillis"),
+      "KeptProgress: a long view has not committed"),
+
   /** A pane's result is released together with its input. */
   PANE_DELETED_EARLY(
       "log.state.WindowTable",
