@@ -2,6 +2,7 @@ package dev.spillway.server.node;
 
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.FunctionDefinition;
+import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.LogListener;
 import dev.spillway.log.UnavailableException;
 import dev.spillway.log.state.Command;
@@ -169,10 +170,18 @@ final class CatalogService implements LogListener {
 
   private static long getEffectiveMillis(SequencerState state, Catalog before, Catalog after) {
     return after.views().stream()
-        .filter(view -> !before.views().contains(view))
+        .filter(view -> !before.views().contains(view) || isTableRedefined(view, before, after))
         .map(view -> state.getWindows().findDefinitionStart(view.id()))
         .flatMap(Optional::stream)
-        .reduce(state.getTimeMillis(), Math::max);
+        .reduce(Math::max)
+        .orElse(state.getTimeMillis());
+  }
+
+  private static boolean isTableRedefined(ViewDefinition view, Catalog before, Catalog after) {
+    return !after
+        .findTable(view.tableId())
+        .orElseThrow()
+        .extendsColumnsOf(before.findTable(view.tableId()).orElseThrow());
   }
 
   private <T> CompletableFuture<T> runPlanner(Function<SqlPlanner, T> task) {
