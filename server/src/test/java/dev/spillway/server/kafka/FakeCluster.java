@@ -58,6 +58,9 @@ final class FakeCluster implements AutoCloseable {
   static final long ARRIVAL_MILLIS = 1_700_000_000_123L;
   static final Duration TIMEOUT = Duration.ofSeconds(30);
 
+  /** The metrics of the node that started last. */
+  PrometheusRegistry registry;
+
   private static final Catalog CATALOG =
       new SqlPlanner(FakeCluster.class.getClassLoader())
           .apply(
@@ -108,6 +111,7 @@ final class FakeCluster implements AutoCloseable {
 
   void startNode(int nodeId, ClientSecurity security, SslContext tls, ConnectionLimits limits)
       throws IOException {
+    registry = new PrometheusRegistry();
     var server =
         new KafkaServer(
             new FakeNode(nodeId),
@@ -115,7 +119,7 @@ final class FakeCluster implements AutoCloseable {
             eventLoops,
             new Address("127.0.0.1", 0),
             tls,
-            new PrometheusRegistry(),
+            registry,
             limits,
             new ProducerThrottle(Double.MAX_VALUE, System.nanoTime()));
     servers.put(nodeId, server);

@@ -119,6 +119,26 @@ class ProduceTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"REFUSED, NOT_ENOUGH_REPLICAS", "SEQUENCE_GAP, SEQUENCE_GAP"})
+  void countsGapsSeparatelyFromRefusals(Status status, String expectedLabel) throws Exception {
+    cluster.startNode(1);
+    cluster.setLive(0, false);
+    cluster.sequencer = _ -> completedFuture(AppendResult.reject(status, "the cause"));
+    try (var client = new RawClient(cluster.getPort(1)).negotiateVersions()) {
+      client.send(createProduce(createBatch(0, 0, 1, "a")), 9);
+      client.receiveProduce();
+    }
+    assertThat(
+            cluster
+                .registry
+                .scrape("spillway_kafka_produced_batches"::equals)
+                .get(0)
+                .getDataPoints())
+        .extracting(point -> point.getLabels().get("error"))
+        .containsExactlyInAnyOrder("NONE", expectedLabel);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {3, 4, 5, 6, 7, 8, 9, 10, 11})
   void servesEveryAdvertisedVersion(int version) throws Exception {
     try (var client = new RawClient(cluster.getPort(0))) {

@@ -15,7 +15,8 @@ final class ProduceMetrics {
     batches =
         Counter.builder()
             .name("spillway_kafka_produced_batches_total")
-            .help("Batches from Kafka producers, by the error code of the response")
+            .help(
+                "Batches from Kafka producers, by the error code of the response, or SEQUENCE_GAP")
             .labelNames("error")
             .withoutExemplars()
             .register(registry);
@@ -32,6 +33,11 @@ final class ProduceMetrics {
     if (throttleMillis > 0) {
       throttledRequests.inc();
     }
+  }
+
+  /** A gap has the error code of a refusal, but says nothing about capacity. */
+  void countSequenceGap() {
+    batches.labelValues("SEQUENCE_GAP").inc();
   }
 
   void countBatch(Errors error) {

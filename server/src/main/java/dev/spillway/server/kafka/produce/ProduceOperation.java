@@ -56,7 +56,13 @@ final class ProduceOperation {
             result -> {
               entry.response.setBaseOffset(result.baseOffset());
               entry.response.setLogAppendTimeMs(result.arrivalMillis());
-              setOutcome(entry, toError(result.status(), retries), result.message());
+              Errors error = toError(result.status(), retries);
+              if (result.status() == AppendResult.Status.SEQUENCE_GAP) {
+                metrics.countSequenceGap();
+                setError(entry.response, error, result.message());
+              } else {
+                setOutcome(entry, error, result.message());
+              }
               completeOne();
             });
   }
@@ -76,9 +82,12 @@ final class ProduceOperation {
 
   void setOutcome(PartitionProduceResponse partition, Errors error, String message) {
     metrics.countBatch(error);
-    if (error == Errors.NONE) {
-      return;
+    if (error != Errors.NONE) {
+      setError(partition, error, message);
     }
+  }
+
+  private void setError(PartitionProduceResponse partition, Errors error, String message) {
     partition.setErrorCode(error.code()).setErrorMessage(message);
     // A disconnect is the only error signal for acks=0. After REQUEST_TIMED_OUT it makes the client
     // refresh its metadata, without which it would retry on a partitioned node for minutes.
