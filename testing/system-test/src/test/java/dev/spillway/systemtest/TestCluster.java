@@ -170,10 +170,13 @@ public abstract class TestCluster implements AutoCloseable {
   }
 
   public JsonNode executeSql(int nodeId, String script) throws IOException, InterruptedException {
-    return readJson(
-        createRequest(nodeId, "/v1/sql")
-            .header("Content-Type", "text/plain")
-            .POST(HttpRequest.BodyPublishers.ofString(script)));
+    return readJson(createSqlRequest(nodeId, script));
+  }
+
+  public HttpRequest.Builder createSqlRequest(int nodeId, String script) {
+    return createRequest(nodeId, "/v1/sql")
+        .header("Content-Type", "text/plain")
+        .POST(HttpRequest.BodyPublishers.ofString(script));
   }
 
   /** Waits for any serving node to report a {@code /v1/status} that meets {@code condition}. */

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,35 @@ class DamagedDiskIT {
       history.assertSameOnEveryNode();
       assertThat(node.readLog()).contains("is damaged");
       run.assertExact();
+    }
+  }
+
+  /** The input of a committed pane is deleted, so only the other copies of the pane remain. */
+  @Test
+  void damagedPaneIsReadFromAnotherNode() throws Exception {
+    try (FaultRun run = new FaultRun(directory, 3);
+        ProbeTable probes = new ProbeTable(run, 20)) {
+      run.startSeeds();
+      run.awaitValue("the start of a window", Instant::now, now -> now.getEpochSecond() % 20 < 10);
+      run.awaitValue(
+          "an acknowledgement",
+          () -> probes.sendRecords(0, 300, 0),
+          reply -> reply.statusCode() == 200);
+      Instant nextSecondEnd = Instant.now().plusSeconds(2);
+      // The delay includes the dead letters of each second, which wait for its pane.
+      run.awaitStatus(
+          0,
+          "a committed pane",
+          status ->
+              Instant.parse(status.path("time").asText())
+                  .minusMillis(status.path("delay_ms").asLong())
+                  .isAfter(nextSecondEnd));
+
+      run.killNodes(run.getRunningNodeIds());
+      DiskDamage.flipBits(run.getCluster().getDataDirectory(0).resolve("chunks"), 200, random);
+      run.startNodes(List.of(0, 1, 2));
+
+      probes.assertOnlyAcknowledgedAreCounted();
     }
   }
 

@@ -1,7 +1,6 @@
 package dev.spillway.systemtest.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.spillway.systemtest.ManualCluster;
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,13 +20,13 @@ class FullDiskIT {
   private static final long RESERVED_BYTES = 64 << 20;
   private static final String CAUSE = "disks are full";
 
+  @SuppressWarnings("InlineFormatString") // too long to read inside the call
   private static final String LARGE_STATEMENT =
       """
-      CREATE VIEW long_definition AS SELECT window_start, COUNT(*) AS probe_count
+      CREATE OR REPLACE VIEW long_definition AS SELECT window_start, COUNT(*) AS probe_count
       FROM TABLE(TUMBLE(TABLE probes, DESCRIPTOR(arrival), INTERVAL '1' SECOND))
       WHERE id <> '%s' GROUP BY window_start, window_end
-      """
-          .formatted("x".repeat(300_000));
+      """;
 
   @TempDir Path directory;
   private final List<SmallDisk> disks = new ArrayList<>();
@@ -88,12 +88,12 @@ class FullDiskIT {
           "an answer that names the full disks",
           () -> probes.sendRecords(0, 1, 0),
           response -> response.body().contains(CAUSE) || response.body().contains("disk is full"));
-      assertThatIOException()
-          .isThrownBy(() -> run.getCluster().executeSql(0, LARGE_STATEMENT))
-          .withMessageContaining("503");
       run.awaitValue(
           "an error that names the disk, since Raft cannot write either",
-          () -> probes.sendRecords(0, 1, 0),
+          () -> {
+            exhaustRaftFiles(run);
+            return probes.sendRecords(0, 1, 0);
+          },
           response -> response.statusCode() == 503 && response.body().contains("disk is full"));
       freeDisks();
       run.awaitRecovery("the release of completely full disks");
@@ -144,6 +144,21 @@ class FullDiskIT {
     for (SmallDisk disk : disks) {
       disk.fill(freeBytes);
     }
+  }
+
+  /** A node deletes a segment after a failed write, so each attempt fills the disks again. */
+  private void exhaustRaftFiles(FaultRun run) {
+    run.awaitValue(
+        "status 503 for a large statement",
+        () -> {
+          fillDisks(0);
+          String statement = LARGE_STATEMENT.formatted(UUID.randomUUID() + "x".repeat(300_000));
+          HttpResponse<String> response =
+              run.getCluster().send(run.getCluster().createSqlRequest(0, statement));
+          assertThat(response.statusCode()).as(response.body()).isIn(200, 503);
+          return response.statusCode();
+        },
+        statusCode -> statusCode == 503);
   }
 
   private void freeDisks() throws IOException {

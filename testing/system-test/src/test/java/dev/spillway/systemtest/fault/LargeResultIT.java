@@ -80,6 +80,7 @@ class LargeResultIT {
       run.start();
       WideView.publishWindow(run, rowCount, WideView::createRandomContent);
 
+      long retainedBytes = getRetainedBytes(run.getCluster());
       int nodeId = run.getLeaderId();
       run.killNodes(List.of(nodeId));
       Path dataDirectory = run.getCluster().getDataDirectory(nodeId);
@@ -88,8 +89,11 @@ class LargeResultIT {
       run.startNodes(List.of(nodeId));
       run.awaitRecovery("the loss of a disk");
       long repairedBytes = sumResultFileBytes(dataDirectory);
-      System.out.printf("repaired %d of %d bytes of results%n", repairedBytes, lostBytes);
-      assertThat(repairedBytes).isGreaterThan(HEAP_BYTES).isGreaterThan(lostBytes * 99 / 100);
+      // The lost files can also hold a standby's discarded copy of the result.
+      System.out.printf(
+          "%d bytes of results retained, %d lost, %d repaired%n",
+          retainedBytes, lostBytes, repairedBytes);
+      assertThat(repairedBytes).isGreaterThan(HEAP_BYTES).isGreaterThanOrEqualTo(retainedBytes);
 
       int readerCount = 200;
       runConcurrently(
@@ -104,6 +108,17 @@ class LargeResultIT {
               });
       run.assertExact();
     }
+  }
+
+  private static long getRetainedBytes(TestCluster cluster) throws Exception {
+    return cluster
+        .getJson(0, "/v1/retention")
+        .path("streams")
+        .valueStream()
+        .filter(stream -> stream.path("stream").asText().equals("wide"))
+        .mapToLong(stream -> stream.path("retained_bytes").asLong())
+        .findFirst()
+        .orElseThrow();
   }
 
   private static long sumResultFileBytes(Path dataDirectory) throws IOException {
