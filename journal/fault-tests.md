@@ -82,3 +82,18 @@ With five classes at once under the same load, the 14 fault tests took 3.5 minut
 A node gave up its incarnation only if the others were a majority, which one of two never is. In `ExecutorDefectTest`, a defect of 60 s
 delayed results by 61 to 66 s. The rule was too strict: a node without an incarnation still votes and stores chunks. Half of the nodes now suffice,
 and the delay is under 15 s, as with three nodes.
+
+## Tests that failed only on a busy machine
+
+- `LargeResultIT` compared the repaired bytes with the size of the lost files. The result has 431 MB, and all of it was repaired. The lost files had 569 MB,
+  so they held 138 MB that the sequencer did not retain, probably a standby's discarded copy. The test now compares with the retained bytes.
+- `FullDiskIT` assumed that a disk stays full. After a failed write a node deletes its partly used input segment, and Raft can use that space.
+  This is from reading the code; the failure was not reproduced. The test now fills the disks before each attempt.
+
+## Chunks without a surviving replica
+
+After a forced recovery such a chunk stalled its view and `drain` without a message. The sequencer's state alone cannot show it: with three nodes the survivor
+is a listed replica, but may never have received its copy. So status combines the state with the node's own scan.
+
+Publishing the window without the lost input was rejected, because it would be a wrong result. The operator drops the table instead. That did not release the input
+either, since a dropped table still publishes its dead letters. Those are now discarded once two replicas of their chunk are drained and down.

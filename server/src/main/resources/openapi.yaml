@@ -489,7 +489,7 @@ components:
     Status:
       type: object
       required: [node, serving, time, sequencer_leader, plan, plan_epoch, worker_count, key_group_count,
-                 event_count, dead_letter_count, delay_ms, producers, nodes]
+                 event_count, dead_letter_count, delay_ms, producers, nodes, unavailable_data]
       properties:
         node: {type: integer, description: The node that answered.}
         serving: {type: boolean, description: "False if that node has lost the cluster, so that the rest is stale."}
@@ -514,6 +514,13 @@ components:
               refusal_cause: {enum: [delay, backlog, memory, keys, disk, replication, producers, null]}
               refusal_reason: {type: [string, "null"], description: "Of any node, now or in the last 2 s."}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        unavailable_data:
+          type: [object, "null"]
+          description: The stored chunks without a copy on a live node.
+          properties:
+            chunk_count: {$ref: "#/components/schemas/Count"}
+            node_ids: {type: array, items: {type: integer}, description: Their replicas that are down.}
+            message: {type: string, description: Names the affected views and tables.}
     TableProducers:
       type: object
       required: [table, kafka_state_count, http_producer_count, idempotency_key_count, refusal_reason,

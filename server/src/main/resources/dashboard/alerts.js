@@ -44,6 +44,9 @@ function* findTableAlerts(status) {
 
 /** @param {Status} status @returns {Generator<Alert>} */
 function* findNodeAlerts(status) {
+  if (status.unavailable_data) {
+    yield { severity: "error", title: "Stored data is unavailable", detail: status.unavailable_data.message };
+  }
   for (const { id, state, disk_full, overload_reason, http_address } of status.nodes) {
     if (state === "down") {
       yield { severity: "warning", title: `Node ${id} is down`, detail: http_address };

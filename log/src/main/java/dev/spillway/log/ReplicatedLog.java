@@ -21,6 +21,7 @@ import dev.spillway.log.state.ProposalId;
 import dev.spillway.log.state.ProposalKind;
 import dev.spillway.log.state.ResultHeader;
 import dev.spillway.log.state.SequencerState;
+import dev.spillway.log.state.UnavailableData;
 import dev.spillway.log.storage.ChunkStore;
 import dev.spillway.log.storage.DiskRecord;
 import dev.spillway.transport.PeerChannel;
@@ -324,6 +325,10 @@ public final class ReplicatedLog {
       return CompletableFuture.completedFuture(content.get());
     }
     return fetcher.fetch(chunkId).thenApply(DiskRecord::getContent);
+  }
+
+  public Optional<UnavailableData> findUnavailableData() {
+    return UnavailableData.find(getState(), getNodeId(), repair.getMissingChunkIds());
   }
 
   private boolean hasLeader() {

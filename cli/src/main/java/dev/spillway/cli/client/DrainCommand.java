@@ -31,8 +31,18 @@ public final class DrainCommand extends ClientCommand {
     if (skipsWait) {
       return;
     }
-    while (!hasLeft(client.getJson("/v1/status"))) {
+    String printedMessage = "";
+    JsonNode status = client.getJson("/v1/status");
+    while (!hasLeft(status)) {
+      JsonNode data = status.path("unavailable_data");
+      String message = data.path("message").asText();
+      if (data.path("node_ids").valueStream().anyMatch(id -> id.asInt() == nodeId)
+          && !message.equals(printedMessage)) {
+        printDiagnostic("waiting: " + message + ". See \"Lost data\" in docs/operations.md");
+        printedMessage = message;
+      }
       Thread.sleep(POLL_INTERVAL);
+      status = client.getJson("/v1/status");
     }
     getOutput().println("node " + nodeId + " has left the cluster");
   }

@@ -33,6 +33,9 @@ public final class StatusCommand extends ClientCommand {
         status.path("nodes"),
         selectFields(
             "id", "state", "voter", "worker_count", "backlog_ms", "http_address", "kafka_address"));
+    if (status.hasNonNull("unavailable_data")) {
+      getOutput().println("unavailable: " + status.at("/unavailable_data/message").asText());
+    }
     JsonNode catalog = client.getJson("/v1/catalog");
     printTable(
         List.of("TABLE", "DELIVERY"), catalog.path("tables"), selectFields("name", "delivery"));

@@ -10,6 +10,7 @@ import dev.spillway.log.state.ProposalId;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.storage.ChunkStore;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -72,6 +73,11 @@ public final class ChunkRepair {
   /** Returns whether this node has got back every chunk that it lacked when it started. */
   public boolean isRestored() {
     return hasScanned && unrestored.isEmpty();
+  }
+
+  /** Returns the chunks that list this node as a replica, and that the latest scan missed. */
+  public Set<Long> getMissingChunkIds() {
+    return Collections.unmodifiableSet(missing);
   }
 
   /** Called a few times a second while the node is registered. */

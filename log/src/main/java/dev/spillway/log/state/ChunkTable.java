@@ -36,6 +36,17 @@ public final class ChunkTable {
     return entries.values().stream().map(Entry::descriptor);
   }
 
+  /** A commit needs two copies, so a chunk may be lost once two replicas are drained and down. */
+  boolean mayBeLost(long chunkId, Membership membership) {
+    List<Integer> replicas = find(chunkId).orElseThrow().replicas();
+    long lostCount =
+        replicas.stream()
+            .flatMap(nodeId -> membership.findByNodeId(nodeId).stream())
+            .filter(member -> member.isDraining() && !member.isLive())
+            .count();
+    return lostCount >= Math.min(2, replicas.size());
+  }
+
   void add(ChunkDescriptor descriptor, int referenceCount) {
     entries.put(descriptor.chunkId(), new Entry(descriptor, referenceCount));
   }

@@ -242,6 +242,23 @@ public final class PendingWindow {
     return Stream.concat(panes.stream(), Stream.of(this));
   }
 
+  /** Returns the chunks of input and of results that it and its panes retain. */
+  Stream<Long> streamChunkIds() {
+    return Stream.concat(
+        streamParts()
+            .flatMap(part -> part.slices.stream())
+            .flatMap(slice -> slice.listChunks().stream())
+            .map(InputChunk::chunkId),
+        streamParts()
+            .flatMap(part -> part.listResultChunks().stream())
+            .flatMap(result -> result.chunk().stream())
+            .map(ChunkDescriptor::chunkId));
+  }
+
+  List<Command.CommitResult> listResultChunks() {
+    return Stream.concat(results.listChunks().stream(), viewDeadLetters.stream()).toList();
+  }
+
   void addSlice(Slice slice) {
     slices.add(slice);
     slice.retain(this);

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The retained windows of one view, of one table's dead letters, or of the receipts: first the
@@ -208,6 +209,14 @@ public final class ResultHistory {
     chunks.release(archive.chunkId());
     archive.linkedChunkIds().forEach(chunks::release);
     return archive.endOffsets().getFirst();
+  }
+
+  Stream<Long> streamChunkIds() {
+    return Stream.of(
+            getArchives().stream().map(ResultArchive::chunkId),
+            getArchives().stream().flatMap(archive -> archive.linkedChunkIds().stream()),
+            getEntries().stream().flatMap(entry -> listChunkIds(entry).stream()))
+        .flatMap(Function.identity());
   }
 
   boolean isEmpty() {

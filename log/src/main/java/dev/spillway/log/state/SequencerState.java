@@ -171,6 +171,8 @@ public final class SequencerState {
     }
     if (isReplayingVersion3()) {
       nodes.normalizeVersion3();
+    } else {
+      windows.discardLostDeadLetters(getMembership());
     }
     windows.publishWindows(timeMillis, listener);
     jars.deleteUnused(timeMillis, this::listUsedFunctions);

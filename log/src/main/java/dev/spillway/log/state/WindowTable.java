@@ -189,7 +189,24 @@ public final class WindowTable {
 
   private void discard(PendingWindow window) {
     releaseSlices(window);
-    releaseChunks(window.getResults().listChunks());
+    releaseChunks(window.listResultChunks());
+  }
+
+  /**
+   * Discards the unpublished dead letters of dropped tables that need a chunk of drained nodes that
+   * are down. Nothing else could release that chunk, so the drain would never end.
+   */
+  void discardLostDeadLetters(Membership membership) {
+    for (OutputState output : outputs.headMap(0).values()) {
+      if (!tables.containsKey(-output.getId())) {
+        for (PendingWindow window : List.copyOf(output.getPendingWindows().values())) {
+          if (window.streamChunkIds().anyMatch(chunkId -> chunks.mayBeLost(chunkId, membership))) {
+            output.getPendingWindows().remove(window.startMillis());
+            discard(window);
+          }
+        }
+      }
+    }
   }
 
   private void releaseChunks(List<Command.CommitResult> commands) {

@@ -4,7 +4,9 @@ import dev.spillway.log.state.Deduplication;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.NodeReport;
 import dev.spillway.log.state.Refusal;
+import dev.spillway.log.state.UnavailableData;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Cluster-wide state for operators.
@@ -28,7 +30,8 @@ public record ClusterStatus(
     long delayMillis,
     List<TableStatus> tables,
     List<TableProducers> producers,
-    List<NodeStatus> nodes) {
+    List<NodeStatus> nodes,
+    Optional<UnavailableData> unavailableData) {
 
   /**
    * One table.

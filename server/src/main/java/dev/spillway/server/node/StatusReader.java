@@ -42,7 +42,8 @@ final class StatusReader {
         tables.stream().mapToLong(TableStatus::delayMillis).max().orElse(0),
         tables,
         readProducers(state, nowMillis),
-        state.getMembership().getMembers().stream().map(member -> readNode(log, member)).toList());
+        state.getMembership().getMembers().stream().map(member -> readNode(log, member)).toList(),
+        log.findUnavailableData());
   }
 
   private static TableStatus readTable(

@@ -108,7 +108,8 @@ final class FakeNode implements NodeService {
                     List.of(
                         new ClusterStatus.RejectedProducer(
                             1, "shop", 5, FakeResults.ORIGIN_MILLIS)))),
-            List.of(node)));
+            List.of(node),
+            Optional.empty()));
   }
 
   @Override

@@ -1,9 +1,13 @@
 package dev.spillway.systemtest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.spillway.testkit.LoadRun;
+import java.io.IOException;
+import java.net.http.HttpRequest;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -33,13 +37,7 @@ class ForcedRecoveryIT {
       assertThat(windows.findValues("product_id")).isNotEmpty();
       cluster.killAll();
 
-      List<String> arguments =
-          List.of(
-              "node",
-              "--force-recovery",
-              "--config=" + cluster.getDirectory().resolve("cluster.properties"),
-              "--data-dir=" + cluster.getNode(0).getDirectory());
-      try (CommandProcess _ = CommandProcess.start(directory, "", arguments)) {
+      try (CommandProcess _ = forceRecovery(cluster)) {
         cluster.awaitStatus(status -> status.path("sequencer_leader").asInt(-1) == 0);
         cluster.awaitStatus(ForcedRecoveryIT::isLastNodeLost);
         for (String lostNodeId : List.of("1", "2")) {
@@ -56,5 +54,71 @@ class ForcedRecoveryIT {
         }
       }
     }
+  }
+
+  /** The survivor is a listed replica of every chunk, but has none. */
+  @Test
+  void lostDataIsNamedAndCanBeDeleted() throws Exception {
+    try (LocalCluster cluster = LocalCluster.builder(directory).withCurio().start()) {
+      try (LoadRun _ = ClusterLifecycleIT.startLoad(cluster)) {
+        await("published rows")
+            .atMost(LocalCluster.TIMEOUT)
+            .until(
+                () -> cluster.getAllWindows(0, "top_products"),
+                windows -> !windows.findValues("product_id").isEmpty());
+        cluster.killAll();
+      }
+      Files.move(cluster.getNode(0).getDirectory().resolve("chunks"), directory.resolve("lost"));
+
+      try (CommandProcess _ = forceRecovery(cluster)) {
+        cluster.awaitStatus(status -> status.at("/unavailable_data/node_ids").size() == 2);
+        String urlOption = "--url=" + cluster.getHttpUri(0);
+        assertThat(CommandProcess.run(directory, "status", urlOption).output())
+            .contains("unavailable: ", "[1, 2]", "published windows of top_products");
+        assertThat(CommandProcess.run(directory, "drain", "2", "--no-wait", urlOption).exitCode())
+            .isZero();
+        try (CommandProcess drain =
+            CommandProcess.start(directory, "", List.of("drain", "1", urlOption))) {
+          await("the cause of the wait")
+              .atMost(LocalCluster.TIMEOUT)
+              .until(drain::readOutput, output -> output.contains("windows of top_products"));
+          cluster.executeSql(
+              0,
+              "DROP VIEW top_products; DROP VIEW top_sellers; DROP VIEW product_stats;"
+                  + " DROP TABLE events");
+          setRetention(cluster, 1000);
+          assertThat(drain.awaitResult().exitCode()).isZero();
+        }
+        cluster.awaitStatus(
+            status -> status.path("nodes").size() == 1 && status.path("unavailable_data").isNull());
+        cluster.awaitReady(0);
+
+        setRetention(cluster, 3_600_000);
+        cluster.executeSql(
+            0, Files.readString(CommandProcess.INSTALLATION.getExampleFile("curio.sql")));
+        try (LoadRun run = ClusterLifecycleIT.startLoad(cluster)) {
+          ClusterLifecycleIT.assertExactAfterMoreInput(cluster, run);
+        }
+      }
+    }
+  }
+
+  private CommandProcess forceRecovery(LocalCluster cluster) throws IOException {
+    return CommandProcess.start(
+        directory,
+        "",
+        List.of(
+            "node",
+            "--force-recovery",
+            "--config=" + cluster.getDirectory().resolve("cluster.properties"),
+            "--data-dir=" + cluster.getNode(0).getDirectory()));
+  }
+
+  private static void setRetention(LocalCluster cluster, long millis) {
+    HttpRequest.Builder request =
+        cluster
+            .createRequest(0, "/v1/retention")
+            .POST(HttpRequest.BodyPublishers.ofString("{\"retention_ms\": " + millis + "}"));
+    assertThat(cluster.sendWithRetries(request).statusCode()).isEqualTo(200);
   }
 }

@@ -1,5 +1,6 @@
 package dev.spillway.server.http.cluster;
 
+import dev.spillway.log.state.UnavailableData;
 import dev.spillway.server.api.ClusterStatus;
 import dev.spillway.server.api.ClusterStatus.NodeStatus;
 import dev.spillway.server.api.ClusterStatus.TableStatus;
@@ -53,6 +54,10 @@ public final class MetricsApi {
         "down_nodes",
         "Nodes that are silent or fenced.",
         member -> !member.member().isResponsive());
+    addGauge(
+        "unavailable_chunks",
+        "Stored chunks without a copy on a live node.",
+        status -> status.unavailableData().map(UnavailableData::chunkCount).orElse(0));
     addNodeGauge("full_disks", "Nodes whose disk takes no more input.", NodeStatus::isDiskFull);
     addNodeGauge(
         "overloaded_nodes",

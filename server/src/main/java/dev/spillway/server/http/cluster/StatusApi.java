@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.NodeReport;
 import dev.spillway.log.state.Refusal;
+import dev.spillway.log.state.UnavailableData;
 import dev.spillway.server.api.ClusterStatus;
 import dev.spillway.server.api.ClusterStatus.NodeStatus;
 import dev.spillway.server.api.ClusterStatus.RejectedProducer;
@@ -109,6 +110,17 @@ public final class StatusApi {
     json.putArray("producers")
         .addAll(status.producers().stream().map(StatusApi::describeProducers).toList());
     json.putArray("nodes").addAll(status.nodes().stream().map(StatusApi::describeNode).toList());
+    return json.set(
+        "unavailable_data",
+        status.unavailableData().map(StatusApi::describeUnavailableData).orElse(null));
+  }
+
+  private static ObjectNode describeUnavailableData(UnavailableData data) {
+    ObjectNode json =
+        Json.createObject()
+            .put("chunk_count", data.chunkCount())
+            .put("message", data.formatMessage());
+    data.nodeIds().forEach(json.putArray("node_ids")::add);
     return json;
   }
 
