@@ -164,8 +164,6 @@ final class ExecutorSupervisor {
     if (executor.isResident && executor.attempts.isEmpty() && !executor.loadingPlans.isEmpty()) {
       executor.loadingPlans.getFirst().recordWarmUpFailure(false);
     }
-    executor.loadingPlans.forEach(plan -> plan.hasLostExecutor = true);
-    executor.attempts.forEach(attempt -> attempt.task.ledger.plan.hasLostExecutor = true);
     dispatcher.abandonAttempts(executor, taskFailureReason);
     return true;
   }
@@ -173,16 +171,13 @@ final class ExecutorSupervisor {
   private void handleMessage(RemoteExecutor executor, WorkerMessage message) {
     long nowNanos = clock.getMonotonicNanos();
     switch (message) {
-      case TaskCompleted result -> {
-        dispatcher.validateResult(executor, result);
-        recordAnswer(executor, result.taskId());
-      }
+      case TaskCompleted result -> dispatcher.validateResult(executor, result);
       case TaskStarted(long taskId) -> {
-        Attempt attempt = recordAnswer(executor, taskId);
+        Attempt attempt = executor.getCurrentAttempt(taskId);
         attempt.isStarted = attempt.isIsolated;
       }
       case TaskRunning(long taskId, boolean isCallSlow) -> {
-        Attempt attempt = recordAnswer(executor, taskId);
+        Attempt attempt = executor.getCurrentAttempt(taskId);
         executor.recordProgress(nowNanos);
         attempt.isSlow |= isCallSlow;
         // A worker's first call may initialize the UDF's classes.
@@ -199,7 +194,8 @@ final class ExecutorSupervisor {
         dispatcher.scheduleDispatch();
       }
       case TaskFailed(long taskId, String reason) -> {
-        recordAnswer(executor, taskId);
+        // Throws unless taskId is the executor's current task.
+        var _ = executor.getCurrentAttempt(taskId);
         evict(executor, reason);
       }
       case PlanReady(int planId, long cpuNanosPerRecord) -> {
@@ -209,13 +205,6 @@ final class ExecutorSupervisor {
       case PlanFailed failure -> handlePlanFailure(executor, failure, nowNanos);
       case Hello _ -> throw new FormatException("received a second hello");
     }
-  }
-
-  /** Notes that the plan of the current task has a working executor, and returns the attempt. */
-  private static Attempt recordAnswer(RemoteExecutor executor, long taskId) {
-    Attempt attempt = executor.getCurrentAttempt(taskId);
-    attempt.task.ledger.plan.unansweredNanos = 0;
-    return attempt;
   }
 
   private void handlePlanFailure(RemoteExecutor executor, PlanFailed failure, long nowNanos) {

@@ -44,14 +44,6 @@ final class RoutedPlan {
   /** The estimated cost of the attempts sent, with the same decay. The lowest plan runs first. */
   double recentServiceNanos;
 
-  /** How long the backlog has had no well-formed result, start or failure report of a task. */
-  long unansweredNanos;
-
-  /** Whether an executor that was working on this plan has ended since the monitor's update. */
-  boolean hasLostExecutor;
-
-  boolean isStalled;
-
   /**
    * The CPU time that the warm-up's cost counts as. Tasks replace it with their own time, so a
    * small, cold first task changes the estimate little, while costly input corrects it at once.

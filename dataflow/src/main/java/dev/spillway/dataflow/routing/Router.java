@@ -148,8 +148,7 @@ public final class Router implements JobRunner {
         plans.getBacklogRecordCount(),
         plans.estimateMillisPerRecord(estimateCores(clock.getMonotonicNanos())),
         (int) readyResidentCount,
-        scaler.getOwnCores(),
-        monitor.getHealth());
+        scaler.getOwnCores());
   }
 
   @Override

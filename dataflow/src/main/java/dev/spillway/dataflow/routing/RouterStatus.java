@@ -22,5 +22,4 @@ public record RouterStatus(
     long backlogRecordCount,
     Map<Integer, Double> millisPerRecordByTableId,
     int readyResidentCount,
-    double demandCores,
-    ExecutorHealth executorHealth) {}
+    double demandCores) {}
