@@ -23,3 +23,19 @@ Our guess was the requests' backoff. It was involved in none.
   queue by age was rejected, because one view's backlog would delay all others. In `ResultBacklogTest` the worst delay of the two one-row views fell from 2,169 and 1,620 ms to 503 and 652.
 - **202212306** was the checker's. One disk was erased, and the pane's other copy was on a node that stayed down for 14 s. The checker now counts the time
   in which no running node stores a needed pane as part of the fault.
+
+## The promise check on starved cores
+
+[That run](promise-check.md#the-redesign-on-starved-cores) left three suspects.
+
+| Suspect | Test | Result |
+|---|---|---|
+| The delay limit starts again at each outage | Twice the capacity, a limit of 4 s, and a power loss every 6 s | Confirmed: 10.4 / 12.5 / 12.6 s of input were pending. The input after the oldest window now counts as delay, which needs no memory of outages: 5.8 / 5.5 / 5.3 s |
+| Requests reach only 1 s ahead, which hides a backlog from the scaler | 6 to 9 s of backlog at a power loss, nine simulated runs with and without workers | Not confirmed: the latest window took 15 to 25 s, and 16 to 22 s without the horizon. Unchanged |
+| The backlog is overestimated | One real node on one core, with the check's `trial_input` | Confirmed, with an unexpected cause: the dry run of an oversized batch |
+
+That dry run counted whole as backlog, although it stops early, and all later jobs of its table waited for it. A started dry run now leaves the backlog, and its deadline
+moves by four times its run time. Giving it the lowest priority instead would starve large batches under overload. In one run each, beside such dry runs, windows took up to 3,723 ms
+before and 1,151 after, and small batches 3.3 s and 1.2.
+
+Left: a new executor's first estimate comes from synthetic input. With random widths for `RPAD`, a first task was expected to take 989 ms, and took 77.

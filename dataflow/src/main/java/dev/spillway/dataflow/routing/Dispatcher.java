@@ -134,6 +134,7 @@ final class Dispatcher {
     scheduleDispatch();
     if (isAccepted) {
       hedges.recordCompletedWork(attempt.expectedNanos);
+      task.ledger.recordRunTime(busyNanos);
       reportIfLate(executor, task, busyNanos, nowNanos);
       task.ledger.listener.onPartial(result.partial());
     }

@@ -28,7 +28,9 @@ final class JobQueue {
   /** Returns the jobs of the least served plan first, so that plans share the executors equally. */
   List<Ledger> listInDispatchOrder() {
     List<Ledger> ordered = new ArrayList<>(ledgers);
-    ordered.sort(Comparator.comparingDouble((Ledger ledger) -> ledger.plan.recentServiceNanos));
+    ordered.sort(
+        Comparator.comparingDouble((Ledger ledger) -> ledger.plan.recentServiceNanos)
+            .thenComparingLong(Ledger::getDeadlineMillis));
     return ordered;
   }
 

@@ -22,6 +22,9 @@ final class Ledger {
   /** Each piece of a batch sends and decompresses the whole batch again. */
   private static final int MAX_PIECES_PER_BATCH = 64;
 
+  /** A dry run's deadline moves by this multiple of its run time, so a long one yields. */
+  private static final int DRY_RUN_AGING_FACTOR = 4;
+
   final RoutedPlan plan;
   final long endMillis;
   final JobListener listener;
@@ -50,6 +53,7 @@ final class Ledger {
   private boolean isFlushRequested;
   private boolean isClosed;
   private long closeNanos;
+  private long dryRunNanos;
 
   Ledger(RoutedPlan plan, long endMillis, JobListener listener, LongSupplier taskIds) {
     this.plan = plan;
@@ -91,6 +95,19 @@ final class Ledger {
   void confirmCounts() {
     areCountsConfirmed = true;
     addUncovered(0, uncoveredRecordCount - backlogRecordCount);
+  }
+
+  /** Notes that an executor has spent {@code busyNanos} on one of its tasks. */
+  void recordRunTime(long busyNanos) {
+    if (listener.isDryRun() && busyNanos > 0) {
+      plan.yieldingRecordCount += dryRunNanos == 0 ? backlogRecordCount : 0;
+      dryRunNanos += busyNanos;
+    }
+  }
+
+  /** Returns the time by which the jobs of one plan are ordered. */
+  long getDeadlineMillis() {
+    return endMillis + DRY_RUN_AGING_FACTOR * dryRunNanos / Nanos.MILLISECOND;
   }
 
   void requestFlush() {
@@ -227,5 +244,6 @@ final class Ledger {
     uncoveredRecordCount += recordCount;
     backlogRecordCount += plausibleCount;
     plan.backlogRecordCount += plausibleCount;
+    plan.yieldingRecordCount += dryRunNanos > 0 ? plausibleCount : 0;
   }
 }

@@ -117,7 +117,9 @@ final class PlanRegistry {
     Map<Integer, Long> nanosByTableId = new HashMap<>();
     for (RoutedPlan plan : plans.values()) {
       nanosByTableId.merge(
-          plan.getTableId(), plan.estimateNanos(plan.backlogRecordCount), Long::sum);
+          plan.getTableId(),
+          plan.estimateNanos(plan.backlogRecordCount - plan.yieldingRecordCount),
+          Long::sum);
     }
     Map<Integer, Long> millisByTableId = new HashMap<>();
     nanosByTableId.forEach(

@@ -38,6 +38,9 @@ final class RoutedPlan {
   /** Records that are committed and have no partial yet. */
   long backlogRecordCount;
 
+  /** The part of the backlog that is in started dry runs, which other jobs do not wait for. */
+  long yieldingRecordCount;
+
   /** Committed records, decaying over a few seconds. */
   double recentRecordCount;
 

@@ -40,6 +40,7 @@ final class RouterFixture implements ResidentControl {
   final Random random;
   final Router router;
   final NavigableMap<Long, FakeExecutor.Poison> poisonByOffset = new TreeMap<>();
+  final BitSet coveredOffsets = new BitSet();
   final BitSet deadLetterOffsets = new BitSet();
 
   /** For each job in order of completion: the time from its end until it was covered. */
@@ -63,7 +64,6 @@ final class RouterFixture implements ResidentControl {
   int peakWorkerCount;
 
   private final List<FakeExecutor> executors = new ArrayList<>();
-  private final BitSet coveredOffsets = new BitSet();
   private int nextOffset;
   private int openJobCount;
   private final int configuredResidentCount;
@@ -151,6 +151,7 @@ final class RouterFixture implements ResidentControl {
 
   private Job openJob(TablePlan plan, long endMillis) {
     openJobCount++;
+    boolean isJobDryRun = isDryRun;
     return router.openJob(
         plan,
         endMillis,
@@ -162,7 +163,7 @@ final class RouterFixture implements ResidentControl {
 
           @Override
           public boolean isDryRun() {
-            return isDryRun;
+            return isJobDryRun;
           }
 
           @Override
