@@ -18,3 +18,6 @@ gets a second one for the whole table, because the cause is then outside those v
 
 A mark for the whole table first made one dead letter of the table, which had the original problem again: a separated scan does not report the table's
 dead letters, and no digest covers them. Each view that skips such a record now reports it.
+
+Views with the same filter and keys share a key index, which a marked view at first skipped too. Its neighbor then counted the record under the key of an
+earlier one, or the marked view got a row without events. A marked view now adds the key as an empty group if an unmarked view needs it.

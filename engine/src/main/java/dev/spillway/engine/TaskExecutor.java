@@ -1,5 +1,6 @@
 package dev.spillway.engine;
 
+import dev.spillway.engine.aggregate.GroupTables;
 import dev.spillway.engine.aggregate.RecordAggregator;
 import dev.spillway.engine.aggregate.UnnestAggregator;
 import dev.spillway.engine.aggregate.ViewAggregator;
@@ -208,6 +209,10 @@ public final class TaskExecutor {
         for (int row = 0; row < rowCount; row++) {
           rejectRow(ranges, output, row, viewIndex, poisonReason);
         }
+        if (views[viewIndex] instanceof ViewAggregator view
+            && sharesKeysWithUnmarkedView(output.getTables(), viewIndex)) {
+          view.addEmptyGroups(rows, output.getTables(), viewIndex);
+        }
         continue;
       }
       RowFailures failures = views[viewIndex].aggregate(rows, output.getTables(), viewIndex);
@@ -223,6 +228,16 @@ public final class TaskExecutor {
     vectorTextBytes = 0;
     rowCount = 0;
     arena.setSize(retainedBytes);
+  }
+
+  private boolean sharesKeysWithUnmarkedView(GroupTables tables, int viewIndex) {
+    for (int otherIndex = 0; otherIndex < views.length; otherIndex++) {
+      if (tables.sharesKeys(viewIndex, otherIndex)
+          && !poisonReasons.containsKey(plan.views().get(otherIndex).id())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void rejectRow(

@@ -16,10 +16,13 @@ import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.plan.TablePlan;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SharedKeysTest {
@@ -59,6 +62,34 @@ class SharedKeysTest {
           .as("view %d", index + 1)
           .isNotEmpty()
           .isEqualTo(new Pipeline(createPlan(views[index]), batches, 0).getRows(1, 3));
+    }
+  }
+
+  /** The marked record has a new key, and is between two others of the same task. */
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, true", "true, true"})
+  void poisonMarkChangesOnlyItsOwnViews(boolean isFirstMarked, boolean isSecondMarked) {
+    TablePlan plan =
+        createPlan(
+            new ViewBuilder(List.of(NAME), COUNT_ALL), new ViewBuilder(List.of(NAME), COUNT_ALL));
+    Map<Integer, String> reasons = new HashMap<>(Map.of(1, "exit", 2, "exit"));
+    reasons.keySet().removeIf(viewId -> !(viewId == 1 ? isFirstMarked : isSecondMarked));
+    ByteBuffer batch = Pipeline.createRange(0, 1, List.of("{'name':'b'}")).batch();
+    List<BatchRange> ranges =
+        List.of(
+            Pipeline.createRange(0, 0, List.of("{'name':'a'}")),
+            new BatchRange(batch, 0, 1, Pipeline.WINDOW_START, 1, 0, 1, reasons),
+            Pipeline.createRange(0, 2, List.of("{'name':'a'}")));
+
+    Pipeline pipeline = new Pipeline(plan, ranges, 0);
+
+    for (int viewId = 1; viewId <= 2; viewId++) {
+      assertThat(pipeline.getRows(viewId))
+          .as("view %d", viewId)
+          .isEqualTo(
+              reasons.containsKey(viewId)
+                  ? List.of("{'k0':'a','a0':2}")
+                  : List.of("{'k0':'a','a0':2}", "{'k0':'b','a0':1}"));
     }
   }
 

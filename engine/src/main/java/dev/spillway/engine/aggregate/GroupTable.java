@@ -262,7 +262,7 @@ public final class GroupTable implements OutputState {
     }
   }
 
-  private void growAccumulators() {
+  void growAccumulators() {
     if (keys.getSize() > capacity) {
       capacity = Math.max(keys.getSize(), 2 * capacity);
       for (Accumulator accumulator : accumulators) {

@@ -44,6 +44,10 @@ public final class GroupTables {
     return view.unnest().isEmpty();
   }
 
+  public boolean sharesKeys(int viewIndex, int otherViewIndex) {
+    return keyOwnerByView[viewIndex] == keyOwnerByView[otherViewIndex];
+  }
+
   public GroupTable getTable(int viewIndex) {
     return tables[viewIndex];
   }

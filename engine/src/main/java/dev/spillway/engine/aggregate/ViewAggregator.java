@@ -69,8 +69,16 @@ public final class ViewAggregator implements RecordAggregator {
     return failures;
   }
 
-  /** Returns the rows that fail. The caller may add to them before {@link #addRows}. */
-  RowFailures evaluateRows(Selection rows) {
+  /** Adds only the keys of {@code rows}, for the other views of its key index. */
+  public void addEmptyGroups(Selection rows, GroupTables tables, int viewIndex) {
+    evaluateKeys(rows);
+    int[] groups = tables.addKeys(viewIndex, keyVectors, passingRows, groupByRow);
+    passingRows.selectAll(0);
+    tables.getTable(viewIndex).trackGroups(passingRows, groups, true);
+    tables.getTable(viewIndex).growAccumulators();
+  }
+
+  private void evaluateKeys(Selection rows) {
     failures.clear();
     if (filter == null) {
       passingRows.copyFrom(rows);
@@ -81,6 +89,11 @@ public final class ViewAggregator implements RecordAggregator {
       keyVectors[index] = evaluate(keys[index], passingRows, "GROUP BY");
     }
     failures.removeFailedRows(passingRows);
+  }
+
+  /** Returns the rows that fail. The caller may add to them before {@link #addRows}. */
+  RowFailures evaluateRows(Selection rows) {
+    evaluateKeys(rows);
     for (int index = 0; index < aggregateRows.length; index++) {
       Evaluator condition = aggregateFilters[index];
       if (condition != null) {
