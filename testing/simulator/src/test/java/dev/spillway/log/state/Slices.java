@@ -1,6 +1,7 @@
 package dev.spillway.log.state;
 
 import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.engine.plan.ViewDefinition;
 
 /** Creates slices for tests outside this package. */
 public final class Slices {
@@ -8,5 +9,14 @@ public final class Slices {
 
   public static Slice createOpenSlice(TablePlan plan, long startMillis, long endMillis) {
     return new Slice(plan, startMillis, endMillis, false);
+  }
+
+  /** Makes a window of {@code view} wait for {@code slice}. */
+  public static void addPendingWindow(Slice slice, ViewDefinition view) {
+    OutputState.Version version =
+        OutputState.Version.forView(view, ClusterSettings.forNodeCount(1));
+    new OutputState(view.id(), view.name(), version, 0)
+        .getOrCreateWindow(slice.startMillis(), 1)
+        .addSlice(slice);
   }
 }

@@ -1,0 +1,50 @@
+package dev.spillway.dataflow.combine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.log.state.Slice;
+import dev.spillway.log.state.Slices;
+import dev.spillway.sql.SqlPlanner;
+import dev.spillway.transport.Clock;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ScanPlannerTest {
+  private static final String VIEW =
+      """
+      CREATE VIEW %s AS SELECT COUNT(*) AS event_count
+      FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival_time), INTERVAL '1' SECOND))
+      WHERE %s GROUP BY window_start, window_end;
+      """;
+
+  @ParameterizedTest
+  @CsvSource({
+    "cheap regex_a regex_b, cheap regex_a regex_b",
+    "cheap,                 cheap",
+    "regex_b,               cheap regex_b"
+  })
+  void recomputationOmitsExpensiveViewsThatHaveCommitted(String pending, String expected) {
+    String script =
+        "CREATE TABLE events (name STRING, arrival_time AS PROCTIME());"
+            + VIEW.formatted("cheap", "TRUE")
+            + VIEW.formatted("regex_a", "REGEXP(name, 'a+')")
+            + VIEW.formatted("regex_b", "REGEXP(name, 'b+')");
+    Catalog catalog = new SqlPlanner(getClass().getClassLoader()).apply(Catalog.EMPTY, script);
+    TablePlan plan = catalog.getTablePlan(catalog.tables().getFirst());
+    Slice slice = Slices.createOpenSlice(plan, 0, 1000);
+    plan.views().stream()
+        .filter(view -> pending.contains(view.name()))
+        .forEach(view -> Slices.addPendingWindow(slice, view));
+
+    List<ScanPlanner.Scan> scans = new ScanPlanner(Clock.SYSTEM).listScans(slice);
+
+    assertThat(scans).hasSize(1);
+    assertThat(scans.getFirst().plan().views())
+        .extracting(ViewDefinition::name)
+        .containsExactly(expected.split(" ", -1));
+  }
+}
