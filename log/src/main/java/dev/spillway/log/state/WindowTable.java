@@ -194,13 +194,17 @@ public final class WindowTable {
 
   /**
    * Discards the unpublished dead letters of dropped tables that need a chunk of drained nodes that
-   * are down. Nothing else could release that chunk, so the drain would never end.
+   * are down. Nothing else could release that chunk, so the drain would never end. A window stays
+   * while a view can add to it.
    */
   void discardLostDeadLetters(Membership membership) {
     for (OutputState output : outputs.headMap(0).values()) {
       if (!tables.containsKey(-output.getId())) {
         for (PendingWindow window : List.copyOf(output.getPendingWindows().values())) {
-          if (window.streamChunkIds().anyMatch(chunkId -> chunks.mayBeLost(chunkId, membership))) {
+          if (window.getSlices().stream().noneMatch(Slice::awaitsViewDeadLetters)
+              && window
+                  .streamChunkIds()
+                  .anyMatch(chunkId -> chunks.mayBeLost(chunkId, membership))) {
             output.getPendingWindows().remove(window.startMillis());
             discard(window);
           }

@@ -33,12 +33,16 @@ final class SequencerFixture {
   }
 
   static ViewDefinition createView(int id, long windowMillis) {
+    return createView(id, TABLE_ID, windowMillis);
+  }
+
+  static ViewDefinition createView(int id, int tableId, long windowMillis) {
     Expression always = Expression.Literal.TRUE;
     return new ViewDefinition(
         id,
         "view" + id,
         "",
-        TABLE_ID,
+        tableId,
         windowMillis,
         Optional.empty(),
         always,

@@ -4,6 +4,7 @@ import static dev.spillway.log.state.SequencerFixture.TABLE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.TableDefinition;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -66,6 +67,29 @@ class UnavailableDataTest {
 
     assertThat(sequencer.state.getMembership().findByNodeId(0)).isEmpty();
     assertThat(sequencer.state.getChunks().stream()).isEmpty();
+    assertThat(sequencer.state.getWindows().getSlices()).isEmpty();
+  }
+
+  /** The input's third replica lets the view finish its last window of the dropped table. */
+  @Test
+  void viewThatHasLeftADroppedTableStillPublishesAWindowWithDeadLetters() {
+    var table = new TableDefinition(3, "orders", "", false, List.of(), List.of());
+    var view = SequencerFixture.createView(VIEW_ID, table.id(), 1000);
+    sequencer.applyAsLeader(
+        new Command.UpdateCatalog(
+            sequencer.state.getCatalogVersion(),
+            new Catalog(99, List.of(table), List.of(view), List.of())));
+    sequencer.applyAsLeader(new Command.Fence(1));
+    sequencer.applyAsLeader(new Command.Drain(0));
+    sequencer.advanceTo(START + 2000);
+
+    for (int group = 0; group < 2; group++) {
+      sequencer.commitChunk(
+          new ResultHeader(VIEW_ID, START + 1000, 0, group, 0, true, 1, 5, 1, 7, 0), 1);
+    }
+
+    assertThat(sequencer.getPublished(VIEW_ID).getLast().startMillis()).isEqualTo(START + 1000);
+    sequencer.advanceTo(START + 2001);
     assertThat(sequencer.state.getWindows().getSlices()).isEmpty();
   }
 
