@@ -28,7 +28,12 @@ public record Catalog(
   }
 
   public Optional<TableDefinition> findTable(int id) {
-    return tables.stream().filter(table -> table.id() == id).findFirst();
+    for (TableDefinition table : tables) {
+      if (table.id() == id) {
+        return Optional.of(table);
+      }
+    }
+    return Optional.empty();
   }
 
   public Optional<ViewDefinition> findView(String name) {

@@ -13,7 +13,6 @@ import dev.spillway.log.storage.DiskRecord;
 import dev.spillway.transport.Cancellable;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +21,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * Makes this node's chunks durable: sends each to this node and its successor, a small one also to
@@ -51,6 +49,9 @@ public final class ChunkReplicator {
       this.onDurable = onDurable;
     }
   }
+
+  /** A node that could store a chunk. The lowest rank is asked first. */
+  private record Candidate(Member member, int rank) {}
 
   private final int localId;
   private final long maxEagerCopyBytes;
@@ -94,8 +95,8 @@ public final class ChunkReplicator {
     startTimer(transfer);
     int copyCount =
         chunk.getSize() <= maxEagerCopyBytes ? ChunkTable.REPLICA_COUNT : DURABLE_COPY_COUNT;
-    List<Integer> usualTargets = rankTargets(transfer, _ -> false).limit(copyCount).toList();
-    for (int nodeId : rankTargets(transfer, monitor::isLate).limit(copyCount).toList()) {
+    List<Integer> usualTargets = selectTargets(transfer, _ -> false, copyCount);
+    for (int nodeId : selectTargets(transfer, monitor::isLate, copyCount)) {
       if (transfer.waiting.size() < getRequiredCopyCount() || !monitor.isLate(nodeId)) {
         transfer.waiting.add(nodeId);
       }
@@ -106,10 +107,11 @@ public final class ChunkReplicator {
       }
     }
     // Peers first: their copies take longer.
-    transfer.waiting.stream()
-        .sorted(Comparator.comparing(nodeId -> nodeId == localId))
-        .toList()
-        .forEach(nodeId -> protocol.requestStore(nodeId, chunk));
+    List<Integer> targets = new ArrayList<>(transfer.waiting);
+    if (targets.remove(Integer.valueOf(localId))) {
+      targets.add(localId);
+    }
+    targets.forEach(nodeId -> protocol.requestStore(nodeId, chunk));
   }
 
   /** Sends a chunk that is being replicated to the memory of {@code nodeId}, unless it gets one. */
@@ -145,12 +147,13 @@ public final class ChunkReplicator {
 
   /** A listed node that was not sent the chunk fetches it, unless the chunk is deleted soon. */
   private List<Integer> listReplicas(Transfer transfer) {
-    Stream<Integer> unconfirmed =
-        Stream.concat(transfer.waiting.stream(), rankTargets(transfer, monitor::isLate))
-            .sorted(Comparator.comparing(monitor::isLate));
-    return Stream.concat(transfer.stored.stream(), unconfirmed)
-        .limit(ChunkTable.REPLICA_COUNT)
-        .toList();
+    List<Integer> replicas = new ArrayList<>(transfer.stored);
+    replicas.addAll(transfer.waiting);
+    replicas.addAll(selectTargets(transfer, monitor::isLate, Integer.MAX_VALUE));
+    replicas
+        .subList(transfer.stored.size(), replicas.size())
+        .sort(Comparator.comparing(monitor::isLate));
+    return List.copyOf(replicas.subList(0, Math.min(replicas.size(), ChunkTable.REPLICA_COUNT)));
   }
 
   /** Returns false if the chunk is already durable. Otherwise it is never reported as durable. */
@@ -175,7 +178,7 @@ public final class ChunkReplicator {
     boolean mayResend = transfer.retryNanos >= MIN_RESEND_NANOS;
     transfer.retryNanos = Math.min(MAX_RETRY_NANOS, transfer.retryNanos * 4);
     startTimer(transfer);
-    List<Integer> targets = rankTargets(transfer, monitor::isLate).limit(1).toList();
+    List<Integer> targets = selectTargets(transfer, monitor::isLate, 1);
     transfer.waiting.addAll(targets);
     if (targets.isEmpty() && mayResend) {
       targets = List.copyOf(transfer.waiting);
@@ -186,28 +189,30 @@ public final class ChunkReplicator {
   }
 
   /** Returns the nodes not asked yet, best first: this one, then its healthy successors. */
-  private Stream<Integer> rankTargets(Transfer transfer, IntPredicate isLate) {
-    List<Member> members = new ArrayList<>(state.get().getMembership().getMembers());
-    Map<Integer, Integer> penalties = new HashMap<>();
-    members.forEach(member -> penalties.put(member.nodeId(), getPenalty(member, isLate)));
-    members.sort(
-        Comparator.comparing((Member member) -> penalties.getOrDefault(member.nodeId(), 0))
-            .thenComparing(member -> member.nodeId() < localId));
+  private List<Integer> selectTargets(Transfer transfer, IntPredicate isLate, int maxCount) {
+    List<Candidate> candidates = new ArrayList<>();
+    for (Member member : state.get().getMembership().getMembers()) {
+      int nodeId = member.nodeId();
+      if (!transfer.waiting.contains(nodeId) && !transfer.stored.contains(nodeId)) {
+        int rank = 2 * getPenalty(member, isLate) + (nodeId < localId ? 1 : 0);
+        candidates.add(new Candidate(member, rank));
+      }
+    }
+    candidates.sort((left, right) -> Integer.compare(left.rank, right.rank));
     boolean isInput = ProposalId.getKind(transfer.chunk.getKey()) == ProposalKind.INPUT;
     List<Integer> targets = new ArrayList<>();
-    for (Member member : members) {
+    for (Candidate candidate : candidates) {
+      Member member = candidate.member;
       boolean isFit = member.isActive() && !(isInput && isFull(member));
       boolean isNeeded =
           targets.size() + transfer.waiting.size() + transfer.stored.size()
               < getRequiredCopyCount();
-      boolean isTried =
-          transfer.waiting.contains(member.nodeId()) || transfer.stored.contains(member.nodeId());
       boolean isLastResort = transfer.retryNanos == MAX_RETRY_NANOS && member.isLive();
-      if (!isTried && (isFit || isNeeded || isLastResort)) {
+      if (targets.size() < maxCount && (isFit || isNeeded || isLastResort)) {
         targets.add(member.nodeId());
       }
     }
-    return targets.stream();
+    return targets;
   }
 
   private int getPenalty(Member member, IntPredicate isLate) {

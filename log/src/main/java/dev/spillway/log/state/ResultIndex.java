@@ -3,6 +3,7 @@ package dev.spillway.log.state;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -144,12 +145,14 @@ public final class ResultIndex {
 
   private long computeFairBytes(
       long totalBytes, boolean isDeadLetters, ToLongFunction<ResultHistory> size) {
-    long[] sizes =
-        streams.values().stream()
-            .filter(stream -> (stream.getId() == DEAD_LETTERS) == isDeadLetters)
-            .flatMap(stream -> stream.getHistories().values().stream())
-            .mapToLong(size)
-            .toArray();
+    List<ResultHistory> histories = new ArrayList<>();
+    for (ResultStream stream : streams.values()) {
+      if ((stream.getId() == DEAD_LETTERS) == isDeadLetters) {
+        histories.addAll(stream.getHistories().values());
+      }
+    }
+    long[] sizes = new long[histories.size()];
+    Arrays.setAll(sizes, index -> size.applyAsLong(histories.get(index)));
     return RetentionBudget.computeFairBytes(
         RetentionBudget.computePartBytes(totalBytes, isDeadLetters), sizes);
   }

@@ -58,10 +58,13 @@ public final class WindowTable {
 
   /** Returns the windows and panes that lack results, by ascending output id and then end. */
   public List<PendingWindow> listIncompleteWindows() {
-    return getPendingWindows().stream()
-        .flatMap(PendingWindow::streamParts)
-        .filter(part -> !part.isComplete())
-        .toList();
+    List<PendingWindow> parts = new ArrayList<>();
+    for (PendingWindow window : getPendingWindows()) {
+      parts.addAll(window.getPanes());
+      parts.add(window);
+    }
+    parts.removeIf(PendingWindow::isComplete);
+    return parts;
   }
 
   /** Finds a pane of a window, or the window itself if {@code paneEndMillis} is 0. */
