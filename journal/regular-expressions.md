@@ -32,4 +32,20 @@ One run of 1.5 million patterns, over a quarter of them in the common syntax, th
 | `REGEX_REPLACE` | 1,988 / 2,501 / 1,969 | 1,166 / 1,080 / 1,652 |
 | `REGEX_LONG` | 10,183 / 11,479 / 11,639 | 3,422 / 3,192 / 3,944 |
 
-An unanchored alternation still costs about 20 ns per character. SafeRE took under 3 for one, so it is the next option for those.
+An unanchored alternation still cost about 20 ns per character.
+
+## Leading alternatives
+
+The JDK tries every alternative at every index. The parser of the common syntax now also lists the characters with which a match can start, and the search
+calls `lookingAt` only at those. Nanoseconds per call: the best of 60 passes over 5,000 strings, in the better of three JVMs each, on a busy machine.
+
+| Pattern | Input | `find` | The filter for every pattern |
+|---|---|---|---|
+| `(Chrome\|Firefox)/([0-9]+)` | URL of 115 characters | 1,905 | 267 |
+| `(?i)bot\|crawl\|spider` | URL | 2,300 | 913 |
+| `utm_source=([^&]+)` | URL | 252 | 323 |
+| `[.][0-9]+[.][0-9]+$` | Address | 246 | 276 |
+| `\w+@\w+` | URL | 7,020 | 8,272 |
+
+We expected a gain for all, but each `lookingAt` resets the matcher. So only a pattern with two or more leading terms uses the filter. With the filter,
+`REGEX_LONG` took 2,251 / 1,311 / 1,505 ns per event against 3,456 / 2,243 / 2,732, in turn. A leading repetition, as in the last row, still needs a DFA.

@@ -20,10 +20,12 @@ final class BacktrackingSearch implements RegexSearch {
 
   private final Matcher matcher;
   private final int maxInputLength;
-  private final boolean canBeEmpty;
 
-  /** By character: whether a match that starts past index 0 can begin with it. */
-  private final boolean[] canBeFirst = new boolean[ASCII_SIZE];
+  /**
+   * By character: whether a match that starts past index 0 can begin with it. {@link Matcher#find}
+   * tries each leading alternative at every index. Null where it is faster than this filter.
+   */
+  private final boolean @Nullable [] canBeFirst;
 
   private String input = "";
   private int searchStart;
@@ -36,11 +38,17 @@ final class BacktrackingSearch implements RegexSearch {
     int groupLength = analysis.maxRepeatedGroupLength();
     this.maxInputLength =
         groupLength == 0 ? maxInputLength : Math.min(maxInputLength, MAX_FRAME_COUNT / groupLength);
-    canBeEmpty = analysis.canBeEmpty();
-    Matcher firstCharacter = Pattern.compile(analysis.firstCharacterRegex()).matcher("");
+    String firstCharacterRegex = analysis.firstCharacterRegex();
+    canBeFirst = firstCharacterRegex == null ? null : createCharacterTable(firstCharacterRegex);
+  }
+
+  private static boolean[] createCharacterTable(String characterRegex) {
+    Matcher characterMatcher = Pattern.compile(characterRegex).matcher("");
+    boolean[] table = new boolean[ASCII_SIZE];
     for (char character = 0; character < ASCII_SIZE; character++) {
-      canBeFirst[character] = firstCharacter.reset(String.valueOf(character)).matches();
+      table[character] = characterMatcher.reset(String.valueOf(character)).matches();
     }
+    return table;
   }
 
   /** Returns null unless {@code regex} has the {@link CommonRegexSyntax}. */
@@ -66,15 +74,16 @@ final class BacktrackingSearch implements RegexSearch {
     matcher.reset(new MeteredText(input, MAX_READS_PER_CHARACTER * (input.length() + 1L)));
   }
 
-  /** {@link Matcher#find} would try the pattern at every index, for up to 20 ns each. */
   @Override
   public boolean findNext() {
+    if (canBeFirst == null) {
+      return matcher.find();
+    }
     int length = input.length();
-    for (int start = searchStart; start <= length; start++) {
-      boolean isCandidate =
-          start == 0 || (start < length ? canBeFirst[input.charAt(start)] : canBeEmpty);
-      if (isCandidate && matcher.region(start, length).lookingAt()) {
-        searchStart = Math.max(matcher.end(), start + 1);
+    for (int start = searchStart; start < length; start++) {
+      if ((start == 0 || canBeFirst[input.charAt(start)])
+          && matcher.region(start, length).lookingAt()) {
+        searchStart = matcher.end();
         return true;
       }
     }

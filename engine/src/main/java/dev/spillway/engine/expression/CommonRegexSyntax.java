@@ -1,6 +1,7 @@
 package dev.spillway.engine.expression;
 
-import java.util.StringJoiner;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,7 @@ final class CommonRegexSyntax {
       Pattern.compile("(?:[*+]|\\{(?!0(?:,0)?\\})%1$s(?:,%1$s?)?\\})\\??".formatted(COUNT));
 
   private final String regex;
-  private final StringJoiner firstCharacters = new StringJoiner("|");
+  private final List<String> firstCharacters = new ArrayList<>();
   private int position;
   private int captureCount;
   private int maxRepeatedGroupLength;
@@ -42,9 +43,10 @@ final class CommonRegexSyntax {
    * What a search needs to know about a pattern.
    *
    * @param maxRepeatedGroupLength 0 without a repeated group
-   * @param firstCharacterRegex matches the first character of each match that starts past index 0
+   * @param firstCharacterRegex matches the first character of each match that starts past index 0.
+   *     Null unless the pattern starts with alternatives, none of which is empty
    */
-  record Analysis(int maxRepeatedGroupLength, boolean canBeEmpty, String firstCharacterRegex) {}
+  record Analysis(int maxRepeatedGroupLength, @Nullable String firstCharacterRegex) {}
 
   private CommonRegexSyntax(String regex) {
     this.regex = regex;
@@ -64,8 +66,11 @@ final class CommonRegexSyntax {
     if (!parser.isCommon) {
       return null;
     }
-    String firstCharacter = canBeEmpty ? "." : flags + parser.firstCharacters;
-    return new Analysis(parser.maxRepeatedGroupLength, canBeEmpty, firstCharacter);
+    return new Analysis(
+        parser.maxRepeatedGroupLength,
+        canBeEmpty || parser.firstCharacters.size() < 2
+            ? null
+            : flags + String.join("|", parser.firstCharacters));
   }
 
   static boolean isPrintableAscii(int character) {

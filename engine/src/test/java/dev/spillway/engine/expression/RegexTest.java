@@ -63,6 +63,14 @@ class RegexTest {
   }
 
   @Test
+  void leadingAlternativesSeeTheTextBeforeTheirMatch() {
+    Regex regex = new Regex("(?i)^x|\\b(bot|crawl)", true);
+
+    assertThat(regex.replaceAll("xx robot Bot,crawler", "<$1>"))
+        .isEqualTo("<>x robot <Bot>,<crawl>er");
+  }
+
+  @Test
   void exponentialBacktrackingEndsWithTheRightResult() {
     String input = "a".repeat(60);
     assertThat(new Regex("a?".repeat(60) + input, true).extractGroup(input, 0)).isEqualTo(input);
