@@ -230,3 +230,22 @@ All series ran on a busy machine, with four cores for the load. Only the second 
 The high p99 comes from single windows that arrive about 100 ms after their publication. We suspected a missed wake-up of a Fetch, which waits 100 ms. But at
 96,000 events/s a wait of 330 ms gave a p99 of 91 ms, against 83 (one run each). In two of the four 16-table runs of the first series, the scaler started one or two
 workers that it did not need, during the warm-up. That was not examined.
+
+## After the redesign of the dataflow
+
+`807847b` beside Flink + Kafka cost 1.99 / 2.07 / 1.87 CPU-seconds per million events against 5.35 / 5.51 / 4.68, which is 37 / 38 / 40%.
+
+In a profile at 150,000 events/s, four stream pipelines that run for every chunk, batch or entry had 4.5% of the nodes' samples: the retention shares, the ranking of replicas,
+the list of incomplete windows, and the lookup of a table. They are loops now. Their own gain is below the noise of a run, and was not isolated.
+The share was then 35 / 36 / 37%. That commit and `354d7a4` at the same time, on six cores each:
+
+| | `354d7a4` | With the loops |
+|---|---|---|
+| CPU-seconds per million | 1.93 / 1.94 / 1.83 | 1.90 / 1.98 / 1.92 |
+| Consensus thread, ms per second | 140 / 139 / 130 | 181 / 180 / 169 |
+| Input writer | 114 / 120 / 110 | 87 / 88 / 85 |
+| Delay p50, ms | 92 / 87 / 90 | 101 / 97 / 99 |
+| p99, ms | 121 / 113 / 121 | 135 / 121 / 124 |
+
+**The median is 9 ms later on this load**, and the cause was not isolated. In all six runs beside Kafka the p99 was 259 to 579 ms. In the three whose reports we read, the
+acknowledgement p99 was 186 to 471 ms, against 39 without Kafka. So the late acknowledgements have recurred, and Kafka's writes to the same disk remain the suspect.

@@ -118,6 +118,26 @@ at a constant rate after 14 to 24 s of warm-up. All were exact. **Each became sl
 
 All processes of the last case took 33 / 36 / 39 and 61 / 51 / 55 CPU-seconds per million events, but the two harnesses count those events differently.
 
+### The cause
+
+`354d7a4` and `8cfadf2` in turn, with the same load generator and 35 s of warm-up. The host took 84, 6 and 1 CPU-seconds from the old commit's runs, and 122, 2 and 96 from
+the new one's, so only the second pair compares well. Threads are in ms per second over three nodes, in that pair.
+
+| Case | p99 before, ms | After | Main loop | Consensus | Merge |
+|---|---|---|---|---|---|
+| A million groups | 763 / 588 / 524 | 816 / 658 / 746 | 275 to 337 | 140 to 178 | 135 to 191 |
+| `hot_key` | 196 / 149 / 117 | 204 / 134 / 254 | 387 to 438 | 180 to 221 | 36 to 40 |
+| 2,000 producers | 285 / 266 / 254 | 290 / 261 / 304 | 273 to 331 | 155 to 199 | 9 to 10 |
+
+The last two cases have no regression in delay once the nodes are warm. All three pay the same 100 ms per second on the two event loops, which does not depend on the input.
+The million groups also merge and encode panes, and their rows have record keys; those two were not timed apart.
+
+A profile of `encodeRows` with uniform keys, at 370 ns per row, had 23% in zstd's match finder, 18% in its entropy coding, 30% in JSON and record framing, 11% in
+cache misses on the aggregates, and 6% in the sort. Writing zstd sequences directly from the row's template would save about a quarter, for an estimated 1.6 times the bytes. It was not built.
+
+We suspected that `SourceRequests.isStraggler`, which is true for the last unit of any slice, made three nodes hedge needlessly. It only starts a timer. In six runs at
+800,000 events/s, no record was recomputed and no merge was hedged between 45 and 115 s. Hedges of up to 52,000 records happened before that, while the nodes compiled.
+
 ## The method
 
 | Attempt | Result |
