@@ -134,6 +134,7 @@ The million groups also merge and encode panes, and their rows have record keys;
 
 A profile of `encodeRows` with uniform keys, at 370 ns per row, had 23% in zstd's match finder, 18% in its entropy coding, 30% in JSON and record framing, 11% in
 cache misses on the aggregates, and 6% in the sort. Writing zstd sequences directly from the row's template would save about a quarter, for an estimated 1.6 times the bytes. It was not built.
+Eight digits at a time, a gather loop for counts and 15-bit radix digits together took the minimum from 267 / 268 / 266 to 250 / 243 / 248 ns, with no gain in the mean. They were not kept.
 
 We suspected that `SourceRequests.isStraggler`, which is true for the last unit of any slice, made three nodes hedge needlessly. It only starts a timer. In six runs at
 800,000 events/s, no record was recomputed and no merge was hedged between 45 and 115 s. Hedges of up to 52,000 records happened before that, while the nodes compiled.
