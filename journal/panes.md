@@ -39,3 +39,16 @@ moves by four times its run time. Giving it the lowest priority instead would st
 before and 1,151 after, and small batches 3.3 s and 1.2.
 
 Left: a new executor's first estimate comes from synthetic input. With random widths for `RPAD`, a first task was expected to take 989 ms, and took 77.
+
+## Recomputation after a power loss
+
+At 3 million events/s it took about 3 s on cold nodes. In one such run's logs the membership changed throughout, and nodes computed the same slice in two waves, because each change moves shards.
+We modeled that on eight simulated nodes, of which a random one pauses for 400 ms every 300 ms. Means of ten seeds:
+
+| Shards go to | Input computed again, s; with pauses | First entry to last window, ms; with pauses |
+|---|---|---|
+| **The healthiest nodes, in turn** | 1.04; 1.46 | 1,188; 1,919 |
+| A home node, unless it is unhealthy | 0.98; 1.36 | 1,233; 1,925, without one seed in which a node stayed down |
+| The first node that acknowledges, once six are back | 1.48; 1.86 | 1,573; 2,053 |
+
+Neither alternative is faster, so both were dropped.

@@ -47,6 +47,12 @@ public final class CombineStage {
    */
   private static final double MIN_SEPARATION_NANOS_PER_RECORD = 50_000;
 
+  /** A job that is this late shows an overload. At the onset of a burst, workers arrive sooner. */
+  private static final long OVERLOAD_MILLIS = 1500;
+
+  /** In an overload, the other views' delay is worth a further scan beside a UDF of this cost. */
+  private static final double MIN_OVERLOAD_SEPARATION_NANOS_PER_RECORD = 10_000;
+
   private final NodeContext context;
   private final UnitJob.Dependencies dependencies;
   private final ScanPlanner scans;
@@ -228,8 +234,13 @@ public final class CombineStage {
 
   private boolean isSeparationCheap(UnitJob job) {
     TablePlan plan = job.getScan().plan();
+    boolean isOverloaded = context.getMonotonicMillis() - job.getCloseMillis() > OVERLOAD_MILLIS;
+    double minNanos =
+        isOverloaded && plan.callsUdf()
+            ? MIN_OVERLOAD_SEPARATION_NANOS_PER_RECORD
+            : MIN_SEPARATION_NANOS_PER_RECORD;
     return dependencies.runner().isSlow(plan)
-        || dependencies.runner().getNanosPerRecord(plan) >= MIN_SEPARATION_NANOS_PER_RECORD;
+        || dependencies.runner().getNanosPerRecord(plan) >= minNanos;
   }
 
   private void replanJob(UnitJob job) {
