@@ -158,7 +158,7 @@ public final class WorkerStartUpBenchmark {
     if (message == null || message instanceof WorkerMessage.PlanFailed) {
       throw new IllegalStateException("the worker's answer is " + message);
     }
-    return message;
+    return message instanceof WorkerMessage.TaskRunning ? awaitMessage() : message;
   }
 
   private ConnectionListener accept(Connection connection) {
