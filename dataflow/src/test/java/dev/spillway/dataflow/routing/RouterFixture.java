@@ -26,7 +26,10 @@ final class RouterFixture implements ResidentControl {
   static final int NORMAL_RATE = 25_000;
 
   static final int PEAK_RATE = 15 * NORMAL_RATE;
-  static final RouterConfig CONFIG = RouterConfig.forNodeCores(4);
+
+  /** A node with 4 cores. Fake executors never wait for a core, so two stand for its three. */
+  static final RouterConfig CONFIG =
+      new RouterConfig(2, 1.6, RouterConfig.DEFAULT_MAX_WORKERS, 0, true, 15);
 
   /** A batch has one byte per record, up to this size. */
   static final int MAX_BATCH_BYTES = 50_000;
@@ -48,6 +51,10 @@ final class RouterFixture implements ResidentControl {
 
   long nanosPerRecord = 18_000;
   long otherNanosPerRecord;
+
+  /** The slowdown of a new worker, which falls to 1 during its first second. */
+  double coldSlowdown = 1;
+
   int maxBatchBytes = MAX_BATCH_BYTES;
 
   /** The rate of each other node, or 0 for the same rate as here. */

@@ -1,0 +1,64 @@
+# The onset of a burst
+
+**Problem.** On the reference cluster the window that ends 0.5 s into the ramp took 272 ms, against about 90 in the steady burst. It set the p99 of the first 10 s and,
+because it also holds normal load, that of normal load. The report's phases are right: an event belongs to the second of its scheduled send.
+
+**Method.** A throwaway trace of every launch, connection, task and stage in the routers, and each thread's run and wait time every 100 ms. Eight 4-core nodes,
+twelve 8-core worker hosts, and only the first second of the reference ramp. The nodes are 20 s old, and so colder than in the reference run.
+
+```sh
+--workload fraud --base-rate 200000 --producers 250 --consumers-per-view 4 --seed 21 --lead 10 --ramp 0.8 --burst-rate 1320000 --hold 0.2 --tail 0.3
+```
+
+## Where the time goes
+
+| ms after the ramp begins | |
+|---|---|
+| 130 to 250 | Launch: 85 until the rate is significant, 60 for the median of three samples, 45 of linger and commit |
+| + 100 to 300 | The injected delay |
+| + 125 to 230 | Until the worker is connected. On one core: JVM 70, management beans, sockets and the handshake 60 |
+| + 85 | Plan and warm-up, of which the model's initializer takes 20. Without a warm-up 22, but then the first task takes 100 |
+| + 48 | First task, of 10 ms |
+| 250 to 400 | The resident executors are saturated |
+| 516 | The window ends. The median node has its last task 70 later, and the slowest 190 to 300 |
+| + 150 | Exchange, merge, commit and fetch, on saturated nodes |
+
+The slowest node is the leader or one on a slow host. It has no idle time: the network takes a core, the event loops 0.6, and the compilers 0.5 to 0.9. The first worker takes
+branches that C2 had compiled as uncommon traps, so the router's main paths are deoptimized and compiled again. Meanwhile each worker dialed seven borrowers: 85 handshakes and plans per node,
+and seven plans per worker ahead of its first tasks.
+
+## Changes
+
+Each cell lists its runs, which alternated on one cluster. Four of these seven were cut off during the row check, so they have a trace but no report; the others were exact.
+
+| | Last task after the window's end: mean node | Slowest of seven traced nodes | Nodes' C2, % of a core | Window |
+|---|---|---|---|---|
+| Before | 94 / 123 | 236 / 297 | 37 / 37 | 344 on another cluster |
+| A third resident executor, borrowers after 400 ms, and the changes for cold workers | 100 / 91 | 236 / 172 | 29 / 38 | 284 / 267 |
+| The same, and nodes without uncommon traps | 84 / 76 / 74 | 230 / 168 / 150 | 18 / 26 / 18 | 218 in the third |
+
+The third executor raised the executors' CPU from 1.3 to 1.5 cores. It helps a typical node, but not a saturated one. In single runs that had too few launchers, the later
+borrowers took a worker's first task from 75 to 41 ms. The changes of the second row were not timed one by one on equal clusters.
+
+## Cold workers
+
+A new worker runs `fraud` 2 to 3 times slower than a resident executor, but gzip and regular expressions 11 to 30 times. The router assumed 4. It now takes the ratio from the
+warm-up, and a task that no free executor would finish in time is split for an idle cold worker.
+
+The router in virtual time (`ColdWorkerTest`), with workers that start 30 times slower and are warm after 1 s. The worst window's last task, in ms, as median / worst of 100 seeds:
+
+| Peak demand, with 2 resident cores | No workers | Before | Ratio from the warm-up | And pieces | **And the ratio of an idle worker decays** |
+|---|---|---|---|---|---|
+| 1.7 cores | 13 / 15 | 9 / 47 | 9 / 11 | 9 / 11 | 9 / 11 |
+| 1.95 | 36 / 54 | 22 / 101 | 32 / 48 | 32 / 48 | 31 / 48 |
+| 2.25 | 373 / 453 | 35 / 423 | 377 / 464 | 103 / 157 | 64 / 143 |
+| 3.4 | 2,206 / 2,432 | 86 / 391 | 922 / 1,114 | 107 / 144 | 65 / 157 |
+
+With the same seed, workers had added up to 56 ms, and now add at most 10. The right ratio alone starves the workers: none gets a task, so none is timed again.
+
+## What failed
+
+- **JVM options for workers**, as medians of 15 interleaved starts on one busy core. The default had done 2,400 records after 344 to 369 ms. No relocation of the AOT cache: +16.
+  No replay of the training: +43. Huge pages: +34. A 2 MB young generation: +15. Less C1 inlining: -5. Higher C1 thresholds: -10. C1 alone: -37. C1 takes 27% of a start's CPU, the kernel 20%, and the JVM's creation 10%.
+- **Wrong guess:** that the resident executors lack only a third process. On the node that sets the delay, they lack a core.
+- An earlier launch was not tried again. It could gain about 40 ms, and [costs false launches](scaler.md#detecting-a-rise).
