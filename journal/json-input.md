@@ -32,3 +32,15 @@ RE2/J 1.9 fixes the endless case folding and caps nested repetitions at 500,000 
 | `LTRIM`, `POSITION` and regular expressions on padded strings | 12 s or more for one row, which a node's warm-up evaluates | A limit on each search: under 3 s |
 
 Wrong guess: that Calcite's lookahead is exponential in nesting. No construct took 40 ms at 60 levels.
+
+## The cost for clean events
+
+`ExecutorBenchmark.execute`, in ns per event: three alternating runs of one JVM each, on a machine with other load.
+
+| Scenario | First release | With these changes, and all others since |
+|---|---|---|
+| `COUNTS` | 565, 727, 645 | 630, 600, 589 |
+| `NESTED` | 614, 458, 628 | 657, 652, 648 |
+| `SHUFFLED` | 1,361, 1,138, 1,422 | 1,162, 1,415, 1,390 |
+
+The errors within a run were up to 25%, so only a large change would show. `NESTED` was slower in all three runs, by 3 to 7% in two of them.
