@@ -15,3 +15,8 @@ Nodes also seal chunks by the sequencer's time. Their wall clocks differed by up
 | `7a5a0c1`, two nodes with 8 to 11% steal time | 8 | 14 | 11 | 14 |
 
 These are different machines, and both later runs had faults. The figures of each change by itself were lost, so only the bytes are a certain gain.
+
+## A timeout that fed on itself
+
+Simulator seed 301016665 loses a tenth of its messages. A write's duration included the timeouts that it had waited, so each loss raised the next timeout: from 32 ms to over 1 s in eight seconds.
+A sample now starts at the last request to the node that completed the write. With 15% loss, the mean acknowledgement in `SlowReplicaTest` fell from 424 to 79 ms. Not measured on real machines.

@@ -24,6 +24,8 @@ Our guess was the requests' backoff. It was involved in none.
 - **202212306** was the checker's. One disk was erased, and the pane's other copy was on a node that stayed down for 14 s. The checker now counts the time
   in which no running node stores a needed pane as part of the fault.
 
+Of 100,800 new seeds on `073e53e`, two failed the same check. In 301070810 it was input that no running node stored, and 301016665 found [a growing timeout](chunk-hedging.md#a-timeout-that-fed-on-itself).
+
 ## The promise check on starved cores
 
 [That run](promise-check.md#the-redesign-on-starved-cores) left three suspects.

@@ -13,9 +13,11 @@ import dev.spillway.log.storage.DiskRecord;
 import dev.spillway.transport.Cancellable;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -39,8 +41,8 @@ public final class ChunkReplicator {
     final Consumer<ChunkDescriptor> onDurable;
     final List<Integer> waiting = new ArrayList<>();
     final List<Integer> stored = new ArrayList<>();
+    final Map<Integer, Long> lastRequestNanosByNodeId = new HashMap<>();
     int lastIncarnation;
-    long startNanos;
     long retryNanos;
     Cancellable timer = () -> {};
 
@@ -89,7 +91,6 @@ public final class ChunkReplicator {
   public void replicate(DiskRecord chunk, Consumer<ChunkDescriptor> onDurable) {
     Transfer transfer = new Transfer(chunk, onDurable);
     transfer.lastIncarnation = state.get().getNodes().getLastIncarnation();
-    transfer.startNanos = environment.clock().getMonotonicNanos();
     transfer.retryNanos = monitor.getTimeoutNanos(chunk.getSize());
     transfers.put(chunk.getKey(), transfer);
     startTimer(transfer);
@@ -111,7 +112,12 @@ public final class ChunkReplicator {
     if (targets.remove(Integer.valueOf(localId))) {
       targets.add(localId);
     }
-    targets.forEach(nodeId -> protocol.requestStore(nodeId, chunk));
+    targets.forEach(nodeId -> requestStore(nodeId, transfer));
+  }
+
+  private void requestStore(int nodeId, Transfer transfer) {
+    transfer.lastRequestNanosByNodeId.put(nodeId, environment.clock().getMonotonicNanos());
+    protocol.requestStore(nodeId, transfer.chunk);
   }
 
   /** Sends a chunk that is being replicated to the memory of {@code nodeId}, unless it gets one. */
@@ -128,13 +134,17 @@ public final class ChunkReplicator {
       return;
     }
     transfer.stored.add(nodeId);
+    if (transfer.stored.size() >= getRequiredCopyCount()) {
+      // A sample that included the timeouts before this request would raise them without bound.
+      long requestNanos = Objects.requireNonNull(transfer.lastRequestNanosByNodeId.get(nodeId));
+      monitor.recordDuration(environment.clock().getMonotonicNanos() - requestNanos);
+    }
     finishIfDurable(transfer);
   }
 
   private void finishIfDurable(Transfer transfer) {
     DiskRecord chunk = transfer.chunk;
     if (transfer.stored.size() >= getRequiredCopyCount() && cancel(chunk.getKey())) {
-      monitor.recordDuration(environment.clock().getMonotonicNanos() - transfer.startNanos);
       transfer.onDurable.accept(
           new ChunkDescriptor(
               chunk.getKey(),
@@ -183,7 +193,7 @@ public final class ChunkReplicator {
     if (targets.isEmpty() && mayResend) {
       targets = List.copyOf(transfer.waiting);
     }
-    targets.forEach(nodeId -> protocol.requestStore(nodeId, transfer.chunk));
+    targets.forEach(nodeId -> requestStore(nodeId, transfer));
     // A drain may have lowered the number of copies to what the chunk has.
     finishIfDurable(transfer);
   }

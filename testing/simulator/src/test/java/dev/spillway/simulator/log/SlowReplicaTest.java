@@ -6,8 +6,10 @@ import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.state.ChunkDescriptor;
 import dev.spillway.log.state.ProducerKey;
+import dev.spillway.simulator.environment.NetworkConditions;
 import dev.spillway.simulator.environment.SimulatedDisk;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -78,6 +80,16 @@ class SlowReplicaTest {
       append();
     }
     assertThat(listChunks().getLast().replicas()).contains(silentId);
+  }
+
+  @Test
+  void lostMessagesDoNotRaiseTheHedgeTimeout() {
+    cluster.network.setConditions(
+        new NetworkConditions(NetworkConditions.RELIABLE.delay(), 0.15, 0, 0, 0));
+    long[] millis = new long[400];
+    Arrays.setAll(millis, _ -> measureMillis(this::startAppend));
+
+    assertThat(Arrays.stream(millis).average().orElseThrow()).isLessThan(150);
   }
 
   @Test
