@@ -21,6 +21,20 @@ In the simulator, in ms. The first two columns are means from `FailoverTest` and
 
 A delayed leader's own partitions miss the target of 500 ms: the handover comes first, and the successor then measures the node afresh.
 
+On the reference cluster at 3 million events/s, the worst window and then the next three, in ms. The faults of the second run began about 0.1 s before a window's end.
+
+| Fault of the leader | First run | Second run |
+|---|---|---|
+| +50 ms | 450, 186, 177, 146 | 423, 234, 198, 214 |
+| 3% loss | 351, 111, 137, 91 | 383, 216, 219, 114 |
+| 400 Mbit/s | 360, 106, 77, 76 | |
+| A disk of 20 MiB/s | 278, 69, 58, 68 | 433, 199, 114, 96 |
+| Cut off | 125, in the middle of a window | 474, 83, 78, 89 |
+| Killed | 343 | 245 |
+| Stalled | 322 / 258 / 240 / 215 (0.8 s) | 300 (5 s), 223 (0.4 s) |
+
+The second run, 300 s with three faults of followers too, had a p99 of 473 ms and a median window of about 100.
+
 ## A leader that loses packets
 
 With 3% loss the leader kept leading, also on separate machines, where windows took up to 312 ms. A quorum hides loss: two of four voters nearly always answer at once.
@@ -78,7 +92,7 @@ Five nodes on a quiet machine, three runs each. The power losses include the loc
 
 The shorter delay explains nearly all of the difference. **At 3 million events/s the limit of 8 s is missed**: on separate machines the latest window took 9.5 s, and an
 acknowledgement 11 s. The voters resumed 3.9 s after the power loss, and a leader started 1.4 s later. Registration took 1.9 s more, and recomputation beside the producers'
-backlog 2.9 s. The two middle stages are probably the replay of 6,458 entries, first by the leader and then by the others. More frequent snapshots would shorten it; that is not measured.
+backlog 2.9 s. [restart-time.md](restart-time.md#a-power-loss-at-3-million-eventss) has the attempts to shorten it.
 
 ## A deposed leader that never voted
 

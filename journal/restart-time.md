@@ -71,3 +71,33 @@ that drops an answer for lack of memory asks again at once. It was removed.
 `benchmarks/run --lead 8 --hold 12 --tail 5`, two runs of each commit in turn. `ed625c5` had a burst p99 of 531 / 420 ms at 44.1 / 44.4 CPU-seconds per million events, and
 `f1f7a89` had 446 / 376 ms at 44.8 / 42.2. A longer run of `f1f7a89` had 425 ms. The ranges overlap. Both miss the goal of 200 ms by far: the same machine had needed only 33 CPU-seconds
 for the old code a few hours earlier. Such drift may also be part of the difference between runs 9 and 11.
+
+## A power loss at 3 million events/s
+
+The reference cluster, `counts` with a 1-minute view, one power loss per run. The times are seconds after the cut, and include 1 s before the processes start.
+Each group of rows shared its hosts, whose processors differ by a factor of two. **The limit of 8 s is still missed.**
+
+| Hosts | Variant | Leader | Last node registered | Latest window | Longest acknowledgement |
+|---|---|---|---|---|---|
+| A | Before | 5.0 | 8.9 | 9.9 | 18.0 |
+| A | 1 to 3 | 4.3 | 6.4 | 10.0 | 14.1 |
+| B | 1 to 5 | 5.4 | 7.5 | 9.5 | 13.8 |
+| B | The same, with C2 at normal priority | 4.3 | 6.9 | 6.6 | 12.1 |
+| B | The same as the first, with `-XX:Tier3DelayOn=1 -XX:Tier3DelayOff=0` | | | 7.6 | 12.4 |
+| C | 1 to 6 | 5.1 | 7.9 | 10.3 | 15.3 |
+| C | 1 to 4, and 6 | 4.4 | 5.2 | 10.2 | 13.8 |
+
+| | Change | Its own effect | |
+|---|---|---|---|
+| 1 | A snapshot every 2,048 entries instead of 8,192 | Election and replay took 0.7 s for 1,194 entries, instead of 1.4 for 6,275. Decoding the snapshot took the difference here, because the old run had none yet; an older cluster always has one | Kept |
+| 2 | One encoded state for all nodes that wait for one | The last node had its state 0.4 s after the leader's start, instead of 3.7 | Kept |
+| 3 | Chunks are indexed beside the class loading; the other commands' options and the JVM's metrics are not set up first | Two nodes listened after 1.4 and 1.8 s, instead of 2.1 and 2.2 | Kept |
+| 4 | For 30 s after the voters resume, no node counts as slow | No change of leader instead of three, and all eight nodes have work instead of six. No gain in the latest window is shown | Kept |
+| 5 | Warm up from the catalog on disk, before the node joins | Executors were ready 0.3 s after the registration instead of 1, but the voters decoded their snapshots half as fast | Removed |
+| 6 | Hold Metadata requests until the node serves, because a disconnected Java client reconnects without a backoff | None: the Kafka loop still took 40% of a core | Removed |
+
+The two JVM options had one run each, and cannot be told from the noise.
+
+We had guessed that the replay was the cause. It is the CPU: on the slower hosts no core is idle from the start until 10 s later, and the compilers take about half of
+the JVMs' time. The cluster accepts 1 to 2 million events/s for its first 5 s, and 5 to 7 million after that, so the oldest acknowledgement keeps aging after service has returned.
+The last window before the cut waits 4 to 5 s after the registration: shards for a late node start late, behind the producers' backlog. Not tried: refusing input until that window has committed.

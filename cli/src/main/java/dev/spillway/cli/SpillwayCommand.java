@@ -18,6 +18,7 @@ import dev.spillway.server.config.ConfigurationException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.util.Arrays;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -53,11 +54,16 @@ public final class SpillwayCommand {
   private SpillwayCommand() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    // The reflection over all other commands would lengthen a node's restart.
+    if (arguments.length > 0 && arguments[0].equals("node")) {
+      CommandLine node = new CommandLine(new NodeCommand()).setCommandName("spillway node");
+      System.exit(configure(node).execute(Arrays.copyOfRange(arguments, 1, arguments.length)));
+    }
+    System.exit(configure(new CommandLine(new SpillwayCommand())).execute(arguments));
   }
 
-  public static CommandLine createCommandLine() {
-    return new CommandLine(new SpillwayCommand())
+  private static CommandLine configure(CommandLine commandLine) {
+    return commandLine
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler((error, _) -> reportUsageError(error))

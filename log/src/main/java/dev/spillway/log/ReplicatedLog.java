@@ -104,12 +104,18 @@ public final class ReplicatedLog {
     follower = new FeedFollower(nodeId, environment, peers, consensus, link, appender, replicator);
   }
 
-  /** Reads the disks on the calling thread, which may be any, and then joins the cluster. */
+  /**
+   * Indexes the stored chunks on the calling thread, which may be any. Call it before the start.
+   */
+  public void loadChunks() throws IOException {
+    store.start();
+  }
+
+  /** Reads the Raft log on the calling thread, which may be any, and then joins the cluster. */
   public void start() throws IOException {
     config.seeds().forEach(peers::put);
     peers.put(config.nodeId(), config.addresses().internal());
     addListener(new PublicationTimer(environment.clock(), stages));
-    store.start();
     follower.setDiskClusterId(consensus.start());
     Scheduler mainLoop = environment.mainLoop();
     environment.network().listen(PeerChannel.CHUNKS, mainLoop, chunkProtocol);

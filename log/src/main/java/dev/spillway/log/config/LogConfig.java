@@ -35,8 +35,8 @@ public record LogConfig(
   public static final long DEFAULT_MAX_EAGER_COPY_BYTES = 64 << 10;
   public static final int DEFAULT_SEGMENT_BYTES = 8 << 20;
 
-  /** Raft entries between snapshots: about a minute under load. */
-  public static final int DEFAULT_SNAPSHOT_INTERVAL = 8_192;
+  /** Raft entries between snapshots: about 20 s under load. A restart replays them. */
+  public static final int DEFAULT_SNAPSHOT_INTERVAL = 2_048;
 
   /**
    * Intervals and timeouts, in milliseconds.

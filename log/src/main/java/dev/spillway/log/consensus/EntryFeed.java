@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Sends the leader's committed entries to the main loop of every node that is sending heartbeats.
@@ -39,6 +40,10 @@ final class EntryFeed {
   private final VoterManager voters;
   private final Map<Integer, Long> nextSnapshotMillis = new HashMap<>();
   private final Map<Integer, CatchUp> lastCatchUps = new HashMap<>();
+
+  /** The nodes that share the snapshot being encoded. After a power loss, all nodes need one. */
+  private final Set<Integer> snapshotReceiverIds = new TreeSet<>();
+
   private final int term;
   private long lastSendMillis;
 
@@ -97,17 +102,23 @@ final class EntryFeed {
     if (entries.isPresent()) {
       send(nodeId, encode(entries.get()));
     } else if (nowMillis >= nextSnapshotMillis.getOrDefault(nodeId, nowMillis)) {
-      nextSnapshotMillis.put(nodeId, Long.MAX_VALUE);
-      replica.getStateMachine().encodeState(encoded -> sendSnapshot(nodeId, encoded));
+      if (snapshotReceiverIds.isEmpty()) {
+        replica.getStateMachine().encodeState(this::sendSnapshot);
+      }
+      snapshotReceiverIds.add(nodeId);
     }
   }
 
-  private void sendSnapshot(int nodeId, EncodedState encoded) {
-    nextSnapshotMillis.put(
-        nodeId, environment.clock().getMonotonicMillis() + SNAPSHOT_INTERVAL_MILLIS);
+  private void sendSnapshot(EncodedState encoded) {
     if (replica.isLeader(term)) {
-      send(nodeId, encode(encoded.entryCount(), List.of(), Optional.of(encoded.bytes())));
+      ByteBuffer message = encode(encoded.entryCount(), List.of(), Optional.of(encoded.bytes()));
+      for (int nodeId : snapshotReceiverIds) {
+        nextSnapshotMillis.put(
+            nodeId, environment.clock().getMonotonicMillis() + SNAPSHOT_INTERVAL_MILLIS);
+        send(nodeId, message);
+      }
     }
+    snapshotReceiverIds.clear();
   }
 
   private ByteBuffer encode(List<ByteBuffer> entries) {

@@ -54,6 +54,7 @@ final class HandoverPolicy {
     boolean isDue =
         isTerminating(nodeId)
             || (remainingTenureMillis <= 0
+                && !replica.isRecovering()
                 && (isCommitSlow || (hasLostWork && isSuccessorHealthy)));
     return others.stream()
         .filter(id -> isDue && !isTerminating(id.nodeId()))

@@ -40,17 +40,23 @@ final class HealthMonitor {
 
   private final LogConfig.Timing timing;
   private final NodeSessions sessions;
+  private final RaftReplica replica;
   private final AdaptiveTimeout silenceTimeout;
   private final Map<Integer, Health> healthByIncarnation = new HashMap<>();
   private long second;
   private long eventCount;
   private boolean isLoadHigh = true;
 
-  /** A node that has no work in {@code state} must prove its health to this leader too. */
-  HealthMonitor(Clock clock, LogConfig.Timing timing, NodeSessions sessions, SequencerState state) {
+  /** A node that has no work at the start of the term must prove its health to this leader too. */
+  HealthMonitor(Clock clock, LogConfig.Timing timing, NodeSessions sessions, RaftReplica replica) {
+    SequencerState state = replica.getState();
+    this.replica = replica;
     this.timing = timing;
     this.sessions = sessions;
     silenceTimeout = new AdaptiveTimeout(clock, timing.nodeTimeoutMillis());
+    if (replica.isRecovering()) {
+      silenceTimeout.expectStalls();
+    }
     second = getSecond(state.getTimeMillis());
     eventCount = state.getEventCount();
     for (Member member : state.getMembership().getLiveMembers()) {
@@ -81,7 +87,7 @@ final class HealthMonitor {
         step = Member.SILENT_STEP;
       } else if (!canWork(member)) {
         step = member.isDraining() && !isTerminating(member) ? Member.WARM_STEP : 0;
-      } else if (!membership.canCarryLoad(workingCount - 1)) {
+      } else if (replica.isRecovering() || !membership.canCarryLoad(workingCount - 1)) {
         step = Member.WARM_STEP;
       } else {
         step = isSlow(member) && !isOverloaded ? 0 : chooseRampStep(member, isStepDue);

@@ -3,6 +3,7 @@ package dev.spillway.log.consensus;
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.state.SequencerState;
+import dev.spillway.transport.Clock;
 import io.microraft.RaftConfig;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
@@ -27,6 +28,11 @@ final class RaftReplica {
   private static final int MAX_PENDING_ENTRIES = 256;
   private static final int ENTRIES_PER_REQUEST = 128;
 
+  /** The time in which cold nodes catch up on the producers' backlog after a power loss. */
+  private static final long RECOVERY_MILLIS = 30_000;
+
+  private final Clock clock;
+  private final long startMillis;
   private final RaftImage image;
   private final LogPosition floor;
   private final Consumer<RaftReplica> onLeadership;
@@ -53,6 +59,8 @@ final class RaftReplica {
       LogPosition floor,
       Consumer<RaftReplica> onLeadership)
       throws IOException {
+    clock = environment.clock();
+    startMillis = clock.getMonotonicMillis();
     this.image = image;
     this.floor = floor;
     this.onLeadership = onLeadership;
@@ -79,7 +87,7 @@ final class RaftReplica {
             .setStore(store)
             .build();
     var _ = node.start();
-    if (!floor.equals(LogPosition.EMPTY)) {
+    if (isRecovering()) {
       elections.getDetector().expectReplay();
     }
     elections.start();
@@ -151,6 +159,15 @@ final class RaftReplica {
     return !isTerminated()
         && getTerm() == term
         && getId().equals(node.getTerm().getLeaderEndpoint());
+  }
+
+  /**
+   * Returns whether this replica has recently resumed without a leader, as after a restart of all
+   * nodes. They are then all cold and saturated, so none of them counts as slow.
+   */
+  boolean isRecovering() {
+    return !floor.equals(LogPosition.EMPTY)
+        && clock.getMonotonicMillis() - startMillis < RECOVERY_MILLIS;
   }
 
   boolean isBelowFloor() {

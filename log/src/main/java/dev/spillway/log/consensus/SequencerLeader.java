@@ -74,7 +74,7 @@ final class SequencerLeader {
     term = replica.getTerm();
     tickMillis = config.timing().getTickMillis();
     sessions = new NodeSessions();
-    health = new HealthMonitor(environment.clock(), config.timing(), sessions, replica.getState());
+    health = new HealthMonitor(environment.clock(), config.timing(), sessions, replica);
     handover = new HandoverPolicy(config, replica, sessions);
     voters = new VoterManager(config, environment, replica, sessions);
     appender = new EntryAppender(config, environment, replica, sessions);

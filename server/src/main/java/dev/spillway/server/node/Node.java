@@ -38,6 +38,9 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -78,7 +81,6 @@ public final class Node implements AutoCloseable {
     int nodeId = config.log().nodeId();
     StartupScripts scripts = new StartupScripts(config.sqlFiles());
 
-    JvmMetrics.builder().register(registry);
     ResidentExecutors residents =
         new ResidentExecutors(
             config.process().createWorkerCommand(),
@@ -87,6 +89,7 @@ public final class Node implements AutoCloseable {
     NettyTransport transport = addResource(createTransport());
     Scheduler mainLoop = transport.getMainLoop();
     ReplicatedLog log = new ReplicatedLog(config.log(), createLogEnvironment(transport));
+    Future<?> chunkLoading = startLoadingChunks(log);
     LogAccess access = new LogAccess(log, mainLoop);
     CatalogService catalogs =
         new CatalogService(access, config.process().getJarCache(), config.process().udfJars());
@@ -108,6 +111,7 @@ public final class Node implements AutoCloseable {
             registry);
     // Whatever can fail comes before the log starts, so that a failed start fences no incarnation.
     startEndpoints(service);
+    awaitLoading(chunkLoading);
     // Promotes what the start-up has allocated, which a young collection would copy under load.
     System.gc();
     CompletableFuture.runAsync(router::start, mainLoop)
@@ -130,6 +134,8 @@ public final class Node implements AutoCloseable {
     addResource(() -> service.stopServing(DRAIN_TIMEOUT));
     addResource(() -> awaitShutdownStep(log::shutDown, mainLoop));
     LOG.info("Node {} listens on {}", nodeId, config.listeners().advertised());
+    // This takes as long as an election, so the two overlap.
+    JvmMetrics.builder().register(registry);
 
     service.setUnreadyReason(Optional.of("the SQL files are not applied yet"));
     waitUntil(() -> log.isServing() || log.getRemoval().isDone());
@@ -158,6 +164,29 @@ public final class Node implements AutoCloseable {
       } catch (Exception e) {
         LOG.warn("A step of the shutdown failed", e);
       }
+    }
+  }
+
+  /** The disk is read while the main thread loads the classes of the other parts. */
+  private static Future<?> startLoadingChunks(ReplicatedLog log) {
+    FutureTask<?> loading =
+        new FutureTask<>(
+            () -> {
+              log.loadChunks();
+              return log;
+            });
+    Thread.ofPlatform().daemon().name("chunk-loader").start(loading);
+    return loading;
+  }
+
+  private static void awaitLoading(Future<?> loading) throws IOException, InterruptedException {
+    try {
+      loading.get();
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof IOException failure) {
+        throw failure;
+      }
+      throw new IllegalStateException("cannot load the stored chunks", e.getCause());
     }
   }
 

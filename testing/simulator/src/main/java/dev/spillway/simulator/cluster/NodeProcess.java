@@ -119,6 +119,7 @@ public final class NodeProcess {
           router.start();
           dataflow.start();
           try {
+            log.loadChunks();
             log.start();
           } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -107,6 +107,7 @@ final class LogCluster {
     processes.put(nodeId, process);
     logs.put(nodeId, log);
     try {
+      log.loadChunks();
       log.start();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

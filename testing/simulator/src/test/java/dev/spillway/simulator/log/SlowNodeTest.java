@@ -2,6 +2,7 @@ package dev.spillway.simulator.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.state.Member;
 import dev.spillway.transport.PeerChannel;
 import java.util.ArrayList;
@@ -63,6 +64,29 @@ class SlowNodeTest {
       run.cluster.network.setPacketLoss(run.victimId, 0);
       assertThat(run.measureMillisUntil(run::hasVictimAllWork)).isLessThan(6_000);
     }
+  }
+
+  @Test
+  void noNodeCountsAsSlowWhileTheClusterRecoversFromAPowerLoss() {
+    ProposingCluster run = new ProposingCluster(8, 1, true);
+    LogCluster cluster = run.cluster;
+    cluster.cutAllPower();
+    IntStream.range(0, 8).forEach(cluster::start);
+    cluster.waitUntilReady();
+    ReplicatedLog log = cluster.getAnyLog();
+    int leaderId = log.getLeaderId();
+
+    setSendDelay(run, leaderId, DELAY_NANOS);
+
+    for (int millis = 0; millis < 25_000; millis += 100) {
+      cluster.runForMillis(100);
+      assertThat(log.getLeaderId()).isEqualTo(leaderId);
+      assertThat(log.getState().getMembership().getWarmMembers()).hasSize(8);
+    }
+    cluster.runForMillis(7_000);
+    assertThat(log.getLeaderId()).isNotEqualTo(leaderId);
+    assertThat(log.getState().getMembership().findByNodeId(leaderId).orElseThrow().hasWork())
+        .isFalse();
   }
 
   @ParameterizedTest(name = "{0} ms")
