@@ -35,10 +35,11 @@ Each cell lists its runs, which alternated on one cluster. Four of these seven w
 |---|---|---|---|---|
 | Before | 94 / 123 | 236 / 297 | 37 / 37 | 344 on another cluster |
 | A third resident executor, borrowers after 400 ms, and the changes for cold workers | 100 / 91 | 236 / 172 | 29 / 38 | 284 / 267 |
-| The same, and nodes without uncommon traps | 84 / 76 / 74 | 230 / 168 / 150 | 18 / 26 / 18 | 218 in the third |
+| The same, and nodes with `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` | 84 / 76 / 74 | 230 / 168 / 150 | 18 / 26 / 18 | 218 in the third |
 
 The third executor raised the executors' CPU from 1.3 to 1.5 cores. It helps a typical node, but not a saturated one. In single runs that had too few launchers, the later
 borrowers took a worker's first task from 75 to 41 ms. The changes of the second row were not timed one by one on equal clusters.
+**The third row is not the default**, because its CPU cost at the peak was not measured.
 
 ## Cold workers
 
@@ -55,6 +56,23 @@ The router in virtual time (`ColdWorkerTest`), with workers that start 30 times 
 | 3.4 | 2,206 / 2,432 | 86 / 391 | 922 / 1,114 | 107 / 144 | 65 / 157 |
 
 With the same seed, workers had added up to 56 ms, and now add at most 10. The right ratio alone starves the workers: none gets a task, so none is timed again.
+
+Real processes, on ten cores of a machine whose load average was 25 to 45: three one-core nodes, three worker cores, `counts` with `by_network`, `by_browser`, gzip and nested events,
+12,000 to 180,000 events/s for 15 s. Three seeds, in turn, all exact:
+
+| ms | Burst p50 | Burst p99 |
+|---|---|---|
+| `--max-workers 0` | 112 / 282 / 368 | 1,140 / 1,895 / 849 |
+| With workers | 121 / 113 / 137 | 381 / 328 / **1,202** |
+
+The third seed was later with workers. Its last task had waited 590 ms on the resident executor of a starved node, unhedged, while a worker ran the next window.
+
+## More workers than cores
+
+With 400 forced workers, each 8-core host started 25 JVMs at once. A router now starts only as many as its share of the cores that the needed workers leave free, and at least a quarter of that share.
+Two nodes, 16 forced workers with stragglers on five cores, 7,000 to 105,000 events/s, on the same machine and in turn: the burst p99 was 836 / 233 / 558 ms before, and 229 / 255 / 266 with all of the changes above.
+
+Four sticky producers on three nodes, whose workers now lend themselves later, had a burst p99 of 103 / 142 / 106 before and 157 / 126 / 122 after, with no worker at normal load.
 
 ## What failed
 
