@@ -69,10 +69,27 @@ The third seed was later with workers. Its last task had waited 590 ms on the re
 
 ## More workers than cores
 
-With 400 forced workers, each 8-core host started 25 JVMs at once. A router now starts only as many as its share of the cores that the needed workers leave free, and at least a quarter of that share.
+With 400 forced workers, each 8-core host started 25 JVMs at once. In `31850b5` a router starts only as many as its share of the cores that the needed workers leave free, and at least a quarter of that share.
 Two nodes, 16 forced workers with stragglers on five cores, 7,000 to 105,000 events/s, on the same machine and in turn: the burst p99 was 836 / 233 / 558 ms before, and 229 / 255 / 266 with all of the changes above.
 
 Four sticky producers on three nodes, whose workers now lend themselves later, had a burst p99 of 103 / 142 / 106 before and 157 / 126 / 122 after, with no worker at normal load.
+
+## On the reference cluster
+
+One exact run each of `31850b5`, seed 21, with the trace, and **without a run of its parent on the same machines**:
+
+| | p99, ms | Windows, ms |
+|---|---|---|
+| Ramp, 8 s at the peak | 521; normal load 350 | 325, 193, 273, 403, then about 120 |
+| Step | | 1,017, 1,051, 780, 490 |
+| Every worker killed | | 880, 1,048, 1,089, 557 |
+| 400 forced workers with stragglers, 16 s | 4,080, with 349 refusals | 368, 597, then above 1,000 for 13 s, until all workers had started |
+
+All miss their limits, and the last is four times the earlier 1,012. **The third resident executor and the bound on starts were therefore removed again.** We suspect that the bound spreads cold workers
+over 12 s of the peak, and that the third executor takes CPU from saturated nodes, but did not separate them from the machines' speed. What remains was not run there by itself.
+
+The engine-heavy plan on two 2-core nodes with `node.cores=1`, up to 255,000 events/s, had a p99 of 655 with workers and 4,952 without on one set of machines (and 616 with them again), and 246 with workers and
+634 / 212 without on another. The sets differ more than the options do.
 
 ## What failed
 

@@ -36,14 +36,10 @@ public record RouterConfig(
     }
   }
 
-  /**
-   * Returns the defaults for a node with {@code nodeCores}. I/O and merging take half of them at
-   * the peak, but less while the first workers start, so there are more executors than local cores.
-   */
+  /** Returns the defaults for a node with {@code nodeCores}, of which I/O and merging take half. */
   public static RouterConfig forNodeCores(double nodeCores) {
-    int residentCount = Math.clamp((long) (0.75 * nodeCores), 1, MAX_RESIDENT_COUNT);
-    int busyCount = Math.clamp(Math.round(nodeCores / 2), 1, MAX_RESIDENT_COUNT);
-    double localCores = Math.min(nodeCores / 2, 0.8 * busyCount);
+    int residentCount = Math.clamp(Math.round(nodeCores / 2), 1, MAX_RESIDENT_COUNT);
+    double localCores = Math.min(nodeCores / 2, 0.8 * residentCount);
     return new RouterConfig(
         residentCount, localCores, DEFAULT_MAX_WORKERS, 0, true, DEFAULT_WARM_UP_MILLIS);
   }

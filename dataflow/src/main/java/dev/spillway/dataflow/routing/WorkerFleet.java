@@ -11,9 +11,6 @@ import java.util.List;
 final class WorkerFleet {
   private static final double SLOW_WORKER_FACTOR = 2.5;
 
-  /** One in this many cores may be used for starts even if the running workers need them all. */
-  private static final int MIN_START_DIVISOR = 4;
-
   private final RouterConfig config;
   private final ClusterView cluster;
   private final ExecutorPool pool;
@@ -94,9 +91,7 @@ final class WorkerFleet {
     int launchLimit = Math.min(limit, config.maxWorkers() - cluster.getPeerWorkerCount());
     int launchCount =
         Math.min(
-            Math.min(
-                missingCount - unreplacedCount,
-                getFreeStartCount(demand, scalerTarget, workers, nowNanos)),
+            missingCount - unreplacedCount,
             launchLimit - pool.getWorkerCount() - launches.getPendingCount());
     if (launchCount > 0) {
       launches.launchWorkers(launchCount, cluster.getIncarnation(), nowNanos);
@@ -119,19 +114,6 @@ final class WorkerFleet {
             ? 0
             : Math.min(2 * getShare(clusterCount), clusterCount - cluster.getPeerWorkerCount());
     return Math.max(1, Math.max(getShare(clusterCount), freeCount));
-  }
-
-  /**
-   * Returns how many more workers may start now. A start keeps a core busy until its first task is
-   * done, so more starts than free cores would only delay the first useful worker.
-   */
-  private int getFreeStartCount(
-      Scaler.Target demand, int neededCount, List<RemoteExecutor> workers, long nowNanos) {
-    int runningCount = (int) workers.stream().filter(RemoteExecutor::hasRunTask).count();
-    int startingCount = workers.size() - runningCount + launches.getTimelyCount(nowNanos);
-    int usefulCount = getUsefulCount(demand);
-    int freeCount = usefulCount - Math.min(runningCount, neededCount);
-    return Math.max(freeCount, Math.ceilDiv(usefulCount, MIN_START_DIVISOR)) - startingCount;
   }
 
   private void retireWorkers(List<RemoteExecutor> workers, int keptCount, long nowNanos) {

@@ -26,10 +26,7 @@ final class RouterFixture implements ResidentControl {
   static final int NORMAL_RATE = 25_000;
 
   static final int PEAK_RATE = 15 * NORMAL_RATE;
-
-  /** A node with 4 cores. Fake executors never wait for a core, so two stand for its three. */
-  static final RouterConfig CONFIG =
-      new RouterConfig(2, 1.6, RouterConfig.DEFAULT_MAX_WORKERS, 0, true, 15);
+  static final RouterConfig CONFIG = RouterConfig.forNodeCores(4);
 
   /** A batch has one byte per record, up to this size. */
   static final int MAX_BATCH_BYTES = 50_000;

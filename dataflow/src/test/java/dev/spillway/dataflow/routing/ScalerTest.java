@@ -229,22 +229,6 @@ class ScalerTest {
   }
 
   @Test
-  void startsOnlyAsManyWorkersAtOnceAsTheHostsHaveCores() {
-    RouterFixture node = new RouterFixture(CONFIG.withForcedWorkers(400), 1);
-    node.launcher.coreCount = 128;
-    node.enterBurst();
-    node.runLoad(PEAK_RATE, 2_000);
-    assertThat(node.getWorkers()).hasSize(400 / FakeCluster.NODE_COUNT);
-    // No worker connects within 200 ms, so the launches of such an interval overlap.
-    List<Long> launches = node.launcher.launchMillis;
-    int coreCount = node.launcher.coreCount / FakeCluster.NODE_COUNT;
-    assertThat(launches.get(coreCount - 1)).isEqualTo(launches.getFirst());
-    for (int index = coreCount; index < launches.size(); index++) {
-      assertThat(launches.get(index) - launches.get(index - coreCount)).isGreaterThan(200);
-    }
-  }
-
-  @Test
   void turnsToAnotherLauncherWhenOneDoesNotDeliver() {
     FakeLauncher silentLauncher = new FakeLauncher(fixture);
     silentLauncher.extraDelayMillis = 1_000_000;
