@@ -39,7 +39,7 @@ Each cell lists its runs, which alternated on one cluster. Four of these seven w
 
 The third executor raised the executors' CPU from 1.3 to 1.5 cores. It helps a typical node, but not a saturated one. In single runs that had too few launchers, the later
 borrowers took a worker's first task from 75 to 41 ms. The changes of the second row were not timed one by one on equal clusters.
-**The third row is not the default**, because its CPU cost at the peak was not measured.
+
 
 ## Cold workers
 
@@ -97,3 +97,18 @@ The engine-heavy plan on two 2-core nodes with `node.cores=1`, up to 255,000 eve
   No replay of the training: +43. Huge pages: +34. A 2 MB young generation: +15. Less C1 inlining: -5. Higher C1 thresholds: -10. C1 alone: -37. C1 takes 27% of a start's CPU, the kernel 20%, and the JVM's creation 10%.
 - **Wrong guess:** that the resident executors lack only a third process. On the node that sets the delay, they lack a core.
 - An earlier launch was not tried again. It could gain about 40 ms, and [costs false launches](scaler.md#detecting-a-rise).
+
+## Decision
+
+The three builds ran in turn on the same reference machines, once each, with `--lead 30 --hold 9`, and with `--lead 15 --hold 20` for 400 forced workers. All runs were exact.
+
+| ms | First 10 s, p99 | Worst window | Nodes' CPU-seconds | 400 workers: p50 | p99 |
+|---|---|---|---|---|---|
+| Before (`cfe8712`) | 346 | 291 | 222 | 181 | 1,501 in the first 10 s, 1,482 in all |
+| Speed from the warm-up, pieces and later borrowers (`58a2b09`) | 412 | 286 | 223 | 2,544 | 4,239 |
+| The same, and nodes without uncommon traps | 302 | 205 | 224 | | |
+
+**The changes for cold workers and borrowers were reverted**, with `ColdWorkerTest`; `58a2b09` has them. They gained nothing on the reference workload, and with 400 workers the delay stayed near 3 s
+for the whole burst instead of 6 s. We suspect that a warm-up on a host with 25 starting JVMs measures the contention, so that workers get pieces too small to keep up. Virtual time has no such contention.
+
+**The options against uncommon traps are now the nodes' default.**

@@ -24,14 +24,6 @@ final class SharedWorker {
 
   private static final long REDIAL_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /**
-   * At a burst's onset, handshakes and plans for borrowers would delay the first tasks on both the
-   * worker and the nodes. See journal/onset.md.
-   */
-  private static final long FIRST_BORROWER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
-
-  private static final long BORROWER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-
   private final long workerId;
   private final NodeSelector selector;
   private final Watchdog watchdog;
@@ -51,7 +43,7 @@ final class SharedWorker {
 
   /** Returns when the process must exit. */
   void run() throws InterruptedException {
-    startReader(ExecutorRole.OWNED, 0);
+    startReader(ExecutorRole.OWNED);
     boolean hasBorrowerThreads = false;
     while (true) {
       Delivery delivery = takeDelivery();
@@ -66,25 +58,23 @@ final class SharedWorker {
       if (delivery.message() instanceof RouterMessage.RunTask) {
         lease.recordUse(System.nanoTime());
       }
-      // Only an idle worker has something to lend.
+      // The handshakes would delay the start, and only an idle worker has something to lend.
       if (!hasBorrowerThreads && session.hasPlan() && inbox.isEmpty()) {
         hasBorrowerThreads = true;
-        for (int index = 0; index < ExecutorRole.MAX_ROUTERS_PER_WORKER - 1; index++) {
-          startReader(
-              ExecutorRole.BORROWED, FIRST_BORROWER_DELAY_NANOS + index * BORROWER_INTERVAL_NANOS);
+        for (int index = 1; index < ExecutorRole.MAX_ROUTERS_PER_WORKER; index++) {
+          startReader(ExecutorRole.BORROWED);
         }
       }
     }
   }
 
   /** One lambda serves both roles, because the AOT cache holds only those that training has run. */
-  private void startReader(ExecutorRole role, long delayNanos) {
+  private void startReader(ExecutorRole role) {
     Thread.ofPlatform()
         .daemon()
         .name("router-reader")
         .start(
             () -> {
-              LockSupport.parkNanos(delayNanos);
               if (role == ExecutorRole.OWNED) {
                 serveOwners();
               } else {

@@ -346,7 +346,16 @@ final class Dispatcher {
       if (task.isOpen() && TaskSizing.isOversized(task)) {
         split(task, OVERSIZED_PIECE_COUNT);
       } else if (task.isOpen()) {
-        if (trySendTask(task, nowNanos)) {
+        RemoteExecutor executor =
+            selector.selectExecutor(task, !isEarlierJobWaiting, cluster.getTimeMillis(), nowNanos);
+        if (executor != null) {
+          int pieceCount = executor.hasRunTask() ? 1 : TaskSizing.getColdPieceCount(task);
+          if (executor.isCold() && pieceCount > 1) {
+            split(task, pieceCount);
+            task = task.ledger.queuedTasks.removeFirst();
+            task.isQueued = false;
+          }
+          sendAttempt(executor, task, nowNanos);
           continue;
         }
         task.isQueued = true;
@@ -359,35 +368,6 @@ final class Dispatcher {
       }
     }
     skippedTasks.reversed().forEach(ledger.queuedTasks::addFirst);
-  }
-
-  /** Sends {@code task}, or a piece that a cold worker can finish in time, and queues the rest. */
-  private boolean trySendTask(Task task, long nowNanos) {
-    RemoteExecutor executor = selectExecutor(task, 1, nowNanos);
-    if (executor != null && (executor.hasRunTask() || !executor.isCold())) {
-      sendAttempt(executor, task, nowNanos);
-      return true;
-    }
-    int pieceCount = TaskSizing.getColdPieceCount(task);
-    if (executor == null && pieceCount > 1 && pool.hasIdleColdWorker()) {
-      executor = selectExecutor(task, pieceCount, nowNanos);
-    }
-    if (executor == null) {
-      return false;
-    }
-    if (pieceCount > 1) {
-      split(task, pieceCount);
-      task = task.ledger.queuedTasks.removeFirst();
-      task.isQueued = false;
-    }
-    sendAttempt(executor, task, nowNanos);
-    return true;
-  }
-
-  private @Nullable RemoteExecutor selectExecutor(Task task, int pieceCount, long nowNanos) {
-    long pieceNanos = task.estimateNanos() / pieceCount;
-    return selector.selectExecutor(
-        task, pieceNanos, !isEarlierJobWaiting, cluster.getTimeMillis(), nowNanos);
   }
 
   private void sendAttempt(RemoteExecutor executor, Task task, long nowNanos) {

@@ -122,15 +122,6 @@ final class ExecutorPool {
         : recentWorkerCpuNanos / recentWorkerNanos;
   }
 
-  boolean hasIdleColdWorker() {
-    for (RemoteExecutor executor : executors) {
-      if (executor.isCold() && executor.isIdle()) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   /** Returns whether another router's worker may be idle. A busy one leaves a request open. */
   boolean hasWorkerToBorrow(long nowNanos) {
     for (RemoteExecutor executor : executors) {

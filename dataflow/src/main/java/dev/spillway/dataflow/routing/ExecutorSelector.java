@@ -50,11 +50,10 @@ final class ExecutorSelector {
   /**
    * Returns the executor for an attempt of {@code task}, or null if the task should wait.
    *
-   * @param taskNanos the estimate of the task, or of a piece of it
    * @param canQueue whether the task may wait behind another one at the executor
    */
   @Nullable RemoteExecutor selectExecutor(
-      Task task, long taskNanos, boolean canQueue, long timeMillis, long nowNanos) {
+      Task task, boolean canQueue, long timeMillis, long nowNanos) {
     RoutedPlan plan = task.ledger.plan;
     List<RemoteExecutor> candidates = listCandidates(plan, task.totalAttemptCount > 0);
     candidates.removeIf(
@@ -68,6 +67,7 @@ final class ExecutorSelector {
         && candidates.stream().anyMatch(executor -> executor.isResident)) {
       candidates.removeIf(executor -> !executor.isResident);
     }
+    long taskNanos = task.estimateNanos();
     double earliestNanos = Double.POSITIVE_INFINITY;
     double cores = 0;
     for (RemoteExecutor executor : candidates) {

@@ -97,7 +97,7 @@ final class ExecutorSupervisor {
         LOG.info("Replacing {}, whose UDF call belongs to a cancelled job", executor);
         evict(executor, null);
       } else {
-        if ((executor.isResident || executor.isCold()) && executor.isIdle()) {
+        if (executor.isResident && executor.isIdle()) {
           executor.decaySlowdown(Nanos.getDecay(elapsedNanos, SLOWDOWN_MEMORY_SECONDS));
         }
         sendMissingPlans(executor, nowNanos);
@@ -187,7 +187,7 @@ final class ExecutorSupervisor {
       }
       case LeaseChanged(boolean isGranted) -> {
         executor.setLease(isGranted);
-        if (executor.role == ExecutorRole.BORROWED && pool.getWorkerCount() > 0) {
+        if (executor.role == ExecutorRole.BORROWED) {
           // All routers start their workers at about the same time.
           executor.assumeWarm(pool.getMeanSlowdown(ExecutorRole.OWNED));
         }
@@ -199,9 +199,7 @@ final class ExecutorSupervisor {
         evict(executor, reason);
       }
       case PlanReady(int planId, long cpuNanosPerRecord) -> {
-        RoutedPlan plan = executor.finishPlan(planId, true, nowNanos);
-        plan.recordWarmUp(cpuNanosPerRecord);
-        executor.recordWarmUp(cpuNanosPerRecord / plan.getNanosPerRecord());
+        executor.finishPlan(planId, true, nowNanos).recordWarmUp(cpuNanosPerRecord);
         dispatcher.scheduleDispatch();
       }
       case PlanFailed failure -> handlePlanFailure(executor, failure, nowNanos);

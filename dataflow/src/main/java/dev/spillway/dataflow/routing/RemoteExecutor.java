@@ -24,11 +24,8 @@ final class RemoteExecutor {
   /** Allows for the round trip in the speed of small tasks. */
   private static final long TASK_OVERHEAD_NANOS = 3 * MILLISECOND;
 
-  /** Assumed for a worker until its warm-up or its first tasks have been timed. */
+  /** Assumed until the first tasks have been timed. */
   private static final double COLD_SLOWDOWN = 4;
-
-  private static final double MIN_COLD_SLOWDOWN = 2;
-  private static final double MAX_COLD_SLOWDOWN = 32;
 
   private static final double SLOWDOWN_SAMPLE_WEIGHT = 0.2;
   private static final double MAX_SLOWDOWN_SAMPLE = 8;
@@ -74,7 +71,7 @@ final class RemoteExecutor {
     this.role = role;
     isResident = role == ExecutorRole.RESIDENT;
     hasLease = role != ExecutorRole.BORROWED;
-    slowdown = isResident ? 1 : COLD_SLOWDOWN;
+    slowdown = isCold() ? COLD_SLOWDOWN : 1;
     this.connection = connection;
     lastSendNanos = nowNanos;
   }
@@ -129,13 +126,6 @@ final class RemoteExecutor {
   void assumeWarm(double expectedSlowdown) {
     taskCpuNanos = Math.max(taskCpuNanos, COLD_CPU_NANOS);
     slowdown = expectedSlowdown;
-  }
-
-  /** Replaces the assumed speed of a new worker by that of its warm-up. */
-  void recordWarmUp(double warmUpSlowdown) {
-    if (isCold() && !hasRunTask() && warmUpSlowdown > 0) {
-      slowdown = Math.clamp(warmUpSlowdown, MIN_COLD_SLOWDOWN, MAX_COLD_SLOWDOWN);
-    }
   }
 
   /** Returns the recent ratio of a task's elapsed time to its estimated CPU time. */
@@ -315,7 +305,7 @@ final class RemoteExecutor {
     long expectedNanos = attempts.removeFirst().expectedNanos + TASK_OVERHEAD_NANOS;
     double sample =
         Math.min(
-            isCold() ? MAX_COLD_SLOWDOWN : MAX_SLOWDOWN_SAMPLE,
+            MAX_SLOWDOWN_SAMPLE * (isCold() ? COLD_SLOWDOWN : 1),
             (double) elapsedNanos / expectedNanos);
     slowdown += (isCold() ? 0.5 : SLOWDOWN_SAMPLE_WEIGHT) * (sample - slowdown);
     taskCpuNanos += cpuNanos;

@@ -43,7 +43,6 @@ final class FakeExecutor implements Connection {
 
   private final RouterFixture fixture;
   private final ConnectionListener router;
-  private final long startNanos;
   private final Deque<RouterMessage> inbox = new ArrayDeque<>();
   private final WorkerLease lease = new WorkerLease();
   private final Connection thisRouter = new LeaseConnection(true);
@@ -57,7 +56,6 @@ final class FakeExecutor implements Connection {
     this.fixture = fixture;
     this.workerId = workerId;
     this.role = role;
-    startNanos = fixture.time.getMonotonicNanos();
     isResident = role == ExecutorRole.RESIDENT;
     hasLease = role != ExecutorRole.BORROWED;
     lease.setOwner(hasLease ? thisRouter : new LeaseConnection(false));
@@ -126,10 +124,7 @@ final class FakeExecutor implements Connection {
         isWarmingUp && fixture.isWarmUpFatal
             ? new WorkerMessage.PlanFailed(request.planId(), true, "exit")
             : new WorkerMessage.PlanReady(
-                request.planId(),
-                isWarmingUp
-                    ? (long) (Math.max(2, getColdSlowdown()) * fixture.nanosPerRecord)
-                    : 0));
+                request.planId(), isWarmingUp ? 2 * fixture.nanosPerRecord : 0));
   }
 
   private void runTask(RunTask task) {
@@ -163,18 +158,13 @@ final class FakeExecutor implements Connection {
     fixture.workerCpuNanos += isResident ? 0 : cpuNanos;
     fixture.residentCpuNanos += isResident ? cpuNanos : 0;
     replyAfter(
-        (long) (cpuNanos * slowdown * getColdSlowdown()),
+        (long) (cpuNanos * slowdown),
         new WorkerMessage.TaskCompleted(
             task.taskId(),
             cpuNanos,
             0,
             isAborted ? stepCount : 0,
             isAborted ? ByteBuffer.allocate(0) : partial.toBuffer()));
-  }
-
-  private double getColdSlowdown() {
-    double ageSeconds = Nanos.toSeconds((double) (fixture.time.getMonotonicNanos() - startNanos));
-    return isResident ? 1 : Math.pow(fixture.coldSlowdown, Math.max(0, 1 - ageSeconds));
   }
 
   private void scheduleProgress(RunTask task, boolean isCallSlow, long delayNanos) {

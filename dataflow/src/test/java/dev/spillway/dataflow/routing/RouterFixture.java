@@ -48,10 +48,6 @@ final class RouterFixture implements ResidentControl {
 
   long nanosPerRecord = 18_000;
   long otherNanosPerRecord;
-
-  /** The slowdown of a new worker, which falls to 1 during its first second. */
-  double coldSlowdown = 1;
-
   int maxBatchBytes = MAX_BATCH_BYTES;
 
   /** The rate of each other node, or 0 for the same rate as here. */
