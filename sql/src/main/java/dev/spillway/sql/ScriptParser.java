@@ -91,12 +91,19 @@ final class ScriptParser {
     lexer.setTabSize(1);
     lexer.switchTo(SqlAbstractParserImpl.LexicalState.BTID);
     int depth = 0;
+    int pathLength = 0;
     try {
       for (Token token = lexer.getNextToken();
           token.kind != FlinkSqlParserImplConstants.EOF;
           token = lexer.getNextToken()) {
         tokens.add(token);
         checkLiteral(token);
+        if (token.kind == FlinkSqlParserImplConstants.DOT) {
+          boolean continuesPath =
+              tokens.size() > 2 && tokens.get(tokens.size() - 3).kind == token.kind;
+          pathLength = continuesPath ? pathLength + 1 : 1;
+          checkPathLength(token, pathLength);
+        }
         if (token.kind == FlinkSqlParserImplConstants.RPAREN) {
           depth--;
         } else if (token.kind == FlinkSqlParserImplConstants.LPAREN
@@ -110,6 +117,16 @@ final class ScriptParser {
       return true;
     } catch (TokenMgrError e) {
       return false;
+    }
+  }
+
+  /** The parser's time is quadratic in the field names of one path. */
+  private static void checkPathLength(Token dot, int pathLength) {
+    if (pathLength > SizeLimit.MAX_DEPTH) {
+      throw new SqlException(
+          dot.beginLine,
+          dot.beginColumn,
+          "the field is nested more than " + SizeLimit.MAX_DEPTH + " deep");
     }
   }
 
