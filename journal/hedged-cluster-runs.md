@@ -13,9 +13,14 @@ Every run with a report was exact. Times are in ms. Runs of one commit from `369
 | `36992b3` | `fraud`, 16 nodes, 228 workers | 188 | 1,017 | 435 |
 | `36992b3` | 400 forced workers with stragglers, 45 s | 143 | 1,012 | 961 |
 | `07891b1` | `counts` beside the promise check: a killed follower 628, two nodes cut off 672, a power loss 10,105 | 184 | 15,188 | 10,105 |
+| `07891b1` | `fraud`, 300 s, 105 workers, the README's plot; first 10 s p99 293, normal load 280 | 121 | 192 | 272 |
+| `07891b1` | `counts`, 300 s, eleven faults. Followers: stalled 148, killed 91, SIGTERM 114, cut off 105, half CPU 142, +50 ms 145, 3% loss 157, 400 Mbit/s 143. Leader: stalled 446, killed 321, half CPU 111 | 109 | 258 | 446 |
+| `07891b1` | 16 nodes | 166 | 560 | 400 |
+| `07891b1` | 32 nodes | 196 | 553 | 503 |
 
-[performance.md](../docs/performance.md) has the other runs of `07891b1`. Its power loss and 2-core figures are from `36992b3`, and its rolling restart from `80c5f5f`.
 Six more runs of `07891b1` (three of the headline, one with faults, `fraud` on 16 nodes, 400 workers) were made, but their reports were lost unread.
+[performance.md](../docs/performance.md) has the headline and the ten faults of `56ba622`. That headline's report counted 51 windows with inconsistent clocks, and was lost before it was plotted.
+Its scale runs are of `807847b`, `4161074` and `b17cc29`, and its rolling restart of `80c5f5f`.
 
 - **The p99 above 1 s at 16 and 64 nodes was mostly the generator's.** The pre-encoded producer uses the Java client's network layer, so a node holds its batches behind a redirected
   one for 900 ms. Unlike the Java client, it waited for their answers before it resent. With that fixed, the acknowledgement p99 at 16 nodes fell from 1,008 to 331, and refusals from 1,168 to 0.
@@ -25,6 +30,9 @@ Six more runs of `07891b1` (three of the headline, one with faults, `fraud` on 1
 - At 64 nodes a window had its contributions after 69 ms, was published after 138, and its last row arrived after 262.
 
 On `07891b1`, the promise check kept every promise beside 3 million events/s, with a longest client stall of 23 s. `testing/promise-check/run` passed on `36992b3` with 25 s.
-Of 100,500 simulator seeds, seven fail, none with a wrong answer: a node stays out of contact with the sequencer (201950427, 202181842, 202193676, 202243387), or a pane lags (202050178, 202160144, 202212306).
+Of 100,500 simulator seeds, seven failed, none with a wrong answer: a node stayed out of contact with the sequencer (201950427, 202181842, 202193676, 202243387), or a pane lagged (202050178, 202160144, 202212306).
+
+On `56ba622`, none of 100,800 new seeds failed, and `testing/promise-check/run` passed with a longest client stall of 14.4 s. Beside 3 million events/s the check passed with 16.4 s.
+In that run a killed follower cost 895 ms, one with half its CPU 682, two neighbors that were cut off 7,019, and a power loss 14.6 s.
 
 `36992b3` is `57b94f4` with the change of `e934053`.

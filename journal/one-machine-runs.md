@@ -22,3 +22,6 @@ Every run was exact, and nothing was refused. The new commit's steal time also c
 [The comparison with Flink](../docs/performance.md#one-machine-beside-flink) is of the same commit. An earlier pair on `807847b`, with 4 CPU-seconds of steal time, had a p50 of 78 against
 Flink's 72, and a p99 of 132 against 110. In the third pair the worst windows were about equal, 95 and 99 ms, and the acknowledgement p99 was 47 against 26 ms. So most of the gap
 is probably the second synced copy and the sequencer's commit, which Kafka does not wait for. The goal of a p99 below Flink's is missed.
+
+With both systems at once on separate cores, `counts` at 800,000 events/s cost 1.96 / 2.13 / 1.97 CPU-seconds per million events, before the options against uncommon traps. Its p99 was then
+259 / 579 / 457 ms against Flink's 246 / 278 / 298, with late acknowledgements. Without Kafka on the machine it was 135 / 121 / 124.

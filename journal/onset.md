@@ -111,4 +111,5 @@ The three builds ran in turn on the same reference machines, once each, with `--
 **The changes for cold workers and borrowers were reverted**, with `ColdWorkerTest`; `58a2b09` has them. They gained nothing on the reference workload, and with 400 workers the delay stayed near 3 s
 for the whole burst instead of 6 s. We suspect that a warm-up on a host with 25 starting JVMs measures the contention, so that workers get pieces too small to keep up. Virtual time has no such contention.
 
-**The options against uncommon traps are now the nodes' default.**
+**The options against uncommon traps are now the nodes' default.** On `counts` at 800,000 events/s they cost about 5%: 1.88 / 1.87 / 1.94 CPU-seconds per million events
+without them, and 2.17 / 1.92 / 1.98 with them, in turn.
