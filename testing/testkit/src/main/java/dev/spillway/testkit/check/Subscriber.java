@@ -26,7 +26,9 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 public final class Subscriber implements AutoCloseable {
   private static final int MAX_POLL_RECORDS = 20_000;
   private static final int MAX_QUEUED_POLLS = 1024;
-  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+
+  /** The client notices a request timeout only when it wakes up. See journal/leadership.md. */
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(10);
 
   private record PolledRecords(ConsumerRecords<byte[], byte[]> records, long receivedMicros) {}
 
