@@ -65,6 +65,16 @@ On a quiet machine, with five nodes at 1.2 million events/s and one stall of 3 s
 The last stalls of a run were cheap, probably because the consumers had kept their connections to former leaders. A second connection from the start
 would then save about 150 ms more. We found no way to make a stock consumer open one without also delaying its rows.
 
+On separate machines a stalled or killed leader later cost 560 to 622 ms, with no late commit. We had blamed the new connections. The consumer's log showed its 300 ms timeout
+firing after up to 559 ms: the client checks it only when its selector wakes up, and sleeps for a whole request timeout from any earlier event. With polls of 10 ms instead of 1 s,
+25 timeouts fired after 301 to 316 ms.
+
+## A successor that is cut off from a voter
+
+`PartitionIT` failed on a busy machine. While the link between two followers was blocked, the slow leader handed over to one of them, and the other stopped serving until the link healed.
+A quorum round trip hides that, as it hides loss. Probe replies now carry the number of voters that answer the sender. The successor is among those with the most, and a leader that
+has had fewer for a second hands over too, which also corrects an election. A node without a vote that only the leader cannot reach still stops serving.
+
 ## False suspicions after a power loss
 
 We had guessed that a fixed timeout would do, now that silence discards nothing. It did not. Five cold nodes on four busy cores were declared silent

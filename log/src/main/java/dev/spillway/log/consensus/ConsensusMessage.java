@@ -16,7 +16,7 @@ import java.util.Optional;
 
 /** A message on {@link PeerChannel#CONSENSUS}. */
 public sealed interface ConsensusMessage {
-  int FORMAT_VERSION = 5;
+  int FORMAT_VERSION = 6;
 
   void writeTo(WireWriter writer);
 
@@ -44,7 +44,7 @@ public sealed interface ConsensusMessage {
       case 6 -> LogReply.readFrom(reader);
       case 7 -> new StepDown(reader.readVarInt());
       case 8 -> new Probe(reader.readLong());
-      case 9 -> new ProbeReply(reader.readLong(), reader.readVarLong());
+      case 9 -> new ProbeReply(reader.readLong(), reader.readVarLong(), reader.readVarInt());
       default -> throw new FormatException("unknown consensus message " + tag);
     };
   }
@@ -167,11 +167,17 @@ public sealed interface ConsensusMessage {
     }
   }
 
-  /** The answer to a {@link Probe}, with the answering voter's own quorum round trip. */
-  record ProbeReply(long sentMillis, long quorumMillis) implements ConsensusMessage {
+  /**
+   * The answer to a {@link Probe}, with the answering voter's own quorum round trip.
+   *
+   * @param reachableCount the other voters that answer its probes
+   */
+  record ProbeReply(long sentMillis, long quorumMillis, int reachableCount)
+      implements ConsensusMessage {
     @Override
     public void writeTo(WireWriter writer) {
       writer.writeByte(9).writeLong(sentMillis).writeVarLong(quorumMillis);
+      writer.writeVarInt(reachableCount);
     }
   }
 

@@ -7,7 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
-/** Decides when a leader that is slow or terminating hands over its leadership, and to whom. */
+/** Decides when a slow, terminating or partly partitioned leader hands over, and to whom. */
 final class HandoverPolicy {
   /**
    * The least time in office is this, doubled for each recent leader. It limits the handovers if
@@ -17,12 +17,16 @@ final class HandoverPolicy {
 
   private static final int MAX_TENURE_DOUBLINGS = 7;
 
+  /** Voters notice a failed voter at different times, which must not count as a partition. */
+  private static final long MIN_PARTITION_MILLIS = 1_000;
+
   private final int nodeId;
   private final RaftReplica replica;
   private final NodeSessions sessions;
   private final SlownessDetector slowness;
   private final long timeoutMillis;
   private long remainingTenureMillis;
+  private long partitionMillis;
 
   HandoverPolicy(LogConfig config, RaftReplica replica, NodeSessions sessions) {
     this.replica = replica;
@@ -47,17 +51,28 @@ final class HandoverPolicy {
     slowness.record(isOutlier, elapsedMillis);
     remainingTenureMillis -= elapsedMillis;
 
+    // A node that the leader does not reach cannot serve.
+    int ownCount = probes.getOwnReachableCount();
+    List<VoterId> candidates = others.stream().filter(id -> !isTerminating(id.nodeId())).toList();
+    int bestCount = candidates.stream().mapToInt(probes::getReachableCount).max().orElse(0);
+    List<VoterId> successors =
+        candidates.stream().filter(id -> probes.getReachableCount(id) == bestCount).toList();
+    partitionMillis = bestCount > ownCount ? partitionMillis + elapsedMillis : 0;
+
     Membership membership = replica.getState().getMembership();
     boolean isCommitSlow = slowness.isSlow() && isOutlier;
-    boolean isSuccessorHealthy = others.stream().anyMatch(id -> isWarm(membership, id));
+    boolean isSuccessorHealthy = successors.stream().anyMatch(id -> isWarm(membership, id));
     boolean hasLostWork = membership.findByNodeId(nodeId).filter(own -> !own.hasWork()).isPresent();
     boolean isDue =
         isTerminating(nodeId)
             || (remainingTenureMillis <= 0
                 && !replica.isRecovering()
-                && (isCommitSlow || (hasLostWork && isSuccessorHealthy)));
-    return others.stream()
-        .filter(id -> isDue && !isTerminating(id.nodeId()))
+                && bestCount >= ownCount
+                && (isCommitSlow
+                    || (hasLostWork && isSuccessorHealthy)
+                    || partitionMillis >= MIN_PARTITION_MILLIS));
+    return successors.stream()
+        .filter(_ -> isDue)
         .min(
             Comparator.comparing((VoterId id) -> !isWarm(membership, id))
                 .thenComparingLong(probes::getQuorumMillis));

@@ -22,6 +22,9 @@ final class VoterProbes {
   /** The minimum of Linux. It is added to the round trip of a link above that rate. */
   private static final long RETRANSMISSION_TIMEOUT_MILLIS = 200;
 
+  /** A voter whose round trip is longer counts as unreachable. */
+  private static final long MAX_ROUND_TRIP_MILLIS = 500;
+
   private record Sample(ProbeReply reply, long roundTripMillis) {}
 
   private final Clock clock;
@@ -47,7 +50,7 @@ final class VoterProbes {
   }
 
   ProbeReply createReply(Probe probe) {
-    return new ProbeReply(probe.sentMillis(), getOwnQuorumMillis());
+    return new ProbeReply(probe.sentMillis(), getOwnQuorumMillis(), getOwnReachableCount());
   }
 
   void record(int nodeId, ProbeReply reply) {
@@ -75,6 +78,19 @@ final class VoterProbes {
         ? UNKNOWN_MILLIS
         : Math.max(
             sample.reply().quorumMillis(), getOverdueMillis(sample) - sample.roundTripMillis());
+  }
+
+  int getOwnReachableCount() {
+    return (int)
+        replica.listOtherVoters().stream()
+            .filter(id -> getRoundTripMillis(id) <= MAX_ROUND_TRIP_MILLIS)
+            .count();
+  }
+
+  /** Returns how many other voters {@code id} last reported as reachable. */
+  int getReachableCount(VoterId id) {
+    Sample sample = sampleByNodeId.get(id.nodeId());
+    return sample == null ? 0 : sample.reply().reachableCount();
   }
 
   private long getRoundTripMillis(VoterId id) {

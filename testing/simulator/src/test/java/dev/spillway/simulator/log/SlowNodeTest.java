@@ -131,6 +131,39 @@ class SlowNodeTest {
     }
   }
 
+  @ParameterizedTest(name = "{0} nodes, from the leader: {1}")
+  @CsvSource({"3, false", "3, true", "5, false", "5, true"})
+  void leadershipMovesToAVoterThatReachesAllOthers(int nodeCount, boolean isFromLeader) {
+    for (int seed = 0; seed < 3; seed++) {
+      ProposingCluster run = new ProposingCluster(nodeCount, seed, true);
+      int followerId = (run.victimId + 2) % nodeCount;
+
+      run.cluster.network.blockLink(
+          isFromLeader ? run.victimId : followerId, isFromLeader ? followerId : run.victimId);
+
+      assertThat(run.countLeaderChanges(3_000)).isEqualTo(1);
+      assertThat(run.observer.getLeaderId()).isNotIn(run.victimId, followerId);
+      assertThat(run.countLeaderChanges(12_000)).isZero();
+      assertThat(run.getMembership().getResponsiveMembers()).hasSize(nodeCount);
+    }
+  }
+
+  @Test
+  void slowLeaderHandsOverToAVoterThatReachesAllOthers() {
+    for (int seed = 0; seed < 6; seed++) {
+      ProposingCluster run = new ProposingCluster(5, seed, true);
+      int senderId = (run.victimId + 2) % 5;
+      int receiverId = (run.victimId + 3) % 5;
+      run.cluster.network.blockLink(senderId, receiverId);
+      assertThat(run.countLeaderChanges(1_000)).isZero();
+
+      setSendDelay(run, run.victimId, DELAY_NANOS);
+
+      assertThat(run.countLeaderChanges(4_000)).isEqualTo(1);
+      assertThat(run.observer.getLeaderId()).isNotIn(run.victimId, senderId, receiverId);
+    }
+  }
+
   @Test
   void nodeWhoseInputIsSlowLosesItsWork() {
     ProposingCluster run = new ProposingCluster(3, 1, false);
