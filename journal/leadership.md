@@ -67,7 +67,8 @@ would then save about 150 ms more. We found no way to make a stock consumer open
 
 On separate machines a stalled or killed leader later cost 560 to 622 ms, with no late commit. We had blamed the new connections. The consumer's log showed its 300 ms timeout
 firing after up to 559 ms: the client checks it only when its selector wakes up, and sleeps for a whole request timeout from any earlier event. With polls of 10 ms instead of 1 s,
-25 timeouts fired after 301 to 316 ms.
+25 timeouts fired after 301 to 316 ms. Five nodes at 1.2 million events/s on a quiet machine, in turn: a stall of 3 s cost 368 / 362 / 370 ms before and 267 / 268 / 265 after,
+and one of 0.4 s 372 / 369 / 368 and 228 / 224 / 223. This is a change of the client's use, not of the nodes.
 
 ## A successor that is cut off from a voter
 

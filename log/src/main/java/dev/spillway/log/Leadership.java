@@ -10,6 +10,9 @@ import dev.spillway.log.state.Membership;
  * @param term rises with each change of leader
  */
 public record Leadership(int nodeId, int term) {
+  /** Larger windows are served by their merge owners. See journal/result-serving.md. */
+  public static final int MAX_SERVED_WINDOW_ROWS = 160_000;
+
   /**
    * Returns the node that serves Kafka subscribers. It is the leader, because no window is
    * published without that node anyway. See journal/result-serving.md.

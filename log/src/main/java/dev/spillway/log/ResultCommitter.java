@@ -48,11 +48,19 @@ final class ResultCommitter {
     if (header.rowCount() == 0) {
       return link.proposeCommand(new Command.CommitResult(header, Optional.empty()));
     }
-    // The leader serves the subscribers. It reads the later chunks of a large result on demand.
     return commit(
         batches,
-        header.outputId() > 0 && header.paneEndMillis() == 0 && header.chunkIndex() == 0,
+        isServedByLeader(header),
         chunk -> new Command.CommitResult(header, Optional.of(chunk)));
+  }
+
+  /** An estimate from one key group. The leader reads any other chunk on demand. */
+  private boolean isServedByLeader(ResultHeader header) {
+    long windowRowCount = (long) header.rowCount() * state.get().getSettings().keyGroupCount();
+    return header.outputId() > 0
+        && header.paneEndMillis() == 0
+        && header.chunkIndex() == 0
+        && windowRowCount <= Leadership.MAX_SERVED_WINDOW_ROWS;
   }
 
   /** Replicates {@code content}, and proposes the {@code command} for its descriptor. */

@@ -43,7 +43,7 @@ final class TargetOptions {
       names = "--request-timeout-ms",
       paramLabel = "N",
       description =
-          "How long a silent node can hold a producer; 0.4 times that for a consumer"
+          "How long a silent node can hold a producer; 0.3 times that for a consumer"
               + " (default: ${DEFAULT-VALUE}).")
   private int requestTimeoutMillis = Target.DEFAULT_REQUEST_TIMEOUT_MILLIS;
 

@@ -58,10 +58,16 @@ public interface ResultStreams {
    * Returns at once what is published: at least one batch, and no more past {@code maxBytes}. A
    * system stream can have gaps, which a batch without rows may span.
    *
+   * @param maxWindowRows if the view's window at {@code offset} has more rows, none is read
    * @param isReadable selects rows by the name of their view, or for dead letters of their table
    */
   CompletableFuture<FetchResult> fetch(
-      int streamId, int partition, long offset, int maxBytes, Predicate<String> isReadable);
+      int streamId,
+      int partition,
+      long offset,
+      int maxBytes,
+      long maxWindowRows,
+      Predicate<String> isReadable);
 
   /** Returns up to {@code limit} retained windows that end after {@code fromMillis}. */
   CompletableFuture<WindowPage> listWindows(int viewId, long fromMillis, int limit);

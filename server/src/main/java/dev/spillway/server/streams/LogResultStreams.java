@@ -116,7 +116,12 @@ public final class LogResultStreams implements ResultStreams {
 
   @Override
   public CompletableFuture<FetchResult> fetch(
-      int streamId, int partition, long offset, int maxBytes, Predicate<String> isReadable) {
+      int streamId,
+      int partition,
+      long offset,
+      int maxBytes,
+      long maxWindowRows,
+      Predicate<String> isReadable) {
     return read(
         streamId,
         partition,
@@ -132,13 +137,21 @@ public final class LogResultStreams implements ResultStreams {
           long startNanos = System.nanoTime();
           return index
               .readFromOffset(stream, partition, offset, isReadable)
-              .thenCompose(page -> readBatches(page, streamId, partition, offset, maxBytes))
+              .thenCompose(
+                  page ->
+                      streamId > 0 && getFirstRowCount(page) > maxWindowRows
+                          ? CompletableFuture.completedFuture(ByteBuffer.allocate(0))
+                          : readBatches(page, streamId, partition, offset, maxBytes))
               .thenApply(
                   batches -> {
                     log.getStages().record(Stage.FETCH, System.nanoTime() - startNanos);
                     return new FetchResult(range, batches);
                   });
         });
+  }
+
+  private static long getFirstRowCount(IndexPage page) {
+    return page.entries().isEmpty() ? 0 : page.entries().getFirst().getRowCount();
   }
 
   private CompletableFuture<ByteBuffer> readBatches(

@@ -91,7 +91,12 @@ final class FakeResults implements ResultStreams {
 
   @Override
   public synchronized CompletableFuture<FetchResult> fetch(
-      int streamId, int partition, long offset, int maxBytes, Predicate<String> isReadable) {
+      int streamId,
+      int partition,
+      long offset,
+      int maxBytes,
+      long maxWindowRows,
+      Predicate<String> isReadable) {
     int start = (int) (offset - offset % SYSTEM_BATCH_ROWS);
     List<String> rows =
         offset >= systemRows.size()

@@ -63,13 +63,21 @@ final class FakeStreams implements ResultStreams {
 
   @Override
   public synchronized CompletableFuture<FetchResult> fetch(
-      int streamId, int partition, long offset, int maxBytes, Predicate<String> isReadable) {
+      int streamId,
+      int partition,
+      long offset,
+      int maxBytes,
+      long maxWindowRows,
+      Predicate<String> isReadable) {
     var output = new WireWriter();
     OffsetRange range = getRange(partition);
     for (Batch batch : getBatches(partition)) {
       if (offset >= range.startOffset()
           && offset < batch.range().endOffset()
           && output.size() < maxBytes) {
+        if (batch.range().endOffset() - batch.range().startOffset() > maxWindowRows) {
+          break;
+        }
         output.writeRaw(batch.bytes().duplicate());
       }
     }

@@ -7,9 +7,12 @@ import static dev.spillway.server.kafka.RawClient.createFetch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.spillway.log.Leadership;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -205,6 +208,29 @@ class FetchTest {
           .map(record -> record.value().length())
           .containsExactly(row.length());
     }
+  }
+
+  @Test
+  void leaderLeavesAWindowWithManyRowsToItsMergeOwner() throws Exception {
+    cluster.startNode(1);
+    int rowCount = Leadership.MAX_SERVED_WINDOW_ROWS + 1;
+    String[] rows = Collections.nCopies(rowCount, "r").toArray(String[]::new);
+    cluster.streams.publishRows(0, 2999, rows);
+    cluster.streams.publishRows(1, 2999, rows);
+
+    List<Integer> replicaIds = new ArrayList<>();
+    for (int partition = 0; partition < 2; partition++) {
+      var fetch = createFetch(3, 30_000);
+      fetch.topics().getFirst().partitions().getFirst().setPartition(partition);
+      client.send(fetch, 11);
+      PartitionData response = client.receiveFetch();
+      replicaIds.add(response.preferredReadReplica());
+      assertThat(response.records().sizeInBytes() == 0).isEqualTo(replicaIds.getLast() == 1);
+
+      client.send(fetch, 10);
+      assertThat(((MemoryRecords) client.receiveFetch().records()).records()).hasSize(rowCount);
+    }
+    assertThat(replicaIds).containsExactlyInAnyOrder(-1, 1);
   }
 
   private static void assertValues(PartitionData response, String... expected) {

@@ -66,7 +66,12 @@ final class RowCursor implements Subscription.Cursor {
     FetchResult fetched =
         Futures.await(
             results.fetch(
-                streamId, 0, nextOffset, FETCH_BYTES, source -> user.hasRight(Right.READ, source)));
+                streamId,
+                0,
+                nextOffset,
+                FETCH_BYTES,
+                Long.MAX_VALUE,
+                source -> user.hasRight(Right.READ, source)));
     checkRetained(fetched.range());
     RowSet rows = RowSet.decode(fetched.batches(), nextOffset, endOffset, DECODED_BYTES);
     nextOffset += rows.getScannedCount();

@@ -86,6 +86,10 @@ final class FetchOperation {
     int reservedBytes = session.reserveResponseBytes(requestedBytes);
     boolean isReduced = reservedBytes < requestedBytes;
     int partitionBytes = isReduced ? reservedBytes / partitions.size() : reservedBytes;
+    if (version >= FIRST_VERSION_WITH_READ_REPLICA) {
+      ClusterMetadata metadata = cache.getMetadata();
+      partitions.forEach(partition -> partition.selectOwner(metadata));
+    }
     var reads =
         partitions.stream()
             .map(partition -> partition.read(node, partitionBytes))

@@ -1,5 +1,6 @@
 package dev.spillway.server.kafka.fetch;
 
+import dev.spillway.log.Leadership;
 import dev.spillway.log.state.Member;
 import dev.spillway.server.api.NodeService;
 import dev.spillway.server.api.ResultStreams.FetchResult;
@@ -35,6 +36,9 @@ final class PartitionRead {
   private Errors error;
   private int readReplicaId = -1;
 
+  /** The node to which the latest read leaves a large window, or -1 if it reads any window. */
+  private int ownerId = -1;
+
   /** {@code leaderEpoch} is the one that the consumer knows. */
   PartitionRead(
       String topicName,
@@ -52,6 +56,15 @@ final class PartitionRead {
     this.error = access.error();
   }
 
+  /** Makes the next read skip a large window, if this node leads and another one has merged it. */
+  void selectOwner(ClusterMetadata metadata) {
+    ownerId = -1;
+    if (metadata.isLocalStreamLeader()) {
+      Member owner = metadata.getMergeOwner(access.streamId(), partition);
+      ownerId = metadata.isLocal(owner) ? -1 : owner.nodeId();
+    }
+  }
+
   /** The outcome is visible to whatever depends on the returned future, which never fails. */
   CompletableFuture<?> read(NodeService node, int availableBytes) {
     maxBytes = Math.max(1, Math.min(requestedBytes, availableBytes));
@@ -64,6 +77,11 @@ final class PartitionRead {
             (fetched, failure) -> {
               result = failure == null ? fetched : NO_RESULT;
               error = failure == null ? checkRange(fetched) : StreamAccess.toError(failure);
+              boolean isSkipped =
+                  error == Errors.NONE
+                      && getByteCount() == 0
+                      && offset < result.range().endOffset();
+              readReplicaId = isSkipped ? ownerId : -1;
               return result;
             });
   }
@@ -76,9 +94,9 @@ final class PartitionRead {
     result = NO_RESULT;
   }
 
-  /** Returns whether the consumer must learn of an error without waiting for rows. */
+  /** Returns whether the consumer must learn of an error or a redirect at once. */
   boolean needsAnswer(ClusterMetadata metadata) {
-    return error != Errors.NONE || isLeaderOutdated(metadata);
+    return error != Errors.NONE || readReplicaId >= 0 || isLeaderOutdated(metadata);
   }
 
   /**
@@ -94,8 +112,7 @@ final class PartitionRead {
   /** Replaces the rows by the id of the read replica, if this leader has no budget for them. */
   void redirectIfOverBudget(ClusterMetadata metadata, ResponseBudget budget) {
     if (getByteCount() > 0
-        && metadata.isServing()
-        && metadata.isLocal(metadata.getStreamLeader())
+        && metadata.isLocalStreamLeader()
         && !budget.tryAcquire(getByteCount(), System.nanoTime())) {
       Member replica = metadata.getReadReplica(access.streamId(), partition);
       if (!metadata.isLocal(replica)) {
@@ -138,7 +155,9 @@ final class PartitionRead {
   }
 
   private CompletableFuture<FetchResult> fetchBatches(NodeService node) {
-    return node.getResults().fetch(access.streamId(), partition, offset, maxBytes, access::canRead);
+    long maxWindowRows = ownerId < 0 ? Long.MAX_VALUE : Leadership.MAX_SERVED_WINDOW_ROWS;
+    return node.getResults()
+        .fetch(access.streamId(), partition, offset, maxBytes, maxWindowRows, access::canRead);
   }
 
   /**

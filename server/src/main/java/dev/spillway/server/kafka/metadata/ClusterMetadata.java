@@ -33,12 +33,24 @@ public record ClusterMetadata(ClusterView view, Map<String, Topic> topics, long 
     return view.leadership().getStreamLeader(view.membership());
   }
 
+  public boolean isLocalStreamLeader() {
+    return isServing() && isLocal(getStreamLeader());
+  }
+
+  public Member getMergeOwner(int streamId, int partition) {
+    return view.membership().getOwner(getMergeOwnerIndex(streamId, partition));
+  }
+
+  private int getMergeOwnerIndex(int streamId, int partition) {
+    return view.settings().getMergeOwnerIndex(streamId, partition, false);
+  }
+
   /**
    * Returns the node that serves a stream's partition to the consumers for which the leader has no
    * capacity. If possible it is the one that merges the partition, and has its rows in memory.
    */
   public Member getReadReplica(int streamId, int partition) {
-    int index = view.settings().getMergeOwnerIndex(streamId, partition, false);
+    int index = getMergeOwnerIndex(streamId, partition);
     Member owner = view.membership().getOwner(index);
     return owner.equals(getStreamLeader()) ? view.membership().getOwner(index + 1) : owner;
   }
