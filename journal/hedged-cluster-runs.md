@@ -17,10 +17,14 @@ Every run with a report was exact. Times are in ms. Runs of one commit from `369
 | `07891b1` | `counts`, 300 s, eleven faults. Followers: stalled 148, killed 91, SIGTERM 114, cut off 105, half CPU 142, +50 ms 145, 3% loss 157, 400 Mbit/s 143. Leader: stalled 446, killed 321, half CPU 111 | 109 | 258 | 446 |
 | `07891b1` | 16 nodes | 166 | 560 | 400 |
 | `07891b1` | 32 nodes | 196 | 553 | 503 |
+| `807847b` | 32 nodes | 147 | 184 | 135 |
+| `4161074` | 32 nodes, the first two runs at once | 228 / 211 / 194 | 566 / 414 / 287 | 512 / 368 / 228 |
+| `b17cc29` | 32 nodes | 151 | 353 | 307 |
+| `56ba622` | `counts`, 300 s, ten faults, a round trip of 4 ms and a generator up to 603 ms behind. Followers: killed 172, half CPU 202, 400 Mbit/s 292. Leader: stalled 560 and 606, killed 622, cut off 482, +50 ms 338, 3% loss 197, slow disk 305 | 185 | 625 | 622 |
 
 Six more runs of `07891b1` (three of the headline, one with faults, `fraud` on 16 nodes, 400 workers) were made, but their reports were lost unread.
-[performance.md](../docs/performance.md) has the headline and the ten faults of `56ba622`. That headline's report counted 51 windows with inconsistent clocks, and was lost before it was plotted.
-Its scale runs are of `807847b`, `4161074` and `b17cc29`, and its rolling restart of `80c5f5f`.
+[performance.md](../docs/performance.md) has the ten faults and the 32 nodes of `ea34c35`, and the headline of `56ba622`. That headline's report counted 51 windows with inconsistent clocks, and was lost before it was plotted.
+Its runs on 16 and 64 nodes are older than those, and its rolling restart is of `80c5f5f`.
 
 - **The p99 above 1 s at 16 and 64 nodes was mostly the generator's.** The pre-encoded producer uses the Java client's network layer, so a node holds its batches behind a redirected
   one for 900 ms. Unlike the Java client, it waited for their answers before it resent. With that fixed, the acknowledgement p99 at 16 nodes fell from 1,008 to 331, and refusals from 1,168 to 0.
