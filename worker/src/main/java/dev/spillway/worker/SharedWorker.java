@@ -24,6 +24,12 @@ final class SharedWorker {
 
   private static final long REDIAL_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /**
+   * A worker dials its borrowers once it has been idle for this long. Until then it has nothing to
+   * lend, and their handshakes and plans would delay its owner's backlog. See journal/onset.md.
+   */
+  private static final long IDLE_BEFORE_LENDING_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
   private final long workerId;
   private final NodeSelector selector;
   private final Watchdog watchdog;
@@ -31,6 +37,9 @@ final class SharedWorker {
 
   /** Bounded by the routers' credits. */
   private final BlockingQueue<Delivery> inbox = new LinkedBlockingQueue<>();
+
+  private boolean hasPlan;
+  private boolean hasBorrowerThreads;
 
   /** Without a session, no node accepts the worker and it must exit. */
   private record Delivery(@Nullable WorkerSession session, RouterMessage message) {}
@@ -44,7 +53,6 @@ final class SharedWorker {
   /** Returns when the process must exit. */
   void run() throws InterruptedException {
     startReader(ExecutorRole.OWNED);
-    boolean hasBorrowerThreads = false;
     while (true) {
       Delivery delivery = takeDelivery();
       WorkerSession session = delivery.session();
@@ -58,13 +66,7 @@ final class SharedWorker {
       if (delivery.message() instanceof RouterMessage.RunTask) {
         lease.recordUse(System.nanoTime());
       }
-      // The handshakes would delay the start, and only an idle worker has something to lend.
-      if (!hasBorrowerThreads && session.hasPlan() && inbox.isEmpty()) {
-        hasBorrowerThreads = true;
-        for (int index = 1; index < ExecutorRole.MAX_ROUTERS_PER_WORKER; index++) {
-          startReader(ExecutorRole.BORROWED);
-        }
-      }
+      hasPlan |= session.hasPlan();
     }
   }
 
@@ -85,11 +87,24 @@ final class SharedWorker {
 
   private Delivery takeDelivery() throws InterruptedException {
     Delivery delivery = inbox.poll();
+    if (delivery == null && hasPlan && !hasBorrowerThreads) {
+      delivery = inbox.poll(IDLE_BEFORE_LENDING_NANOS, NANOSECONDS);
+      if (delivery == null) {
+        startBorrowerThreads();
+      }
+    }
     while (delivery == null) {
       long timeoutNanos = lease.reassign(System.nanoTime());
       delivery = timeoutNanos == 0 ? inbox.take() : inbox.poll(timeoutNanos, NANOSECONDS);
     }
     return delivery;
+  }
+
+  private void startBorrowerThreads() {
+    hasBorrowerThreads = true;
+    for (int index = 1; index < ExecutorRole.MAX_ROUTERS_PER_WORKER; index++) {
+      startReader(ExecutorRole.BORROWED);
+    }
   }
 
   private void serveOwners() {

@@ -129,6 +129,20 @@ final class ExecutorPool {
           && executor.hasReadyPlan()
           && !executor.hasLease()
           && executor.getLeaseWaitNanos(nowNanos) < LEASE_ANSWER_NANOS) {
+        return !hasUnusedWorker();
+      }
+    }
+    return false;
+  }
+
+  /** While this router has a cold worker to spare, the other routers' idle ones are cold too. */
+  private boolean hasUnusedWorker() {
+    for (RemoteExecutor worker : executors) {
+      if (worker.isSurplus
+          && worker.isCold()
+          && worker.isIdle()
+          && worker.hasLease()
+          && worker.hasReadyPlan()) {
         return true;
       }
     }
@@ -148,7 +162,7 @@ final class ExecutorPool {
    * Asks other routers' workers in turn, until {@code taskCount} of them may be about to answer.
    */
   void borrowWorkers(long taskCount, long nowNanos) {
-    long missingCount = taskCount;
+    long missingCount = hasUnusedWorker() ? 0 : taskCount;
     for (RemoteExecutor executor : executors) {
       long waitNanos = executor.getLeaseWaitNanos(nowNanos);
       boolean isAnswerDue = waitNanos >= 0 && waitNanos < LEASE_ANSWER_NANOS;

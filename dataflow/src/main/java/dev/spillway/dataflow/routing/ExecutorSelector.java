@@ -121,17 +121,20 @@ final class ExecutorSelector {
 
   /**
    * Idle workers come first, because the node's cores are needed for ingest during a burst. Of them
-   * the least recently used wins, so that all stay warm and a paused one is noticed early.
+   * the least recently used wins, so that all stay warm and a paused one is noticed early. Surplus
+   * workers follow in order of connection, so that few of them pay for JIT compilation.
    */
   private static boolean isPreferred(
       RemoteExecutor candidate, RemoteExecutor best, long taskNanos, long nowNanos) {
     if (isIdleWorker(candidate) != isIdleWorker(best)) {
       return isIdleWorker(candidate);
     }
-    return isIdleWorker(candidate)
-        ? candidate.lastTaskSequence < best.lastTaskSequence
-        : candidate.predictFinishNanos(taskNanos, nowNanos)
-            < best.predictFinishNanos(taskNanos, nowNanos);
+    if (!isIdleWorker(candidate)) {
+      return candidate.predictFinishNanos(taskNanos, nowNanos)
+          < best.predictFinishNanos(taskNanos, nowNanos);
+    }
+    return !candidate.isSurplus
+        && (best.isSurplus || candidate.lastTaskSequence < best.lastTaskSequence);
   }
 
   private static boolean isIdleWorker(RemoteExecutor executor) {

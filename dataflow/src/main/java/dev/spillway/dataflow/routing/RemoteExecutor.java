@@ -47,6 +47,9 @@ final class RemoteExecutor {
   /** A retiring executor gets no more tasks. */
   boolean isRetiring;
 
+  /** Whether workers outnumber the hosts' cores, and earlier ones meet the scaler's target. */
+  boolean isSurplus;
+
   long lastTaskSequence;
 
   private final Connection connection;

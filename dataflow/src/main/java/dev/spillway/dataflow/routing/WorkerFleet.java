@@ -10,6 +10,7 @@ import java.util.List;
 /** Brings the number of workers to the scaler's target: up at once, down after a hold time. */
 final class WorkerFleet {
   private static final double SLOW_WORKER_FACTOR = 2.5;
+  private static final double SURPLUS_START_CORE_SHARE = 0.25;
 
   private final RouterConfig config;
   private final ClusterView cluster;
@@ -79,10 +80,14 @@ final class WorkerFleet {
     hold.recordTarget(target, nowNanos);
     launches.checkTimeouts(nowNanos);
     List<RemoteExecutor> workers = pool.getUsableExecutors(ExecutorRole.OWNED, nowNanos);
+    int usefulCount = getUsefulCount(demand);
+    boolean isOversubscribed = Math.max(target, workers.size()) > usefulCount;
+    for (int index = 0; index < workers.size(); index++) {
+      workers.get(index).isSurplus = isOversubscribed && index >= scalerTarget;
+    }
+    int allowedCount = isForced ? getForcedLimit(scalerTarget, usefulCount, nowNanos) : usefulCount;
     int missingCount =
-        (isForced ? target : Math.min(target, getUsefulCount(demand)))
-            - workers.size()
-            - launches.getTimelyCount(nowNanos);
+        Math.min(target, allowedCount) - workers.size() - launches.getTimelyCount(nowNanos);
     // When many workers seem stalled at once, the cause is the node or the network, so only a few
     // are replaced.
     int stalledCount = pool.getWorkerCount() - workers.size();
@@ -114,6 +119,17 @@ final class WorkerFleet {
             ? 0
             : Math.min(2 * getShare(clusterCount), clusterCount - cluster.getPeerWorkerCount());
     return Math.max(1, Math.max(getShare(clusterCount), freeCount));
+  }
+
+  /**
+   * Returns how many forced workers may be connected or starting. The needed ones start at once,
+   * and the surplus a few at a time, because each start occupies a core. See journal/onset.md.
+   */
+  private int getForcedLimit(int neededCount, int usefulCount, long nowNanos) {
+    int startCount = (int) Math.ceil(SURPLUS_START_CORE_SHARE * usefulCount);
+    return Math.max(
+        Math.min(neededCount, usefulCount),
+        pool.getReadyCount(ExecutorRole.OWNED, nowNanos) + startCount);
   }
 
   private void retireWorkers(List<RemoteExecutor> workers, int keptCount, long nowNanos) {

@@ -40,6 +40,7 @@ final class FakeExecutor implements Connection {
   double slowdown = 1;
   int recordCountError;
   boolean isRetired;
+  int taskCount;
 
   private final RouterFixture fixture;
   private final ConnectionListener router;
@@ -128,6 +129,7 @@ final class FakeExecutor implements Connection {
   }
 
   private void runTask(RunTask task) {
+    taskCount++;
     fixture.attemptCount++;
     runningTask = task;
     if (task.isIsolated()) {
