@@ -113,3 +113,68 @@ for the whole burst instead of 6 s. We suspect that a warm-up on a host with 25 
 
 **The options against uncommon traps are now the nodes' default.** On `counts` at 800,000 events/s they cost about 5%: 1.88 / 1.87 / 1.94 CPU-seconds per million events
 without them, and 2.17 / 1.92 / 1.98 with them, in turn.
+
+## Surplus workers
+
+**Problem.** With 400 forced workers, every host started all of its JVMs at once, and the routers spread their tasks evenly over them. Each start costs 0.35 to 0.5 CPU-seconds outside tasks,
+half of it in C1. The bound of `31850b5` had never run without the prediction of cold workers, which was as late by itself.
+
+**Changes.**
+
+1. A router launches the workers that the demand needs at once, and forced ones beyond that on a quarter of its cores at a time. Without forcing it never launches more workers than it has cores.
+2. A router with more workers than cores prefers the oldest ones that meet its target. The surplus gets tasks, in order of connection, only while those are busy.
+3. It does not borrow while it has a cold, idle surplus worker.
+4. A worker dials its borrowers after 50 ms of idleness. The earlier condition, an empty inbox, already held just after the plan was loaded, ahead of the first task.
+
+The first three therefore hardly ever apply without `router.forced-workers`, and many of the 400 workers run few tasks or none.
+
+**Reference cluster with 20 worker hosts (160 cores);** the earlier runs had 16. Four generators, 8 s of warm-up and 8 s of lead. One exact run per cell, on the same machines, the new build first.
+The nodes' steal time was 5 to 8%.
+
+| ms | Before (`59ca2d6`) | After |
+|---|---|---|
+| 400 forced workers with stragglers, 10 s at the peak: p50, p99 | 189, 1,140 | 150, **230** |
+| Its worst window | 639 | **158** |
+| Its workers, each second from the ramp's start | 186, 377, 381 | 74, 147, 230, 323, 371; later 398 |
+| Step: the first two windows | 684, 284 | 600, 271; a second step in that run 424, 107 |
+| Every worker killed, 4 s after the step | 712, 391 | 717, 289; the second time 530, 308 |
+
+A generator fell 1,462 ms behind in the run with the p99 of 1,140, so the worst window is the fair comparison. **The step and the kill already met their limit before the changes.** The misses
+above belong to `31850b5` and 16 hosts. Only the fourth change applies to them, and its gain is not outside the noise.
+
+The measured build marked workers as surplus even where they did not outnumber the cores. `DelayTest` then had a window of 230 ms, against its limit of 200, under packet loss at the leader.
+We did not trace that window. No gain was known for that case, so the condition was added; it always holds during a burst of 400 workers on 160 cores.
+
+**One machine**, shared with other work and with up to 30% steal time: three one-core nodes, seven worker cores, 9,000 to 135,000 events/s. Builds ran in turn, and all runs were exact.
+
+| 18 forced workers with stragglers | Burst p99, ms |
+|---|---|
+| Prototype: no change | 678 / 829 |
+| Changes 1 and 4 | 709 / 757 |
+| And 2 | 518 / 388 |
+| And 3 | 387 / 263 |
+
+| ms | Before | After |
+|---|---|---|
+| 18 forced workers: burst p99 | 869 / 624 / 770 | **1,829** / 613 / 606 |
+| Two steps and two kills: worst window | 1,348 / 540 / 900 | 950 / 706 / 744 |
+| Four sticky producers: burst p99 | 313 / 809 / 299 | 321 / 330 / 283 |
+
+The machine's load moved these figures more than the builds did. We did not find the cause of the 1,829.
+
+A trace on 3 nodes and 7 worker hosts, at 1.125 million events/s, showed where a step's time goes. Workers deliver the input rate about 0.8 s after the launch. The hosts are then 90% busy, steal time included,
+and process 1.4 times the input, at 22 to 25 µs per record. The prototype of changes 1, 2 and 4 had a p99 of 306 there with 140 workers. Three other runs timed out during the row check and have no figures.
+
+**Not kept.** One worker on one core; each figure is the mean of six medians of nine interleaved starts.
+
+| Option | 12,000 records done, ms | CPU outside tasks, ms | µs per record after 43,000 |
+|---|---|---|---|
+| None | 858 | 504 | 26.0 |
+| Tier 3 thresholds 5 to 10 times higher | 771 | 370 | 27.8 |
+| `-XX:Tier0InvokeNotifyFreqLog=9` | 815 | 471 | 27.1 |
+| That, huge pages and a 4 MB young generation | 843 | 493 | 26.5 |
+
+- All four had used the same CPU time, within 3%, after 58,000 records: what compiles later runs slower while the backlog drains.
+- **Wrong guess:** that tier 3 code slows a new worker. With the trained profiles, 481 compilations were at tier 2 and 70 at tier 3.
+- The watchdog's first `ThreadInfo` of a parked thread generates classes, over 25 ms of one class loading log. Avoiding that call saved no measurable CPU time (407 against 414 ms), so it was removed after the cluster runs.
+- Sparing the resident executors as soon as six workers are ready: in its one unchecked run, four windows after the kill committed more than 500 ms late, against one without it.
