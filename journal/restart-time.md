@@ -75,7 +75,7 @@ for the old code a few hours earlier. Such drift may also be part of the differe
 ## A power loss at 3 million events/s
 
 The reference cluster, `counts` with a 1-minute view, one power loss per run. The times are seconds after the cut, and include 1 s before the processes start.
-Each group of rows shared its hosts, whose processors differ by a factor of two. **The limit of 8 s is still missed.**
+Each group of rows shared its hosts, whose processors differ by a factor of two. These changes missed the limit of 8 s; the [next section](#the-producers-backlog) continues.
 
 | Hosts | Variant | Leader | Last node registered | Latest window | Longest acknowledgement |
 |---|---|---|---|---|---|
@@ -101,3 +101,45 @@ The two JVM options had one run each, and cannot be told from the noise.
 We had guessed that the replay was the cause. It is the CPU: on the slower hosts no core is idle from the start until 10 s later, and the compilers take about half of
 the JVMs' time. The cluster accepts 1 to 2 million events/s for its first 5 s, and 5 to 7 million after that, so the oldest acknowledgement keeps aging after service has returned.
 The last window before the cut waits 4 to 5 s after the registration: shards for a late node start late, behind the producers' backlog. Not tried: refusing input until that window has committed.
+
+## The producers' backlog
+
+**Method.** The reference cluster, `counts` with `products_per_60_s` at 3 million events/s, and `kill-nodes` every 20 to 28 s, with a restart after 1 s. SIGKILL keeps
+the page cache, which a power loss does not. Each restart of a run used another variant. A temporary build logged each thread's CPU time and each batch's outcome.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Clients reconnect in a loop while no node serves | The Kafka loop took 0.4 to 0.5 of a core during the election | 1: refuse connections until the node has registered |
+| The backlog arrives at once, and its replication outlasts the clients' timeout of 1 s | The first chunks took 0.5 to 2.1 s, and 2 to 4 million events were sent again | 2: hedge only the oldest 3 MiB; 3: open the data channels before registering |
+| The recomputation reads chunks over the same connections | By reading the code | 4: recompute where the chunks are stored |
+| Six C2 threads per machine, in the node and its two executors | The compilers took 1.5 to 1.8 of the JVMs' 2.6 to 3.3 cores | 5: one C2 thread per JVM; 6: less inlining in resident executors; 7: no profiling in the node while C2's queue is long |
+| The load generator's heap grows from 6 to 10 GB or more | The generators stood still in the kernel for up to 4 s | None, so the acknowledgement times include it |
+
+| Hosts | Variant, in run order | Latest window, s | Longest acknowledgement, s | Million events accepted 6 s after the fault |
+|---|---|---|---|---|
+| D | Before | 8.4 | | 0.3 |
+| D | C1 alone in all JVMs | 7.2 | | 2.8 |
+| D | 6, and the node with C2's default thresholds and traps | 8.1 | | 0.4 |
+| D | 7, also in the executors | 8.2 | | 0.5 |
+| E | 1 to 4 | 6.7 | | 3.4 |
+| E | Before | 7.3 | | 2.2 |
+| E | 1 to 6, and C2's default thresholds | 5.7 | | 7.9 |
+| E | 2 to 7; connections wait in the accept queue; `nice` 19 for C2, 5 for C1 and 6 for the executors | 5.5 | | 9.6 |
+| E | 1 to 4 | 6.4 | | 2.6 |
+| F | Before, first and third | 7.0 / 6.5 | 8.4 / 8.2 | 2.5 / 3.1 |
+| F | **1 to 7** | **5.5 / 5.5 / 5.6** | **7.3 / 7.3 / 7.8** | 7.4 / 6.8 / 7.3 |
+
+On D one of six generators lost 60% of its CPU to steal time and never caught up. The run on E timed out in the row check, so its windows are the unchecked commit
+times from the nodes' logs. D and F were exact. E and F had seven generators and little steal time.
+
+**The limit of 8 s holds on F, with little margin.** The old code was also much faster there than on A to C, so acknowledgements probably still miss it on slow hosts.
+Changes 1 to 4 were measured only together, and so were 5 to 7. More events are sent twice than before, 4.5 to 5.9 million instead of 3.4 to 3.8, because the first
+chunks still outlast the timeout. After the recovery, a node's executors took 212 / 215 / 181 ms per second instead of 207 / 205, and on E 194 / 199 instead of 187.
+
+- **Wrong guess: admission.** No batch was refused for the backlog. On E the memory reservations refused up to 3 million events, once most of the backlog had arrived.
+- **The lower priorities** had one run, and would also apply without a fault, where they can [delay safepoints](node-jvm-options.md#nodes-with-less-than-two-cores). A connection in the accept queue of a node without a quorum would hold its client.
+- **An AOT cache recorded by a running node** stops it for 2.9 to 3.4 s in `AOT.end_recording`. Its gain was not measured.
+- **Three two-core nodes on one shared machine** showed the same causes, but the old code's latest window ranged from 8.2 to 12.6 s, which hid every difference.
+
+Without a fault, three nodes on nine cores of a shared machine ran `counts` from 20,000 to 200,000 events/s, in turn. The burst p99 was 599 / 263 / 180 ms at `2d387ac`, and
+138 / 257 / 100 with 1 to 7 and the commits between. `fraud` and the reference burst were not measured again.

@@ -346,6 +346,11 @@ public final class ReplicatedLog {
       return;
     }
     link.tick();
+    if (getIncarnation() == 0) {
+      // Under its first input, a cold node needs up to a second for a handshake's round trips.
+      peers.connectAll(PeerChannel.CHUNKS);
+      peers.connectAll(PeerChannel.EXCHANGE);
+    }
     appender.refuseUnstorableChunks();
     appender.releaseExpiredBatches(getState().getMembership());
     boolean isServing = isServing();

@@ -1,8 +1,11 @@
 package dev.spillway.dataflow.exchange;
 
+import dev.spillway.log.state.CoverUnit;
 import dev.spillway.log.state.Member;
+import dev.spillway.log.state.Membership;
 import dev.spillway.log.state.PendingWindow;
 import dev.spillway.log.state.SequencerState;
+import dev.spillway.log.state.Slice;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -66,7 +69,43 @@ public record Assignment(SequencerState state) {
         members.subList(0, helperCount),
         -Math.floorMod(
             unitIndex * Source.UnitPart.MAX_SHARD_COUNT + part.shard(), Math.max(1, helperCount)));
+    if (origin.isEmpty()) {
+      findLocalReaderId(part)
+          .ifPresent(
+              nodeId ->
+                  members
+                      .subList(0, helperCount)
+                      .sort(Comparator.comparing(member -> member.nodeId() != nodeId)));
+    }
     return members;
+  }
+
+  /**
+   * Returns a node that has synced the first chunk of {@code shard}, if most nodes have lost their
+   * unit of its slice. The work is then spread evenly without a transfer, which would queue behind
+   * the replication of the producers' backlog. See journal/restart-time.md.
+   */
+  private Optional<Integer> findLocalReaderId(Source.UnitPart shard) {
+    Membership membership = state.getMembership();
+    for (Slice slice : state.getWindows().getSlices()) {
+      CoverUnit unit = slice.findUnit(shard.incarnation()).orElse(null);
+      if (slice.startMillis() != shard.sliceStartMillis()
+          || unit == null
+          || shard.shard() >= unit.getChunks().size()) {
+        continue;
+      }
+      long lostUnitCount =
+          slice.getUnits().stream()
+              .filter(other -> membership.findByIncarnation(other.incarnation()).isEmpty())
+              .count();
+      if (2 * lostUnitCount > membership.getPermanentCount()) {
+        return state
+            .getChunks()
+            .find(unit.getChunks().get(shard.shard()).chunkId())
+            .flatMap(chunk -> chunk.replicas().stream().findFirst());
+      }
+    }
+    return Optional.empty();
   }
 
   /** Returns the nodes to ask for the top-k candidates of a key group, in order of preference. */

@@ -36,6 +36,11 @@ public final class PeerDirectory {
     return new TreeMap<>(addresses);
   }
 
+  /** Opens {@code channel} to every known node, unless it is open. */
+  public void connectAll(PeerChannel channel) {
+    addresses.keySet().forEach(nodeId -> network.connect(nodeId, channel));
+  }
+
   /** Sends {@code message} to every known node, this one included. */
   public void broadcast(PeerChannel channel, ByteBuffer message) {
     addresses.keySet().forEach(nodeId -> network.send(nodeId, channel, message));

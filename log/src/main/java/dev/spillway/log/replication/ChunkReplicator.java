@@ -36,6 +36,9 @@ public final class ChunkReplicator {
   /** The same node is asked again, in case a message was lost, only after this long. */
   private static final long MIN_RESEND_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
+  /** Only the oldest input that is not durable is hedged: about 100 ms at a node's peak rate. */
+  private static final long MAX_HEDGED_INPUT_BYTES = 3 << 20;
+
   private static final class Transfer {
     final DiskRecord chunk;
     final Consumer<ChunkDescriptor> onDurable;
@@ -185,6 +188,10 @@ public final class ChunkReplicator {
 
   /** Asks one more node, or else the same ones again. */
   private void retry(Transfer transfer) {
+    if (isQueuedBehindBacklog(transfer)) {
+      startTimer(transfer);
+      return;
+    }
     boolean mayResend = transfer.retryNanos >= MIN_RESEND_NANOS;
     transfer.retryNanos = Math.min(MAX_RETRY_NANOS, transfer.retryNanos * 4);
     startTimer(transfer);
@@ -198,6 +205,21 @@ public final class ChunkReplicator {
     finishIfDurable(transfer);
   }
 
+  /** Further copies of such a chunk would only lengthen the queue. See journal/restart-time.md. */
+  private boolean isQueuedBehindBacklog(Transfer transfer) {
+    return isInput(transfer)
+        && transfers.values().stream()
+                .takeWhile(earlier -> !earlier.equals(transfer))
+                .filter(ChunkReplicator::isInput)
+                .mapToLong(earlier -> earlier.chunk.getSize())
+                .sum()
+            > MAX_HEDGED_INPUT_BYTES;
+  }
+
+  private static boolean isInput(Transfer transfer) {
+    return ProposalId.getKind(transfer.chunk.getKey()) == ProposalKind.INPUT;
+  }
+
   /** Returns the nodes not asked yet, best first: this one, then its healthy successors. */
   private List<Integer> selectTargets(Transfer transfer, IntPredicate isLate, int maxCount) {
     List<Candidate> candidates = new ArrayList<>();
@@ -209,11 +231,10 @@ public final class ChunkReplicator {
       }
     }
     candidates.sort((left, right) -> Integer.compare(left.rank, right.rank));
-    boolean isInput = ProposalId.getKind(transfer.chunk.getKey()) == ProposalKind.INPUT;
     List<Integer> targets = new ArrayList<>();
     for (Candidate candidate : candidates) {
       Member member = candidate.member;
-      boolean isFit = member.isActive() && !(isInput && isFull(member));
+      boolean isFit = member.isActive() && !(isInput(transfer) && isFull(member));
       boolean isNeeded =
           targets.size() + transfer.waiting.size() + transfer.stored.size()
               < getRequiredCopyCount();

@@ -31,6 +31,7 @@ import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Objects;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
@@ -45,9 +46,14 @@ public final class KafkaServer implements AutoCloseable {
   private final GroupCoordinator coordinator;
   private final GroupLagMetrics lagMetrics;
   private final ConnectionInitializer connections;
-  private final Channel listener;
+  private final ServerBootstrap bootstrap;
+  private final Address address;
+  private @Nullable Channel listener;
 
-  /** Listens on {@code address}. The caller owns {@code eventLoops}, and must close this first. */
+  /**
+   * Checks that {@code address} is available. The caller owns {@code eventLoops}, and must close
+   * this first.
+   */
   public KafkaServer(
       NodeService node,
       ClientSecurity security,
@@ -73,7 +79,8 @@ public final class KafkaServer implements AutoCloseable {
         .help("Open Kafka client connections")
         .callback(gauge -> gauge.call(connections.getConnectionCount()))
         .register(registry);
-    var bootstrap =
+    this.address = address;
+    bootstrap =
         new ServerBootstrap()
             .group(eventLoops)
             .option(ChannelOption.SO_REUSEADDR, true)
@@ -84,16 +91,23 @@ public final class KafkaServer implements AutoCloseable {
                 ChannelOption.RECVBUF_ALLOCATOR, new ReadBufferAllocator(READ_BUFFER_BYTES, 1))
             .childHandler(connections);
     EventLoops.limitUnsentBytes(bootstrap, MAX_UNSENT_SOCKET_BYTES);
+    EventLoops.bind(bootstrap.clone(), address).close().awaitUninterruptibly();
+  }
+
+  /** Until this call, clients' connections are refused, which makes them back off. */
+  public synchronized void startListening() throws IOException {
     listener = EventLoops.bind(bootstrap, address);
   }
 
-  public int getPort() {
-    return ((InetSocketAddress) listener.localAddress()).getPort();
+  public synchronized int getPort() {
+    return ((InetSocketAddress) Objects.requireNonNull(listener).localAddress()).getPort();
   }
 
   @Override
-  public void close() {
-    listener.close().awaitUninterruptibly();
+  public synchronized void close() {
+    if (listener != null) {
+      listener.close().awaitUninterruptibly();
+    }
     coordinator.close();
     lagMetrics.close();
     connections.closeConnections();

@@ -110,7 +110,7 @@ public final class Node implements AutoCloseable {
                     Runtime.getRuntime().availableProcessors(), Node::startThread)),
             registry);
     // Whatever can fail comes before the log starts, so that a failed start fences no incarnation.
-    startEndpoints(service);
+    KafkaServer kafka = startEndpoints(service);
     awaitLoading(chunkLoading);
     // Promotes what the start-up has allocated, which a young collection would copy under load.
     System.gc();
@@ -142,6 +142,8 @@ public final class Node implements AutoCloseable {
     if (log.getRemoval().isDone()) {
       return;
     }
+    // Earlier, all clients would reconnect in a loop. See journal/restart-time.md.
+    kafka.startListening();
     new StartupSettings(config, access).apply();
     scripts.apply(nodeId, access, catalogs);
     catalogs.pinFunctions();
@@ -234,7 +236,7 @@ public final class Node implements AutoCloseable {
         registry);
   }
 
-  private void startEndpoints(LogNodeService service) throws IOException {
+  private KafkaServer startEndpoints(LogNodeService service) throws IOException {
     ListenerConfig listeners = config.listeners();
     TlsSettings files = listeners.tls();
     SslContext tls =
@@ -253,20 +255,22 @@ public final class Node implements AutoCloseable {
         HttpSettings.withDefaults(
             new InetSocketAddress(listeners.bindHost(), listeners.httpPort()));
     addResource(HttpEndpoint.start(http.withTls(tls), service, config.security(), registry));
-    addResource(
-        new KafkaServer(
-            service,
-            config.security(),
-            kafkaLoops,
-            listeners.getBindAddress(listeners.kafkaPort()),
-            tls,
-            registry,
-            ConnectionLimits.DEFAULT,
-            new ProducerThrottle(config.smallRequestsPerSecond(), System.nanoTime())));
+    KafkaServer kafka =
+        addResource(
+            new KafkaServer(
+                service,
+                config.security(),
+                kafkaLoops,
+                listeners.getBindAddress(listeners.kafkaPort()),
+                tls,
+                registry,
+                ConnectionLimits.DEFAULT,
+                new ProducerThrottle(config.smallRequestsPerSecond(), System.nanoTime())));
     if (tls == null && !config.security().isCleartextAllowed()) {
       LOG.warn(
           "Without TLS or security.allow-cleartext, only Kafka clients with SCRAM can authenticate");
     }
+    return kafka;
   }
 
   private static Scheduler startThread(String name) {

@@ -122,6 +122,7 @@ final class FakeCluster implements AutoCloseable {
             registry,
             limits,
             new ProducerThrottle(Double.MAX_VALUE, System.nanoTime()));
+    server.startListening();
     servers.put(nodeId, server);
     setLive(nodeId, true);
   }

@@ -43,6 +43,10 @@ public final class WorkerCommand {
   private static final List<String> SHORT_LIFE_OPTIONS =
       List.of("-Djdk.reflect.useNativeAccessorOnly=true");
 
+  /** Less compilation beside a node that restarts under load. See journal/restart-time.md. */
+  private static final List<String> RESIDENT_OPTIONS =
+      List.of("-XX:CICompilerCount=2", "-XX:InlineSmallCode=750", "-XX:FreqInlineSize=100");
+
   /** No launched worker has this id. */
   private static final WorkerIdentity TRAINING_IDENTITY = new WorkerIdentity(0, false);
 
@@ -111,7 +115,10 @@ public final class WorkerCommand {
   /** Starts a resident executor at a lower priority than this process, with which it exits. */
   Process startResident(long workerId, Address node) throws IOException {
     return startExecutor(
-        List.of("nice", "-n", "2"), List.of(), new WorkerIdentity(workerId, true), List.of(node));
+        List.of("nice", "-n", "2"),
+        RESIDENT_OPTIONS,
+        new WorkerIdentity(workerId, true),
+        List.of(node));
   }
 
   /**
