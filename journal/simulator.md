@@ -125,3 +125,9 @@ so a design gains only what a stock consumer would see. The worst window of thre
   requester backs off now: seed 110008632 ends after 7 s instead of failing after 44. The first guess, the order of suspended merges, was wrong.
 - In about 25 of the 32,000 seeds a fault hit a pane's merge while the short views went on. To prevent that, views would have to wait for each
   other. `KeptProgress` now allows that lag until 2 s after a fault, and finds it whether or not input is computed again.
+
+## Merges that waited for the maintenance
+
+Seed 410064132, one of 100,000, missed the progress limit on a single node with 200 bytes of flow control. We first suspected its 10% message loss, which does not apply within a node.
+Only one merge fitted at a time, and the next was resumed by the maintenance, every 50 ms, so 14 s of backlog took over 40 s. Above the limit, merges are now resumed after each entry.
+The seed then needs 36 s, so its margin is small: each merge still waits for the previous one's commit.

@@ -81,6 +81,10 @@ final class Pipeline implements Exchange.Receiver {
     appliedEpoch = epoch;
     combineStage.closeCompleteJobs();
     mergeStage.applyState(isNewMembership);
+    if (mergeStage.isOverMemoryLimit()) {
+      // A commit frees memory, and the next merge must not wait for the maintenance.
+      mergeStage.limitMemory(flowControlBytes);
+    }
     if (isNewMembership) {
       outbox.pushToNewOwners();
       combineStage.cancelMovedShards();

@@ -55,6 +55,7 @@ public final class MergeStage {
 
   private int mergeCount;
   private boolean isPollScheduled;
+  private boolean isOverMemoryLimit;
 
   private record Progress(int generation, long closedSliceCount, int paneCount, boolean isClosed) {}
 
@@ -135,7 +136,8 @@ public final class MergeStage {
     history.removeOutputs(id -> context.getState().getWindows().findNextWindowStart(id).isEmpty());
     MemoryUsage usage = new MemoryUsage();
     addMemoryUsage(usage);
-    if (usage.getTotal().memoryBytes() <= maxBytes) {
+    isOverMemoryLimit = usage.getTotal().memoryBytes() > maxBytes;
+    if (!isOverMemoryLimit) {
       merges.values().forEach(GroupMerge::resume);
     } else {
       long byteCount = 0;
@@ -151,6 +153,11 @@ public final class MergeStage {
     if (merges.values().stream().anyMatch(GroupMerge::isWaiting)) {
       schedulePoll();
     }
+  }
+
+  /** Returns whether the last {@link #limitMemory} found more than its {@code maxBytes}. */
+  public boolean isOverMemoryLimit() {
+    return isOverMemoryLimit;
   }
 
   public void addMemoryUsage(MemoryUsage usage) {
