@@ -34,3 +34,6 @@ without reading. The reference burst stays below that. All runs were exact; time
 
 **It is a trade-off.** On one machine, where no link is a limit, it gains nothing. A stalled owner now always costs the consumers of such a view their request timeout,
 where before it did so only if its partition was over the budget. We chose the tail without faults.
+
+A review then found that kcat (librdkafka 2.0.2) stayed with a killed read replica for the remaining 49 s of a run, while Java consumers returned to the leader.
+That client sends no leader epoch, so only consumers that send one are redirected now. The leader serves the others whatever its budget.

@@ -194,12 +194,18 @@ class FetchTest {
     String row = Base64.getEncoder().encodeToString(incompressible);
     cluster.streams.publishRows(0, 2999, row);
 
-    client.send(createFetch(3, 0), 11);
+    var fetch = createFetch(3, 0);
+    fetch.topics().getFirst().partitions().getFirst().setCurrentLeaderEpoch(1);
+    client.send(fetch, 11);
     PartitionData response = client.receiveFetch();
     assertValues(response);
     assertThat(response.preferredReadReplica()).isEqualTo(1);
 
-    client.send(createFetch(3, 0), 10);
+    client.send(createFetch(3, 0), 11);
+    assertThat(client.receiveFetch().records().sizeInBytes())
+        .as("rows for a consumer without a leader epoch")
+        .isGreaterThan(incompressible.length);
+    client.send(fetch, 10);
     assertThat(client.receiveFetch().records().sizeInBytes()).isGreaterThan(incompressible.length);
     try (var consumer = cluster.createConsumer(Map.of())) {
       consumer.assign(List.of(PARTITION));
@@ -221,7 +227,13 @@ class FetchTest {
     List<Integer> replicaIds = new ArrayList<>();
     for (int partition = 0; partition < 2; partition++) {
       var fetch = createFetch(3, 30_000);
-      fetch.topics().getFirst().partitions().getFirst().setPartition(partition);
+      fetch
+          .topics()
+          .getFirst()
+          .partitions()
+          .getFirst()
+          .setPartition(partition)
+          .setCurrentLeaderEpoch(1);
       client.send(fetch, 11);
       PartitionData response = client.receiveFetch();
       replicaIds.add(response.preferredReadReplica());

@@ -34,6 +34,7 @@ final class FetchOperation {
   private final EventLoop eventLoop;
   private final ClientSession session;
   private final boolean decompress;
+  private final boolean canUseReadReplica;
   private final short version;
   private boolean reading;
   private boolean publishedDuringRead;
@@ -56,6 +57,12 @@ final class FetchOperation {
     this.session = request.getSession();
     this.version = request.getVersion();
     this.decompress = version < FIRST_VERSION_WITH_ZSTD || !request.getSession().isModernClient();
+    // librdkafka 2.0 sends no leader epoch, and keeps waiting for a read replica that has failed.
+    this.canUseReadReplica =
+        version >= FIRST_VERSION_WITH_READ_REPLICA
+            && body.topics().stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .allMatch(partition -> partition.currentLeaderEpoch() >= 0);
   }
 
   CompletableFuture<FetchResponseData> start(PublicationWaiters waiters) {
@@ -86,7 +93,7 @@ final class FetchOperation {
     int reservedBytes = session.reserveResponseBytes(requestedBytes);
     boolean isReduced = reservedBytes < requestedBytes;
     int partitionBytes = isReduced ? reservedBytes / partitions.size() : reservedBytes;
-    if (version >= FIRST_VERSION_WITH_READ_REPLICA) {
+    if (canUseReadReplica) {
       ClusterMetadata metadata = cache.getMetadata();
       partitions.forEach(partition -> partition.selectOwner(metadata));
     }
@@ -145,7 +152,7 @@ final class FetchOperation {
       if (topics.isEmpty() || !topics.getLast().topic().equals(partition.topicName)) {
         topics.add(new FetchableTopicResponse().setTopic(partition.topicName));
       }
-      if (version >= FIRST_VERSION_WITH_READ_REPLICA && remainingBytes > 0) {
+      if (canUseReadReplica && remainingBytes > 0) {
         partition.redirectIfOverBudget(metadata, budget);
       }
       var partitionData =
