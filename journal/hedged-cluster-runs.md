@@ -24,7 +24,7 @@ Every run with a report was exact. Times are in ms. Runs of one commit from `369
 
 Six more runs of `07891b1` (three of the headline, one with faults, `fraud` on 16 nodes, 400 workers) were made, but their reports were lost unread.
 [performance.md](../docs/performance.md) has the ten faults and the 32 nodes of `ea34c35`, and the headline of `56ba622`. That headline's report counted 51 windows with inconsistent clocks, and was lost before it was plotted.
-Its runs on 16 and 64 nodes are older than those, and its rolling restart is of `80c5f5f`.
+Its restarts and short `fraud` runs are of drafts of `e1e68c2` and `3f7730e`. Its runs on 16 and 64 nodes are older than those, and its rolling restart is of `80c5f5f`.
 
 - **The p99 above 1 s at 16 and 64 nodes was mostly the generator's.** The pre-encoded producer uses the Java client's network layer, so a node holds its batches behind a redirected
   one for 900 ms. Unlike the Java client, it waited for their answers before it resent. With that fixed, the acknowledgement p99 at 16 nodes fell from 1,008 to 331, and refusals from 1,168 to 0.

@@ -142,4 +142,7 @@ chunks still outlast the timeout. After the recovery, a node's executors took 21
 - **Three two-core nodes on one shared machine** showed the same causes, but the old code's latest window ranged from 8.2 to 12.6 s, which hid every difference.
 
 Without a fault, three nodes on nine cores of a shared machine ran `counts` from 20,000 to 200,000 events/s, in turn. The burst p99 was 599 / 263 / 180 ms at `2d387ac`, and
-138 / 257 / 100 with 1 to 7 and the commits between. `fraud` and the reference burst were not measured again.
+138 / 257 / 100 with 1 to 7 and the commits between. The reference burst was not measured again.
+
+On a quiet machine, `41b38ec` and `e1e68c2` ran in turn. `counts` at 800,000 events/s cost 2.35 / 2.11 / 2.09 and 2.32 / 2.06 / 1.96 CPU-seconds per million events.
+Beside it, a `fraud` burst to 270,000 events/s on three nodes had a p99 of 122 / 98 / 82 and 117 / 87 / 84 ms.
