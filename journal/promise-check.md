@@ -373,3 +373,30 @@ saw status 500. It now counts as the ordinary `unavailable`.
 - **A leader with 30% packet loss did not yield (run 8).** In 9.1 s it proposed to fence six healthy nodes, some twice, and no subscriber received a window for 9.9 s.
   Another such leader, during a partition, was replaced after 4 s. [Since changed](unstable-links.md).
 - In run 8, producers waited 13.6 to 22.6 s after each power loss of all nodes. Eight cold nodes and their executors shared the 22 cores.
+
+## The check of `a8bb355`
+
+**`testing/promise-check/run` passed all 23 checks**, unchanged, in one run with the new seed 682203. It had 262 faults, ten of them power losses of all nodes, and 13.1 million acknowledged events.
+The longest stalls were 3.8 s for all producers, 5.5 s for all subscribers and 10.04 s for one client.
+
+**The run on separate machines has no verdict of the checker.** The recorder ran at a base rate of 1,000 beside `counts` at 3 million events/s for 155 s, on eight 4-core nodes without workers or a 1-minute view.
+It exited normally, but we released the machines before its history and the JSON report had been copied. The load's printed report remains, and found all 472.4 million events exact.
+
+| Fault | Second | Worst window until the next fault, ms |
+|---|---|---|
+| The leader stalls for 5 s | 36.5 | 643 |
+| A follower is killed | 57.5 | 247 |
+| That follower is cut off for 10 s | 80.6 | 202 |
+| The leader is killed | 112.5 | 531 |
+| Power loss of all nodes, restarted after 1.2 to 1.4 s | 140.1 | 8,877 |
+
+**The power loss missed the limit of 8 s for windows and acknowledgements.** The longest acknowledgement was only in the JSON report, but the p99 of the whole burst was 9.5 s. A generator fell 12.4 s behind, and the longest delay of an event was 18.7 s.
+The nodes listened 2.4 to 3.2 s after the cut, had a leader after 4.1 s, and had registered after 4.7 s. Windows stayed above 500 ms for 25 s.
+
+Two nodes had 33% and 22% steal time during the recovery. The slower one lost its work only 33 s after the cut, probably because no node counts as slow for 30 s after such a restart.
+One window committed after 2.8 s and reached its subscribers after 5.6 s; the cause was not found.
+
+A rehearsal of `e1e68c2` on three nodes failed `RECOVERY`, with stalls of single producers of up to 57 s. Its cores were shared, and its base rate of 300 left an HTTP producer 24 s between requests.
+
+**kcat stopped on a partition whose read replica stayed down.** Three nodes of `e1e68c2` had 190,000 uniform keys/s, and the leader redirected librdkafka 2.0.2 to a follower.
+After that follower was killed, its partition got no row for the remaining 49 s. Since `4c95ddc`, only consumers that send a leader epoch are redirected, and all partitions continued in the same test.
