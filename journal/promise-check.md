@@ -396,6 +396,10 @@ The nodes listened 2.4 to 3.2 s after the cut, had a leader after 4.1 s, and had
 Two nodes had 33% and 22% steal time during the recovery. The slower one lost its work only 33 s after the cut, probably because no node counts as slow for 30 s after such a restart.
 One window committed after 2.8 s and reached its subscribers after 5.6 s; the cause was not found.
 
+**A second run on other machines kept all 20 promises that the recorder checks**, beside 3 million pre-encoded events/s for 85 s, which were exact. The author of the last fixes ran it, with the checker's scripts.
+The longest stall of one client was 14.5 s. A stalled leader cost 867 ms, a killed one 597, and a power loss 5.5 s for windows and 12.3 s for acknowledgements. The nodes had 9 to 44% steal time.
+Neither run separates that from the recorder's load, or from the nodes' single C2 thread.
+
 A rehearsal of `e1e68c2` on three nodes failed `RECOVERY`, with stalls of single producers of up to 57 s. Its cores were shared, and its base rate of 300 left an HTTP producer 24 s between requests.
 
 **kcat stopped on a partition whose read replica stayed down.** Three nodes of `e1e68c2` had 190,000 uniform keys/s, and the leader redirected librdkafka 2.0.2 to a follower.
