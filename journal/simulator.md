@@ -131,3 +131,4 @@ so a design gains only what a stock consumer would see. The worst window of thre
 Seed 410064132, one of 100,000, missed the progress limit on a single node with 200 bytes of flow control. We first suspected its 10% message loss, which does not apply within a node.
 Only one merge fitted at a time, and the next was resumed by the maintenance, every 50 ms, so 14 s of backlog took over 40 s. Above the limit, merges are now resumed after each entry.
 The seed then needs 36 s, so its margin is small: each merge still waits for the previous one's commit.
+On `a8bb355`, none of 100,000 new seeds from 420000000 failed.
