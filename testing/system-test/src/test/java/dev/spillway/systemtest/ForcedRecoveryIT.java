@@ -35,6 +35,10 @@ class ForcedRecoveryIT {
       }
       JsonNode windows = cluster.getJson(0, "/v1/views/top_products/windows").path("windows");
       assertThat(windows.findValues("product_id")).isNotEmpty();
+      // A chunk commits with two copies. The survivor's may be the third, which follows within 2 s.
+      Instant copyDeadline = Instant.now().plusSeconds(5);
+      cluster.awaitStatus(
+          status -> Instant.parse(status.path("time").asText()).isAfter(copyDeadline));
       cluster.killAll();
 
       try (CommandProcess _ = forceRecovery(cluster)) {
