@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  */
 public final class SequencerState {
   private static final int MIN_SNAPSHOT_VERSION = 4;
-  private static final int SNAPSHOT_VERSION = 5;
+  private static final int SNAPSHOT_VERSION = 6;
 
   /** A longer gap between entries is an outage, or a step of the clocks. */
   private static final long OUTAGE_MILLIS = 10_000;
@@ -365,8 +365,7 @@ public final class SequencerState {
     WireReader reader = new WireReader(snapshot);
     int version = reader.readVersion("sequencer snapshot", MIN_SNAPSHOT_VERSION, SNAPSHOT_VERSION);
     // Snapshots and entries share their encodings, so decoders see the matching entry version.
-    int encodingVersion = version == 4 ? 3 : SequencerEntry.VERSION;
-    return reader.readWithVersion(encodingVersion, SequencerState::readFrom);
+    return reader.readWithVersion(version - 1, SequencerState::readFrom);
   }
 
   private static SequencerState readFrom(WireReader reader) {
