@@ -10,14 +10,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /**
  * Decides when the changed definitions of a new catalog take effect.
  *
- * <p>A view switches at the first time that no existing slice has passed and that is a boundary of
- * both its old and its new windows. A view refers to columns by index, so a table whose columns are
- * not merely extended switches together with all of its views.
+ * <p>A view switches at the first time that lies after its windows with input and after every slice
+ * of its tables, and that is a boundary of both its old and its new windows. A version that is
+ * scheduled to start before that time still does. A view refers to columns by index, so a table
+ * whose columns are not merely extended switches together with all of its views.
  */
 final class CatalogSwitch {
   private static final Duration MAX_PERIOD = Duration.ofDays(1);
@@ -25,6 +27,9 @@ final class CatalogSwitch {
   private final Map<Integer, TableInput> tables;
   private final ClusterSettings settings;
   private final long nowMillis;
+
+  /** Up to version 4, a change cancelled every scheduled version and ignored dropped tables. */
+  private final int entryVersion;
 
   /** The current definitions of the tables whose columns change. */
   private final List<TableDefinition> redefinedTables = new ArrayList<>();
@@ -34,10 +39,10 @@ final class CatalogSwitch {
 
   private final List<ViewChange> separateChanges = new ArrayList<>();
 
-  /** The version at {@code earliestMillis} is the last one that stays. */
   private record ViewChange(OutputState output, ViewDefinition view, long earliestMillis) {
-    Stream<Long> getWindowLengths() {
-      return Stream.of(output.getVersion(earliestMillis).windowMillis(), view.windowMillis());
+    /** Returns the length of the version at {@code timeMillis}, and the new one. */
+    Stream<Long> getWindowLengths(long timeMillis) {
+      return Stream.of(output.getVersion(timeMillis).windowMillis(), view.windowMillis());
     }
   }
 
@@ -47,7 +52,9 @@ final class CatalogSwitch {
       Map<Integer, TableInput> tables,
       Map<Integer, OutputState> outputs,
       ClusterSettings settings,
-      long nowMillis) {
+      long nowMillis,
+      int entryVersion) {
+    this.entryVersion = entryVersion;
     this.tables = tables;
     this.settings = settings;
     this.nowMillis = nowMillis;
@@ -63,9 +70,9 @@ final class CatalogSwitch {
       }
       if (redefinedTables.stream()
           .anyMatch(table -> table.id() == view.tableId() || output.readsTable(table.id()))) {
-        jointChanges.add(createChange(output, view));
+        jointChanges.add(createChange(output, view, getEarliestJointSwitch()));
       } else if (!output.getLatestVersion().getValue().view().equals(Optional.of(view))) {
-        separateChanges.add(createChange(output, view));
+        separateChanges.add(createChange(output, view, 0));
       }
     }
   }
@@ -73,9 +80,7 @@ final class CatalogSwitch {
   /** Returns why the change is refused. */
   Optional<String> findRefusalReason() {
     return Stream.concat(Stream.of(jointChanges), separateChanges.stream().map(List::of))
-        .filter(
-            changes ->
-                computePeriod(changes).compareTo(BigInteger.valueOf(MAX_PERIOD.toMillis())) > 0)
+        .filter(changes -> findSwitchMillis(changes).isEmpty())
         .findFirst()
         .map(
             changes ->
@@ -84,47 +89,77 @@ final class CatalogSwitch {
                         + " separate scripts")
                     .formatted(
                         changes.stream().map(change -> change.view.name()).toList(),
-                        changes.stream()
-                            .flatMap(ViewChange::getWindowLengths)
-                            .distinct()
-                            .toList()));
+                        listWindowLengths(changes, Long.MAX_VALUE).distinct().toList()));
   }
 
   void apply() {
     for (ViewChange change : separateChanges) {
-      switchTogether(List.of(change), change.earliestMillis);
+      switchTogether(List.of(change));
     }
-    long earliestMillis = 0;
-    for (TableDefinition table : redefinedTables) {
-      earliestMillis = Math.max(earliestMillis, getEarliestSwitch(table.id()));
-    }
-    for (ViewChange change : jointChanges) {
-      earliestMillis = Math.max(earliestMillis, change.earliestMillis);
-    }
-    long switchMillis = switchTogether(jointChanges, earliestMillis);
+    long switchMillis = switchTogether(jointChanges);
     for (TableDefinition table : redefinedTables) {
       Objects.requireNonNull(tables.get(table.id())).retainDefinition(table, switchMillis);
     }
   }
 
   /** Returns the time of the switch. */
-  private long switchTogether(List<ViewChange> changes, long earliestMillis) {
-    long periodMillis = computePeriod(changes).longValueExact();
-    long switchMillis = Math.ceilDiv(earliestMillis, periodMillis) * periodMillis;
+  private long switchTogether(List<ViewChange> changes) {
+    long switchMillis = findSwitchMillis(changes).orElseThrow();
     for (ViewChange change : changes) {
       change.output.switchVersion(
-          change.earliestMillis, switchMillis, OutputState.Version.forView(change.view, settings));
+          entryVersion > 4 ? switchMillis : change.earliestMillis,
+          switchMillis,
+          OutputState.Version.forView(change.view, settings));
     }
     return switchMillis;
   }
 
-  private ViewChange createChange(OutputState output, ViewDefinition view) {
+  /** Searches the intervals between the starts of scheduled versions, in time order. */
+  private OptionalLong findSwitchMillis(List<ViewChange> changes) {
+    long startMillis =
+        changes.stream()
+            .mapToLong(ViewChange::earliestMillis)
+            .max()
+            .orElseGet(this::getEarliestJointSwitch);
+    while (startMillis != Long.MAX_VALUE) {
+      long endMillis = Long.MAX_VALUE;
+      if (entryVersion > 4) {
+        for (ViewChange change : changes) {
+          endMillis = Math.min(endMillis, change.output.getVersionEnd(startMillis));
+        }
+      }
+      BigInteger period = computePeriod(changes, startMillis);
+      if (period.compareTo(BigInteger.valueOf(MAX_PERIOD.toMillis())) <= 0) {
+        long switchMillis = Math.ceilDiv(startMillis, period.longValue()) * period.longValue();
+        if (switchMillis <= endMillis) {
+          return OptionalLong.of(switchMillis);
+        }
+      }
+      startMillis = endMillis;
+    }
+    return OptionalLong.empty();
+  }
+
+  private long getEarliestJointSwitch() {
+    return redefinedTables.stream()
+        .mapToLong(table -> getEarliestSwitch(table.id()))
+        .max()
+        .orElse(0);
+  }
+
+  private ViewChange createChange(OutputState output, ViewDefinition view, long minMillis) {
     long earliestMillis = Math.max(output.getNextWindowStart(), output.getWindowStart(nowMillis));
     earliestMillis = Math.max(earliestMillis, getEarliestSwitch(view.tableId()));
     for (OutputState.Version version : output.getVersions()) {
       earliestMillis = Math.max(earliestMillis, getEarliestSwitch(version.tableId()));
     }
-    return new ViewChange(output, view, earliestMillis);
+    if (entryVersion > 4) {
+      // The table that filled a window may have been dropped.
+      for (PendingWindow window : output.getPendingWindows().values()) {
+        earliestMillis = Math.max(earliestMillis, window.endMillis());
+      }
+    }
+    return new ViewChange(output, view, Math.max(earliestMillis, minMillis));
   }
 
   private long getEarliestSwitch(int tableId) {
@@ -132,10 +167,16 @@ final class CatalogSwitch {
     return table == null ? 0 : table.getEarliestSwitchMillis();
   }
 
-  /** Returns the least common multiple of the window lengths. */
-  private static BigInteger computePeriod(List<ViewChange> changes) {
+  private Stream<Long> listWindowLengths(List<ViewChange> changes, long timeMillis) {
     return changes.stream()
-        .flatMap(ViewChange::getWindowLengths)
+        .flatMap(
+            change ->
+                change.getWindowLengths(entryVersion > 4 ? timeMillis : change.earliestMillis));
+  }
+
+  /** Returns the least common multiple of the window lengths. */
+  private BigInteger computePeriod(List<ViewChange> changes, long timeMillis) {
+    return listWindowLengths(changes, timeMillis)
         .map(BigInteger::valueOf)
         .reduce(BigInteger.ONE, (left, right) -> left.multiply(right).divide(left.gcd(right)));
   }

@@ -45,8 +45,25 @@ public sealed interface Command {
   /** Records that {@code nodeId} has stored a chunk, and forgets replicas that are not needed. */
   record AddReplica(long chunkId, int nodeId) implements Command {}
 
-  /** Replaces the catalog. Rejected unless the current version is {@code expectedVersion}. */
-  record UpdateCatalog(long expectedVersion, Catalog catalog) implements Command {}
+  /**
+   * Changes the catalog and writes {@code values} to the key-value store, both or neither. Rejected
+   * unless the catalog's version is {@code expectedVersion}.
+   */
+  record UpdateCatalog(long expectedVersion, CatalogChange change, Map<String, String> values)
+      implements Command {
+    /** Replaces the whole catalog. */
+    public UpdateCatalog(long expectedVersion, Catalog catalog) {
+      this(expectedVersion, new CatalogChange(catalog, List.of()), Map.of());
+    }
+  }
+
+  /**
+   * Applies {@code commands} up to the first that is rejected, and increments the revision of
+   * {@code subject} if none is. Rejected unless that revision is {@code expectedRevision}, so a
+   * delayed request cannot override a later one.
+   */
+  record ApplyAtRevision(String subject, long expectedRevision, List<Command> commands)
+      implements Command {}
 
   /**
    * Decides that a record crashes or hangs its executor. The first reason of an output stands.

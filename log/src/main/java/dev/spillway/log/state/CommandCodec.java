@@ -40,8 +40,14 @@ final class CommandCodec {
       }
       case Command.AddReplica(long chunkId, int nodeId) ->
           writer.writeByte(9).writeVarLong(chunkId).writeVarInt(nodeId);
-      case Command.UpdateCatalog(long expectedVersion, Catalog catalog) ->
-          catalog.writeTo(writer.writeByte(10).writeVarLong(expectedVersion));
+      case Command.UpdateCatalog update -> {
+        update.change().writeTo(writer.writeByte(80).writeVarLong(update.expectedVersion()));
+        KeyValueStore.writeEntries(update.values(), writer);
+      }
+      case Command.ApplyAtRevision(String subject, long revision, List<Command> commands) -> {
+        writer.writeByte(81).writeString(subject).writeVarLong(revision);
+        writer.writeList(commands, CommandCodec::write);
+      }
       case Command.Condemn(
               int tableId,
               int partition,
@@ -104,6 +110,14 @@ final class CommandCodec {
               ResultHeader.readFrom(reader), reader.readOptional(ChunkDescriptor::readFrom));
       case 9 -> new Command.AddReplica(reader.readVarLong(), reader.readVarInt());
       case 10 -> new Command.UpdateCatalog(reader.readVarLong(), Catalog.readFrom(reader));
+      case 80 ->
+          new Command.UpdateCatalog(
+              reader.readVarLong(),
+              CatalogChange.readFrom(reader),
+              KeyValueStore.readEntries(reader));
+      case 81 ->
+          new Command.ApplyAtRevision(
+              reader.readString(), reader.readVarLong(), reader.readList(CommandCodec::read));
       case 11 -> {
         // Up to entry version 3, a mark applied to all views.
         int tableId = reader.readVarInt();

@@ -120,7 +120,12 @@ final class OutputState {
 
   /** Returns the time at which the version of the first unpublished window ends. */
   long getNextSwitchMillis() {
-    return Objects.requireNonNullElse(versions.higherKey(nextWindowStart), Long.MAX_VALUE);
+    return getVersionEnd(nextWindowStart);
+  }
+
+  /** Returns the start of the first version after {@code timeMillis}, or the highest long. */
+  long getVersionEnd(long timeMillis) {
+    return Objects.requireNonNullElse(versions.higherKey(timeMillis), Long.MAX_VALUE);
   }
 
   NavigableMap<Long, PendingWindow> getPendingWindows() {

@@ -39,6 +39,7 @@ public final class SequencerState {
   private final Deduplication deduplication = new Deduplication();
   private final PoisonedRecords poisonedRecords = new PoisonedRecords();
   private final KeyValueStore values = new KeyValueStore();
+  private final Map<String, Long> revisionsBySubject = new TreeMap<>();
   private ClusterSettings settings = ClusterSettings.forNodeCount(1);
   private Catalog catalog = Catalog.EMPTY;
   private long catalogVersion;
@@ -54,6 +55,9 @@ public final class SequencerState {
   private long expiryMillis;
 
   private long expiryResumeMillis;
+
+  /** Whether the retention was lowered since the last outage, which ends the delay for results. */
+  private boolean isRetentionLowered;
 
   /** Returns 0 until the cluster is created. */
   public long getClusterId() {
@@ -86,6 +90,11 @@ public final class SequencerState {
   /** Returns the number of catalog updates. */
   public long getCatalogVersion() {
     return catalogVersion;
+  }
+
+  /** See {@link Command.ApplyAtRevision}. */
+  public long getRevision(String subject) {
+    return revisionsBySubject.getOrDefault(subject, 0L);
   }
 
   public Membership getMembership() {
@@ -179,7 +188,8 @@ public final class SequencerState {
     if (isReplayingVersion3()) {
       results.expireAsVersion3(settings, expiryMillis, timeMillis);
     } else {
-      results.expire(settings, getMembership(), expiryMillis, timeMillis);
+      results.expire(
+          settings, getMembership(), isRetentionLowered ? timeMillis : expiryMillis, timeMillis);
     }
     deduplication.expire(expiryMillis, id -> windows.findTable(id) != null, isReplayingVersion3());
     Iterator<Slice> slices = windows.getSlices().iterator();
@@ -189,7 +199,11 @@ public final class SequencerState {
 
   private boolean apply(Proposal proposal, StateListener listener) {
     WireReader reader = new WireReader(proposal.command());
-    return switch (reader.readWithVersion(entryVersion, CommandCodec::read)) {
+    return applyCommand(reader.readWithVersion(entryVersion, CommandCodec::read), listener);
+  }
+
+  private boolean applyCommand(Command decoded, StateListener listener) {
+    return switch (decoded) {
       case Command.Initialize command -> initialize(command);
       case Command.Register command -> clusterId != 0 && nodes.register(command, timeMillis);
       case Command.Fence(int incarnation) -> nodes.fence(incarnation, timeMillis);
@@ -205,6 +219,7 @@ public final class SequencerState {
       case Command.AddReplica(long chunkId, int nodeId) ->
           chunks.addReplica(chunkId, nodeId, getMembership());
       case Command.UpdateCatalog command -> updateCatalog(command, listener);
+      case Command.ApplyAtRevision command -> applyAtRevision(command, listener);
       case Command.Condemn command -> {
         poisonedRecords.add(command, timeMillis);
         yield true;
@@ -216,6 +231,12 @@ public final class SequencerState {
       case Command.ArchiveResults command ->
           !command.chunk().hasStaleReplica(getMembership()) && results.archiveEntries(command);
       case Command.SetRetention command -> {
+        isRetentionLowered |=
+            entryVersion > 4
+                && command
+                    .millis()
+                    .filter(millis -> millis < settings.retentionMillis())
+                    .isPresent();
         settings = settings.withRetention(command);
         yield true;
       }
@@ -234,6 +255,7 @@ public final class SequencerState {
   private void advanceTime(long entryMillis) {
     if (timeMillis != 0 && entryMillis - timeMillis > OUTAGE_MILLIS) {
       expiryResumeMillis = entryMillis + EXPIRY_DELAY_MILLIS;
+      isRetentionLowered = false;
     }
     timeMillis = Math.max(timeMillis, entryMillis);
     if (timeMillis >= expiryResumeMillis) {
@@ -265,19 +287,41 @@ public final class SequencerState {
 
   /** Returns why {@code next} cannot replace the catalog. */
   public Optional<String> findCatalogRefusalReason(Catalog next) {
-    return windows.planSwitch(catalog, next, settings, timeMillis).findRefusalReason();
+    return planSwitch(next).findRefusalReason();
+  }
+
+  private CatalogSwitch planSwitch(Catalog next) {
+    return windows.planSwitch(catalog, next, settings, timeMillis, entryVersion);
   }
 
   private boolean updateCatalog(Command.UpdateCatalog command, StateListener listener) {
-    if (command.expectedVersion() != catalogVersion
-        || !command.catalog().functions().stream().allMatch(jars::containsJarsOf)
-        || findCatalogRefusalReason(command.catalog()).isPresent()) {
+    if (command.expectedVersion() != catalogVersion) {
       return false;
     }
-    windows.planSwitch(catalog, command.catalog(), settings, timeMillis).apply();
+    Catalog next = command.change().applyTo(catalog);
+    CatalogSwitch catalogSwitch = planSwitch(next);
+    if (!next.functions().stream().allMatch(jars::containsJarsOf)
+        || catalogSwitch.findRefusalReason().isPresent()
+        || !values.putAll(command.values())) {
+      return false;
+    }
+    catalogSwitch.apply();
     catalogVersion++;
-    catalog = command.catalog();
+    catalog = next;
     windows.applyCatalog(catalog, settings, timeMillis, listener);
+    return true;
+  }
+
+  private boolean applyAtRevision(Command.ApplyAtRevision command, StateListener listener) {
+    if (command.expectedRevision() != getRevision(command.subject())) {
+      return false;
+    }
+    for (Command inner : command.commands()) {
+      if (!applyCommand(inner, listener)) {
+        return false;
+      }
+    }
+    revisionsBySubject.put(command.subject(), command.expectedRevision() + 1);
     return true;
   }
 
@@ -358,6 +402,9 @@ public final class SequencerState {
     deduplication.writeTo(writer);
     poisonedRecords.writeTo(writer);
     values.writeTo(writer);
+    writer.writeBoolean(isRetentionLowered).writeVarInt(revisionsBySubject.size());
+    revisionsBySubject.forEach(
+        (subject, revision) -> writer.writeString(subject).writeVarLong(revision));
     return writer.toBuffer();
   }
 
@@ -388,6 +435,12 @@ public final class SequencerState {
     state.deduplication.restore(reader);
     state.poisonedRecords.restore(reader);
     state.values.putAll(KeyValueStore.readEntries(reader));
+    if (reader.getVersion() > 4) {
+      state.isRetentionLowered = reader.readBoolean();
+      for (int count = reader.readCount(); count > 0; count--) {
+        state.revisionsBySubject.put(reader.readString(), reader.readVarLong());
+      }
+    }
     return state;
   }
 }

@@ -45,8 +45,12 @@ final class TableInput {
 
   /** Returns the first time at which a view of the table's latest definition can start. */
   long getEarliestSwitchMillis() {
-    return Math.max(
-        lastSliceEnd, replacedDefinitions.isEmpty() ? 0 : replacedDefinitions.lastKey());
+    return Math.max(lastSliceEnd, getColumnSwitchMillis());
+  }
+
+  /** Returns the time until which slices use a replaced definition, or 0. */
+  long getColumnSwitchMillis() {
+    return replacedDefinitions.isEmpty() ? 0 : replacedDefinitions.lastKey();
   }
 
   /** Keeps a replaced definition for the slices before {@code endMillis}. */

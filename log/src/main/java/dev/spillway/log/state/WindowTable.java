@@ -90,6 +90,12 @@ public final class WindowTable {
     return findOutput(viewId).map(output -> output.getLatestVersion().getKey());
   }
 
+  /** Returns the time until which a table's input is read by replaced columns, or 0. */
+  public long getColumnSwitchMillis(int tableId) {
+    TableInput table = tables.get(tableId);
+    return table == null ? 0 : table.getColumnSwitchMillis();
+  }
+
   /**
    * Returns the Kafka partition count of each view, by id. It is that of the view's first version,
    * because a consumer would notice an added partition late, and skip its first rows.
@@ -125,8 +131,8 @@ public final class WindowTable {
   }
 
   CatalogSwitch planSwitch(
-      Catalog current, Catalog next, ClusterSettings settings, long nowMillis) {
-    return new CatalogSwitch(current, next, tables, outputs, settings, nowMillis);
+      Catalog current, Catalog next, ClusterSettings settings, long nowMillis, int entryVersion) {
+    return new CatalogSwitch(current, next, tables, outputs, settings, nowMillis, entryVersion);
   }
 
   /** Starts the outputs that {@code catalog} adds, and stops those that it drops. */

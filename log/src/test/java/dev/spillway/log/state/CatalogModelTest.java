@@ -1,0 +1,193 @@
+package dev.spillway.log.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.Column;
+import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.plan.TableDefinition;
+import dev.spillway.engine.plan.ViewDefinition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Creates, replaces and drops random tables and views under input. The model is the list of
+ * acknowledged changes: a window has the last one whose effective time is not after its start.
+ */
+class CatalogModelTest {
+  private static final long[] WINDOW_MILLIS = {100, 250, 300, 1_000, 2_000, 5_000};
+
+  private record Change(ViewDefinition view, TableDefinition table, long effectiveMillis) {}
+
+  private record Arrival(int tableId, long timeMillis) {}
+
+  private record ComputedWindow(long startMillis, ViewDefinition view) {}
+
+  private final SequencerFixture sequencer = new SequencerFixture();
+  private final WindowTable windows = sequencer.state.getWindows();
+  private final Map<Integer, TableDefinition> tables = new TreeMap<>();
+  private final Map<Integer, ViewDefinition> views = new TreeMap<>();
+  private final List<Change> changes = new ArrayList<>();
+  private final List<Arrival> arrivals = new ArrayList<>();
+  private final List<ComputedWindow> computedWindows = new ArrayList<>();
+  private final Random random = new Random(0);
+  private int nextId = 2;
+
+  static LongStream listSeeds() {
+    return LongStream.range(0, Long.getLong("catalog.seedCount", 60));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void windowsFollowTheAcknowledgedChanges(long seed) {
+    random.setSeed(seed);
+    defineTable(nextId++);
+    for (int step = 0; step < 150; step++) {
+      if (random.nextInt(4) == 0) {
+        applyRandomScript();
+      }
+      sequencer.advanceTo(
+          sequencer.timeMillis + random.nextInt(random.nextInt(10) == 0 ? 3_000 : 300));
+      for (int tableId : tables.keySet()) {
+        if (random.nextInt(3) == 0 && sequencer.state.getCatalog().findTable(tableId).isPresent()) {
+          sequencer.append(new BatchDescriptor(tableId, 0, ProducerKey.ANONYMOUS, 1, 0, 100));
+          arrivals.add(new Arrival(tableId, sequencer.timeMillis));
+        }
+      }
+      if (random.nextInt(3) == 0) {
+        commitClosedWindows();
+      }
+    }
+    sequencer.advanceTo(sequencer.timeMillis + 5_000);
+    commitClosedWindows();
+
+    assertThat(windows.getSlices()).isEmpty();
+    for (ComputedWindow window : computedWindows) {
+      assertThat(window.view).isEqualTo(getChange(window.view.id(), window.startMillis).view);
+    }
+    views.keySet().forEach(this::checkPublishedWindows);
+  }
+
+  private void applyRandomScript() {
+    for (int count = 1 + random.nextInt(3); count > 0; count--) {
+      int tableId = selectId(tables);
+      switch (random.nextInt(10)) {
+        case 0 -> defineTable(nextId++);
+        case 1 -> defineTable(tableId);
+        case 2 -> defineView(nextId++, tableId);
+        case 3 -> views.keySet().removeIf(_ -> random.nextInt(5) == 0);
+        case 4, 5 ->
+            tables
+                .keySet()
+                .removeIf(
+                    id ->
+                        id != tableId
+                            && views.values().stream().noneMatch(view -> view.tableId() == id));
+        default -> defineView(views.isEmpty() ? nextId++ : selectId(views), tableId);
+      }
+    }
+    Catalog base = sequencer.state.getCatalog();
+    Catalog next =
+        new Catalog(nextId, List.copyOf(tables.values()), List.copyOf(views.values()), List.of());
+    sequencer.applyAsLeader(
+        new Command.UpdateCatalog(
+            sequencer.state.getCatalogVersion(), CatalogChange.between(base, next), Map.of()));
+    assertThat(sequencer.state.getCatalog()).isEqualTo(next);
+    for (ViewDefinition view : next.views()) {
+      if (!base.views().contains(view)) {
+        changes.add(
+            new Change(
+                view,
+                next.findTable(view.tableId()).orElseThrow(),
+                windows.findDefinitionStart(view.id()).orElseThrow()));
+      }
+    }
+  }
+
+  private int selectId(Map<Integer, ?> definitions) {
+    return List.copyOf(definitions.keySet()).get(random.nextInt(definitions.size()));
+  }
+
+  /** Gives the table other columns, for which its views are compiled again. */
+  private void defineTable(int id) {
+    List<Column> columns = List.of(new Column(List.of("column" + nextId++), DataType.INT));
+    tables.put(id, new TableDefinition(id, "table" + id, "", false, columns, List.of()));
+    views.replaceAll(
+        (viewId, view) ->
+            view.tableId() == id ? view.withIdentity(viewId, "query" + nextId++) : view);
+  }
+
+  private void defineView(int id, int tableId) {
+    long windowMillis = WINDOW_MILLIS[random.nextInt(WINDOW_MILLIS.length)];
+    views.put(
+        id,
+        SequencerFixture.createView(id, tableId, windowMillis)
+            .withIdentity(id, "query" + nextId++));
+  }
+
+  private Change getChange(int viewId, long timeMillis) {
+    return changes.reversed().stream()
+        .filter(change -> change.view.id() == viewId && change.effectiveMillis <= timeMillis)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void commitClosedWindows() {
+    for (PendingWindow part : windows.listIncompleteWindows()) {
+      if (part.endMillis() > sequencer.timeMillis) {
+        continue;
+      }
+      part.view().ifPresent(view -> checkSlices(part, view));
+      for (int group = 0; !part.isComplete() && group < part.getResultGroupCount(); group++) {
+        sequencer.commitChunk(
+            new ResultHeader(
+                part.outputId(),
+                part.windowStartMillis(),
+                part.isPane() ? part.endMillis() : 0,
+                group,
+                0,
+                true,
+                0,
+                part.getRecordCount(group),
+                0,
+                0,
+                0),
+            0);
+      }
+    }
+  }
+
+  private void checkSlices(PendingWindow part, ViewDefinition view) {
+    computedWindows.add(new ComputedWindow(part.windowStartMillis(), view));
+    for (Slice slice : part.getSlices()) {
+      assertThat(slice.plan().views()).contains(view);
+      assertThat(slice.plan().table()).isEqualTo(getChange(view.id(), slice.startMillis()).table);
+    }
+  }
+
+  private void checkPublishedWindows(int viewId) {
+    Long endMillis = null;
+    for (PublishedWindows entry : sequencer.getPublished(viewId)) {
+      ViewDefinition view = getChange(viewId, entry.startMillis()).view;
+      assertThat(getChange(viewId, entry.getEndMillis() - 1).view).isEqualTo(view);
+      assertThat(entry.startMillis())
+          .isEqualTo(Objects.requireNonNullElse(endMillis, entry.startMillis()));
+      assertThat(entry.windowMillis()).isEqualTo(view.windowMillis());
+      assertThat(arrivals)
+          .filteredOn(
+              arrival ->
+                  arrival.tableId == view.tableId()
+                      && arrival.timeMillis >= entry.startMillis()
+                      && arrival.timeMillis < entry.getEndMillis())
+          .hasSize((int) entry.acknowledgedCount());
+      endMillis = entry.getEndMillis();
+    }
+  }
+}
