@@ -160,11 +160,26 @@ final class Aggregation {
     };
   }
 
+  /** The scale that a division or multiplication derives can leave a sum no integer digits. */
+  private static Expression limitSummandScale(Expression summand) {
+    return hasDerivedScale(summand)
+        ? Expressions.cast(summand, Types.getSummandType(summand.type()))
+        : summand;
+  }
+
+  private static boolean hasDerivedScale(Expression value) {
+    return value instanceof Expression.Call call
+        && call.type().kind() == TypeKind.DECIMAL
+        && call.function() != ScalarFunction.CAST
+        && call.function() != ScalarFunction.TRY_CAST
+        && call.function() != ScalarFunction.ITEM;
+  }
+
   /** The sum is NULL exactly when the count is 0, so the division cannot fail. */
   private Expression bindAverage(Expression argument, Expression filter) {
     Expression sum = addAggregate(AggregateFunction.SUM, argument, filter);
     Expression count = addAggregate(AggregateFunction.COUNT, argument, filter);
-    DataType type = Types.getAverageType(argument.type());
+    DataType type = Types.getAverageType(sum.type());
     DataType countType = type.kind() == TypeKind.DOUBLE ? type : Types.toDecimal(count.type());
     return Expressions.call(
         type,
@@ -175,16 +190,22 @@ final class Aggregation {
 
   private Expression addAggregate(
       AggregateFunction function, Expression argument, Expression filter) {
-    DataType type =
-        switch (function) {
-          case COUNT -> DataType.BIGINT;
-          case SUM -> Types.getSumType(argument.type());
-          case MIN, MAX -> argument.type();
-        };
-    Aggregate aggregate = new Aggregate(function, argument, filter, type);
+    Aggregate aggregate = createAggregate(function, argument, filter);
     if (!aggregates.contains(aggregate)) {
       aggregates.add(aggregate);
     }
-    return new AggregateReference(type, aggregates.indexOf(aggregate));
+    return new AggregateReference(aggregate.type(), aggregates.indexOf(aggregate));
+  }
+
+  static Aggregate createAggregate(
+      AggregateFunction function, Expression argument, Expression filter) {
+    Expression input = function == AggregateFunction.SUM ? limitSummandScale(argument) : argument;
+    DataType type =
+        switch (function) {
+          case COUNT -> DataType.BIGINT;
+          case SUM -> Types.getSumType(input.type());
+          case MIN, MAX -> input.type();
+        };
+    return new Aggregate(function, input, filter, type);
   }
 }

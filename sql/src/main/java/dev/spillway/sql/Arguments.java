@@ -83,6 +83,37 @@ record Arguments(String name, List<SqlNode> nodes, List<Expression> values) {
     return getAll(getCommonType());
   }
 
+  /**
+   * As {@link #getUnified}, but if no DECIMAL type holds all operands exactly, each keeps its own
+   * precision and scale.
+   */
+  List<Expression> getExactOperands() {
+    return getWithoutNarrowing(getCommonType());
+  }
+
+  /** Converts all operands to {@code type}, or each to its own DECIMAL type if one would narrow. */
+  List<Expression> getWithoutNarrowing(DataType type) {
+    boolean isNarrowing =
+        type.kind() == TypeKind.DECIMAL
+            && IntStream.range(0, size())
+                .anyMatch(
+                    index -> !isUntyped(index) && Types.isNarrowing(getOperandType(index), type));
+    return isNarrowing
+        ? IntStream.range(0, size())
+            .mapToObj(index -> get(index, Types.toDecimal(getNumber(index).type())))
+            .toList()
+        : getAll(type);
+  }
+
+  /** Returns the type of a number that is combined with a DECIMAL. */
+  private DataType getOperandType(int index) {
+    Expression value = getNumber(index);
+    // The literal's own digits, so that "amount > 100" needs no cast of the column.
+    return value instanceof Literal literal && literal.value() instanceof Long number
+        ? DataType.decimal(BigDecimal.valueOf(number).precision(), 0)
+        : value.type();
+  }
+
   /** Returns the narrowest type to which all operands convert. */
   DataType getCommonType() {
     boolean hasDecimal = hasKind(TypeKind.DECIMAL);
@@ -93,13 +124,10 @@ record Arguments(String name, List<SqlNode> nodes, List<Expression> values) {
         continue;
       }
       DataType type = values.get(index).type();
-      if (values.get(index) instanceof Literal literal) {
-        if (hasTimestamp && type.kind() == TypeKind.STRING) {
-          type = DataType.TIMESTAMP;
-        } else if (hasDecimal && Types.isInteger(type) && literal.value() instanceof Long number) {
-          // The literal's own digits, so that "amount > 100" needs no cast of the column.
-          type = DataType.decimal(BigDecimal.valueOf(number).precision(), 0);
-        }
+      if (hasTimestamp && type.kind() == TypeKind.STRING && values.get(index) instanceof Literal) {
+        type = DataType.TIMESTAMP;
+      } else if (hasDecimal && Types.isInteger(type)) {
+        type = getOperandType(index);
       }
       DataType merged = common == null ? type : Types.findCommonType(common, type);
       if (merged == null) {

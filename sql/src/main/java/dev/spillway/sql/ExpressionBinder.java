@@ -256,8 +256,12 @@ final class ExpressionBinder {
           throw value.createError(
               0, "the value has a higher scale than " + elementType + "; add a CAST");
         }
+        Expression converted = value.get(0, elementType);
+        // An exact number outside the range of the elements is not found, which is no failure.
         yield Expressions.callBoolean(
-            ScalarFunction.ARRAY_CONTAINS, array, value.get(0, elementType));
+            ScalarFunction.ARRAY_CONTAINS,
+            array,
+            Types.isExact(elementType) ? value.getNumber(0) : converted);
       }
       case "JSON_VALUE" -> {
         BuiltinFunctions.checkArity(call, 2, BuiltinFunctions.UNBOUNDED);

@@ -87,7 +87,7 @@ final class LogicFunctions {
 
   /** Lowers {@code value IN (candidates)}; the value is the first of {@code arguments}. */
   static Expression lowerIn(Arguments arguments) {
-    List<Expression> operands = arguments.getUnified();
+    List<Expression> operands = arguments.getExactOperands();
     Expression value = operands.getFirst();
     List<Expression> membership = new ArrayList<>(List.of(value));
     List<Expression> terms = new ArrayList<>();
@@ -105,7 +105,7 @@ final class LogicFunctions {
   }
 
   private static Expression compare(ScalarFunction function, Arguments arguments) {
-    return new Call(DataType.BOOLEAN, function, arguments.getUnified());
+    return new Call(DataType.BOOLEAN, function, arguments.getExactOperands());
   }
 
   private static Expression isTrue(Expression condition) {

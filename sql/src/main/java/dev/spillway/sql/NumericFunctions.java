@@ -87,9 +87,15 @@ final class NumericFunctions {
       type = arguments.getCommonType();
     }
     if (type.kind() == TypeKind.DECIMAL && function != ScalarFunction.MODULO) {
-      type = Types.createDecimal(Types.getIntegerDigits(type) + 1, type.scale());
+      type = Types.addCarryDigit(type);
     }
-    return call(type, function, cast(left, type), cast(right, type));
+    List<Expression> operands = arguments.getWithoutNarrowing(type);
+    DataType leftType = operands.getFirst().type();
+    DataType rightType = operands.getLast().type();
+    if (function == ScalarFunction.MODULO && !leftType.equals(rightType)) {
+      type = Types.getRemainderType(leftType, rightType);
+    }
+    return new Call(type, function, operands);
   }
 
   private static Expression lowerMultiplicative(ScalarFunction function, Arguments arguments) {

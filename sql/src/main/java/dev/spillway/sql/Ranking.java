@@ -12,8 +12,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlCharStringLiteral;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNumericLiteral;
 import org.apache.calcite.sql.SqlWindow;
 import org.jspecify.annotations.Nullable;
 
@@ -127,6 +129,14 @@ record Ranking(SqlNode source, List<Integer> partitionKeys, List<SortKey> sortKe
     SqlNode directed = hasNullOrder ? ((SqlCall) item).operand(0) : item;
     boolean isDescending = directed.getKind() == SqlKind.DESCENDING;
     SqlNode value = isDescending ? ((SqlCall) directed).operand(0) : directed;
+    if (value instanceof SqlNumericLiteral) {
+      throw new SqlException(
+          value, "ORDER BY in OVER does not take a column number; repeat the expression");
+    }
+    if (value instanceof SqlCharStringLiteral) {
+      throw new SqlException(
+          value, "ORDER BY " + value + " is a string; quote a name with backticks");
+    }
     return new SortKey(
         groupBinder.bindValue(value),
         isDescending,

@@ -30,17 +30,15 @@ final class TimeFunctions {
 
   private static final int MAX_PATTERN_LENGTH = 256;
 
+  /** Past the year 9999 in any unit down to milliseconds, and a BIGINT when multiplied by 1,000. */
+  private static final long MAX_EPOCH_MAGNITUDE = 1_000_000_000_000_000L;
+
   private TimeFunctions() {}
 
   static void register(BuiltinFunctions functions) {
     functions.add("PROCTIME", 0, 0, arguments -> Variable.ARRIVAL_TIME);
     functions.add("TO_TIMESTAMP_LTZ", 1, 2, TimeFunctions::lowerFromEpoch);
-    functions.add(
-        "TO_TIMESTAMP",
-        1,
-        1,
-        arguments ->
-            Expressions.call(DataType.TIMESTAMP, ScalarFunction.TRY_CAST, arguments.getString(0)));
+    functions.add("TO_TIMESTAMP", 1, 1, arguments -> tryCastToTimestamp(arguments.getString(0)));
     functions.add("DATE_FORMAT", 2, 2, TimeFunctions::lowerFormat);
     for (String unit : List.of("YEAR", "MONTH", "DAY", "HOUR", "MINUTE", "SECOND")) {
       functions.add(
@@ -117,7 +115,7 @@ final class TimeFunctions {
     return Expressions.callString(
         ScalarFunction.DATE_FORMAT,
         value.type().equals(DataType.STRING)
-            ? cast(value, DataType.TIMESTAMP)
+            ? tryCastToTimestamp(value)
             : arguments.get(0, DataType.TIMESTAMP),
         Expressions.createString(pattern));
   }
@@ -134,9 +132,20 @@ final class TimeFunctions {
       millis =
           callBigint(
               ScalarFunction.MULTIPLY,
-              millis,
+              clampEpoch(millis),
               createBigint(Math.powExact(10L, 3 - (int) precision)));
     }
-    return cast(millis, DataType.TIMESTAMP);
+    return tryCastToTimestamp(millis);
+  }
+
+  private static Expression clampEpoch(Expression epoch) {
+    return callBigint(
+        ScalarFunction.GREATEST,
+        callBigint(ScalarFunction.LEAST, epoch, createBigint(MAX_EPOCH_MAGNITUDE)),
+        createBigint(-MAX_EPOCH_MAGNITUDE));
+  }
+
+  static Expression tryCastToTimestamp(Expression value) {
+    return Expressions.call(DataType.TIMESTAMP, ScalarFunction.TRY_CAST, value);
   }
 }

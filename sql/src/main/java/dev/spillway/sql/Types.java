@@ -13,8 +13,11 @@ final class Types {
   /** The minimum scale of a decimal quotient, as in Flink. */
   private static final int MIN_QUOTIENT_SCALE = 6;
 
-  /** The scale that a product keeps when its exact type would exceed the maximum precision. */
-  private static final int MIN_PRODUCT_SCALE = 18;
+  /** The scale that a result keeps when its exact type would exceed the maximum precision. */
+  static final int MIN_REDUCED_SCALE = 18;
+
+  /** Leaves 14 integer digits for a SUM of computed values, such as quotients. */
+  private static final int MAX_SUMMAND_SCALE = 24;
 
   private static final DataType DEFAULT_DECIMAL = DataType.decimal(DataType.MAX_PRECISION, 18);
 
@@ -83,8 +86,12 @@ final class Types {
     return type.kind() == TypeKind.INT || type.kind() == TypeKind.BIGINT;
   }
 
+  static boolean isExact(DataType type) {
+    return isInteger(type) || type.kind() == TypeKind.DECIMAL;
+  }
+
   static boolean isNumeric(DataType type) {
-    return isInteger(type) || type.kind() == TypeKind.DOUBLE || type.kind() == TypeKind.DECIMAL;
+    return isExact(type) || type.kind() == TypeKind.DOUBLE;
   }
 
   /** Returns the DECIMAL type that holds every value of the exact numeric {@code type}. */
@@ -120,23 +127,51 @@ final class Types {
     if (isInteger(left) && isInteger(right)) {
       return DataType.BIGINT;
     }
-    return createDecimal(
+    return reduceScale(
         Math.max(getIntegerDigits(toDecimal(left)), getIntegerDigits(toDecimal(right))),
-        Math.max(left.scale(), right.scale()));
+        Math.max(left.scale(), right.scale()),
+        MIN_REDUCED_SCALE);
+  }
+
+  /**
+   * Returns whether the cast of an exact number to the DECIMAL {@code target} can round or fail.
+   */
+  static boolean isNarrowing(DataType source, DataType target) {
+    return source.scale() > target.scale()
+        || getIntegerDigits(toDecimal(source)) > getIntegerDigits(target);
+  }
+
+  /** Returns the type of a sum or difference of two values of the type {@code decimal}. */
+  static DataType addCarryDigit(DataType decimal) {
+    return reduceScale(getIntegerDigits(decimal) + 1, decimal.scale(), MIN_REDUCED_SCALE);
+  }
+
+  /** A remainder is no larger than either operand, so this type always holds it exactly. */
+  static DataType getRemainderType(DataType dividend, DataType divisor) {
+    return createDecimal(
+        Math.min(getIntegerDigits(dividend), getIntegerDigits(divisor)),
+        Math.max(dividend.scale(), divisor.scale()));
+  }
+
+  /** Returns the type to which SUM and AVG round a computed DECIMAL. */
+  static DataType getSummandType(DataType computed) {
+    return computed.scale() > MAX_SUMMAND_SCALE
+        ? DataType.decimal(DataType.MAX_PRECISION, MAX_SUMMAND_SCALE)
+        : computed;
   }
 
   static DataType getProductType(DataType left, DataType right) {
     return reduceScale(
         getIntegerDigits(left) + getIntegerDigits(right),
         left.scale() + right.scale(),
-        MIN_PRODUCT_SCALE);
+        MIN_REDUCED_SCALE);
   }
 
   static DataType getQuotientType(DataType dividend, DataType divisor) {
     return reduceScale(
         getIntegerDigits(dividend) + divisor.scale(),
         Math.max(MIN_QUOTIENT_SCALE, dividend.scale() + divisor.precision() + 1),
-        Math.max(MIN_QUOTIENT_SCALE, dividend.scale()));
+        Math.clamp(dividend.scale(), MIN_QUOTIENT_SCALE, MIN_REDUCED_SCALE));
   }
 
   static DataType getSumType(DataType argument) {

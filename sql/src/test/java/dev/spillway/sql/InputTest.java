@@ -124,6 +124,23 @@ class InputTest {
   }
 
   @Test
+  void lastDuplicateKeyOfAMapWins() {
+    String record = "{'labels':{'a':'1','b':'2','\\u0061':'3','A':'4','a':'5'}}";
+    assertResult(
+        runQuery(
+            "SELECT name, label, COUNT(*) AS n FROM $windows, UNNEST(labels) AS u (name, label) $group, name, label",
+            record),
+        0,
+        "{'name':'b','label':'2','n':1}",
+        "{'name':'A','label':'4','n':1}",
+        "{'name':'a','label':'5','n':1}");
+    assertResult(
+        runQuery("SELECT MAX(CARDINALITY(labels)) AS x FROM $windows $group", record),
+        0,
+        "{'x':3}");
+  }
+
+  @Test
   void conditionOnTheRecordGuardsItsCollection() {
     assertResult(
         runQuery(

@@ -15,6 +15,11 @@ import java.util.regex.Pattern;
  * spelling, in which {@code {0}} is the first operand. The types are I (small integer), L (any
  * BIGINT), F (DOUBLE), D (small decimal), W (wide decimal), S (string), B (boolean) and T
  * (timestamp). All the X operands of one template have the same random type.
+ *
+ * <p>Three types occur only as operands. Q is a decimal quotient of a high scale. Its divisors give
+ * a finite result, which DuckDB computes as a product, since it divides in floating point. G is a
+ * condition that fails unless its guard, which may be NULL, protects it. E is an integer that may
+ * be far out of any range. Any operand may be a NULL constant.
  */
 final class RandomExpressions {
   static final String TYPES = "ILFDWSBT";
@@ -30,7 +35,44 @@ final class RandomExpressions {
           'W', "wide; wide; 123456789012345678901.5",
           'S', "s; s; tag; device.os; 'ab'; ''",
           'B', "flag; flag; TRUE; (device IS NULL); (device.screen IS NOT NULL)",
-          'T', "ts; ts; TIMESTAMP '2001-02-03 04:05:06.789'");
+          'T', "ts; ts; TIMESTAMP '2001-02-03 04:05:06.789'",
+          'E', "b; i; k; 0; -1; 9223372036854775807; -9223372036854775807");
+
+  private static final Map<Character, String> TYPE_NAMES =
+      Map.of(
+          'I',
+          "BIGINT",
+          'L',
+          "BIGINT",
+          'F',
+          "DOUBLE",
+          'D',
+          "DECIMAL(12, 2)",
+          'W',
+          "DECIMAL(30, 4)",
+          'S',
+          "STRING",
+          'B',
+          "BOOLEAN",
+          'T',
+          "TIMESTAMP",
+          'E',
+          "BIGINT");
+
+  /** The templates of the types without leaves. Their operands are leaves. */
+  private static final Map<Character, String> COMPOUND_OPERANDS =
+      Map.of(
+          'Q',
+          """
+          (1.5 / CAST(IF({B}, 8, -2) AS DECIMAL(38, 0))) => (1.5 * IF({0}, 0.125, -0.5));
+          (4.5 / CAST(IF({B}, 8, 5) AS BIGINT) / CAST(2 AS BIGINT) / 0.001) => (4.5 * IF({0}, 62.5, 100));
+          ({D} / CAST(4 AS DECIMAL(38, 0))) => ({0} * 0.25)""",
+          'G',
+          """
+          (NULLIF(k, 0) IS NOT NULL AND 7 / k > 1) => (7 // NULLIF(k, 0) > 1);
+          (NULLIF(k, 0) > 0 AND {B} AND 7 / k > 1) => ({0} AND 7 // NULLIF(k, 0) > 1);
+          (NOT (NULLIF(k, 0) < 0 OR 7 % k = 1) OR {B}) => (7 % NULLIF(k, 0) <> 1 OR {0});
+          (TRY_CAST(s AS INT) > -9 AND CAST(s AS INT) > {I}) => (TRY_CAST(s AS INT) > {0})""");
 
   /** Templates whose result has the type of their X operands. */
   private static final String GENERIC_CALLS =
@@ -51,6 +93,7 @@ final class RandomExpressions {
           CAST({D} AS BIGINT) => TRUNC({0})::BIGINT; CAST({F} AS BIGINT) => TRUNC({0})::BIGINT;
           TRY_CAST(s AS BIGINT); ROUND({I}, -1); EXTRACT(YEAR FROM {T}); EXTRACT(DOY FROM {T});
           HOUR({T}); SECOND({T}); sizes[ABS({I}) % 4 + 1]; items[2].quantity;
+          sizes[i - {E} % 9999] => sizes[GREATEST(0, i - {0} % 9999)];
           CARDINALITY(sizes) => LEN(sizes); CARDINALITY(labels) => CARDINALITY(labels)::BIGINT;
           JSON_VALUE(document, '$.list[0]' RETURNING INT) => (document ->> '$.list[0]')::BIGINT""",
           'L',
@@ -68,7 +111,9 @@ final class RandomExpressions {
           """
           {W} + {D}; {W} - {W}; wide * 3; ABS({W}); b * amount;
           ROUND({W}, 2) => ROUND({0}, 2)::DECIMAL(34, 4); FLOOR({W}) => FLOOR({0})::DECIMAL(34, 4);
-          CAST({L} AS DECIMAL(30, 4)); COALESCE({W}, {L})""",
+          CAST({L} AS DECIMAL(30, 4)); COALESCE({W}, {L}); CAST({D} + {Q} AS DECIMAL(30, 4));
+          CAST({Q} - {L} AS DECIMAL(30, 4)); CAST(COALESCE({D}, {Q}) AS DECIMAL(30, 4));
+          CAST(CASE WHEN {B} THEN {Q} ELSE {L} END AS DECIMAL(30, 4))""",
           'S',
           """
           {S} || {S}; CONCAT({S}, '-', {S}) => {0} || '-' || {1}; CONCAT_WS('/', {S}, {S});
@@ -80,6 +125,11 @@ final class RandomExpressions {
           JSON_VALUE(document, '$.list[1]') => document ->> '$.list[1]';
           DATE_FORMAT({T}, 'yyyy-MM-dd HH:mm EEE') => STRFTIME({0}, '%Y-%m-%d %H:%M %a');
           CAST(amount AS STRING); CAST(wide AS STRING);
+          LEFT({S}, {E}) => LEFT({0}, IF({1} < 0, 0, IF({1} > 9999, 9999, {1})));
+          RIGHT({S}, {E}) => RIGHT({0}, IF({1} < 0, 0, IF({1} > 9999, 9999, {1})));
+          SUBSTRING({S}, 2, {E}) => SUBSTRING({0}, 2, IF({1} < 0, NULL, IF({1} > 9999, 9999, {1})));
+          SPLIT_INDEX({S}, ',', {E}) => STRING_SPLIT(NULLIF({0}, ''), ',')[IF({1} BETWEEN 0 AND 9999, {1}, NULL) + 1];
+          DATE_FORMAT(s, 'yyyy') => STRFTIME(TRY_CAST(s AS TIMESTAMP), '%Y');
           SPLIT_INDEX({S}, ',', 1) => STRING_SPLIT({0}, ',')[2];
           REGEXP_EXTRACT({S}, 'a(.)', 1) => NULLIF(REGEXP_EXTRACT({0}, 'a(.)', 1), '');
           REGEXP_REPLACE({S}, '([ab]+)', '<$1>') => REGEXP_REPLACE({0}, '([ab]+)', '<\\1>', 'g')""",
@@ -91,11 +141,15 @@ final class RandomExpressions {
           {X} IN ({X}, {X}); {I} NOT IN (1, 2, NULL); {I} IN (0, 1, 3); {S} NOT IN ('a', 'ab', '');
           {D} IN (12.5, 3); {S} LIKE 'a%'; {S} LIKE '%b'; {S} NOT LIKE '%b%'; {S} LIKE '_a_';
           {S} LIKE 'x_y%'; {S} LIKE '%!%%' ESCAPE '!'; {S} ILIKE 'A%';
-          ARRAY_CONTAINS(sizes, {I} % 9); items IS NULL; items[1] IS NULL;
+          {Q} < {D}; {W} >= {Q}; {L} <> {Q}; {I} BETWEEN {Q} AND 50; {Q} IN (450, 0.1875, {D});
+          {G} IS TRUE; CASE WHEN {G} THEN {B} ELSE {B} END; IF({G}, {B}, {B});
+          ARRAY_CONTAINS(sizes, {E}) => IF(sizes IS NULL, NULL, IF({0} IS NULL, LIST_COUNT(sizes) < LEN(sizes), ARRAY_CONTAINS(sizes, {0})));
+          items IS NULL; items[1] IS NULL;
           REGEXP({S}, '^[a-c]+$') => REGEXP_MATCHES({0}, '^[a-c]+$')""",
           'T',
           """
           {T} + INTERVAL '90' MINUTE; {T} - INTERVAL '1' DAY;
+          TO_TIMESTAMP_LTZ(ABS({E}), 0) => EPOCH_MS(IF(ABS({0}) < 253402300800, ABS({0}), NULL)::BIGINT * 1000);
           CAST({T} AS DATE) => {0}::DATE::TIMESTAMP; TO_TIMESTAMP_LTZ(ABS({I}) * 777, 6) => EPOCH_MS(ABS({0}) * 777 // 1000);
           FLOOR({T} TO HOUR) => DATE_TRUNC('hour', {0}); TO_TIMESTAMP_LTZ({I}, 3) => EPOCH_MS({0})""");
 
@@ -124,7 +178,13 @@ final class RandomExpressions {
   }
 
   Sql generate(char type, int depth) {
-    if (depth == 0 || random.nextInt(5) == 0) {
+    if (COMPOUND_OPERANDS.containsKey(type)) {
+      return instantiate(COMPOUND_OPERANDS.get(type), type, 0);
+    }
+    if (random.nextInt(50) == 0) {
+      return Sql.format("CAST(NULL AS " + TYPE_NAMES.get(type) + ")");
+    }
+    if (depth == 0 || !CALLS.containsKey(type) || random.nextInt(5) == 0) {
       return instantiate(
           random.nextBoolean() && elementLeaves.containsKey(type)
               ? elementLeaves.get(type)

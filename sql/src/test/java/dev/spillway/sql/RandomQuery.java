@@ -64,7 +64,8 @@ final class RandomQuery {
   private Sql generateAggregate() {
     Sql filter =
         random.nextInt(3) == 0
-            ? Sql.format(" FILTER (WHERE %s)", expressions.generate('B', 2))
+            ? Sql.format(
+                " FILTER (WHERE %s)", expressions.generate(expressions.pickType("BBBG"), 2))
             : Sql.format("");
     Sql anyValue = expressions.generate(expressions.pickType(RandomExpressions.TYPES), 3);
     return switch (random.nextInt(7)) {
@@ -109,7 +110,9 @@ final class RandomQuery {
         new Sql("window_end, ", ""),
         items,
         new Sql(source.spillway(), source.duckDb()),
-        random.nextBoolean() ? expressions.generate('B', 3) : Sql.format("TRUE"),
+        random.nextBoolean()
+            ? expressions.generate(expressions.pickType("BBBG"), 3)
+            : Sql.format("TRUE"),
         groupKeys,
         Sql.format(
             "COUNT(*) > "

@@ -231,4 +231,14 @@ class RefusalTest {
         .hasMessageContaining(reason)
         .hasMessageStartingWith("line " + line + ", column " + column + ": ");
   }
+
+  @Test
+  void rankingByAConstantIsRefused() {
+    String query =
+        "SELECT k, COUNT(*) AS n FROM $windows $group, k QUALIFY ROW_NUMBER() OVER (PARTITION BY window_end ORDER BY %s DESC) <= 3";
+    assertThatThrownBy(() -> Fixtures.planView(query.formatted("2")))
+        .hasMessageContaining("column number");
+    assertThatThrownBy(() -> Fixtures.planView(query.formatted("'n'")))
+        .hasMessageContaining("backticks");
+  }
 }

@@ -90,6 +90,27 @@ class ScalarExpressionTest {
       TIMESTAMPDIFF(SECOND, ts, TO_TIMESTAMP_LTZ(10, 0)) --> 11
       CASE WHEN i = i THEN 1 ELSE i / (i - i) END --> 1
       flag OR i / (i - i) = 1 --> true
+      amount + 1.0 / CAST(4 AS DECIMAL(38, 0)) --> 10.500000000000000000000000000
+      b - 1.0 / CAST(4 AS DECIMAL(38, 0)) --> 9223372036854775806.750000000000000000
+      ROUND(1.0 / CAST(4 AS DECIMAL(38, 0)) / 0.001) --> 250
+      ROUND(MOD(amount, 1.0 / CAST(2 AS DECIMAL(38, 0))), 2) --> 0.25
+      ROUND(COALESCE(amount, 1.0 / i / i / i / i), 2) --> 10.25
+      ROUND(GREATEST(100, 1.0 / b / b)) --> 100
+      1.0 / b / i > CAST(0 AS DECIMAL(38, 0)) --> true
+      CAST(b AS DECIMAL(38, 0)) * b > 0.25 --> true
+      1.0 / CAST(4 AS DECIMAL(38, 0)) IN (100, 0.25, 0.3, 7) --> true
+      amount BETWEEN 1.0 / b / b AND 11 --> true
+      NULLIF(amount, 1.0 / b / b) --> 10.25
+      TO_TIMESTAMP('2027-1-9') --> "2027-01-09T00:00:00Z"
+      TO_TIMESTAMP('2027-1-19 3:4:5') --> "2027-01-19T03:04:05Z"
+      TO_TIMESTAMP_LTZ(253402300799, 0) --> "9999-12-31T23:59:59Z"
+      TO_TIMESTAMP_LTZ(253402300800, 0) --> null
+      TO_TIMESTAMP_LTZ(-62167219200001, 3) --> null
+      TO_TIMESTAMP_LTZ(b, 0) --> null
+      DATE_FORMAT(s, 'yyyy') --> null
+      REGEXP_REPLACE(s, '(?P<first>h)(?P<second>x)?', '${second}<${first}>') --> "<h>éllo"
+      REGEXP_REPLACE('𠮷田 12', '([^\\p{L}]*)', '$1$1') --> "𠮷田 12 12"
+      REGEXP_REPLACE('😀😀', 'x*', '-') --> "-😀-😀-"
       k IN (1, 2) --> null
       k = NULL --> null
       NULL --> null

@@ -2,7 +2,7 @@ package dev.spillway.engine.aggregate;
 
 import dev.spillway.engine.expression.Evaluator;
 import dev.spillway.engine.expression.ExpressionCompiler;
-import dev.spillway.engine.json.JsonCursor;
+import dev.spillway.engine.json.CollectionCursor;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.LengthBound;
@@ -35,7 +35,7 @@ public final class UnnestAggregator implements RecordAggregator {
   private final ByteArena arena;
   private final long[] textByRecord;
   private final int capacity;
-  private final JsonCursor cursor;
+  private final CollectionCursor cursor;
   private final ExpressionCompiler recordCompiler;
   private final Evaluator recordFilter;
   private final Evaluator collection;
@@ -68,10 +68,10 @@ public final class UnnestAggregator implements RecordAggregator {
     this.recordCompiler = recordCompiler;
     this.textByRecord = textByRecord;
     this.capacity = capacity;
-    recordFilter = recordCompiler.compile(unnest.recordFilter());
+    recordFilter = recordCompiler.compileCondition(unnest.recordFilter());
     collection = recordCompiler.compile(unnest.collection());
     arena = collection.getResult().arena;
-    cursor = new JsonCursor(arena);
+    cursor = new CollectionCursor(arena);
     records = new Selection(textByRecord.length);
     recordFailures = new RowFailures(textByRecord.length);
     storedStrings = LengthBound.sum(view.listStoredExpressions());

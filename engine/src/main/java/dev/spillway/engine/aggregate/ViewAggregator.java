@@ -146,7 +146,7 @@ public final class ViewAggregator implements RecordAggregator {
         filter instanceof Expression.Literal literal
             && literal.value() instanceof Boolean value
             && value;
-    return isAlwaysTrue ? null : compiler.compile(filter);
+    return isAlwaysTrue ? null : compiler.compileCondition(filter);
   }
 
   private ValueVector evaluate(Evaluator evaluator, Selection selection, String clause) {

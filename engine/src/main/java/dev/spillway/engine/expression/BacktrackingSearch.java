@@ -1,6 +1,5 @@
 package dev.spillway.engine.expression;
 
-import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +28,6 @@ final class BacktrackingSearch implements RegexSearch {
 
   private String input = "";
   private int searchStart;
-  private int appendStart;
 
   private BacktrackingSearch(
       String regex, CommonRegexSyntax.Analysis analysis, int maxInputLength) {
@@ -70,7 +68,6 @@ final class BacktrackingSearch implements RegexSearch {
   public void setInput(String input) {
     this.input = input;
     searchStart = 0;
-    appendStart = 0;
     matcher.reset(new MeteredText(input, MAX_READS_PER_CHARACTER * (input.length() + 1L)));
   }
 
@@ -91,32 +88,17 @@ final class BacktrackingSearch implements RegexSearch {
   }
 
   @Override
-  public int getMatchLength() {
-    return matcher.end() - matcher.start();
+  public int getMatchStart() {
+    return matcher.start();
+  }
+
+  @Override
+  public int getMatchEnd() {
+    return matcher.end();
   }
 
   @Override
   public @Nullable String getGroup(int group) {
     return matcher.group(group);
-  }
-
-  /** Each reference in {@code template} must be one digit that names an existing group. */
-  @Override
-  public void appendReplacement(StringBuilder output, String template) {
-    output.append(input, appendStart, matcher.start());
-    appendStart = matcher.end();
-    for (int index = 0; index < template.length(); index++) {
-      char character = template.charAt(index);
-      if (character == '$') {
-        output.append(Objects.requireNonNullElse(getGroup(template.charAt(++index) - '0'), ""));
-      } else {
-        output.append(character == '\\' ? template.charAt(++index) : character);
-      }
-    }
-  }
-
-  @Override
-  public void appendTail(StringBuilder output) {
-    output.append(input, appendStart, input.length());
   }
 }

@@ -44,6 +44,15 @@ final class Casts {
   }
 
   static RowFunction bindTryCast(ValueVector source, ValueVector result) {
+    if (source.type.kind() == TypeKind.BIGINT && result.type.kind() == TypeKind.TIMESTAMP) {
+      return row -> {
+        if (Timestamps.hasFourDigitYear(source.values[row])) {
+          result.setRaw(row, source.values[row]);
+        } else {
+          result.setNull(row);
+        }
+      };
+    }
     RowFunction cast = bindCast(source, result);
     return row -> {
       try {

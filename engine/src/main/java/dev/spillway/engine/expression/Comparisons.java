@@ -8,9 +8,8 @@ import dev.spillway.engine.vector.KeyEncoding;
 import dev.spillway.engine.vector.ValueVector;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
-/** The functions that compare values of one type. */
+/** The functions that compare values of one type, or exact numbers of any types. */
 final class Comparisons {
   private static final int LESS = 1;
   private static final int EQUAL = 2;
@@ -44,26 +43,21 @@ final class Comparisons {
   /** Binds a binary search over the call's literals. */
   static RowFunction bindIn(Expression.Call call, ValueVector value, ValueVector result) {
     List<Expression> literals = call.arguments().subList(1, call.arguments().size());
-    ValueVector candidates = new ValueVector(value.type, value.arena, literals.size());
-    for (int index = 0; index < literals.size(); index++) {
-      candidates.setObject(index, ((Expression.Literal) literals.get(index)).value());
+    ValueVector[] candidates = new ValueVector[literals.size()];
+    for (int index = 0; index < candidates.length; index++) {
+      candidates[index] = new ValueVector(literals.get(index).type(), value.arena, 1);
+      candidates[index].setObject(0, ((Expression.Literal) literals.get(index)).value());
     }
-    int[] order =
-        IntStream.range(0, literals.size())
-            .boxed()
-            .sorted((left, right) -> compare(candidates, left, candidates, right))
-            .mapToInt(Integer::intValue)
-            .toArray();
-    return row -> result.setBoolean(row, containsValue(candidates, order, value, row));
+    Arrays.sort(candidates, (left, right) -> compare(left, 0, right, 0));
+    return row -> result.setBoolean(row, containsValue(candidates, value, row));
   }
 
-  private static boolean containsValue(
-      ValueVector candidates, int[] order, ValueVector value, int row) {
+  private static boolean containsValue(ValueVector[] candidates, ValueVector value, int row) {
     int low = 0;
-    int high = order.length;
+    int high = candidates.length;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      int comparison = compare(value, row, candidates, order[middle]);
+      int comparison = compare(value, row, candidates[middle], 0);
       if (comparison == 0) {
         return true;
       } else if (comparison < 0) {
@@ -103,8 +97,9 @@ final class Comparisons {
           rightOffset,
           rightOffset + ByteArena.getLength(rightValue));
     }
-    if ((left.states[leftRow] | right.states[rightRow]) == ValueVector.WIDE) {
-      return left.getUnscaled(leftRow).compareTo(right.getUnscaled(rightRow));
+    if ((left.states[leftRow] | right.states[rightRow]) == ValueVector.WIDE
+        || left.type.scale() != right.type.scale()) {
+      return left.getDecimal(leftRow).compareTo(right.getDecimal(rightRow));
     }
     return Long.compare(
         KeyEncoding.toSortable(left.type, leftValue),

@@ -10,12 +10,15 @@ import dev.spillway.engine.vector.ValueVector;
  */
 final class ConditionalEvaluator implements Evaluator {
   private final ScalarFunction function;
+  private final Demand demand;
   private final Evaluator[] arguments;
   private final ValueVector result;
   private final Selection undecided;
   private final Selection branchRows;
 
-  ConditionalEvaluator(ScalarFunction function, Evaluator[] arguments, ValueVector result) {
+  ConditionalEvaluator(
+      ScalarFunction function, Demand demand, Evaluator[] arguments, ValueVector result) {
+    this.demand = demand;
     this.function = function;
     this.arguments = arguments;
     this.result = result;
@@ -32,15 +35,15 @@ final class ConditionalEvaluator implements Evaluator {
   public ValueVector evaluate(Selection selection) {
     undecided.copyFrom(selection);
     switch (function) {
-      case AND -> evaluateLogic(0);
-      case OR -> evaluateLogic(1);
+      case AND -> evaluateLogic(0, demand == Demand.IS_TRUE);
+      case OR -> evaluateLogic(1, demand == Demand.IS_FALSE);
       case CASE -> evaluateCase();
       default -> evaluateCoalesce();
     }
     return result;
   }
 
-  private void evaluateLogic(long decidingValue) {
+  private void evaluateLogic(long decidingValue, boolean isNullDeciding) {
     for (int index = 0; index < undecided.count; index++) {
       result.setRaw(undecided.rows[index], 1 - decidingValue);
     }
@@ -53,7 +56,8 @@ final class ConditionalEvaluator implements Evaluator {
         if (isNull) {
           result.setNull(row);
         }
-        if (isNull || (!operand.isAbsent(row) && operand.values[row] != decidingValue)) {
+        if ((isNull && !isNullDeciding)
+            || (!operand.isAbsent(row) && operand.values[row] != decidingValue)) {
           undecided.rows[keptCount++] = row;
         } else {
           result.copyRow(row, operand);

@@ -11,7 +11,6 @@ import dev.spillway.engine.vector.Selection;
 import dev.spillway.engine.vector.ValueVector;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 
@@ -86,15 +85,29 @@ public final class ExpressionCompiler {
     return new CallEvaluator(new Evaluator[] {evaluator}, result, check, true);
   }
 
-  private Evaluator[] compileAll(List<Expression> expressions) {
-    Evaluator[] evaluators = new Evaluator[expressions.size()];
-    for (int index = 0; index < evaluators.length; index++) {
-      evaluators[index] = compile(expressions.get(index));
+  private Evaluator[] compileArguments(Expression parent, int count, Demand demand) {
+    Evaluator[] evaluators = new Evaluator[count];
+    for (int index = 0; index < count; index++) {
+      evaluators[index] =
+          compile(
+              parent.arguments().get(index),
+              parent instanceof Expression.Call call
+                  ? demand.getArgumentDemand(call, index)
+                  : Demand.VALUE);
     }
     return evaluators;
   }
 
+  /** As {@link #compile}, for a filter: a row that is not TRUE may be either FALSE or NULL. */
+  public Evaluator compileCondition(Expression condition) {
+    return compile(condition, Demand.IS_TRUE);
+  }
+
   public Evaluator compile(Expression expression) {
+    return compile(expression, Demand.VALUE);
+  }
+
+  private Evaluator compile(Expression expression, Demand consumerDemand) {
     if (expression instanceof Expression.Literal literal) {
       ValueVector vector = createVector(literal.type());
       vector.setObject(0, literal.value());
@@ -104,11 +117,12 @@ public final class ExpressionCompiler {
     if (!(expression instanceof Expression.Call || expression instanceof Expression.UdfCall)) {
       return new LeafEvaluator(inputs.apply(expression));
     }
-    WireWriter encoding = new WireWriter();
+    Demand demand = consumerDemand.normalizeFor(expression);
+    WireWriter encoding = new WireWriter().writeEnum(demand);
     expression.writeTo(encoding);
     CachingEvaluator evaluator = calls.get(encoding.toBuffer());
     if (evaluator == null) {
-      evaluator = new CachingEvaluator(compileCall(expression));
+      evaluator = new CachingEvaluator(compileCall(expression, demand));
       calls.put(encoding.toBuffer(), evaluator);
     } else {
       evaluator.enableCache();
@@ -116,26 +130,27 @@ public final class ExpressionCompiler {
     return evaluator;
   }
 
-  private Evaluator compileCall(Expression expression) {
+  private Evaluator compileCall(Expression expression, Demand demand) {
     ValueVector result = createVector(expression.type());
     if (expression instanceof Expression.UdfCall call) {
-      Evaluator[] arguments = compileAll(call.arguments());
+      Evaluator[] arguments = compileArguments(call, call.arguments().size(), demand);
       var udf = new UdfInvoker(call.function(), udfs, CallEvaluator.getResults(arguments), result);
       return new CallEvaluator(arguments, result, trackProgress(udf, result), false);
     }
     Expression.Call call = (Expression.Call) expression;
     ScalarFunction function = call.function();
     Evaluator[] arguments =
-        compileAll(
-            function == ScalarFunction.IN ? call.arguments().subList(0, 1) : call.arguments());
+        compileArguments(call, function == ScalarFunction.IN ? 1 : call.arguments().size(), demand);
     return switch (function) {
-      case AND, OR, CASE, COALESCE -> new ConditionalEvaluator(function, arguments, result);
+      case AND, OR, CASE, COALESCE -> new ConditionalEvaluator(function, demand, arguments, result);
       default ->
           new CallEvaluator(
               arguments,
               result,
               bindFunction(call, CallEvaluator.getResults(arguments), result),
-              function != ScalarFunction.IS_NULL && function != ScalarFunction.CONCAT_WS);
+              function != ScalarFunction.IS_NULL
+                  && function != ScalarFunction.CONCAT_WS
+                  && function != ScalarFunction.ARRAY_CONTAINS);
     };
   }
 

@@ -1,5 +1,6 @@
 package dev.spillway.engine.expression;
 
+import dev.spillway.engine.json.CollectionCursor;
 import dev.spillway.engine.json.JsonCursor;
 import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.plan.TypeKind;
@@ -25,11 +26,15 @@ final class JsonFunctions {
           arguments[0].type.kind() == TypeKind.ELEMENT_ROW
               ? functions.bindField()
               : functions::readItem;
-      case CARDINALITY ->
-          row -> result.setRaw(row, functions.cursor.countValues(arguments[0].values[row]));
+      case CARDINALITY -> functions.bindCardinality();
       case ARRAY_CONTAINS -> functions.bindSearch();
       default -> functions::readScalar;
     };
+  }
+
+  private RowFunction bindCardinality() {
+    CollectionCursor elements = new CollectionCursor(result.arena);
+    return row -> result.setRaw(row, elements.countValues(arguments[0].values[row]));
   }
 
   private void readItem(int row) {
@@ -73,13 +78,23 @@ final class JsonFunctions {
   }
 
   private RowFunction bindSearch() {
-    ValueVector element = new ValueVector(arguments[1].type, result.arena, 1);
+    ValueVector array = arguments[0];
+    ValueVector value = arguments[1];
+    ValueVector element = new ValueVector(array.type.getElementType(), result.arena, 1);
     return row -> {
+      if (array.isAbsent(row)) {
+        result.setNull(row);
+        return;
+      }
       boolean isFound = false;
-      cursor.open(arguments[0].values[row]);
+      cursor.open(array.values[row]);
       while (!isFound && cursor.advance()) {
-        cursor.decode(cursor.getValue(), element, 0);
-        isFound = !element.isAbsent(0) && Comparisons.compare(element, 0, arguments[1], row) == 0;
+        if (value.isAbsent(row)) {
+          isFound = cursor.getFirstByte(cursor.getValue()) == 'n';
+        } else {
+          cursor.decode(cursor.getValue(), element, 0);
+          isFound = !element.isAbsent(0) && Comparisons.compare(element, 0, value, row) == 0;
+        }
       }
       result.setBoolean(row, isFound);
     };

@@ -20,8 +20,13 @@ final class NumericFunctions {
     if (result.type.kind() == TypeKind.DOUBLE) {
       return bindDouble(function, left, right, result);
     }
+    boolean hasAlignedScales =
+        function == ScalarFunction.MULTIPLY
+            || (left.type.scale() == result.type.scale()
+                && right.type.scale() == result.type.scale());
     return row -> {
-      boolean isCompact = (left.states[row] | right.states[row]) == ValueVector.PRESENT;
+      boolean isCompact =
+          hasAlignedScales && (left.states[row] | right.states[row]) == ValueVector.PRESENT;
       if (!isCompact || !tryCompactArithmetic(function, left, right, result, row)) {
         result.setDecimal(
             row, computeDecimal(function, left.getDecimal(row), right.getDecimal(row), result));

@@ -15,6 +15,7 @@ final class Re2Search implements RegexSearch {
   private final Matcher matcher;
   private final long maxReadCount;
   private final int maxUnmeteredLength;
+  private String input = "";
 
   Re2Search(Pattern pattern) {
     matcher = pattern.matcher("");
@@ -29,32 +30,35 @@ final class Re2Search implements RegexSearch {
 
   @Override
   public void setInput(String input) {
+    this.input = input;
     matcher.reset(
         input.length() <= maxUnmeteredLength ? input : new MeteredText(input, maxReadCount));
   }
 
   @Override
   public boolean findNext() {
-    return matcher.find();
+    if (!matcher.find()) {
+      return false;
+    }
+    // After an empty match, RE2/J resumes one UTF-16 unit later, which can be inside a code point.
+    int start = matcher.start();
+    boolean isInsideCodePoint =
+        start < input.length() && Character.isLowSurrogate(input.charAt(start));
+    return !isInsideCodePoint || matcher.find(start + 1);
   }
 
   @Override
-  public int getMatchLength() {
-    return matcher.end() - matcher.start();
+  public int getMatchStart() {
+    return matcher.start();
+  }
+
+  @Override
+  public int getMatchEnd() {
+    return matcher.end();
   }
 
   @Override
   public @Nullable String getGroup(int group) {
     return matcher.group(group);
-  }
-
-  @Override
-  public void appendReplacement(StringBuilder output, String template) {
-    matcher.appendReplacement(output, template);
-  }
-
-  @Override
-  public void appendTail(StringBuilder output) {
-    matcher.appendTail(output);
   }
 }

@@ -8,11 +8,9 @@ interface RegexSearch {
 
   boolean findNext();
 
-  int getMatchLength();
+  int getMatchStart();
+
+  int getMatchEnd();
 
   @Nullable String getGroup(int group);
-
-  void appendReplacement(StringBuilder output, String template);
-
-  void appendTail(StringBuilder output);
 }

@@ -4,8 +4,8 @@ import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.ValueVector;
 
 /** Iterates over the elements or members of a valid JSON array or object in an arena. */
-public final class JsonCursor {
-  private final ByteArena arena;
+public sealed class JsonCursor permits CollectionCursor {
+  final ByteArena arena;
   private boolean isObject;
   private int position;
   private int nameStart;
@@ -76,15 +76,6 @@ public final class JsonCursor {
   /** Returns the first byte of a value's slice, which identifies its type. */
   public byte getFirstByte(long value) {
     return arena.getArray()[ByteArena.getOffset(value)];
-  }
-
-  public int countValues(long container) {
-    int count = 0;
-    open(container);
-    while (advance()) {
-      count++;
-    }
-    return count;
   }
 
   /** Returns the value of an array at {@code index} from 0, or -1. */

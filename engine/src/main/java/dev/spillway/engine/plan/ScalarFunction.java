@@ -3,11 +3,12 @@ package dev.spillway.engine.plan;
 /**
  * The built-in functions. The ordinals are part of the plan encoding: append only.
  *
- * <p>Unless stated otherwise, a NULL argument yields NULL. T is one type, the same (in precision
- * and scale too) for all operands. N is BIGINT, DOUBLE or DECIMAL: the planner widens INT. A
- * DECIMAL result is rounded half up to the scale of the call's type. A result outside the range of
- * the call's type, including a DOUBLE that is not finite, is a failure. String positions and
- * lengths count code points, from 1. Regular expressions are RE2 and always non-NULL literals.
+ * <p>Unless stated otherwise, a NULL argument yields NULL. T is one type, the same for all
+ * operands, but the DECIMAL operands of a comparison, IN or arithmetic may differ in precision and
+ * scale. N is BIGINT, DOUBLE or DECIMAL: the planner widens INT. A DECIMAL result is rounded half
+ * up to the scale of the call's type. A result outside the range of the call's type, including a
+ * DOUBLE that is not finite, is a failure. String positions and lengths count code points, from 1.
+ * Regular expressions are RE2 and always non-NULL literals.
  */
 public enum ScalarFunction {
   /** (BOOLEAN...): three-valued; evaluated left to right, stopping at the first FALSE. */
@@ -48,17 +49,20 @@ public enum ScalarFunction {
    * what a JSON string may hold for the type, except epoch numbers, and fails on other text.
    */
   CAST,
-  /** (any): as CAST, but NULL where the conversion itself fails. */
+  /**
+   * (any): as CAST, but NULL where the conversion itself fails, and for epoch milliseconds outside
+   * the years 0 to 9999.
+   */
   TRY_CAST,
-  /** (N, N), both of the call's type. */
+  /** (N, N) of the call's kind. */
   ADD,
-  /** (N, N), both of the call's type. */
+  /** (N, N) of the call's kind. */
   SUBTRACT,
-  /** (N, N) of the call's kind; DECIMAL operands keep their own precision and scale. */
+  /** (N, N) of the call's kind. */
   MULTIPLY,
   /** (N, N) as for MULTIPLY; BIGINT truncates toward zero; a zero divisor is a failure. */
   DIVIDE,
-  /** (N, N), both of the call's type; has the dividend's sign; a zero divisor is a failure. */
+  /** (N, N) of the call's kind; has the dividend's sign; a zero divisor is a failure. */
   MODULO,
   /** (N) of the call's type. */
   NEGATE,
@@ -144,7 +148,10 @@ public enum ScalarFunction {
   ITEM,
   /** (ARRAY) or (MAP) to INT. */
   CARDINALITY,
-  /** (ARRAY of T, T) to BOOLEAN. Elements after the first match are not converted. */
+  /**
+   * (ARRAY of T, T) to BOOLEAN; exact numbers may differ in type, and a NULL value matches a NULL
+   * element. Elements after the first match are not converted.
+   */
   ARRAY_CONTAINS,
   /**
    * (STRING, literal steps...) to STRING: the scalar that the steps select in a JSON text, or NULL.

@@ -57,7 +57,7 @@ public final class ViewFinalizer {
     this.windowStart = windowStart;
     this.windowEnd = windowEnd;
     cursor = new GroupCursor(view, table, windowStart, windowEnd);
-    having = cursor.compiler.compile(view.having());
+    having = cursor.compiler.compileCondition(view.having());
     failures = new RowFailures(cursor.capacity);
   }
 
@@ -93,7 +93,7 @@ public final class ViewFinalizer {
       table.sortGroups(groups);
       return createRowSource(encoder, groups, () -> {}, unlistedOmissionCount);
     }
-    Evaluator rankFilter = cursor.compiler.compile(view.topK().get().filter());
+    Evaluator rankFilter = cursor.compiler.compileCondition(view.topK().get().filter());
     TopKSelector.Ranking ranking = rankGroups(view.topK().get());
     Runnable filter =
         () -> {

@@ -20,8 +20,10 @@ final class TimestampGrammar {
       Pattern.compile(
           """
           (?<year>\\d{4}) -?
-          (?: (?<month>\\d\\d) -? (?<day>\\d\\d) | W(?<week>\\d\\d) -? (?<weekday>\\d) | (?<dayOfYear>\\d{3}) )
-          (?: [T\\x20] (?<hour>\\d\\d) (?: :? (?<minute>\\d\\d) (?: :? (?<second>\\d\\d) )? )?
+          (?: (?<month> \\d\\d | (?<=-) \\d (?=-) ) -? (?<day> \\d\\d | (?<=-) \\d )
+            | W(?<week>\\d\\d) -? (?<weekday>\\d) | (?<dayOfYear>\\d{3}) )
+          (?: [T\\x20] (?<hour> \\d\\d | \\d (?=:) )
+            (?: :? (?<minute> \\d\\d | (?<=:) \\d (?=:) ) (?: :? (?<second> \\d\\d | (?<=:) \\d ) )? )?
             (?: [.,] (?<fraction>\\d{1,18}) )?
             (?: \\x20? (?: Z | UTC | GMT
               | (?:UTC|GMT)? (?<offset> [+-] \\d\\d (?: :? \\d\\d ){0,2} ) (?: \\x20 [A-Z]{3,5} )? )

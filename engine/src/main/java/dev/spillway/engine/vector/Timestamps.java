@@ -17,7 +17,14 @@ public final class Timestamps {
 
   private static final long UNPARSED = Long.MIN_VALUE;
 
+  private static final long YEAR_0_MILLIS = -62_167_219_200_000L;
+  private static final long YEAR_10000_MILLIS = 253_402_300_800_000L;
+
   private Timestamps() {}
+
+  public static boolean hasFourDigitYear(long epochMillis) {
+    return epochMillis >= YEAR_0_MILLIS && epochMillis < YEAR_10000_MILLIS;
+  }
 
   /**
    * Converts seconds, milliseconds, microseconds or nanoseconds since the epoch. For times from

@@ -145,6 +145,7 @@ public final class Node implements AutoCloseable {
     // Earlier, all clients would reconnect in a loop. See journal/restart-time.md.
     kafka.startListening();
     new StartupSettings(config, access).apply();
+    StoredPlans.upgradePlans(access, catalogs);
     scripts.apply(nodeId, access, catalogs);
     catalogs.pinFunctions();
     service.setUnreadyReason(Optional.of("the resident executor is starting"));

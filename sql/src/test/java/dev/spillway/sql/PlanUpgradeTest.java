@@ -1,0 +1,58 @@
+package dev.spillway.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.engine.plan.Catalog;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The resource is the encoded catalog that release 0.2.0 planned for the statements in it. */
+class PlanUpgradeTest {
+  private static final List<byte[]> RECORDS =
+      LocalPipeline.encode(
+          Collections.nCopies(
+              20,
+              "{\"price\": 35.5, \"quantity\": 1, \"id\": 5000000000000, \"ids\": [7], \"s\": \"x\"}"));
+
+  @Test
+  void storedViewsGiveTheResultsOfNewOnes() throws IOException {
+    Catalog stored;
+    try (InputStream input = getClass().getResourceAsStream("/catalog-0.2.0.bin")) {
+      stored = Catalog.readFrom(new WireReader(input.readAllBytes()));
+    }
+    Catalog expected = Fixtures.PLANNER.apply(Catalog.EMPTY, stored.tables().getFirst().sql());
+    Catalog upgraded = PlanUpgrade.upgradeCatalog(stored);
+    assertThat(stored.views()).hasSizeGreaterThan(10);
+    for (int index = 0; index < stored.views().size(); index++) {
+      String sql = stored.views().get(index).sql();
+      expected = Fixtures.PLANNER.apply(expected, sql);
+      assertThat(runView(upgraded, index))
+          .as(sql)
+          .isEqualTo(runView(expected, index))
+          .isEqualTo(runView(PlanUpgrade.upgradeCatalog(upgraded), index))
+          .isNotEqualTo(runView(stored, index));
+    }
+  }
+
+  @Test
+  void unaffectedViewKeepsItsPlan() {
+    Catalog catalog =
+        Fixtures.PLANNER.apply(
+            Fixtures.CATALOG,
+            Fixtures.expand(
+                """
+                CREATE VIEW v AS SELECT window_time, AVG(amount), SUM(amount / b) * 2, SUM(amount) - 1.50,
+                  MAX(FLOOR(ts TO HOUR) + INTERVAL '1' DAY), MIN(halveAmount(amount))
+                FROM $windows WHERE amount IN (1, 2.5) $group HAVING SUM(amount) > 100"""));
+    assertThat(PlanUpgrade.upgradeCatalog(catalog)).isEqualTo(catalog);
+  }
+
+  private static LocalPipeline.Result runView(Catalog catalog, int viewIndex) {
+    return new LocalPipeline(catalog.getTablePlan(catalog.tables().getFirst()), RECORDS, 0)
+        .finishView(viewIndex);
+  }
+}
