@@ -95,7 +95,7 @@ class InputTest {
   }
 
   @Test
-  void recordWithAColumnIsNotAnEnvelope() {
+  void envelopeThatSharesAColumnIsADeadLetter() {
     assertResult(
         runQuery(
             "SELECT SUM(i) AS x, COUNT(*) AS n FROM $windows $group",
@@ -103,8 +103,8 @@ class InputTest {
             "{'k':1,'op':'c','after':{'i':100}}",
             "{'schema':{},'payload':{'op':'r','after':{'i':3}}}",
             "{'other':{'name':1}}"),
-        0,
-        "{'x':3,'n':4}");
+        2,
+        "{'x':3,'n':2}");
   }
 
   @ParameterizedTest

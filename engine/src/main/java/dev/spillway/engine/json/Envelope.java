@@ -1,101 +1,154 @@
 package dev.spillway.engine.json;
 
+import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.DataException;
-import java.util.Collections;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.List;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the event inside the envelope of Kafka Connect or Debezium. The result depends on the
  * record and the table's declared columns, not on the columns that views read.
  */
 final class Envelope {
-  /** Every Debezium envelope has it. Other envelopes are noticed by their lack of columns. */
-  static final String MARKER_NAME = "after";
+  static final String OPERATION_NAME = "op";
+  static final String SCHEMA_NAME = "schema";
+
+  private static final Set<String> CONNECT_NAMES = Set.of(SCHEMA_NAME, "payload");
+  private static final Set<String> DEBEZIUM_NAMES =
+      Set.of(
+          "before",
+          "after",
+          OPERATION_NAME,
+          "source",
+          "ts_ms",
+          "ts_us",
+          "ts_ns",
+          "transaction",
+          "updateDescription");
+  private static final Set<String> OPERATIONS = Set.of("c", "r", "u", "d", "t", "m");
 
   private final ByteArena arena;
   private final JsonMember root;
   private final JsonCursor cursor;
-  private final Set<String> connectNames = Set.of("schema", "payload");
-  private final Set<String> debeziumNames =
-      Set.of("before", "after", "op", "source", "ts_ms", "ts_us", "ts_ns", "transaction");
+  private final WrapperCheck wrapperCheck;
+  private @Nullable DataType rowType;
+
+  /** The members of the current object that one of the two envelopes can have. */
+  private final Map<String, Long> valueByName = new HashMap<>();
+
+  private boolean hasOtherMember;
+  private boolean hasOtherColumn;
 
   Envelope(ByteArena arena, JsonMember root) {
     this.arena = arena;
     this.root = root;
     cursor = new JsonCursor(arena);
+    wrapperCheck = new WrapperCheck(arena, root);
   }
 
   /**
    * Returns the slice of the event in the valid {@code object}, or -1 if it is the event itself.
+   * The event may be a converted copy that is appended to the arena.
    *
    * @throws DataException if it is an envelope without a new event, or an unknown envelope
    */
   long findEvent(long object) {
-    Map<String, Long> valueByName = new LinkedHashMap<>();
-    Set<String> declaredNames = new HashSet<>();
-    cursor.open(object);
-    while (cursor.advance()) {
-      long nameSlice = cursor.getName();
-      String name = arena.getString(nameSlice);
-      valueByName.put(name, cursor.getValue());
-      if (isDeclared(nameSlice)) {
-        declaredNames.add(name);
+    readMembers(object);
+    if (!hasOtherMember
+        && valueByName.keySet().equals(CONNECT_NAMES)
+        && !root.hasColumn(SCHEMA_NAME)) {
+      return findConnectEvent();
+    }
+    if (isDebeziumEnvelope()) {
+      if (root.hasColumn("before") || root.hasColumn("after")) {
+        return -1;
+      }
+      if (!root.hasColumn(OPERATION_NAME)) {
+        return getDebeziumEvent();
       }
     }
-    Set<String> names = valueByName.keySet();
-    if (names.equals(connectNames) && declaredNames.isEmpty()) {
-      return getEvent(valueByName, "payload");
-    }
-    Long operation = valueByName.get("op");
-    if (operation != null
-        && names.contains(MARKER_NAME)
-        && debeziumNames.containsAll(names)
-        && Collections.disjoint(declaredNames, List.of("before", "after", "op"))) {
-      String text = arena.getString(operation);
-      if (!text.equals("\"c\"") && !text.equals("\"r\"")) {
-        throw new DataException(
-            "the Debezium event has op "
-                + text
-                + "; only \"c\" and \"r\" are new events. To read others, declare the columns op and after");
-      }
-      return getEvent(valueByName, MARKER_NAME);
-    }
-    if (declaredNames.isEmpty()) {
-      valueByName.forEach(this::checkNotWrapper);
-    }
+    wrapperCheck.checkRecord(object);
     return -1;
   }
 
-  private long getEvent(Map<String, Long> valueByName, String name) {
-    long event = valueByName.getOrDefault(name, -1L);
-    if (cursor.getFirstByte(event) != '{') {
-      throw new DataException("the envelope's member " + name + " is not an object");
-    }
-    return event;
-  }
-
-  private void checkNotWrapper(String name, long value) {
-    if (cursor.getFirstByte(value) != '{') {
-      return;
-    }
-    cursor.open(value);
+  private void readMembers(long object) {
+    valueByName.clear();
+    hasOtherMember = false;
+    hasOtherColumn = false;
+    cursor.open(object);
     while (cursor.advance()) {
-      long childName = cursor.getName();
-      if (isDeclared(childName)) {
-        throw new DataException(
-            "the record has no column of the table, but its member %s has %s; declare %s as a ROW"
-                .formatted(name, arena.getString(childName), name));
+      String name = arena.getString(cursor.getName());
+      if (CONNECT_NAMES.contains(name) || DEBEZIUM_NAMES.contains(name)) {
+        valueByName.put(name, cursor.getValue());
+      } else {
+        hasOtherMember = true;
+        hasOtherColumn = hasOtherColumn || root.hasColumn(name);
       }
     }
   }
 
-  private boolean isDeclared(long name) {
-    return root.columnByFoldedName != null
-        && root.columnByFoldedName.containsKey(JsonMember.foldCase(arena.getString(name)));
+  private long findConnectEvent() {
+    if (rowType == null) {
+      rowType = root.createRowType();
+    }
+    ConnectSchema schema = new ConnectSchema(arena, getValue(SCHEMA_NAME));
+    if (!root.hasColumn("payload")) {
+      return schema.convertPayload(getObject("payload"), rowType);
+    }
+    JsonMember column = root.findColumnIgnoringCase("payload");
+    return column != null && column.type.kind() == TypeKind.ROW && hasFirstByte("payload", '{')
+        ? schema.convertDeclaredPayload(getValue("payload"), column.createRowType())
+        : -1;
+  }
+
+  /** Transformations can add any members, and a truncate or a message has no row. */
+  private boolean isDebeziumEnvelope() {
+    boolean hasRow = valueByName.containsKey("after") || valueByName.containsKey("before");
+    if (hasRow
+        && !hasOtherMember
+        && valueByName.containsKey(OPERATION_NAME)
+        && DEBEZIUM_NAMES.containsAll(valueByName.keySet())) {
+      return true;
+    }
+    String operation = cursor.getText(getValue(OPERATION_NAME));
+    return OPERATIONS.contains(operation)
+        && hasFirstByte("source", '{')
+        && (hasRow || !hasOtherColumn || operation.equals("t") || operation.equals("m"));
+  }
+
+  private long getDebeziumEvent() {
+    String operation = cursor.getText(getValue(OPERATION_NAME));
+    if (!operation.equals("c") && !operation.equals("r")) {
+      throw new DataException(
+          "the Debezium event has op "
+              + arena.getString(getValue(OPERATION_NAME))
+              + "; only \"c\" and \"r\" are new events. To read others, declare the columns op and after");
+    }
+    return getObject("after");
+  }
+
+  private long getObject(String name) {
+    if (!hasFirstByte(name, '{')) {
+      throw new DataException(
+          "the envelope's member "
+              + name
+              + " is not an object"
+              + (hasFirstByte(name, '"')
+                  ? "; declare it as a STRING and read it with JSON_VALUE"
+                  : ""));
+    }
+    return getValue(name);
+  }
+
+  private boolean hasFirstByte(String name, char expected) {
+    return valueByName.containsKey(name) && cursor.getFirstByte(getValue(name)) == expected;
+  }
+
+  private long getValue(String name) {
+    return valueByName.getOrDefault(name, -1L);
   }
 }

@@ -78,6 +78,20 @@ public sealed class JsonCursor permits CollectionCursor {
     return arena.getArray()[ByteArena.getOffset(value)];
   }
 
+  /** Returns the content of the string {@code value}. It is empty for -1 and for other types. */
+  String getText(long value) {
+    if (value < 0 || getFirstByte(value) != '"') {
+      return "";
+    }
+    int offset = ByteArena.getOffset(value);
+    int arenaSize = arena.getSize();
+    String text =
+        arena.getString(
+            JsonScanner.unescape(arena, offset + 1, offset + ByteArena.getLength(value) - 1));
+    arena.setSize(arenaSize);
+    return text;
+  }
+
   /** Returns the value of an array at {@code index} from 0, or -1. */
   public long findElement(long array, long index) {
     open(array);

@@ -37,6 +37,9 @@ public final class JsonDecoder {
   /** A prime, so that the samples do not follow a period of the input. */
   private static final int SHAPE_SAMPLE_INTERVAL = 4099;
 
+  /** Each envelope can add a converted copy of the record to the arena. */
+  static final int MAX_ENVELOPE_DEPTH = 4;
+
   private static final int BYTE_ORDER_MARK = 0xBFBBEF;
 
   /** The byte 0 and a schema id, which Confluent's serializers put before the JSON. */
@@ -51,10 +54,13 @@ public final class JsonDecoder {
   /** Stands for every name that is not remembered, at any depth. */
   private final JsonMember unknownMember = JsonMember.createAnonymous();
 
+  /** As {@link #unknownMember}, for the name of a top-level column inside another object. */
+  private final JsonMember nestedColumnName = JsonMember.createAnonymous();
+
   private long objectCount;
 
-  /** The second result of {@link #decodeObject}: the union of its members' flags. */
-  private int objectFlags;
+  /** The union of the flags of the current record's members, at any depth. */
+  private int recordFlags;
 
   private int learnedMemberCount;
   private int recordCount;
@@ -84,6 +90,7 @@ public final class JsonDecoder {
     this.arena = arena;
     this.shapes = shapes;
     envelope = new Envelope(arena, root);
+    nestedColumnName.flags = JsonMember.ENVELOPE_MARKER;
   }
 
   /**
@@ -92,7 +99,7 @@ public final class JsonDecoder {
    */
   public void declareColumns(List<Column> columns) {
     for (Column column : columns) {
-      findOrAddMember(column.path());
+      findOrAddMember(column.path()).type = column.type();
     }
   }
 
@@ -105,6 +112,7 @@ public final class JsonDecoder {
     }
     ValueVector vector = new ValueVector(column.type(), arena, capacity);
     member.vector = vector;
+    member.type = column.type();
     member.columnName = column.getName();
     for (int depth = 0; depth < path.size(); depth++) {
       JsonMember ancestor = findOrAddMember(path.subList(0, depth));
@@ -157,7 +165,7 @@ public final class JsonDecoder {
         parseRecord(bytes, start, end, row);
       }
     } finally {
-      bytes[end] = byteAfterText;
+      arena.getArray()[end] = byteAfterText;
     }
   }
 
@@ -212,14 +220,14 @@ public final class JsonDecoder {
                 : "expected an object",
             objectStart);
       }
-      int arenaSize = arena.getSize();
+      recordFlags = 0;
       int position =
           JsonScanner.skipWhitespace(bytes, decodeObject(bytes, objectStart, root, row, 1));
       if (position != end) {
         throw new SyntaxException("unexpected text after the object; " + ONE_OBJECT_RULE, position);
       }
-      if (objectFlags != JsonMember.DECLARED) {
-        unwrapEnvelopes(bytes, objectStart, row, arenaSize);
+      if (recordFlags != 0) {
+        unwrapEnvelopes(objectStart, row);
       }
     } catch (SyntaxException e) {
       String cause = e.position >= end ? "unexpected end of text" : e.getMessage();
@@ -227,19 +235,33 @@ public final class JsonDecoder {
     }
   }
 
-  /** Decodes the event in the valid object at {@code start} instead, if that is an envelope. */
-  private void unwrapEnvelopes(byte[] bytes, int start, int row, int arenaSize) {
+  /**
+   * Decodes the event in the valid object at {@code start}, if that is an envelope. A column that
+   * the event lacks keeps the value of the envelope's member, such as Debezium's ts_ms.
+   */
+  private void unwrapEnvelopes(int start, int row) {
     long object = ByteArena.createSlice(start, 0);
-    while (objectFlags != JsonMember.DECLARED) {
+    if ((recordFlags & JsonMember.VALUE_DEPENDENT) != 0) {
+      stopSample();
+    }
+    for (int depth = 0; recordFlags != 0; depth++) {
       int decodedSize = arena.getSize();
       object = envelope.findEvent(object);
+      arena.setSize(
+          object < 0
+              ? decodedSize
+              : Math.max(decodedSize, ByteArena.getOffset(object) + ByteArena.getLength(object)));
       if (object < 0) {
-        arena.setSize(decodedSize);
         return;
       }
+      if (depth == MAX_ENVELOPE_DEPTH) {
+        throw new DataException(
+            "the record is inside more than " + MAX_ENVELOPE_DEPTH + " envelopes");
+      }
       stopSample();
-      arena.setSize(arenaSize);
-      decodeObject(bytes, ByteArena.getOffset(object), root, row, 1);
+      recordFlags = 0;
+      decodeMembers(
+          arena.reserve(ByteArena.getLength(object)), ByteArena.getOffset(object), root, row, 1);
     }
   }
 
@@ -247,8 +269,13 @@ public final class JsonDecoder {
   private int decodeObject(byte[] bytes, int start, JsonMember owner, int row, int depth) {
     JsonScanner.checkDepth(depth, start);
     clearDescendants(owner, row);
+    return decodeMembers(bytes, start, owner, row, depth);
+  }
+
+  /** As {@link #decodeObject}, but a column without a member keeps its value. */
+  private int decodeMembers(byte[] bytes, int start, JsonMember owner, int row, int depth) {
     long objectNumber = ++objectCount;
-    int flags = 0;
+
     JsonMember member = owner.getChildren().start;
     int position = start + 1;
     while (true) {
@@ -258,11 +285,11 @@ public final class JsonDecoder {
       } else {
         int tokenStart = JsonScanner.skipWhitespace(bytes, position);
         if (bytes[tokenStart] == '}') {
-          objectFlags = flags;
+
           return tokenStart + 1;
         }
         int valueStart = parseSeparator(bytes, tokenStart, owner, position == start + 1);
-        if (isLearning && member != unknownMember) {
+        if (isLearning && member != unknownMember && member != nestedColumnName) {
           member.recordSuccessor(parsedMember, bytes, position, valueStart - position);
         }
         member = parsedMember;
@@ -270,7 +297,7 @@ public final class JsonDecoder {
       }
       position = JsonScanner.skipWhitespace(bytes, position);
       int valueStart = position;
-      flags |= member.flags;
+      recordFlags |= member.flags;
       member.exactObjectNumber = objectNumber;
       JsonMember aliased = member.aliasedColumn;
       JsonMember column =
@@ -313,16 +340,32 @@ public final class JsonDecoder {
     if (member != null) {
       return member;
     }
-    JsonMember column = owner.findColumnIgnoringCase(arena, name);
-    boolean isMarker = owner == root && arena.getString(name).equals(Envelope.MARKER_NAME);
+    String text = arena.getString(name);
+    JsonMember column = owner.findColumnIgnoringCase(text);
+    int flags = column == null ? getEnvelopeFlags(owner, text) : 0;
+    boolean isMarker = owner == root && flags != 0;
     if (!isMarker
         && (learnedMemberCount >= MAX_LEARNED_MEMBERS || length > MAX_LEARNED_NAME_LENGTH)) {
-      return column == null ? unknownMember : Objects.requireNonNull(column.anonymousAlias);
+      if (column != null) {
+        return Objects.requireNonNull(column.anonymousAlias);
+      }
+      return flags == 0 ? unknownMember : nestedColumnName;
     }
     learnedMemberCount++;
     member = owner.getChildren().add(bytes, offset, length);
-    member.flags = isMarker ? JsonMember.ENVELOPE_MARKER : 0;
+    member.flags = flags;
     return column == null ? member : member.makeAliasOf(column);
+  }
+
+  private int getEnvelopeFlags(JsonMember owner, String undeclaredName) {
+    if (owner != root) {
+      return root.hasColumn(undeclaredName) ? JsonMember.ENVELOPE_MARKER : 0;
+    }
+    return switch (undeclaredName) {
+      case Envelope.SCHEMA_NAME -> JsonMember.ENVELOPE_MARKER;
+      case Envelope.OPERATION_NAME -> JsonMember.ENVELOPE_MARKER | JsonMember.VALUE_DEPENDENT;
+      default -> 0;
+    };
   }
 
   /** A value that does not convert fails its column, and the members of a ROW with it. */
@@ -348,6 +391,8 @@ public final class JsonDecoder {
       return decodeObject(bytes, start, member, row, depth + 1);
     } else if (first == '[') {
       return skipArray(bytes, start, member, row, depth + 1);
+    } else if (first == '"' && WrapperCheck.mayEncodeJson(bytes, start + 1)) {
+      recordFlags |= JsonMember.ENVELOPE_MARKER | JsonMember.VALUE_DEPENDENT;
     }
     return JsonScanner.skipScalar(bytes, start);
   }

@@ -1,10 +1,13 @@
 package dev.spillway.engine.json;
 
-import dev.spillway.engine.vector.ByteArena;
+import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.vector.Bytes;
 import dev.spillway.engine.vector.ValueVector;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -30,11 +33,11 @@ final class JsonMember {
   long shortNameLow;
   long shortNameHigh = 1;
 
-  /** A bit of {@link #flags}: the name is that of a column, apart from its letter case. */
-  static final int DECLARED = 1;
-
   /** A bit of {@link #flags}: a record with this name may be an {@link Envelope}. */
-  static final int ENVELOPE_MARKER = 2;
+  static final int ENVELOPE_MARKER = 1;
+
+  /** A bit of {@link #flags}: whether it is one can depend on scalar values. */
+  static final int VALUE_DEPENDENT = 2;
 
   int flags;
 
@@ -49,6 +52,11 @@ final class JsonMember {
 
   /** The columns below this member by lower-case name; null for two that differ only in case. */
   @Nullable Map<String, @Nullable JsonMember> columnByFoldedName;
+
+  /** The column's declared type. */
+  DataType type = DataType.ROW;
+
+  private final List<JsonMember> childColumns = new ArrayList<>(0);
 
   /** The column's name in messages. */
   String columnName = "";
@@ -88,7 +96,7 @@ final class JsonMember {
   /** Adds a child that is a column of the table. */
   JsonMember declareChild(byte[] childName) {
     JsonMember column = getChildren().add(childName, 0, childName.length);
-    column.flags = DECLARED;
+    childColumns.add(column);
     column.anonymousAlias = createAnonymous().makeAliasOf(column);
     if (columnByFoldedName == null) {
       columnByFoldedName = new HashMap<>();
@@ -98,19 +106,31 @@ final class JsonMember {
     return column;
   }
 
-  /**
-   * Returns the only column below this member that has the arena slice {@code childName}, in any
-   * case.
-   */
-  @Nullable JsonMember findColumnIgnoringCase(ByteArena arena, long childName) {
-    return columnByFoldedName == null
-        ? null
-        : columnByFoldedName.get(foldCase(arena.getString(childName)));
+  /** Returns the only column below this member that has {@code childName}, in any case. */
+  @Nullable JsonMember findColumnIgnoringCase(String childName) {
+    return columnByFoldedName == null ? null : columnByFoldedName.get(foldCase(childName));
+  }
+
+  /** Returns whether a column below this member has {@code childName}, in any case. */
+  boolean hasColumn(String childName) {
+    return columnByFoldedName != null && columnByFoldedName.containsKey(foldCase(childName));
+  }
+
+  /** Returns the columns below this member as the fields of one type. */
+  DataType createRowType() {
+    List<DataType.Field> fields = new ArrayList<>();
+    for (JsonMember column : childColumns) {
+      fields.add(
+          new DataType.Field(
+              new String(column.name, 0, column.nameLength, StandardCharsets.UTF_8),
+              column.type.kind() == TypeKind.ROW ? column.createRowType() : column.type));
+    }
+    return DataType.elementRow(fields);
   }
 
   JsonMember makeAliasOf(JsonMember column) {
     aliasedColumn = column;
-    flags = DECLARED;
+
     return this;
   }
 

@@ -18,7 +18,7 @@ final class ShapeOperations {
   private ShapeOperations() {}
 
   static int skipLikelyString(byte[] bytes, int start) {
-    return bytes[start] == '"'
+    return bytes[start] == '"' && !WrapperCheck.mayEncodeJson(bytes, start + 1)
         ? JsonScanner.findStringEnd(bytes, start + 1) + 1
         : skipScalar(bytes, start);
   }
@@ -84,7 +84,10 @@ final class ShapeOperations {
 
   private static int skipScalar(byte[] bytes, int start) {
     byte first = bytes[start];
-    return JsonScanner.isContainerStart(first) ? MISMATCH : JsonScanner.skipScalar(bytes, start);
+    boolean mayHoldEvent =
+        JsonScanner.isContainerStart(first)
+            || (first == '"' && WrapperCheck.mayEncodeJson(bytes, start + 1));
+    return mayHoldEvent ? MISMATCH : JsonScanner.skipScalar(bytes, start);
   }
 
   /** Decodes a value that is NULL or needs a conversion. */

@@ -3,7 +3,6 @@ package dev.spillway.engine.json;
 import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.Bytes;
-import dev.spillway.engine.vector.Decimals;
 import dev.spillway.engine.vector.Timestamps;
 import dev.spillway.engine.vector.ValueVector;
 
@@ -36,7 +35,7 @@ final class StringDecoder {
             && JsonScanner.countDigits(Bytes.getWord(bytes, offset)) == Long.BYTES
             && JsonScanner.countDigits(Bytes.getWord(bytes, offset + Long.BYTES)) > 0;
     return isEpochNumber
-        ? Timestamps.convertEpochNumber(Decimals.parse(arena.getString(text)))
+        ? Timestamps.convertEpochText(arena.getString(text))
         : Timestamps.parse(bytes, offset, offset + length);
   }
 }

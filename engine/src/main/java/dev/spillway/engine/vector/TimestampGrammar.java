@@ -30,7 +30,6 @@ final class TimestampGrammar {
               (?: \\[ [-+/:\\w]{1,40} ] )? )? )?
           """,
           Pattern.COMMENTS | Pattern.CASE_INSENSITIVE);
-  private static final long DAY_MILLIS = 86_400_000;
 
   private TimestampGrammar() {}
 
@@ -41,7 +40,7 @@ final class TimestampGrammar {
     }
     try {
       String offset = parts.group("offset");
-      return getDate(parts).toEpochDay() * DAY_MILLIS
+      return getDate(parts).toEpochDay() * Timestamps.DAY_MILLIS
           + getTimeMillis(parts)
           - (offset == null ? 0 : ZoneOffset.of(offset).getTotalSeconds() * 1000L);
     } catch (DateTimeException e) {
@@ -74,7 +73,7 @@ final class TimestampGrammar {
           parts.group("second") != null ? 1000 : parts.group("minute") != null ? 60_000 : 3_600_000;
       millis += new BigDecimal("." + fraction).multiply(BigDecimal.valueOf(unitMillis)).longValue();
     }
-    if (minute > 59 || second > (minute == 59 ? 60 : 59) || millis > DAY_MILLIS) {
+    if (minute > 59 || second > (minute == 59 ? 60 : 59) || millis > Timestamps.DAY_MILLIS) {
       throw new DateTimeException("the time of day is out of range");
     }
     return millis;

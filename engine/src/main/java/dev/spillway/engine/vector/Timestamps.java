@@ -17,6 +17,7 @@ public final class Timestamps {
 
   private static final long UNPARSED = Long.MIN_VALUE;
 
+  static final long DAY_MILLIS = 86_400_000;
   private static final long YEAR_0_MILLIS = -62_167_219_200_000L;
   private static final long YEAR_10000_MILLIS = 253_402_300_800_000L;
 
@@ -35,13 +36,41 @@ public final class Timestamps {
     if (number.signum() == 0) {
       return 0;
     }
-    if (number.signum() < 0 || digitCount < 9 || digitCount > 19 || digitCount % 3 == 2) {
+    if (number.signum() < 0
+        || digitCount < 9
+        || digitCount > 19
+        || digitCount % 3 == 2
+        || isEndOfYear9999(number, (int) digitCount)) {
       throw new DataException(
           "the unit of the epoch number "
               + number
               + " is ambiguous; declare a BIGINT column and convert it with TO_TIMESTAMP_LTZ");
     }
     return number.movePointLeft(3 * ((int) digitCount / 3 - 4)).longValue();
+  }
+
+  /**
+   * Databases write 9999-12-31, in any zone, for "no end". By its length, that number would be in
+   * the next smaller unit, and in January 1978.
+   */
+  private static boolean isEndOfYear9999(BigDecimal number, int digitCount) {
+    if (digitCount % 3 != 0 || digitCount < 12) {
+      return false;
+    }
+    long millis = number.movePointLeft(digitCount - 15).longValue();
+    return millis >= YEAR_10000_MILLIS - 2 * DAY_MILLIS && millis < YEAR_10000_MILLIS + DAY_MILLIS;
+  }
+
+  /** As {@link #convertEpochNumber}, but refuses text that is also a compact date and hour. */
+  public static long convertEpochText(String text) {
+    if (text.startsWith("20")
+        && text.matches(
+            "20[0-4]\\d(0[1-9]|1[0-2])(0[1-9]|[12]\\d|3[01])([01]\\d|2[0-3])([0-5]\\d)?")) {
+      throw new DataException(
+          "'%s' may be a date or an epoch number; write the timestamp as %sT%s, or the number without quotes"
+              .formatted(text, text.substring(0, 8), text.substring(8)));
+    }
+    return convertEpochNumber(Decimals.parse(text));
   }
 
   /** Returns the epoch milliseconds of the text from {@code start} to {@code end}. */
@@ -56,7 +85,7 @@ public final class Timestamps {
         long day = LocalDate.of(year, month, parseTwoDigits(text, start + 8, 31)).toEpochDay();
         long millis = isDate ? 0 : parseTime(text, start, end);
         if (year >= 0 && millis != UNPARSED) {
-          return day * 86_400_000 + millis;
+          return day * DAY_MILLIS + millis;
         }
       } catch (DateTimeException e) {
         // The grammar also has week dates of this layout, and reports an invalid date.

@@ -24,6 +24,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The documented rules of JSON input for {@link JsonFuzzTarget#COLUMNS}, on Jackson's parser. */
 final class JacksonReader {
@@ -66,7 +68,9 @@ final class JacksonReader {
         Node record = readNode(parser, "", source);
         require(parser.nextToken() == null);
         Map<List<String>, Object> values = new HashMap<>();
-        readColumns(unwrap(record), List.of(), values);
+        for (Node layer : unwrap(record, 0)) {
+          readColumns(layer, List.of(), values);
+        }
         return Optional.of(values);
       }
     } catch (IOException e) {
@@ -97,30 +101,84 @@ final class JacksonReader {
     return new Node(name, token, source.substring(start, end), children);
   }
 
-  private static Node unwrap(Node record) throws IOException {
+  /** Returns the envelopes from the outside in, and then the event. */
+  private static List<Node> unwrap(Node record, int depth) throws IOException {
     Map<String, Node> members = new HashMap<>();
     record.children.forEach(member -> members.put(member.name, member));
     Node event;
     if (members.keySet().equals(Set.of("schema", "payload"))) {
       event = members.get("payload");
-    } else if (members.containsKey("op")
-        && members.containsKey("after")
-        && Set.of("before", "after", "op", "source", "ts_ms", "ts_us", "ts_ns", "transaction")
-            .containsAll(members.keySet())) {
-      require(Set.of("c", "r").contains(members.get("op").text));
+    } else if (isDebeziumEnvelope(record, members)) {
+      require(Set.of("c", "r").contains(Objects.requireNonNull(members.get("op")).text));
       event = members.get("after");
     } else {
-      require(hasColumn(record) || members.values().stream().noneMatch(JacksonReader::hasColumn));
-      return record;
+      require(record.children.stream().noneMatch(member -> isWrapper(record, member)));
+      return List.of(record);
     }
-    require(event != null && event.token == JsonToken.START_OBJECT);
-    return unwrap(Objects.requireNonNull(event));
+    require(
+        event != null
+            && event.token == JsonToken.START_OBJECT
+            && depth < JsonDecoder.MAX_ENVELOPE_DEPTH);
+    List<Node> layers = new ArrayList<>(List.of(record));
+    layers.addAll(unwrap(Objects.requireNonNull(event), depth + 1));
+    return layers;
   }
 
-  private static boolean hasColumn(Node node) {
-    return node.token == JsonToken.START_OBJECT
-        && node.children.stream()
-            .anyMatch(member -> !findColumns(List.of(), member.name).isEmpty());
+  private static boolean isDebeziumEnvelope(Node record, Map<String, Node> members) {
+    Node operation = members.get("op");
+    Node source = members.get("source");
+    boolean hasRow = members.containsKey("before") || members.containsKey("after");
+    if (operation == null) {
+      return false;
+    }
+    return (hasRow
+            && members.keySet().stream()
+                .allMatch(
+                    name ->
+                        name.matches(
+                            "before|after|op|source|ts_[mun]s|transaction|updateDescription")))
+        || (source != null
+            && source.token == JsonToken.START_OBJECT
+            && operation.text.matches(
+                hasRow || listPresentColumns(record).isEmpty() ? "[crudtm]" : "[tm]"));
+  }
+
+  /** The generated records have no JSON text in strings, which {@code EnvelopeTest} covers. */
+  private static boolean isWrapper(Node record, Node member) {
+    Set<Column> present = listPresentColumns(record);
+    boolean hasSignature =
+        record.children.stream()
+            .anyMatch(other -> other.name.matches("(?i)specversion|detail-type|after"));
+    boolean isCommon =
+        member.name.matches(
+            "(?i)after|batch|before|body|data(_base64)?|detail|(event|message|record)s?|payload|properties|value");
+    return findColumns(List.of(), member.name).isEmpty()
+        && listDescendants(member, 16)
+            .map(JacksonReader::listPresentColumns)
+            .anyMatch(
+                nested -> {
+                  long missingCount =
+                      nested.stream().filter(column -> !present.contains(column)).count();
+                  return missingCount
+                      > (isCommon && (hasSignature || nested.size() >= present.size())
+                          ? 0
+                          : present.size());
+                });
+  }
+
+  private static Stream<Node> listDescendants(Node node, int depth) {
+    return depth == 0
+        ? Stream.empty()
+        : Stream.concat(
+            Stream.of(node),
+            node.children.stream().flatMap(child -> listDescendants(child, depth - 1)));
+  }
+
+  private static Set<Column> listPresentColumns(Node node) {
+    return node.children.stream()
+        .filter(_ -> node.token == JsonToken.START_OBJECT)
+        .flatMap(member -> findColumns(List.of(), member.name).stream())
+        .collect(Collectors.toSet());
   }
 
   private static List<Column> listColumns(List<String> parent) {
@@ -153,9 +211,11 @@ final class JacksonReader {
                   () ->
                       members.stream()
                           .filter(node -> findColumns(parent, node.name).equals(List.of(column)))
-                          .findFirst())
-              .filter(node -> node.token != JsonToken.VALUE_NULL);
-      if (member.isEmpty()) {
+                          .findFirst());
+      if (member.isPresent()) {
+        values.keySet().removeIf(path -> Collections.indexOfSubList(path, column.path()) == 0);
+      }
+      if (member.isEmpty() || member.get().token == JsonToken.VALUE_NULL) {
         continue;
       }
       Object value = readValue(member.get(), column.type());

@@ -201,6 +201,8 @@ class JsonDecoderTest {
           "{\"k%d\":{\"n%d\":1,\"i\":\"x\"},\"i\":%d,\"row\":{\"r%d\":[],\"i\":7}}"
               .formatted(index, index, index, index);
       assertThat(target.checkRecord(text.getBytes(UTF_8))).isTrue();
+      String wrapper = "{\"w%d\":{\"price\":1}}".formatted(index);
+      assertThat(target.checkRecord(wrapper.getBytes(UTF_8))).isFalse();
     }
   }
 
@@ -354,6 +356,8 @@ class JsonDecoderTest {
                   + chooseFrom(List.of("c", "r", "u"))
                   + "\"}");
       case 3 -> "{\"data\":" + event + "}";
+      case 4 -> "{\"i\":1,\"" + chooseFrom(List.of("batch", "x")) + "\":[" + event + "]}";
+      case 5 -> "{\"é\":\"\\n\",\"op\":\"c\",\"source\":{},\"after\":" + event + "}";
       default -> event;
     };
   }

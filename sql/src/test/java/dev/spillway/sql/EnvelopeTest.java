@@ -1,0 +1,154 @@
+package dev.spillway.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.spillway.engine.plan.Catalog;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A wrapped event is read correctly or is a dead letter. Single quotes stand for double quotes. */
+class EnvelopeTest {
+  private static final String COLUMNS =
+      "id STRING, product BIGINT, quantity INT, region STRING, ts_ms BIGINT";
+  private static final String DECIMAL_SCHEMA =
+      "'type':'bytes','name':'org.apache.kafka.connect.data.Decimal','parameters':{'scale':'2'}";
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "-->",
+      quoteCharacter = '~',
+      textBlock =
+          """
+      {'batch':[{'product':8},{'product':9}]} --> declare batch as an ARRAY
+      {'kind':'a','x':{'object':{'Product':8}}} --> its member x has object.Product
+      {'id':'e','order':{'product':8,'quantity':3}} --> declare order as a ROW
+      {'id':'e','payload':{'product':8}} --> declare payload as a ROW
+      {'specversion':'1.0','id':'e','region':'eu','data':{'product':8}} --> declare data as a ROW
+      {'id':'e','schema':{},'payload':{'product':8}} --> declare payload as a ROW
+      {'Message':'{\\'product\\':8}'} --> JSON_VALUE
+      {'data':'eyJwcm9kdWN0Ijo4fQ=='} --> base64
+      {'source':{},'op':'t','ts_ms':1,'region':'eu'} --> Debezium event has op
+      {'before':{'product':8},'op':'d'} --> Debezium event has op
+      {'before':null,'after':null,'source':{},'op':'d','region':'eu'} --> Debezium event has op
+      {'after':'{}','updateDescription':null,'op':'c'} --> JSON_VALUE
+      """)
+  void wrapperIsADeadLetterWithARemedy(String record, String expectedReason) {
+    LocalPipeline pipeline = runView(COLUMNS, "COUNT(*)", record);
+    assertThat(pipeline.finishView(0).rows()).isEmpty();
+    assertThat(pipeline.finishDeadLetters().rows())
+        .singleElement()
+        .asString()
+        .contains(expectedReason);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{}",
+        "{'other':1}",
+        "{'other':{'name':[{}]}}",
+        "{'product':8}",
+        "{'product':8,'user':{'id':5}}",
+        "{'product':8,'recommended':[{'product':7,'quantity':50}]}",
+        "{'product':8,'quantity':1,'data':{'region':'eu'}}",
+        "{'product':8,'quantity':null,'data':{'product':7,'quantity':1}}",
+        "{'product':8,'op':'u','before':3,'after':5}",
+        "{'product':8,'op':'d','source':{'page':1}}",
+        "{'token':'eyJhbGciOiJub25lIn0.eyJpZCI6MX0.','note':'{id}'}"
+      })
+  void sparseEventCounts(String record) {
+    assertThat(runView(COLUMNS, "COUNT(*)", record).finishView(0).rows())
+        .containsExactly("{\"x\":1}");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+      x INT | ts_ms + product | {'after':{'product':1},'op':'c','ts_ms':7}
+      x INT | ts_ms | {'after':{'ts_ms':8},'op':'c','ts_ms':7}
+      x INT | x + product | {'after':{'product':1},'op':'r','source':{},'x':7}
+      batch ARRAY<ROW<product INT>> | batch[1].product | {'batch':[{'product':8}]}
+      x ROW<y ROW<product INT>> | x.y.product | {'x':{'y':{'product':8,'quantity':3}}}
+      after STRING | JSON_VALUE(after, '$.product' RETURNING INT) | {'after':'{\\'product\\':8}','op':'c'}
+      op STRING, after ROW<product INT> | after.product | {'before':{'product':7},'after':{'product':8},'op':'u'}
+      """)
+  void declaredMembersOfAnEnvelopeAreRead(String addedColumns, String expression, String record) {
+    assertThat(
+            runView(COLUMNS + ", " + addedColumns, "MAX(" + expression + ")", record)
+                .finishView(0)
+                .rows())
+        .containsExactly("{\"x\":8}");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+      DECIMAL(12, 2) | v | $decimal | '+999' | -2704.67
+      DECIMAL(12, 2) | v | $decimal | 19.99 | 19.99
+      DOUBLE | v | $decimal | null | null
+      DOUBLE | v | 'name':'io.debezium.data.VariableScaleDecimal' | {'scale':1,'value':'B88='} | 199.9
+      ARRAY<DOUBLE> | v[2] | 'items':{$decimal} | ['AA==','B88='] | 19.99
+      ROW<w DOUBLE> | v.w | 'fields':[{'field':'W',$decimal}] | {'W':'B88='} | 19.99
+      TIMESTAMP | v | 'name':'io.debezium.time.Timestamp' | 253402300799000 | "9999-12-31T23:59:59Z"
+      TIMESTAMP | v | 'name':'io.debezium.time.MicroTimestamp' | -1000000000 | "1969-12-31T23:43:20Z"
+      DATE | v | 'name':'org.apache.kafka.connect.data.Date' | 365 | "1971-01-01T00:00:00Z"
+      BIGINT | v | 'name':'io.debezium.time.Timestamp' | 1000 | 1000
+      """)
+  void connectSchemaGivesTheMeaningOfAValue(
+      String type, String expression, String fieldSchema, String value, String expected) {
+    String fields =
+        "'fields':[{'field':'v'," + fieldSchema.replace("$decimal", DECIMAL_SCHEMA) + "}]";
+    String plain = "{'schema':{%s},'payload':{'v':%s}}".formatted(fields, value);
+    String debezium =
+        "{'schema':{'fields':[{'field':'after',%s}]},'payload':{'op':'c','after':{'v':%s}}}"
+            .formatted(fields, value);
+    for (LocalPipeline pipeline :
+        List.of(
+            runView("v " + type, "MAX(" + expression + ")", plain),
+            runView("v " + type, "MAX(" + expression + ")", debezium),
+            runView("payload ROW<v " + type + ">", "MAX(payload." + expression + ")", plain))) {
+      assertThat(pipeline.finishView(0).rows()).containsExactly("{\"x\":" + expected + "}");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+      TIMESTAMP | {'v':'2026010912'} | 20260109T12
+      TIMESTAMP | {'v':'202601091230'} | 20260109T1230
+      TIMESTAMP | {'v':253402300799000} | TO_TIMESTAMP_LTZ
+      TIMESTAMP | {'v':253402214400} | TO_TIMESTAMP_LTZ
+      TIMESTAMP | {'schema':{'fields':[{'field':'v','name':'io.debezium.time.MicroTime'}]},'payload':{'v':3600000000}} | without a date
+      INT | {'schema':{'fields':[{'field':'v','type':'bytes'}]},'payload':{'v':'1234'}} | base64
+      """)
+  void ambiguousValueIsADeadLetter(String type, String record, String expectedReason) {
+    assertThat(runView("v " + type, "MAX(v)", record).finishDeadLetters().rows())
+        .singleElement()
+        .asString()
+        .contains(expectedReason);
+  }
+
+  private static LocalPipeline runView(String columns, String aggregate, String record) {
+    Catalog catalog =
+        Fixtures.PLANNER.apply(
+            Catalog.EMPTY,
+            Fixtures.expand(
+                "CREATE TABLE events (%s, arrival AS PROCTIME()); CREATE VIEW totals AS SELECT %s AS x FROM $windows $group"
+                    .formatted(columns, aggregate)));
+    return new LocalPipeline(
+        catalog.getTablePlan(catalog.tables().getFirst()),
+        LocalPipeline.encode(List.of(record.replace('\'', '"'))),
+        0);
+  }
+}
