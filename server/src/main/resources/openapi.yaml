@@ -494,6 +494,9 @@ components:
         node: {type: integer, description: The node that answered.}
         serving: {type: boolean, description: "False if that node has lost the cluster, so that the rest is stale."}
         time: {$ref: "#/components/schemas/Time"}
+        replicated_until:
+          $ref: "#/components/schemas/Time"
+          description: The node that answered has stored all replicas that were assigned to it before this time.
         sequencer_leader: {type: [integer, "null"]}
         plan: {$ref: "#/components/schemas/Plan"}
         plan_epoch: {$ref: "#/components/schemas/Count"}

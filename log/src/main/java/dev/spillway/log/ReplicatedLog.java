@@ -216,7 +216,7 @@ public final class ReplicatedLog {
 
   /**
    * Returns the disk space that the results of this node's unfinished windows may need. They may
-   * take half of the reserved space, which two nodes have whenever input is accepted.
+   * take half of the reserved space, which enough nodes have whenever input is accepted.
    */
   public long computeDiskQuotaBytes() {
     long halfReserveBytes = config.reservedDiskBytes() / 2;
@@ -331,6 +331,11 @@ public final class ReplicatedLog {
       return CompletableFuture.completedFuture(content.get());
     }
     return fetcher.fetch(chunkId).thenApply(DiskRecord::getContent);
+  }
+
+  /** See {@link ChunkRepair#getReplicatedUntilMillis}. */
+  public long getReplicatedUntilMillis() {
+    return repair.getReplicatedUntilMillis();
   }
 
   public Optional<UnavailableData> findUnavailableData() {

@@ -12,7 +12,7 @@ public final class StageMetrics {
   public enum Stage {
     /** From a batch's arrival until its chunk is sealed. */
     CHUNK_LINGER,
-    /** From sealing an input chunk until two copies are synced. */
+    /** From sealing an input chunk until its required copies are synced. */
     INPUT_REPLICATION,
     /** From proposing an input chunk until its outcomes arrive. */
     INPUT_COMMIT,
@@ -30,7 +30,7 @@ public final class StageMetrics {
     CANDIDATES,
     /** From there until the owner has merged, ranked and encoded the result. */
     MERGE,
-    /** From there until two copies of the result are synced. */
+    /** From there until the required copies of the result are synced. */
     RESULT_REPLICATION,
     /** From proposing a result until it commits. */
     RESULT_COMMIT,

@@ -54,6 +54,8 @@ public final class ChunkRepair {
 
   private long nextScanMillis = Long.MIN_VALUE;
   private boolean hasScanned;
+  private long lastScanTimeMillis;
+  private long replicatedUntilMillis;
 
   public ChunkRepair(
       int localId,
@@ -73,6 +75,11 @@ public final class ChunkRepair {
   /** Returns whether this node has got back every chunk that it lacked when it started. */
   public boolean isRestored() {
     return hasScanned && unrestored.isEmpty();
+  }
+
+  /** Returns a sequencer time, or 0. This node has stored all replicas assigned by then. */
+  public long getReplicatedUntilMillis() {
+    return replicatedUntilMillis;
   }
 
   /** Returns the chunks that list this node as a replica, and that the latest scan missed. */
@@ -128,6 +135,10 @@ public final class ChunkRepair {
     } else {
       unrestored.addAll(nowMissing);
     }
+    if (Collections.disjoint(missing, nowMissing)) {
+      replicatedUntilMillis = lastScanTimeMillis;
+    }
+    lastScanTimeMillis = current.getTimeMillis();
     missing = nowMissing;
     hasScanned = true;
     copies.clearWaiting();

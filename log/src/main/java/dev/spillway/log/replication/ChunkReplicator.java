@@ -25,12 +25,12 @@ import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
 /**
- * Makes this node's chunks durable: sends each to this node and its successor, a small one also to
- * the next, and waits for two syncs. A chunk that waits too long goes to one more node, and a late
- * node is skipped. See journal/chunk-hedging.md.
+ * Makes this node's chunks durable: sends each to this node and its successors, and waits for
+ * {@link Membership#getDurableCopyCount} syncs. A small chunk goes to all its replicas at once. A
+ * chunk that waits too long goes to one more node, and a late node is skipped. See
+ * journal/chunk-hedging.md.
  */
 public final class ChunkReplicator {
-  private static final int DURABLE_COPY_COUNT = 2;
   private static final long MAX_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** The same node is asked again, in case a message was lost, only after this long. */
@@ -98,7 +98,7 @@ public final class ChunkReplicator {
     transfers.put(chunk.getKey(), transfer);
     startTimer(transfer);
     int copyCount =
-        chunk.getSize() <= maxEagerCopyBytes ? ChunkTable.REPLICA_COUNT : DURABLE_COPY_COUNT;
+        chunk.getSize() <= maxEagerCopyBytes ? ChunkTable.REPLICA_COUNT : getRequiredCopyCount();
     List<Integer> usualTargets = selectTargets(transfer, _ -> false, copyCount);
     for (int nodeId : selectTargets(transfer, monitor::isLate, copyCount)) {
       if (transfer.waiting.size() < getRequiredCopyCount() || !monitor.isLate(nodeId)) {
@@ -264,6 +264,6 @@ public final class ChunkReplicator {
   }
 
   private int getRequiredCopyCount() {
-    return Math.min(DURABLE_COPY_COUNT, state.get().getMembership().getPermanentCount());
+    return state.get().getMembership().getDurableCopyCount();
   }
 }

@@ -73,6 +73,14 @@ public final class Membership {
     return permanentMembers.size();
   }
 
+  /**
+   * Returns the number of synced copies that a chunk needs before its commit. Five voters serve
+   * after any two failures and three after one, so one more copy than that must exist.
+   */
+  public int getDurableCopyCount() {
+    return getPermanentCount() >= 5 ? 3 : Math.min(2, getPermanentCount());
+  }
+
   /** Returns whether {@code nodeCount} nodes are enough to take the work of all: two thirds. */
   public boolean canCarryLoad(long nodeCount) {
     return 3 * nodeCount >= 2L * getPermanentCount();

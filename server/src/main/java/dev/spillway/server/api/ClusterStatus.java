@@ -17,6 +17,7 @@ import java.util.Optional;
  * @param eventCount the events acknowledged in the cluster's life
  * @param delayMillis the longest time from a window's end to its publication, over the latest
  *     window of each view, or to now for a window that is overdue
+ * @param replicatedUntilMillis this node has stored all replicas assigned to it before this time
  */
 public record ClusterStatus(
     int nodeId,
@@ -31,6 +32,7 @@ public record ClusterStatus(
     List<TableStatus> tables,
     List<TableProducers> producers,
     List<NodeStatus> nodes,
+    long replicatedUntilMillis,
     Optional<UnavailableData> unavailableData) {
 
   /**

@@ -43,6 +43,7 @@ final class StatusReader {
         tables,
         readProducers(state, nowMillis),
         state.getMembership().getMembers().stream().map(member -> readNode(log, member)).toList(),
+        log.getReplicatedUntilMillis(),
         log.findUnavailableData());
   }
 

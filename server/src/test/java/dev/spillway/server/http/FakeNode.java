@@ -109,6 +109,7 @@ final class FakeNode implements NodeService {
                         new ClusterStatus.RejectedProducer(
                             1, "shop", 5, FakeResults.ORIGIN_MILLIS)))),
             List.of(node),
+            FakeResults.ORIGIN_MILLIS,
             Optional.empty()));
   }
 

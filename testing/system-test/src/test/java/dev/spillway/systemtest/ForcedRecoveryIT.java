@@ -35,10 +35,13 @@ class ForcedRecoveryIT {
       }
       JsonNode windows = cluster.getJson(0, "/v1/views/top_products/windows").path("windows");
       assertThat(windows.findValues("product_id")).isNotEmpty();
-      // A chunk commits with two copies. The survivor's may be the third, which follows within 2 s.
-      Instant copyDeadline = Instant.now().plusSeconds(5);
-      cluster.awaitStatus(
-          status -> Instant.parse(status.path("time").asText()).isAfter(copyDeadline));
+      // Three nodes commit with two copies, and the survivor's may be the third.
+      Instant readTime = Instant.parse(cluster.getJson(0, "/v1/status").path("time").asText());
+      await("the survivor's replicas of those windows")
+          .atMost(LocalCluster.TIMEOUT)
+          .until(
+              () -> cluster.getJson(0, "/v1/status").path("replicated_until").asText(),
+              time -> Instant.parse(time).isAfter(readTime));
       cluster.killAll();
 
       try (CommandProcess _ = forceRecovery(cluster)) {

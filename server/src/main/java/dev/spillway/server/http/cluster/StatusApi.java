@@ -96,6 +96,7 @@ public final class StatusApi {
             .put("node", status.nodeId())
             .put("serving", cluster.isServing())
             .put("time", Json.formatTime(status.timeMillis()))
+            .put("replicated_until", Json.formatTime(status.replicatedUntilMillis()))
             .put(
                 "sequencer_leader",
                 status.sequencerLeader() < 0 ? null : Integer.valueOf(status.sequencerLeader()))

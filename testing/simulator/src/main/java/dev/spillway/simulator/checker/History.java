@@ -19,11 +19,10 @@ public final class History {
   private long maxEntryCount;
   private LongPredicate isChunkOnline = _ -> true;
 
-  /** {@code copyCount} is the number of synced copies that an acknowledgement promises. */
-  public History(Schema schema, int copyCount, LongSupplier millisClock) {
+  public History(Schema schema, int nodeCount, LongSupplier millisClock) {
     checkers.addAll(
         List.of(
-            new DurableAcknowledgement(copyCount),
+            new DurableAcknowledgement(nodeCount),
             new SingleCommit(),
             new ExactResults(schema),
             new OrderedWindows(schema),

@@ -2,8 +2,6 @@ package dev.spillway.simulator.checker;
 
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.state.AppendResult;
-import dev.spillway.log.state.ChunkDescriptor;
-import dev.spillway.log.state.InputChunk;
 import dev.spillway.log.state.PendingWindow;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.Slice;
@@ -17,7 +15,6 @@ import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /**
  * Checks that a fault discards little aggregation. Every output commits its input within a second,
@@ -75,7 +72,7 @@ final class KeptProgress implements Checker {
   private void checkLag(SequencerState state, Slice slice) {
     if (isPendingInLongView(slice)
         && countLaterPublishedSeconds(state, slice) > MAX_LATER_SECOND_COUNT) {
-      if (needsOfflineChunk(slice)) {
+      if (needsOfflinePane(slice)) {
         onFault(0);
       }
       long nowMillis = clock.getAsLong();
@@ -93,23 +90,15 @@ final class KeptProgress implements Checker {
     }
   }
 
-  /** A fault lasts while a chunk's only copies are on nodes that have not restarted yet. */
-  private boolean needsOfflineChunk(Slice slice) {
-    LongStream inputIds =
-        slice.getUnits().stream()
-            .flatMap(unit -> unit.getChunks().stream())
-            .mapToLong(InputChunk::chunkId);
-    return !LongStream.concat(inputIds, streamPaneChunkIds(slice)).allMatch(isChunkOnline);
-  }
-
-  private static LongStream streamPaneChunkIds(Slice slice) {
+  /** A fault lasts while a pane's only copies are on nodes that have not restarted yet. */
+  private boolean needsOfflinePane(Slice slice) {
     return slice.listIncompleteWindows().stream()
         .flatMap(window -> window.getPanes().stream())
         .filter(PendingWindow::isComplete)
         .flatMap(pane -> IntStream.range(0, pane.getKeyGroupCount()).mapToObj(pane::getResult))
         .flatMap(List::stream)
         .flatMap(result -> result.chunk().stream())
-        .mapToLong(ChunkDescriptor::chunkId);
+        .anyMatch(chunk -> !isChunkOnline.test(chunk.chunkId()));
   }
 
   @Override

@@ -29,7 +29,7 @@ public record World(
     History history =
         new History(
             scenario.schema(),
-            Math.min(2, scenario.nodeCount()),
+            scenario.nodeCount(),
             () -> TimeUnit.NANOSECONDS.toMillis(time.getNowNanos()));
     return new World(scenario, time, random, new SimulatedNetwork(time, random), history);
   }

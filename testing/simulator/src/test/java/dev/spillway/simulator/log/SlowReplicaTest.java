@@ -7,7 +7,6 @@ import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.state.ChunkDescriptor;
 import dev.spillway.log.state.ProducerKey;
 import dev.spillway.simulator.environment.NetworkConditions;
-import dev.spillway.simulator.environment.SimulatedDisk;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -90,22 +89,6 @@ class SlowReplicaTest {
     Arrays.setAll(millis, _ -> measureMillis(this::startAppend));
 
     assertThat(Arrays.stream(millis).average().orElseThrow()).isLessThan(150);
-  }
-
-  @Test
-  void largeChunkGetsItsThirdCopyOnlyWhenItLivesLong() {
-    ChunkDescriptor chunk = listChunks().getLast();
-    SimulatedDisk thirdDisk = cluster.disks.get(chunk.replicas().getLast());
-    long appendedBytes = (long) listChunks().size() * CHUNK_BYTES;
-    assertThat(thirdDisk.getUsedBytes()).isLessThan(appendedBytes / 2);
-
-    cluster.runForMillis(3_000);
-    cluster.kill(chunk.replicas().get(0));
-    cluster.kill(chunk.replicas().get(1));
-
-    assertThat(thirdDisk.getUsedBytes()).isGreaterThan(appendedBytes);
-    assertThat(cluster.await(getLog(5).readChunk(chunk.chunkId())).remaining())
-        .isEqualTo(CHUNK_BYTES);
   }
 
   private ReplicatedLog getLog(int distanceFromOrigin) {
