@@ -187,6 +187,9 @@ public final class Consensus implements PeerListener {
       stopReplica();
       reloadImage();
     }
+    if (!status.isDiskWritable()) {
+      probeDisk();
+    }
     boolean isReceivingFeed = hasLeader.getAsBoolean();
     if (replica != null || isReceivingFeed) {
       comparison.reset();
@@ -347,5 +350,10 @@ public final class Consensus implements PeerListener {
     // This node's own reply in the current round describes the previous image.
     comparison.reset();
     status = new VoterStatus(stored.map(RaftImage::getId), false, status.startNanos());
+    probeDisk();
+  }
+
+  private void probeDisk() {
+    status = status.withDiskWritable(DiskProbe.isWritable(environment.consensusDisk()));
   }
 }

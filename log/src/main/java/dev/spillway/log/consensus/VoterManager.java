@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps the Raft group at full strength, one change at a time: removes the ids of restarted nodes,
  * replaces voters that stay silent or are leaving, and promotes learners once they have caught up.
+ * Each removal of a voter must pass {@link #isRemovalSafe}.
  */
 final class VoterManager {
   private static final Logger LOGGER = LoggerFactory.getLogger(VoterManager.class);
@@ -80,7 +81,13 @@ final class VoterManager {
     }
     List<VoterId> all = VoterId.castAll(members.getMembers());
     dismissOutsiders(all);
-    isSettled = !(removeStale(all) || advanceLearner(all) || removeSurplus() || invite(all));
+    isSettled =
+        !(removeStale(all)
+            || advanceLearner(all)
+            || removeSurplus()
+            || invite(all)
+            || unblockStale()
+            || addAbsentVoter());
   }
 
   private List<VoterId> getVoters() {
@@ -106,20 +113,65 @@ final class VoterManager {
     }
   }
 
+  /**
+   * Returns whether the other voters have a running majority, and whether enough of them answer to
+   * resume after they lose it. The removal of a silent voter makes neither harder.
+   */
+  private boolean isRemovalSafe(VoterId id) {
+    List<VoterId> others = getVoters().stream().filter(other -> !other.equals(id)).toList();
+    long runningCount = others.stream().filter(other -> isOwn(other) || isRunning(other)).count();
+    long absentCount =
+        others.stream()
+            .filter(other -> !isOwn(other) && findHeartbeat(other.nodeId()).isEmpty())
+            .count();
+    return 2 * runningCount > others.size()
+        && (isSilent(id) || absentCount <= (others.size() >= 5 ? 1 : 0));
+  }
+
   /** Two voters stay two: with one, a single lost disk would lose everything. */
   private boolean removeStale(List<VoterId> members) {
     List<VoterId> voters = getVoters();
     for (VoterId id : members) {
-      boolean isStale =
-          findHeartbeat(id.nodeId())
-              .filter(heartbeat -> !heartbeat.voter().isRunningAs(id))
-              .isPresent();
-      if (isStale && !isOwn(id) && (voters.size() > 2 || !voters.contains(id))) {
+      if (isStale(id) && (!voters.contains(id) || (voters.size() > 2 && isRemovalSafe(id)))) {
         change(id, MembershipChangeMode.REMOVE_MEMBER);
         return true;
       }
     }
     return false;
+  }
+
+  /** Removes a silent voter that no node can replace, if it keeps a stale id in the group. */
+  private boolean unblockStale() {
+    List<VoterId> voters = getVoters();
+    if (voters.stream().noneMatch(this::isStale)) {
+      return false;
+    }
+    voters.stream()
+        .filter(id -> isSilent(id) && isRemovalSafe(id))
+        .findFirst()
+        .ifPresent(id -> change(id, MembershipChangeMode.REMOVE_MEMBER));
+    return true;
+  }
+
+  /**
+   * Gives a silent node the fifth vote, under an id that it treats as lost. Four voters and five
+   * both commit with three, but four resume only if all of them return.
+   */
+  private boolean addAbsentVoter() {
+    if (getVoters().size() != 4 || getTargetCount() != 5) {
+      return false;
+    }
+    Optional<Integer> absentId =
+        replica.getState().getMembership().getMembers().stream()
+            .map(Member::nodeId)
+            .filter(nodeId -> isSilent(nodeId) && !isDraining(nodeId) && !hasMemberOn(nodeId))
+            .findFirst();
+    absentId.ifPresent(
+        nodeId ->
+            change(
+                VoterId.create(nodeId, term, ++invitationCount),
+                MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER));
+    return absentId.isPresent();
   }
 
   private boolean advanceLearner(List<VoterId> members) {
@@ -129,6 +181,7 @@ final class VoterManager {
       return false;
     }
     if (isSilent(learner)
+        || hasDiskFailure(learner.nodeId())
         || isDraining(learner.nodeId())
         || getInvitationAgeMillis() > LEARNER_TIMEOUT_MILLIS) {
       change(learner, MembershipChangeMode.REMOVE_MEMBER);
@@ -157,11 +210,16 @@ final class VoterManager {
     if (voters.size() <= getTargetCount()) {
       return false;
     }
+    // Failed voters leave first, so a draining one stays until a running node replaces it.
     Comparator<VoterId> unfitness =
-        Comparator.comparing((VoterId id) -> isDraining(id.nodeId()))
-            .thenComparing(this::isSilent)
+        Comparator.comparing((VoterId id) -> isSilent(id))
+            .thenComparing(id -> hasDiskFailure(id.nodeId()))
+            .thenComparing(id -> isDraining(id.nodeId()))
             .thenComparing(id -> !isOwn(id));
     VoterId worst = Collections.max(voters, unfitness);
+    if (!isRemovalSafe(worst)) {
+      return true;
+    }
     if (isOwn(worst)) {
       track(raft.transferLeadership(Collections.min(voters, unfitness)));
     } else {
@@ -176,7 +234,9 @@ final class VoterManager {
     }
     if (invited == null) {
       long fitCount =
-          getVoters().stream().filter(id -> !isSilent(id) && !isDraining(id.nodeId())).count();
+          getVoters().stream()
+              .filter(id -> !isSilent(id) && !hasDiskFailure(id.nodeId()))
+              .filter(id -> !isDraining(id.nodeId())).count();
       List<Integer> candidates = fitCount < getTargetCount() ? listCandidates(members) : List.of();
       if (candidates.isEmpty()) {
         return false;
@@ -188,9 +248,7 @@ final class VoterManager {
       invitedMillis = environment.clock().getMonotonicMillis();
     }
     VoterId id = invited;
-    if (findHeartbeat(id.nodeId())
-        .filter(heartbeat -> heartbeat.voter().isRunningAs(id))
-        .isPresent()) {
+    if (isRunning(id)) {
       // MicroRaft probes a new follower backwards one entry at a time; a snapshot shortens the way.
       replica.takeSnapshotIfSafe();
       change(id, MembershipChangeMode.ADD_LEARNER);
@@ -208,7 +266,7 @@ final class VoterManager {
         .map(NodeSession::getNodeId)
         .filter(nodeId -> findHeartbeat(nodeId).filter(Heartbeat::hasLeader).isPresent())
         .filter(nodeId -> members.stream().noneMatch(id -> id.nodeId() == nodeId))
-        .filter(nodeId -> !isDraining(nodeId))
+        .filter(nodeId -> !isDraining(nodeId) && !hasDiskFailure(nodeId))
         .toList();
   }
 
@@ -241,7 +299,26 @@ final class VoterManager {
   }
 
   private boolean isSilent(VoterId id) {
-    return sessions.get(id.nodeId()).getSilenceMillis() > REPLACEMENT_TIMEOUT_MILLIS;
+    return isSilent(id.nodeId());
+  }
+
+  private boolean isSilent(int nodeId) {
+    return nodeId != config.nodeId() && sessions.get(nodeId).getSilenceMillis() > REPLACEMENT_TIMEOUT_MILLIS;
+  }
+
+  private boolean isRunning(VoterId id) {
+    return findHeartbeat(id.nodeId()).filter(last -> last.voter().isRunningAs(id)).isPresent();
+  }
+
+  /** Returns whether the node has given up {@code id}, and could run Raft under a new one. */
+  private boolean isStale(VoterId id) {
+    return !isOwn(id)
+        && !isRunning(id)
+        && findHeartbeat(id.nodeId()).filter(last -> last.voter().isDiskWritable()).isPresent();
+  }
+
+  private boolean hasDiskFailure(int nodeId) {
+    return findHeartbeat(nodeId).filter(last -> !last.voter().isDiskWritable()).isPresent();
   }
 
   /** A node that has left, or has not joined yet, counts as draining. */
