@@ -146,7 +146,11 @@ final class SequencerLeader {
       issue(
           "register " + nodeId,
           new Command.Register(
-              nodeId, heartbeat.token(), request.previousIncarnation(), request.addresses()));
+              nodeId,
+              heartbeat.token(),
+              request.previousIncarnation(),
+              request.addresses(),
+              replica.isRecovering()));
     }
   }
 

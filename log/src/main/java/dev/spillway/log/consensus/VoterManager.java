@@ -236,7 +236,8 @@ final class VoterManager {
       long fitCount =
           getVoters().stream()
               .filter(id -> !isSilent(id) && !hasDiskFailure(id.nodeId()))
-              .filter(id -> !isDraining(id.nodeId())).count();
+              .filter(id -> !isDraining(id.nodeId()))
+              .count();
       List<Integer> candidates = fitCount < getTargetCount() ? listCandidates(members) : List.of();
       if (candidates.isEmpty()) {
         return false;
@@ -303,7 +304,8 @@ final class VoterManager {
   }
 
   private boolean isSilent(int nodeId) {
-    return nodeId != config.nodeId() && sessions.get(nodeId).getSilenceMillis() > REPLACEMENT_TIMEOUT_MILLIS;
+    return nodeId != config.nodeId()
+        && sessions.get(nodeId).getSilenceMillis() > REPLACEMENT_TIMEOUT_MILLIS;
   }
 
   private boolean isRunning(VoterId id) {

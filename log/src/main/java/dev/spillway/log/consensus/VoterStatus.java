@@ -10,7 +10,8 @@ import java.util.Optional;
  * @param startNanos the node's monotonic time at its start, which tells its runs apart
  * @param isDiskWritable false while the node could not run Raft under any id
  */
-public record VoterStatus(Optional<VoterId> id, boolean isRunning, long startNanos, boolean isDiskWritable) {
+public record VoterStatus(
+    Optional<VoterId> id, boolean isRunning, long startNanos, boolean isDiskWritable) {
   VoterStatus(Optional<VoterId> id, boolean isRunning, long startNanos) {
     this(id, isRunning, startNanos, true);
   }
@@ -19,18 +20,20 @@ public record VoterStatus(Optional<VoterId> id, boolean isRunning, long startNan
     return new VoterStatus(id, isRunning, startNanos, isWritable);
   }
 
-
   boolean isRunningAs(VoterId expected) {
     return isRunning && id.equals(Optional.of(expected));
   }
 
   static VoterStatus readFrom(WireReader reader) {
     return new VoterStatus(
-        reader.readOptional(VoterId::readFrom), reader.readBoolean(), reader.readLong(), reader.readBoolean());
+        reader.readOptional(VoterId::readFrom),
+        reader.readBoolean(),
+        reader.readLong(),
+        reader.readBoolean());
   }
 
   void writeTo(WireWriter writer) {
     writer.writeOptional(id, VoterId::writeTo).writeBoolean(isRunning).writeLong(startNanos);
- writer.writeBoolean(isDiskWritable);
+    writer.writeBoolean(isDiskWritable);
   }
 }

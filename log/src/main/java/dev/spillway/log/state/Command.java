@@ -11,9 +11,23 @@ public sealed interface Command {
   record Initialize(long clusterId, ClusterSettings settings, List<Member> seeds)
       implements Command {}
 
-  /** Grants a new incarnation, unless the node has had one since {@code previousIncarnation}. */
-  record Register(int nodeId, long token, int previousIncarnation, NodeAddresses addresses)
-      implements Command {}
+  /**
+   * Grants a new incarnation, unless the node has had one since {@code previousIncarnation}.
+   *
+   * @param isClusterCold whether all nodes have just restarted, so that this one gets its work at
+   *     once
+   */
+  record Register(
+      int nodeId,
+      long token,
+      int previousIncarnation,
+      NodeAddresses addresses,
+      boolean isClusterCold)
+      implements Command {
+    public Register(int nodeId, long token, int previousIncarnation, NodeAddresses addresses) {
+      this(nodeId, token, previousIncarnation, addresses, false);
+    }
+  }
 
   /** Ends an incarnation permanently: its later proposals are ignored and its work moves. */
   record Fence(int incarnation) implements Command {}
@@ -75,6 +89,12 @@ public sealed interface Command {
 
   /** Writes to the key-value store; an empty value deletes. Rejected if the store is full. */
   record PutValues(Map<String, String> values) implements Command {}
+
+  /**
+   * As {@link PutValues}, for keys whose writer the membership determines. Rejected unless {@link
+   * Membership#getEpoch} is still {@code epoch}, so a former writer overrides nothing.
+   */
+  record PutValuesInEpoch(int epoch, Map<String, String> values) implements Command {}
 
   /** Appends a chunk to the jar with {@code hash}. Rejected unless it is the jar's next one. */
   record StoreJarChunk(String hash, int chunkIndex, int chunkCount, ChunkDescriptor chunk)

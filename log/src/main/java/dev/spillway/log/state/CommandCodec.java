@@ -18,9 +18,11 @@ final class CommandCodec {
         settings.writeTo(writer.writeByte(1).writeLong(clusterId));
         writer.writeList(seeds, Member::writeTo);
       }
-      case Command.Register(int nodeId, long token, int previous, NodeAddresses addresses) ->
-          addresses.writeTo(
-              writer.writeByte(2).writeVarInt(nodeId).writeLong(token).writeVarInt(previous));
+      case Command.Register register -> {
+        writer.writeByte(register.isClusterCold() ? 61 : 2).writeVarInt(register.nodeId());
+        writer.writeLong(register.token()).writeVarInt(register.previousIncarnation());
+        register.addresses().writeTo(writer);
+      }
       case Command.Fence(int incarnation) -> writer.writeByte(3).writeVarInt(incarnation);
       case Command.Report(int incarnation, NodeReport report, boolean isDiskFull) -> {
         report.writeTo(writer.writeByte(4).writeVarInt(incarnation));
@@ -63,6 +65,8 @@ final class CommandCodec {
               writer.writeByte(30).writeString(hash).writeVarInt(index).writeVarInt(count));
       case Command.PutValues(Map<String, String> values) ->
           KeyValueStore.writeEntries(values, writer.writeByte(12));
+      case Command.PutValuesInEpoch(int epoch, Map<String, String> values) ->
+          KeyValueStore.writeEntries(values, writer.writeByte(60).writeVarInt(epoch));
       case Command.Barrier() -> writer.writeByte(13);
       case Command.ArchiveResults archive -> {
         writer.writeByte(20).writeVarInt(archive.streamId()).writeVarInt(archive.historyId());
@@ -90,12 +94,13 @@ final class CommandCodec {
               reader.readLong(),
               ClusterSettings.readFrom(reader),
               reader.readList(Member::readFrom));
-      case 2 ->
+      case 2, 61 ->
           new Command.Register(
               reader.readVarInt(),
               reader.readLong(),
               reader.readVarInt(),
-              NodeAddresses.readFrom(reader));
+              NodeAddresses.readFrom(reader),
+              tag == 61);
       case 3 -> new Command.Fence(reader.readVarInt());
       case 4 ->
           new Command.Report(
@@ -142,6 +147,8 @@ final class CommandCodec {
               reader.readVarInt(),
               ChunkDescriptor.readFrom(reader));
       case 12 -> new Command.PutValues(KeyValueStore.readEntries(reader));
+      case 60 ->
+          new Command.PutValuesInEpoch(reader.readVarInt(), KeyValueStore.readEntries(reader));
       case 13 -> new Command.Barrier();
       case 20 ->
           new Command.ArchiveResults(

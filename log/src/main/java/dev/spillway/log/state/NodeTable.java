@@ -94,7 +94,9 @@ public final class NodeTable {
     int warmCount = membership.getWarmMembers().size();
     boolean isSeed = old.isPresent() && command.previousIncarnation() == 0;
     int rampStep =
-        !isSeed && membership.canCarryLoad(warmCount) && warmCount > 0 ? 0 : Member.WARM_STEP;
+        !isSeed && !command.isClusterCold() && membership.canCarryLoad(warmCount) && warmCount > 0
+            ? 0
+            : Member.WARM_STEP;
     membership =
         membership.withMember(
             new Member(

@@ -227,6 +227,8 @@ public final class SequencerState {
       case Command.StoreJarChunk command ->
           !command.chunk().hasStaleReplica(getMembership()) && jars.addChunk(command, timeMillis);
       case Command.PutValues command -> values.putAll(command.values());
+      case Command.PutValuesInEpoch command ->
+          command.epoch() == getMembership().getEpoch() && values.putAll(command.values());
       case Command.Barrier() -> true;
       case Command.ArchiveResults command ->
           !command.chunk().hasStaleReplica(getMembership()) && results.archiveEntries(command);

@@ -1,5 +1,4 @@
 package dev.spillway.simulator.log;
-import java.util.Map;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,6 +6,7 @@ import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.state.Command;
 import dev.spillway.simulator.environment.SimulatedDisk;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,7 +44,10 @@ class VoterChangeTest {
       cluster.runForMillis(2_000);
     }
     cluster.runForMillis(3_000);
-    cluster.disks.values().forEach(disk -> disk.setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES));
+    cluster
+        .disks
+        .values()
+        .forEach(disk -> disk.setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES));
     cluster.waitUntilReady();
     cluster.append(5);
     cluster.assertNothingLost();
