@@ -69,11 +69,15 @@ public interface NodeService {
   /** Lets a node join under a drained id. Completes with false if no drain has removed that id. */
   CompletableFuture<Boolean> readmitNode(int nodeId);
 
+  /** Returns the time of the latest entry that this node has applied. No single clock moves it. */
+  long getClusterTimeMillis();
+
   /**
    * Atomically writes to the replicated key-value store; an empty value deletes its key. Completes
-   * with false if the store, which holds 16 MiB, is full.
+   * with false if the store, which holds 16 MiB, is full. Fails with {@link UnavailableException},
+   * and never takes effect, unless the membership still has {@code epoch} at the commit.
    */
-  CompletableFuture<Boolean> putValues(Map<String, String> values);
+  CompletableFuture<Boolean> putValues(int epoch, Map<String, String> values);
 
   /** Returns the entries whose key starts with {@code prefix}, including all completed writes. */
   CompletableFuture<Map<String, String>> getValues(String prefix);

@@ -3,6 +3,7 @@ package dev.spillway.server.node;
 import dev.spillway.log.LogListener;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.ReplicatedLog;
+import dev.spillway.log.UnavailableException;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.Command;
 import dev.spillway.log.state.SequencerState;
@@ -41,6 +42,7 @@ final class LogNodeService implements NodeService, LogListener {
   private volatile ClusterView view;
   private volatile Optional<String> nodeUnreadyReason = Optional.of("the node is starting");
   private volatile boolean isStopping;
+  private volatile long clusterTimeMillis;
 
   LogNodeService(
       ReplicatedLog log,
@@ -132,7 +134,7 @@ final class LogNodeService implements NodeService, LogListener {
 
   /** Best effort: the next rejection repeats a lost write. */
   private void shareRejections(Map<String, String> values) {
-    var _ = putValues(values);
+    var _ = access.submit(new Command.PutValues(values));
   }
 
   @Override
@@ -172,8 +174,23 @@ final class LogNodeService implements NodeService, LogListener {
   }
 
   @Override
-  public CompletableFuture<Boolean> putValues(Map<String, String> values) {
-    return access.submit(new Command.PutValues(values));
+  public long getClusterTimeMillis() {
+    return clusterTimeMillis;
+  }
+
+  @Override
+  public CompletableFuture<Boolean> putValues(int epoch, Map<String, String> values) {
+    return access.call(
+        current ->
+            current
+                .submit(new Command.PutValuesInEpoch(epoch, values))
+                .thenApply(
+                    isStored -> {
+                      if (!isStored && current.getState().getMembership().getEpoch() != epoch) {
+                        throw new UnavailableException("membership epoch " + epoch + " has ended");
+                      }
+                      return isStored;
+                    }));
   }
 
   @Override
@@ -183,6 +200,7 @@ final class LogNodeService implements NodeService, LogListener {
 
   /** Keeps an unchanged view, so that each request can compare it by identity. */
   private void refreshView() {
+    clusterTimeMillis = log.getState().getTimeMillis();
     ClusterView latest = createView();
     if (!latest.equals(view)) {
       view = latest;

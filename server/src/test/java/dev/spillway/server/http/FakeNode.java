@@ -169,7 +169,12 @@ final class FakeNode implements NodeService {
   }
 
   @Override
-  public CompletableFuture<Boolean> putValues(Map<String, String> values) {
+  public long getClusterTimeMillis() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> putValues(int epoch, Map<String, String> values) {
     throw new UnsupportedOperationException();
   }
 

@@ -6,6 +6,7 @@ import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.Leadership;
 import dev.spillway.log.ProducerBatch;
+import dev.spillway.log.UnavailableException;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.ClusterSettings;
 import dev.spillway.log.state.Member;
@@ -82,6 +83,10 @@ final class FakeCluster implements AutoCloseable {
   volatile Function<ProducerBatch, CompletableFuture<AppendResult>> sequencer =
       batch -> completedFuture(commitAt(batch.key().sequence()));
   volatile Runnable onReadBarrier = () -> {};
+  volatile long clusterTimeMillis = ARRIVAL_MILLIS;
+
+  /** Completes the reads and writes of the key-value store. */
+  volatile Executor valueSequencer = Runnable::run;
 
   private final EventLoopGroup eventLoops = EventLoops.createGroup("kafka-test", 1);
   private final Map<Integer, KafkaServer> servers = new ConcurrentHashMap<>();
@@ -132,6 +137,11 @@ final class FakeCluster implements AutoCloseable {
     return new GroupCoordinator(node, new MetadataCache(node), eventLoops.next());
   }
 
+  /** Returns once the nodes' event loop has run the tasks that it has now. */
+  void awaitEventLoop() {
+    eventLoops.submit(() -> {}).syncUninterruptibly();
+  }
+
   void stopNode(int nodeId) {
     setLive(nodeId, false);
     servers.remove(nodeId).close();
@@ -143,6 +153,7 @@ final class FakeCluster implements AutoCloseable {
     members.put(
         nodeId, new Member(nodeId, nodeId + 1, 0, addresses, isLive, false, 0, Member.WARM_STEP));
     membership = new Membership(membership.getEpoch() + 1, List.copyOf(members.values()));
+    clusterListeners.forEach(Runnable::run);
   }
 
   void electLeader(int nodeId) {
@@ -235,10 +246,22 @@ final class FakeCluster implements AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Boolean> putValues(Map<String, String> entries) {
-      entries.forEach(
-          (key, value) -> values.compute(key, (_, _) -> value.isEmpty() ? null : value));
-      return completedFuture(true);
+    public long getClusterTimeMillis() {
+      return clusterTimeMillis;
+    }
+
+    @Override
+    public CompletableFuture<Boolean> putValues(int epoch, Map<String, String> entries) {
+      return CompletableFuture.supplyAsync(
+          () -> {
+            if (epoch != membership.getEpoch()) {
+              throw new UnavailableException("membership epoch " + epoch + " has ended");
+            }
+            entries.forEach(
+                (key, value) -> values.compute(key, (_, _) -> value.isEmpty() ? null : value));
+            return true;
+          },
+          valueSequencer);
     }
 
     @Override
@@ -246,7 +269,7 @@ final class FakeCluster implements AutoCloseable {
       onReadBarrier.run();
       Map<String, String> matches = new HashMap<>(values);
       matches.keySet().removeIf(key -> !key.startsWith(prefix));
-      return completedFuture(matches);
+      return CompletableFuture.supplyAsync(() -> matches, valueSequencer);
     }
 
     @Override

@@ -110,7 +110,7 @@ class GroupTest {
         var coordinator = cluster.createCoordinator(0)) {
       assertThat(consumer.poll(TIMEOUT)).hasSize(2);
       consumer.commitSync();
-      long oldMillis = System.currentTimeMillis();
+      long oldMillis = cluster.clusterTimeMillis;
       long nowMillis = oldMillis + Duration.ofDays(8).toMillis();
       storeEmptyGroup("recent-commit", nowMillis, oldMillis);
       storeEmptyGroup("recent-member", oldMillis, nowMillis);
@@ -118,7 +118,8 @@ class GroupTest {
       var expected = new HashMap<>(cluster.values);
       expected.put("kafka/v1/unknown-departure/empty-since", Long.toString(nowMillis));
       storeEmptyGroup("expired", oldMillis, oldMillis);
-      coordinator.deleteExpiredGroups(nowMillis);
+      cluster.clusterTimeMillis = nowMillis;
+      coordinator.deleteExpiredGroups();
       FakeCluster.waitUntil(() -> cluster.values.equals(expected));
       assertThat(consumer.committed(Set.of(PARTITION)).get(PARTITION).offset()).isEqualTo(2);
 

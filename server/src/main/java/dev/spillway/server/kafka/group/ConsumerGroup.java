@@ -13,6 +13,7 @@ import java.util.SequencedMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.apache.kafka.common.GroupState;
@@ -46,6 +47,7 @@ final class ConsumerGroup {
 
   private final LongSupplier clockMillis;
   private final Consumer<ConsumerGroup> saveState;
+  private final LongPredicate tryReserveBytes;
   private GroupState state = GroupState.EMPTY;
   private int generationId;
   private String protocolType = "";
@@ -55,9 +57,11 @@ final class ConsumerGroup {
 
   /**
    * {@code saveState} runs whenever a successor of this coordinator needs a new {@link
-   * #encodeState}.
+   * #encodeState}. {@code tryReserveBytes} must grant each growth of {@link #computeByteCount}.
    */
-  ConsumerGroup(LongSupplier clockMillis, Consumer<ConsumerGroup> saveState) {
+  ConsumerGroup(
+      LongSupplier clockMillis, Consumer<ConsumerGroup> saveState, LongPredicate tryReserveBytes) {
+    this.tryReserveBytes = tryReserveBytes;
     this.clockMillis = clockMillis;
     this.saveState = saveState;
   }
@@ -69,6 +73,9 @@ final class ConsumerGroup {
   CompletableFuture<JoinGroupResponseData> join(
       JoinGroupRequestData request, String clientId, String clientHost, boolean memberIdRequired) {
     Errors error = validateJoin(request);
+    if (error == Errors.NONE && !tryReserveBytes.test(computeAddedBytes(request, clientId))) {
+      error = Errors.GROUP_MAX_SIZE_REACHED;
+    }
     if (error != Errors.NONE) {
       return completedFuture(createJoinError(error, request.memberId()));
     }
@@ -110,6 +117,12 @@ final class ConsumerGroup {
     }
     if (state == GroupState.STABLE) {
       return completedFuture(createSyncResponse(member));
+    }
+    long addedBytes =
+        request.assignments().stream().mapToLong(entry -> entry.assignment().length).sum();
+    if (isLeader(member) && !tryReserveBytes.test(addedBytes)) {
+      return completedFuture(
+          new SyncGroupResponseData().setErrorCode(Errors.GROUP_MAX_SIZE_REACHED.code()));
     }
     member.failPendingRequests(Errors.REBALANCE_IN_PROGRESS, clockMillis.getAsLong());
     var response = new CompletableFuture<SyncGroupResponseData>();
@@ -173,6 +186,25 @@ final class ConsumerGroup {
 
   void failPendingRequests(Errors error) {
     members.values().forEach(member -> member.failPendingRequests(error, clockMillis.getAsLong()));
+  }
+
+  /** Makes the next {@link #expireMembers} save the state. */
+  void markUnsaved() {
+    hasUnsavedChange = true;
+  }
+
+  long computeByteCount() {
+    return (long) GroupMember.FIXED_BYTES * issuedMemberIds.size()
+        + protocolType.length()
+        + members.values().stream().mapToLong(GroupMember::computeByteCount).sum();
+  }
+
+  private long computeAddedBytes(JoinGroupRequestData request, String clientId) {
+    GroupMember member = members.get(request.memberId());
+    return GroupMember.computeByteCount(request, clientId)
+        - (member == null ? 0 : member.computeByteCount() - member.assignment.length)
+        + request.protocolType().length()
+        - protocolType.length();
   }
 
   boolean hasMembers() {

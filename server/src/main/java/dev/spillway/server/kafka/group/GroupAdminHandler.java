@@ -86,12 +86,13 @@ public final class GroupAdminHandler {
     return coordinator.accessGroup(
         session,
         groupId,
-        group ->
+        (group, epoch) ->
             group.hasMembers()
                 ? completedFuture(Errors.NON_EMPTY_GROUP)
                 : coordinator
                     .getStore()
-                    .deleteGroup(groupId)
+                    .loadGroup(groupId)
+                    .thenCompose(stored -> coordinator.getStore().deleteGroup(epoch, stored))
                     .thenApply(deleted -> deleted ? Errors.NONE : Errors.GROUP_ID_NOT_FOUND),
         error -> error);
   }

@@ -8,11 +8,14 @@ import dev.spillway.server.kafka.metadata.ClusterMetadata;
 import dev.spillway.server.kafka.metadata.MetadataCache;
 import dev.spillway.server.kafka.wire.ClientSession;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -24,35 +27,58 @@ import org.apache.kafka.common.protocol.Errors;
 /**
  * Holds the groups that this node coordinates, and runs all work on them on one thread. A group is
  * loaded from the store on first use, so its members continue after a failover without a rebalance.
+ * It stays in memory only while this node is its coordinator in every membership.
  */
 public final class GroupCoordinator implements AutoCloseable {
   private static final int MAX_GROUP_COUNT = 10_000;
   private static final int MAX_GROUP_ID_LENGTH = 255;
+  private static final long MAX_MEMBER_BYTES = 16 << 20;
   private static final long MEMBER_CHECK_MILLIS = 200;
   private static final Duration OFFSET_RETENTION = Duration.ofDays(7);
 
+  /** Work on a group, whose writes to the store must name {@code epoch}. */
+  interface GroupAction<T> {
+    CompletableFuture<T> apply(ConsumerGroup group, int epoch);
+  }
+
   private final Map<String, ConsumerGroup> groups = new HashMap<>();
+  private final Map<String, List<CompletableFuture<ConsumerGroup>>> waitersByGroupId =
+      new HashMap<>();
+
+  /** The groups whose age is being read, and that no request has used since that began. */
+  private final Set<String> expiringGroupIds = new HashSet<>();
+
+  private final NodeService node;
   private final GroupStore store;
   private final MetadataCache cache;
   private final ScheduledExecutorService executor;
   private final List<Future<?>> timers;
 
+  /** The latest membership epoch against which {@link #groups} has been checked. */
+  private int checkedEpoch;
+
+  private long memberBytes;
+  private boolean isClosed;
+
   /** {@code executor} must have a single thread. */
   public GroupCoordinator(
       NodeService node, MetadataCache cache, ScheduledExecutorService executor) {
+    this.node = node;
     this.store = new GroupStore(node);
     this.cache = cache;
     this.executor = executor;
+    this.checkedEpoch = getEpoch(cache.getMetadata());
     this.timers =
         List.of(
             executor.scheduleWithFixedDelay(
                 this::expireMembers, 0, MEMBER_CHECK_MILLIS, TimeUnit.MILLISECONDS),
-            executor.scheduleWithFixedDelay(
-                () -> deleteExpiredGroups(System.currentTimeMillis()), 1, 10, TimeUnit.MINUTES));
+            executor.scheduleWithFixedDelay(this::deleteExpiredGroups, 1, 10, TimeUnit.MINUTES));
+    node.addClusterListener(this::onClusterChanged);
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
+    isClosed = true;
     timers.forEach(timer -> timer.cancel(false));
   }
 
@@ -60,22 +86,37 @@ public final class GroupCoordinator implements AutoCloseable {
     return store;
   }
 
-  /**
-   * Runs {@code action} on the coordinator's thread. If the client lacks the right, or the group is
-   * not available here, the result comes from {@code onError} instead.
-   */
+  long getClusterTimeMillis() {
+    return node.getClusterTimeMillis();
+  }
+
   <T> CompletableFuture<T> accessGroup(
       ClientSession session,
       String groupId,
       Function<ConsumerGroup, CompletableFuture<T>> action,
       Function<Errors, T> onError) {
+    return accessGroup(session, groupId, (group, _) -> action.apply(group), onError);
+  }
+
+  /**
+   * Runs {@code action} on the coordinator's thread. If the client lacks the right, or the group is
+   * not available here, the result comes from {@code onError} instead.
+   */
+  <T> CompletableFuture<T> accessGroup(
+      ClientSession session, String groupId, GroupAction<T> action, Function<Errors, T> onError) {
     if (!session.getUser().canUseGroup(groupId)) {
       return completedFuture(onError.apply(Errors.GROUP_AUTHORIZATION_FAILED));
     }
     if (groupId.isEmpty() || groupId.length() > MAX_GROUP_ID_LENGTH) {
       return completedFuture(onError.apply(Errors.INVALID_GROUP_ID));
     }
-    return runOnGroup(groupId, action, onError);
+    return runOnGroup(
+        groupId,
+        (group, epoch) -> {
+          expiringGroupIds.remove(groupId);
+          return action.apply(group, epoch);
+        },
+        onError);
   }
 
   /** Returns the stored and loaded groups that this node coordinates. */
@@ -86,103 +127,167 @@ public final class GroupCoordinator implements AutoCloseable {
             storedIds ->
                 Stream.concat(storedIds.stream(), groups.keySet().stream())
                     .distinct()
-                    .filter(this::isCoordinator)
+                    .filter(id -> isCoordinator(cache.getMetadata(), id))
                     .toList(),
             executor);
   }
 
   /** Deletes the groups that have had no member and no commit within the retention time. */
-  public void deleteExpiredGroups(long nowMillis) {
-    var _ = listGroupIds().thenAccept(ids -> ids.forEach(id -> deleteIfExpired(id, nowMillis)));
+  public void deleteExpiredGroups() {
+    var _ = listGroupIds().thenAccept(ids -> ids.forEach(this::deleteIfExpired));
   }
 
-  private void deleteIfExpired(String groupId, long nowMillis) {
+  private void deleteIfExpired(String groupId) {
     var _ =
-        store
-            .loadLastUseMillis(groupId)
-            .thenCompose(
-                lastUse ->
-                    runOnGroup(
-                        groupId,
-                        group ->
-                            group.isUnused()
-                                ? expireUnusedGroup(groupId, lastUse, nowMillis)
-                                : completedFuture(false),
-                        _ -> false));
+        runOnGroup(
+            groupId,
+            (group, epoch) -> {
+              if (!group.isUnused()) {
+                return completedFuture(false);
+              }
+              expiringGroupIds.add(groupId);
+              return store
+                  .loadGroup(groupId)
+                  .thenComposeAsync(stored -> expireUnusedGroup(epoch, groupId, stored), executor)
+                  .whenCompleteAsync((_, _) -> expiringGroupIds.remove(groupId), executor);
+            },
+            _ -> false);
   }
 
   /** A group whose departure time is unknown, as one that never had a member, starts to age now. */
   private CompletableFuture<Boolean> expireUnusedGroup(
-      String groupId, OptionalLong lastUseMillis, long nowMillis) {
-    if (lastUseMillis.isEmpty()) {
-      return store.saveEmptyState(groupId, nowMillis);
+      int epoch, String groupId, GroupStore.StoredGroup stored) {
+    if (!expiringGroupIds.contains(groupId)) {
+      return completedFuture(false);
     }
-    return lastUseMillis.getAsLong() < nowMillis - OFFSET_RETENTION.toMillis()
-        ? store.deleteGroup(groupId)
+    long nowMillis = getClusterTimeMillis();
+    if (stored.lastUseMillis().isEmpty()) {
+      return store.saveEmptyState(epoch, groupId, nowMillis);
+    }
+    return stored.lastUseMillis().getAsLong() < nowMillis - OFFSET_RETENTION.toMillis()
+        ? store.deleteGroup(epoch, stored)
         : completedFuture(false);
   }
 
+  /**
+   * The epoch is that of the request's arrival, so its writes cannot follow a later coordinator's.
+   */
   private <T> CompletableFuture<T> runOnGroup(
-      String groupId,
-      Function<ConsumerGroup, CompletableFuture<T>> action,
-      Function<Errors, T> onError) {
-    if (!isCoordinator(groupId)) {
+      String groupId, GroupAction<T> action, Function<Errors, T> onError) {
+    ClusterMetadata metadata = cache.getMetadata();
+    if (!isCoordinator(metadata, groupId)) {
       return completedFuture(onError.apply(Errors.NOT_COORDINATOR));
     }
     return completedFuture(groupId)
-        .thenComposeAsync(id -> loadAndRun(id, action), executor)
+        .thenComposeAsync(id -> loadAndRun(id, getEpoch(metadata), action), executor)
         .exceptionally(_ -> onError.apply(Errors.COORDINATOR_NOT_AVAILABLE));
   }
 
-  private <T> CompletableFuture<T> loadAndRun(
-      String groupId, Function<ConsumerGroup, CompletableFuture<T>> action) {
+  /** Requests that wait for a group's load keep their order, also against later ones. */
+  private <T> CompletableFuture<T> loadAndRun(String groupId, int epoch, GroupAction<T> action) {
     ConsumerGroup loaded = groups.get(groupId);
     if (loaded != null) {
-      return action.apply(loaded);
+      return action.apply(loaded, epoch);
     }
-    if (groups.size() >= MAX_GROUP_COUNT) {
-      throw new IllegalStateException("this node coordinates " + groups.size() + " groups");
+    var waiters = waitersByGroupId.get(groupId);
+    if (waiters == null) {
+      if (groups.size() + waitersByGroupId.size() >= MAX_GROUP_COUNT) {
+        throw new IllegalStateException("this node coordinates " + MAX_GROUP_COUNT + " groups");
+      }
+      waiters = new ArrayList<>();
+      waitersByGroupId.put(groupId, waiters);
+      CompletableFuture<Optional<byte[]>> state = store.loadState(groupId);
+      var _ = state.whenCompleteAsync((_, _) -> finishLoad(groupId, epoch, state), executor);
     }
-    return store
-        .loadState(groupId)
-        .thenComposeAsync(
-            state -> action.apply(groups.computeIfAbsent(groupId, id -> createGroup(id, state))),
-            executor);
+    CompletableFuture<ConsumerGroup> waiter = new CompletableFuture<>();
+    waiters.add(waiter);
+    return waiter.thenCompose(group -> action.apply(group, epoch));
+  }
+
+  private void finishLoad(String groupId, int epoch, CompletableFuture<Optional<byte[]>> state) {
+    var waiters = Objects.requireNonNull(waitersByGroupId.remove(groupId));
+    try {
+      if (getEpoch(cache.getMetadata()) != epoch) {
+        throw new IllegalStateException("membership epoch " + epoch + " has ended");
+      }
+      ConsumerGroup group = createGroup(groupId, state.join());
+      groups.put(groupId, group);
+      waiters.forEach(waiter -> waiter.complete(group));
+    } catch (RuntimeException e) {
+      waiters.forEach(waiter -> waiter.completeExceptionally(e));
+    }
   }
 
   private ConsumerGroup createGroup(String groupId, Optional<byte[]> state) {
     var group =
         new ConsumerGroup(
             () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
-            changed -> saveState(groupId, changed));
+            changed -> {
+              var _ = saveState(groupId, changed);
+            },
+            this::tryReserveBytes);
     state.map(WireReader::new).ifPresent(group::restoreState);
     return group;
   }
 
-  /** Best effort: a lost write costs one rebalance after a failover. */
-  private void saveState(String groupId, ConsumerGroup group) {
-    var _ =
-        group.hasMembers()
-            ? store.saveState(groupId, group.encodeState())
-            : store.saveEmptyState(groupId, System.currentTimeMillis());
+  private boolean tryReserveBytes(long byteCount) {
+    boolean fits = byteCount <= 0 || memberBytes + byteCount <= MAX_MEMBER_BYTES;
+    memberBytes += fits ? byteCount : 0;
+    return fits;
   }
 
-  private boolean isCoordinator(String groupId) {
-    ClusterMetadata metadata = cache.getMetadata();
-    return metadata.isServing() && metadata.isLocal(metadata.getCoordinator(groupId));
+  /** Completes once the group's present state has committed, or with false if the store is full. */
+  CompletableFuture<Boolean> commitState(String groupId, ConsumerGroup group) {
+    return completedFuture(group).thenComposeAsync(_ -> saveState(groupId, group), executor);
+  }
+
+  /** A write that fails is repeated for as long as this node coordinates the group. */
+  private CompletableFuture<Boolean> saveState(String groupId, ConsumerGroup group) {
+    if (!group.equals(groups.get(groupId))) {
+      return CompletableFuture.failedFuture(
+          new IllegalStateException("group " + groupId + " has another coordinator"));
+    }
+    CompletableFuture<Boolean> outcome =
+        group.hasMembers()
+            ? store.saveState(checkedEpoch, groupId, group.encodeState())
+            : store.saveEmptyState(checkedEpoch, groupId, getClusterTimeMillis());
+    return outcome.whenCompleteAsync(
+        (_, error) -> {
+          if (error != null) {
+            group.markUnsaved();
+          }
+        },
+        executor);
+  }
+
+  private synchronized void onClusterChanged() {
+    if (!isClosed) {
+      ClusterMetadata metadata = cache.getMetadata();
+      executor.execute(() -> dropMovedGroups(metadata));
+    }
+  }
+
+  private void dropMovedGroups(ClusterMetadata metadata) {
+    checkedEpoch = getEpoch(metadata);
+    for (var entry : Map.copyOf(groups).entrySet()) {
+      if (!isCoordinator(metadata, entry.getKey())) {
+        groups.remove(entry.getKey());
+        entry.getValue().failPendingRequests(Errors.NOT_COORDINATOR);
+      }
+    }
   }
 
   private void expireMembers() {
-    groups.entrySet().removeIf(entry -> expireGroup(entry.getKey(), entry.getValue()));
+    groups.values().forEach(ConsumerGroup::expireMembers);
+    groups.values().removeIf(ConsumerGroup::isUnused);
+    memberBytes = groups.values().stream().mapToLong(ConsumerGroup::computeByteCount).sum();
   }
 
-  /** Returns whether the group can be dropped from memory. */
-  private boolean expireGroup(String groupId, ConsumerGroup group) {
-    if (!isCoordinator(groupId)) {
-      group.failPendingRequests(Errors.NOT_COORDINATOR);
-      return true;
-    }
-    group.expireMembers();
-    return group.isUnused();
+  private static boolean isCoordinator(ClusterMetadata metadata, String groupId) {
+    return metadata.isServing() && metadata.isLocal(metadata.getCoordinator(groupId));
+  }
+
+  private static int getEpoch(ClusterMetadata metadata) {
+    return metadata.view().membership().getEpoch();
   }
 }

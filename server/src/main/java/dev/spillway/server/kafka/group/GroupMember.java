@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 /** One member of a {@link ConsumerGroup}, which owns and modifies it. */
 final class GroupMember {
   private static final int SILENCE_STEP_COUNT = 6;
+  static final int FIXED_BYTES = 128;
+  private static final int FIXED_PROTOCOL_BYTES = 32;
 
   final String memberId;
   final @Nullable String instanceId;
@@ -59,6 +61,31 @@ final class GroupMember {
     protocols.clear();
     request.protocols().forEach(offer -> protocols.put(offer.name(), offer.metadata()));
     return changed;
+  }
+
+  /** Estimates the size of the member in the group's state. */
+  long computeByteCount() {
+    long byteCount = computeByteCount(instanceId, clientId) + assignment.length;
+    for (var protocol : protocols.entrySet()) {
+      byteCount += computeProtocolBytes(protocol.getKey(), protocol.getValue());
+    }
+    return byteCount;
+  }
+
+  /** Estimates the size of the member that {@code request} describes, without an assignment. */
+  static long computeByteCount(JoinGroupRequestData request, String clientId) {
+    return computeByteCount(request.groupInstanceId(), clientId)
+        + request.protocols().stream()
+            .mapToLong(offer -> computeProtocolBytes(offer.name(), offer.metadata()))
+            .sum();
+  }
+
+  private static long computeByteCount(@Nullable String instanceId, String clientId) {
+    return (long) FIXED_BYTES + clientId.length() + (instanceId == null ? 0 : instanceId.length());
+  }
+
+  private static long computeProtocolBytes(String name, byte[] metadata) {
+    return (long) FIXED_PROTOCOL_BYTES + name.length() + metadata.length;
   }
 
   byte[] getMetadata(String protocolName) {

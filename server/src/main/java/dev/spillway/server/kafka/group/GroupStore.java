@@ -22,6 +22,9 @@ import java.util.stream.Collectors;
  * Base64, and {@code STREAM/PARTITION} holds {@code OFFSET,COMMIT_MILLIS,METADATA}. Offsets are
  * stored by stream id, so a view that is dropped and created again does not inherit them. While the
  * group has no member, {@code empty-since} holds the time at which that began.
+ *
+ * <p>Each write names the membership epoch in which this node was the group's coordinator, and
+ * commits in that epoch or never. So the writes of two coordinators cannot interleave.
  */
 final class GroupStore {
   private static final String PREFIX = "kafka/v1/";
@@ -32,6 +35,14 @@ final class GroupStore {
   record StreamPartition(int streamId, int partition) {}
 
   record CommittedOffset(long offset, long commitMillis, String metadata) {}
+
+  /**
+   * All that is stored for a group.
+   *
+   * @param lastUseMillis the later of the last commit and the last member's departure. That is the
+   *     earliest time for a group without offsets, and nothing if no departure is recorded
+   */
+  record StoredGroup(Set<String> keys, OptionalLong lastUseMillis) {}
 
   private final NodeService node;
 
@@ -52,40 +63,39 @@ final class GroupStore {
         .thenApply(values -> Optional.ofNullable(values.get(key)).map(Base64.getDecoder()::decode));
   }
 
-  CompletableFuture<Boolean> saveState(String groupId, byte[] state) {
-    return putState(groupId, Base64.getEncoder().encodeToString(state), DELETED);
+  CompletableFuture<Boolean> saveState(int epoch, String groupId, byte[] state) {
+    return putState(epoch, groupId, Base64.getEncoder().encodeToString(state), DELETED);
   }
 
-  CompletableFuture<Boolean> saveEmptyState(String groupId, long nowMillis) {
-    return putState(groupId, DELETED, Long.toString(nowMillis));
+  CompletableFuture<Boolean> saveEmptyState(int epoch, String groupId, long nowMillis) {
+    return putState(epoch, groupId, DELETED, Long.toString(nowMillis));
   }
 
-  private CompletableFuture<Boolean> putState(String groupId, String state, String emptySince) {
+  private CompletableFuture<Boolean> putState(
+      int epoch, String groupId, String state, String emptySince) {
     String prefix = getPrefix(groupId);
-    return node.putValues(Map.of(prefix + STATE_KEY, state, prefix + EMPTY_SINCE_KEY, emptySince));
+    return node.putValues(
+        epoch, Map.of(prefix + STATE_KEY, state, prefix + EMPTY_SINCE_KEY, emptySince));
   }
 
-  /**
-   * Returns the later of the last commit and the last member's departure. That is the earliest time
-   * for a group without offsets, and nothing if no departure is recorded.
-   */
-  CompletableFuture<OptionalLong> loadLastUseMillis(String groupId) {
+  CompletableFuture<StoredGroup> loadGroup(String groupId) {
     String prefix = getPrefix(groupId);
     return node.getValues(prefix)
-        .thenApply(
-            values -> {
-              OptionalLong lastCommit =
-                  parseOffsets(prefix, values).values().stream()
-                      .mapToLong(CommittedOffset::commitMillis)
-                      .max();
-              if (lastCommit.isEmpty()) {
-                return OptionalLong.of(Long.MIN_VALUE);
-              }
-              String emptySince = values.get(prefix + EMPTY_SINCE_KEY);
-              return emptySince == null
-                  ? OptionalLong.empty()
-                  : OptionalLong.of(Math.max(lastCommit.getAsLong(), Long.parseLong(emptySince)));
-            });
+        .thenApply(values -> new StoredGroup(values.keySet(), findLastUseMillis(prefix, values)));
+  }
+
+  private static OptionalLong findLastUseMillis(String prefix, Map<String, String> values) {
+    OptionalLong lastCommit =
+        parseOffsets(prefix, values).values().stream()
+            .mapToLong(CommittedOffset::commitMillis)
+            .max();
+    if (lastCommit.isEmpty()) {
+      return OptionalLong.of(Long.MIN_VALUE);
+    }
+    String emptySince = values.get(prefix + EMPTY_SINCE_KEY);
+    return emptySince == null
+        ? OptionalLong.empty()
+        : OptionalLong.of(Math.max(lastCommit.getAsLong(), Long.parseLong(emptySince)));
   }
 
   CompletableFuture<Map<StreamPartition, CommittedOffset>> loadOffsets(String groupId) {
@@ -116,7 +126,7 @@ final class GroupStore {
 
   /** Completes with false if the store is full. */
   CompletableFuture<Boolean> saveOffsets(
-      String groupId, Map<StreamPartition, CommittedOffset> offsets) {
+      int epoch, String groupId, Map<StreamPartition, CommittedOffset> offsets) {
     String prefix = getPrefix(groupId);
     Map<String, String> values = new HashMap<>();
     offsets.forEach(
@@ -124,19 +134,15 @@ final class GroupStore {
             values.put(
                 prefix + key.streamId() + "/" + key.partition(),
                 value.offset() + "," + value.commitMillis() + "," + value.metadata()));
-    return node.putValues(values);
+    return node.putValues(epoch, values);
   }
 
   /** Completes with false if nothing was stored for the group. */
-  CompletableFuture<Boolean> deleteGroup(String groupId) {
-    return node.getValues(getPrefix(groupId))
-        .thenCompose(
-            values ->
-                values.isEmpty()
-                    ? CompletableFuture.completedFuture(false)
-                    : node.putValues(
-                        values.keySet().stream()
-                            .collect(Collectors.toMap(key -> key, _ -> DELETED))));
+  CompletableFuture<Boolean> deleteGroup(int epoch, StoredGroup group) {
+    return group.keys().isEmpty()
+        ? CompletableFuture.completedFuture(false)
+        : node.putValues(
+            epoch, group.keys().stream().collect(Collectors.toMap(key -> key, _ -> DELETED)));
   }
 
   private static Map<StreamPartition, CommittedOffset> parseOffsets(

@@ -67,8 +67,28 @@ public final class MembershipHandler {
     return coordinator.accessGroup(
         request.getSession(),
         body.groupId(),
-        group -> group.join(body, request.getClientId(), host, memberIdRequired),
+        group ->
+            group
+                .join(body, request.getClientId(), host, memberIdRequired)
+                .thenCompose(response -> commitStaticMember(group, body, response)),
         error -> ConsumerGroup.createJoinError(error, body.memberId()));
+  }
+
+  /** A later coordinator would fence a static member whose id it does not find in the store. */
+  private CompletableFuture<JoinGroupResponseData> commitStaticMember(
+      ConsumerGroup group, JoinGroupRequestData body, JoinGroupResponseData response) {
+    if (body.groupInstanceId() == null
+        || !body.memberId().isEmpty()
+        || response.errorCode() != Errors.NONE.code()) {
+      return completedFuture(response);
+    }
+    return coordinator
+        .commitState(body.groupId(), group)
+        .thenApply(
+            isStored ->
+                isStored
+                    ? response
+                    : ConsumerGroup.createJoinError(Errors.GROUP_MAX_SIZE_REACHED, ""));
   }
 
   public CompletableFuture<SyncGroupResponseData> syncGroup(Request request) {

@@ -11,11 +11,14 @@ import dev.spillway.server.kafka.metadata.Topic;
 import dev.spillway.server.kafka.wire.Request;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponsePartition;
@@ -57,7 +60,8 @@ public final class OffsetHandler {
         if (error == Errors.NONE) {
           offsets.put(
               new StreamPartition(access.streamId(), index),
-              new CommittedOffset(partition.committedOffset(), System.currentTimeMillis(), text));
+              new CommittedOffset(
+                  partition.committedOffset(), coordinator.getClusterTimeMillis(), text));
         }
         var entry = new OffsetCommitResponsePartition().setPartitionIndex(index);
         topicResponse.partitions().add(entry.setErrorCode(error.code()));
@@ -67,13 +71,17 @@ public final class OffsetHandler {
         .accessGroup(
             request.getSession(),
             body.groupId(),
-            group -> saveOffsets(group, body, offsets),
+            (group, epoch) -> saveOffsets(group, epoch, body, offsets),
             error -> error)
         .thenApply(error -> applyGroupError(response, error));
   }
 
   public CompletableFuture<OffsetFetchResponseData> fetchOffsets(Request request) {
     var body = request.parseBody(OffsetFetchRequestData::new);
+    if (body.topics() != null) {
+      Request.checkEntryCount(
+          body.topics().stream().mapToInt(topic -> topic.partitionIndexes().size()).sum());
+    }
     return coordinator.accessGroup(
         request.getSession(),
         body.groupId(),
@@ -89,6 +97,7 @@ public final class OffsetHandler {
 
   private CompletableFuture<Errors> saveOffsets(
       ConsumerGroup group,
+      int epoch,
       OffsetCommitRequestData body,
       Map<StreamPartition, CommittedOffset> offsets) {
     Errors error =
@@ -99,7 +108,7 @@ public final class OffsetHandler {
     }
     return coordinator
         .getStore()
-        .saveOffsets(body.groupId(), offsets)
+        .saveOffsets(epoch, body.groupId(), offsets)
         .thenApply(stored -> stored ? Errors.NONE : Errors.INVALID_COMMIT_OFFSET_SIZE);
   }
 
@@ -116,11 +125,16 @@ public final class OffsetHandler {
       OffsetFetchRequestData body, Map<StreamPartition, CommittedOffset> offsets, Errors error) {
     ClusterMetadata metadata = cache.getMetadata();
     var response = new OffsetFetchResponseData().setErrorCode(error.code());
+    Set<TopicPartition> answered = new HashSet<>();
     for (var requested : body.topics() == null ? listCommitted(metadata, offsets) : body.topics()) {
       Topic topic = metadata.findTopic(requested.name());
       var topicResponse = new OffsetFetchResponseTopic().setName(requested.name());
       response.topics().add(topicResponse);
       for (int index : requested.partitionIndexes()) {
+        if (!answered.add(new TopicPartition(requested.name(), index))) {
+          // Each repetition would repeat the stored metadata.
+          continue;
+        }
         CommittedOffset committed =
             topic == null
                 ? NO_OFFSET

@@ -88,7 +88,7 @@ class ConsumerGroupTest {
   @Test
   void restoredGroupEqualsTheEncodedOne() {
     startStableGroup(createJoin("", "range").setGroupInstanceId("i"));
-    var restored = new ConsumerGroup(() -> nowMillis, _ -> {});
+    var restored = new ConsumerGroup(() -> nowMillis, _ -> {}, _ -> true);
     restored.restoreState(new WireReader(group.encodeState()));
     assertThat(restored.describe()).isEqualTo(group.describe());
   }
@@ -136,7 +136,8 @@ class ConsumerGroupTest {
   }
 
   private ConsumerGroup createGroup() {
-    return new ConsumerGroup(() -> nowMillis, changed -> savedStates.add(changed.encodeState()));
+    return new ConsumerGroup(
+        () -> nowMillis, changed -> savedStates.add(changed.encodeState()), _ -> true);
   }
 
   /** The outage before the change is longer than any session. */

@@ -1,0 +1,142 @@
+package dev.spillway.server.kafka;
+
+import static dev.spillway.server.kafka.FakeCluster.VIEW;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartition;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The order, durability and size of what a coordinator keeps for its groups. */
+@Timeout(60)
+class GroupStateTest {
+  /** Node 0 coordinates it while that node is live. */
+  private static final String GROUP = "b";
+
+  @AutoClose private final FakeCluster cluster = new FakeCluster();
+  @AutoClose private RawClient client;
+  private final BlockingQueue<Runnable> pendingOperations = new LinkedBlockingQueue<>();
+
+  @BeforeEach
+  void startNode() throws IOException {
+    cluster.startNode(0);
+    client = new RawClient(cluster.getPort(0));
+  }
+
+  @Test
+  void commitOfAFormerCoordinatorDoesNotOverrideALaterOne() throws Exception {
+    cluster.startNode(1);
+    cluster.valueSequencer = pendingOperations::add;
+    sendCommit(client, 100, "");
+    pendingOperations.take().run();
+    Runnable staleWrite = pendingOperations.take();
+    cluster.valueSequencer = Runnable::run;
+    cluster.setLive(0, false);
+    try (var other = new RawClient(cluster.getPort(1))) {
+      sendCommit(other, 1000, "");
+      assertThat(receiveCommitError(other)).isEqualTo(Errors.NONE);
+    }
+    cluster.setLive(0, true);
+    staleWrite.run();
+    assertThat(receiveCommitError(client)).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+    assertThat(fetchOffsets(1).getFirst().committedOffset()).isEqualTo(1000);
+  }
+
+  @Test
+  void staticMemberLearnsOnlyAnIdThatHasCommitted() throws Exception {
+    cluster.startNode(1);
+    cluster.valueSequencer = pendingOperations::add;
+    client.send(createJoin(GROUP, 10).setGroupInstanceId("instance"), 5);
+    pendingOperations.take().run();
+    Runnable stateWrite = pendingOperations.take();
+    cluster.setLive(0, false);
+    cluster.valueSequencer = Runnable::run;
+    stateWrite.run();
+    cluster.awaitEventLoop();
+    pendingOperations.forEach(Runnable::run);
+    var response = (JoinGroupResponseData) client.receive();
+    assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+    assertThat(response.memberId()).isEmpty();
+  }
+
+  @Test
+  void commitHasTheTimeOfTheCluster() throws Exception {
+    sendCommit(client, 1, "");
+    assertThat(receiveCommitError(client)).isEqualTo(Errors.NONE);
+    assertThat(cluster.values.values()).containsExactly("1," + cluster.clusterTimeMillis + ",");
+  }
+
+  @Test
+  void refusesMembersPastTheLimitOfGroupState() throws IOException {
+    for (int index = 0; index < 20; index++) {
+      client.send(createJoin("group-" + index, 1_000_000), 2);
+      assertThat(Errors.forCode(((JoinGroupResponseData) client.receive()).errorCode()))
+          .isEqualTo(index < 16 ? Errors.NONE : Errors.GROUP_MAX_SIZE_REACHED);
+    }
+  }
+
+  @Test
+  void answersARepeatedPartitionOnce() throws IOException {
+    sendCommit(client, 5, "m".repeat(4000));
+    assertThat(receiveCommitError(client)).isEqualTo(Errors.NONE);
+    assertThat(fetchOffsets(8000))
+        .map(OffsetFetchResponsePartition::committedOffset)
+        .containsExactly(5L);
+  }
+
+  private static JoinGroupRequestData createJoin(String groupId, int metadataBytes) {
+    var request =
+        new JoinGroupRequestData()
+            .setGroupId(groupId)
+            .setProtocolType("consumer")
+            .setSessionTimeoutMs(300_000)
+            .setRebalanceTimeoutMs(300_000);
+    request
+        .protocols()
+        .add(new JoinGroupRequestProtocol().setName("range").setMetadata(new byte[metadataBytes]));
+    return request;
+  }
+
+  private static void sendCommit(RawClient sender, long offset, String metadata)
+      throws IOException {
+    var partition =
+        new OffsetCommitRequestPartition()
+            .setCommittedOffset(offset)
+            .setCommittedMetadata(metadata);
+    var topic = new OffsetCommitRequestTopic().setName(VIEW).setPartitions(List.of(partition));
+    sender.send(new OffsetCommitRequestData().setGroupId(GROUP).setTopics(List.of(topic)), 7);
+  }
+
+  private static Errors receiveCommitError(RawClient sender) throws IOException {
+    var response = (OffsetCommitResponseData) sender.receive();
+    return Errors.forCode(response.topics().getFirst().partitions().getFirst().errorCode());
+  }
+
+  /** Names partition 0 {@code repetitionCount} times. */
+  private List<OffsetFetchResponsePartition> fetchOffsets(int repetitionCount) throws IOException {
+    var topic =
+        new OffsetFetchRequestTopic()
+            .setName(VIEW)
+            .setPartitionIndexes(Collections.nCopies(repetitionCount, 0));
+    client.send(new OffsetFetchRequestData().setGroupId(GROUP).setTopics(List.of(topic)), 5);
+    return ((OffsetFetchResponseData) client.receive()).topics().getFirst().partitions();
+  }
+}
