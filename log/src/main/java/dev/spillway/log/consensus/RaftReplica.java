@@ -7,6 +7,7 @@ import dev.spillway.transport.Clock;
 import io.microraft.RaftConfig;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
+import io.microraft.impl.log.RaftLog;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.InstallSnapshotRequest;
@@ -25,7 +26,14 @@ import java.util.random.RandomGenerator;
  * the messages that the node receives.
  */
 final class RaftReplica {
-  private static final int MAX_PENDING_ENTRIES = 256;
+  /**
+   * Sizes MicroRaft's ring buffer, which silently drops the oldest entries of a longer restored
+   * log. After a restart no entry past the snapshot counts as committed, so each follower must also
+   * hold the whole log of any other voter. Release 0.1.0 left up to 8,192 entries and those in
+   * flight.
+   */
+  private static final int MAX_PENDING_ENTRIES = 16_384;
+
   private static final int ENTRIES_PER_REQUEST = 128;
 
   /** The time in which cold nodes catch up on the producers' backlog after a power loss. */
@@ -66,7 +74,9 @@ final class RaftReplica {
     this.onLeadership = onLeadership;
     long heartbeatPeriodMillis = config.timing().getIdleMillis();
     SnapshotFiles snapshotFiles = new SnapshotFiles(environment, random);
-    snapshotSchedule = new SnapshotSchedule(config.snapshotInterval());
+    int snapshotInterval =
+        chooseSnapshotInterval(config.snapshotInterval(), image.getSnapshotIndex());
+    snapshotSchedule = new SnapshotSchedule(snapshotInterval);
     stateMachine = new RaftStateMachine(environment, this, snapshotSchedule, snapshotFiles);
     store = new RaftFileStore(environment.consensusDisk(), snapshotFiles, image);
     time = new ScaledTime(environment.clock(), environment.consensusLoop(), heartbeatPeriodMillis);
@@ -78,7 +88,7 @@ final class RaftReplica {
         RaftNode.newBuilder()
             .setGroupId(RaftMessageCodec.GROUP_ID)
             .setRestoredState(image.toRestoredState())
-            .setConfig(createRaftConfig(config))
+            .setConfig(createRaftConfig(snapshotInterval, image))
             .setExecutor(time)
             .setClock(time.createClock())
             .setRandom(time.createJitter(random))
@@ -93,13 +103,27 @@ final class RaftReplica {
     elections.start();
   }
 
-  private static RaftConfig createRaftConfig(LogConfig config) {
+  /**
+   * A release with another interval may have taken the restored snapshot so shortly before the next
+   * one that MicroRaft would try to keep entries that it does not have.
+   */
+  private static int chooseSnapshotInterval(int minInterval, long snapshotIndex) {
+    int interval = minInterval;
+    while (interval - snapshotIndex % interval
+        < RaftLog.getMaxLogEntryCountToKeepAfterSnapshot(interval)) {
+      interval++;
+    }
+    return interval;
+  }
+
+  private static RaftConfig createRaftConfig(int snapshotInterval, RaftImage image) {
+    int restoredCount = Math.toIntExact(image.getLastPosition().index() - image.getSnapshotIndex());
     return RaftConfig.newBuilder()
         .setLeaderHeartbeatPeriodSecs(1)
         .setLeaderHeartbeatTimeoutSecs(ScaledTime.TIMEOUT_SECONDS)
         .setLeaderElectionTimeoutMillis(ScaledTime.TIMEOUT_SECONDS * 1_000L / 4)
-        .setCommitCountToTakeSnapshot(config.snapshotInterval())
-        .setMaxPendingLogEntryCount(MAX_PENDING_ENTRIES)
+        .setCommitCountToTakeSnapshot(snapshotInterval)
+        .setMaxPendingLogEntryCount(restoredCount + MAX_PENDING_ENTRIES)
         .setAppendEntriesRequestBatchSize(ENTRIES_PER_REQUEST)
         .setTransferSnapshotsFromFollowersEnabled(false)
         .setRaftNodeReportPublishPeriodSecs(Integer.MAX_VALUE / 1_000)

@@ -1,5 +1,6 @@
 package dev.spillway.log.consensus;
 
+import dev.spillway.transport.Cancellable;
 import dev.spillway.transport.Clock;
 import dev.spillway.transport.Scheduler;
 import io.microraft.exception.RaftNodeFatalException;
@@ -7,6 +8,8 @@ import io.microraft.executor.RaftNodeExecutor;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneOffset;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -28,12 +31,14 @@ final class ScaledTime implements RaftNodeExecutor {
   private final Clock clock;
   private final Scheduler scheduler;
   private final long realNanosPerMilli;
+  private final Map<Long, Cancellable> timersById = new HashMap<>();
 
   /** Starts past the timeout, because MicroRaft takes time 0 for the last heartbeat of a leader. */
   private long clockMillis = TIMEOUT_MILLIS;
 
   private long lastLeaderNanos;
   private int generation;
+  private long nextTimerId;
 
   ScaledTime(Clock clock, Scheduler scheduler, long heartbeatPeriodMillis) {
     this.clock = clock;
@@ -94,12 +99,24 @@ final class ScaledTime implements RaftNodeExecutor {
 
   @Override
   public void schedule(Runnable task, long delay, TimeUnit unit) {
-    scheduler.schedule(unit.toMillis(delay) * realNanosPerMilli, wrapTask(task));
+    long timerId = nextTimerId++;
+    Runnable wrapped = wrapTask(task);
+    timersById.put(
+        timerId,
+        scheduler.schedule(
+            unit.toMillis(delay) * realNanosPerMilli,
+            () -> {
+              timersById.remove(timerId);
+              wrapped.run();
+            }));
   }
 
   /** Cancels the tasks and timers submitted so far. Later ones run. */
   void cancelTasks() {
     generation++;
+    // A pending timer would keep the node and its log in memory, for up to a day.
+    timersById.values().forEach(Cancellable::cancel);
+    timersById.clear();
   }
 
   private Runnable wrapTask(Runnable task) {

@@ -75,7 +75,7 @@ public final class SimulatedScheduler implements Scheduler {
   }
 
   private final class Timer implements Cancellable, Runnable {
-    private final Runnable task;
+    private Runnable task;
     private boolean isCancelled;
 
     Timer(Runnable task) {
@@ -90,14 +90,13 @@ public final class SimulatedScheduler implements Scheduler {
 
     @Override
     public void run() {
-      if (!isCancelled) {
-        task.run();
-      }
+      task.run();
     }
 
     @Override
     public void cancel() {
       isCancelled = true;
+      task = () -> {};
     }
   }
 }

@@ -20,8 +20,10 @@ import io.microraft.MembershipChangeMode;
 import io.microraft.RaftEndpoint;
 import io.microraft.model.RaftModelFactory;
 import io.microraft.model.impl.DefaultRaftModelFactory;
+import io.microraft.model.log.SnapshotChunk;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +33,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Elections and recovery of two voters that start from prepared logs. */
 class RaftReplicaTest {
@@ -46,6 +50,7 @@ class RaftReplicaTest {
   private final SplittableRandom random = new SplittableRandom(1);
   private final SimulatedNetwork network = new SimulatedNetwork(time, random.split());
   private final List<RaftReplica> leaders = new ArrayList<>();
+  private final List<RaftEndpoint> voters = new ArrayList<>(List.of(BEHIND, AHEAD));
 
   @Test
   void electsTheBestLogAfterACandidateBelowTheFloorHasRaisedItsTerm() throws IOException {
@@ -74,30 +79,72 @@ class RaftReplicaTest {
 
   @Test
   void learnerThatStoppedBetweenASnapshotAndItsPromotionResumesAsAVoter() throws IOException {
-    List<RaftEndpoint> voters = List.of(BEHIND, AHEAD);
     RaftImage learner = new RaftImage(AHEAD);
     learner.setTerm(TERM, Optional.of(AHEAD));
-    learner.setSnapshot(
-        MODELS
-            .createSnapshotChunkBuilder()
-            .setIndex(2)
-            .setTerm(TERM)
-            .setGroupMembersView(
-                MODELS
-                    .createRaftGroupMembersViewBuilder()
-                    .setLogIndex(1)
-                    .setMembers(voters)
-                    .setVotingMembers(voters)
-                    .build())
-            .setOperation(new Snapshot(new SequencerState().encodeSnapshot(), List.of()))
-            .setSnapshotChunkCount(1)
-            .build());
+    learner.setSnapshot(createSnapshot(2));
 
     RaftReplica ahead = startReplica(learner);
     startReplica(createImage(BEHIND, 1));
     time.runFor(TimeUnit.SECONDS.toNanos(5));
 
     assertThat(leaders).containsExactly(ahead);
+  }
+
+  /** Release 0.1.0 took a snapshot every 8,192 entries. */
+  @ParameterizedTest
+  @CsvSource({"2509, 2509", "8191, 8191", "8195, 8195", "100, 8191", "30000, 30000"})
+  void commitsRestoredLogThatIsLongerThanTheSnapshotInterval(int behindCount, int aheadCount)
+      throws IOException {
+    RaftImage behind = createImage(BEHIND, behindCount);
+    RaftImage ahead = createImage(AHEAD, aheadCount);
+    for (RaftImage image : List.of(behind, ahead)) {
+      image.setTerm(aheadCount, Optional.of(image.getId()));
+      startReplica(image);
+    }
+
+    time.runFor(TimeUnit.SECONDS.toNanos(30));
+
+    assertThat(leaders).hasSize(1);
+    assertThat(List.of(behind, ahead))
+        .allSatisfy(
+            image ->
+                assertThat(image.getSnapshotIndex())
+                    .isGreaterThan(aheadCount - LogConfig.DEFAULT_SNAPSHOT_INTERVAL));
+  }
+
+  @Test
+  void followerCatchesUpFromARestoredSnapshotJustBeforeTheNextOne() throws IOException {
+    VoterId thirdId = VoterId.create(2, 1, 3);
+    voters.add(thirdId);
+    RaftImage ahead = createImage(AHEAD, 2_100);
+    for (RaftImage image : List.of(ahead, createImage(thirdId, 2_100))) {
+      image.setSnapshot(createSnapshot(2_000));
+      image.setTerm(2_100, Optional.empty());
+      startReplica(image);
+    }
+    time.runFor(TimeUnit.SECONDS.toNanos(5));
+
+    RaftImage behind = createImage(BEHIND, 1_900);
+    startReplica(behind);
+    time.runFor(TimeUnit.SECONDS.toNanos(10));
+
+    assertThat(behind.getLastPosition()).isEqualTo(ahead.getLastPosition());
+  }
+
+  @Test
+  void stoppedReplicaIsNotRetainedByItsTimers() throws IOException {
+    RaftImage image = createImage(BEHIND, 1);
+    WeakReference<RaftReplica> reference =
+        new WeakReference<>(
+            new RaftReplica(
+                createConfig(0), createEnvironment(0), random, image, LogPosition.EMPTY, _ -> {}));
+    time.runFor(TimeUnit.SECONDS.toNanos(1));
+
+    reference.get().stop();
+    time.runFor(TimeUnit.SECONDS.toNanos(60));
+
+    System.gc();
+    assertThat(reference.get()).isNull();
   }
 
   @Test
@@ -222,7 +269,7 @@ class RaftReplicaTest {
     Scheduler loop = process.createScheduler(DelayDistribution.uniform(0, 100_000));
     SimulatedDisk disk = new SimulatedDisk(random.split());
     PeerNetwork peers = network.attachNode(nodeId, process);
-    SEEDS.forEach(peers::setAddress);
+    VoterId.castAll(voters).forEach(id -> peers.setAddress(id.nodeId(), ADDRESS));
     return new LogEnvironment(
         new SimulatedClock(time, 0),
         peers,
@@ -242,11 +289,27 @@ class RaftReplicaTest {
     return LogConfig.withDefaults(nodeId, new NodeAddresses(ADDRESS, ADDRESS, ADDRESS), SEEDS);
   }
 
-  private static RaftImage createImage(VoterId id, int lastIndex) {
+  private SnapshotChunk createSnapshot(int index) {
+    return MODELS
+        .createSnapshotChunkBuilder()
+        .setIndex(index)
+        .setTerm(index)
+        .setGroupMembersView(
+            MODELS
+                .createRaftGroupMembersViewBuilder()
+                .setLogIndex(1)
+                .setMembers(voters)
+                .setVotingMembers(voters)
+                .build())
+        .setOperation(new Snapshot(new SequencerState().encodeSnapshot(), List.of()))
+        .setSnapshotChunkCount(1)
+        .build();
+  }
+
+  private RaftImage createImage(VoterId id, int lastIndex) {
     RaftImage image = new RaftImage(id);
     image.setVoting(true);
     image.setTerm(TERM, Optional.of(id));
-    List<RaftEndpoint> voters = List.of(BEHIND, AHEAD);
     Object configuration =
         MODELS
             .createUpdateRaftGroupMembersOpBuilder()

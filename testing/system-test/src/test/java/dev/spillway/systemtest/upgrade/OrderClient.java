@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -41,7 +42,6 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 /** Sends the same bytes to the released build and to this one, and reads their results. */
 final class OrderClient {
   static final ObjectMapper JSON = new ObjectMapper();
-  static final Path ARCHIVE = Path.of("src/test/resources/upgrade/released-data.tar.gz");
   static final String RECORDING_FILE = "recording.json";
 
   private static final long CREATE_MILLIS = 1_700_000_000_000L;
@@ -51,6 +51,10 @@ final class OrderClient {
 
   OrderClient(LocalCluster cluster) {
     this.cluster = cluster;
+  }
+
+  static Path getArchive(String release) {
+    return Path.of("src/test/resources/upgrade", release + ".tar.gz").toAbsolutePath();
   }
 
   static LocalCluster.Builder defineCluster(Path directory) throws IOException {
@@ -171,6 +175,22 @@ final class OrderClient {
     }
   }
 
+  List<String> readStatements() throws IOException, InterruptedException {
+    return cluster.getJson(0, "/v1/catalog").findValuesAsText("sql");
+  }
+
+  /** Joins {@code group}, reads from {@code per_second}, and commits as a member. */
+  void commitAsMember(String group) {
+    try (var consumer = createConsumer(Map.of("group.id", group, "group.instance.id", "reader"))) {
+      consumer.subscribe(List.of("per_second"));
+      await("rows for group " + group)
+          .atMost(LocalCluster.TIMEOUT)
+          .pollInSameThread()
+          .until(() -> !consumer.poll(Duration.ofMillis(100)).isEmpty());
+      consumer.commitSync();
+    }
+  }
+
   Admin createAdmin() {
     return Admin.create(Map.<String, Object>of("bootstrap.servers", cluster.getBootstrapServers()));
   }
@@ -188,15 +208,14 @@ final class OrderClient {
   }
 
   private KafkaConsumer<String, String> createConsumer() {
-    return new KafkaConsumer<>(
-        Map.<String, Object>of(
-            "bootstrap.servers",
-            cluster.getBootstrapServers(),
-            "auto.offset.reset",
-            "earliest",
-            "fetch.max.wait.ms",
-            50),
-        new StringDeserializer(),
-        new StringDeserializer());
+    return createConsumer(Map.of());
+  }
+
+  private KafkaConsumer<String, String> createConsumer(Map<String, Object> extraSettings) {
+    Map<String, Object> settings = new HashMap<>(extraSettings);
+    settings.put("bootstrap.servers", cluster.getBootstrapServers());
+    settings.put("auto.offset.reset", "earliest");
+    settings.put("fetch.max.wait.ms", 50);
+    return new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
   }
 }

@@ -8,11 +8,15 @@ import java.util.Map;
  *
  * @param rows the published rows of each stream
  * @param groupOffsets the committed offset of each group and partition of {@code per_second}
+ * @param pendingRows rows of the open window, which the released build published after a restart
+ * @param statements the SQL text of each definition in the catalog
  */
 record Recording(
     List<Acknowledgement> acknowledgements,
     Map<String, List<Row>> rows,
-    Map<String, Map<Integer, Long>> groupOffsets) {
+    Map<String, Map<Integer, Long>> groupOffsets,
+    Map<String, List<Row>> pendingRows,
+    List<String> statements) {
 
   /** How a request identifies itself for deduplication. */
   enum Protocol {

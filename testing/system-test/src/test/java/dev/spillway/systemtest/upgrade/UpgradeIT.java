@@ -17,8 +17,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Opens the data directories that {@link ReleasedDataWriter} archived. Their age does not matter,
@@ -35,16 +36,13 @@ class UpgradeIT {
 
   @TempDir private Path directory;
 
-  @Test
-  void opensTheDataOfTheLastRelease() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"0.1.0", "0.2.0"})
+  void opensTheDataOfARelease(String release) throws Exception {
     ClientProcess.run(
         directory,
         List.of(
-            "tar",
-            "-xzf",
-            OrderClient.ARCHIVE.toAbsolutePath().toString(),
-            "-C",
-            directory.toString()),
+            "tar", "-xzf", OrderClient.getArchive(release).toString(), "-C", directory.toString()),
         List.of());
     Recording recording =
         OrderClient.JSON.readValue(
@@ -57,6 +55,7 @@ class UpgradeIT {
           .isNotEmpty()
           .allMatch(function -> function.path("jars").size() == 1);
       assertTotals(client, "per_minute", 60_000, recording.acknowledgements());
+      recording.pendingRows().forEach((view, rows) -> awaitRows(client, view, rows));
 
       List<Acknowledgement> acknowledgements = new ArrayList<>(recording.acknowledgements());
       int nextSequence = acknowledgements.getLast().sequence() + 1;
@@ -74,7 +73,20 @@ class UpgradeIT {
     }
   }
 
+  /** Ignores the offsets, because the order of a window's rows is not defined. */
+  private static void awaitRows(OrderClient client, String view, List<Row> expected) {
+    await(view)
+        .atMost(LocalCluster.TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(client.readRows(view))
+                    .map(Row::json)
+                    .containsExactlyInAnyOrderElementsOf(
+                        expected.stream().map(Row::json).toList()));
+  }
+
   private static void assertRecording(OrderClient client, Recording recording) throws Exception {
+    assertThat(client.readStatements()).isEqualTo(recording.statements());
     try (Admin admin = client.createAdmin()) {
       for (var group : recording.groupOffsets().entrySet()) {
         assertThat(OrderClient.readGroupOffsets(admin, group.getKey()))
