@@ -236,7 +236,11 @@ public final class ReplicatedLog {
 
   /** Returns whether this node's disk has a synced copy of the chunk. */
   public boolean storesChunk(long chunkId) {
-    return store.contains(chunkId);
+    return getState()
+        .getChunks()
+        .find(chunkId)
+        .filter(chunk -> store.contains(chunkId, chunk.checksum()))
+        .isPresent();
   }
 
   /** Keeps work away from the node until {@code isWarmedUp} holds, if the others can carry it. */
@@ -326,11 +330,18 @@ public final class ReplicatedLog {
     Optional<ByteBuffer> content =
         appender
             .findPendingContent(chunkId)
-            .or(() -> store.findCachedResult(chunkId).map(DiskRecord::getContent));
+            .or(() -> findCachedResult(chunkId).map(DiskRecord::getContent));
     if (content.isPresent()) {
       return CompletableFuture.completedFuture(content.get());
     }
     return fetcher.fetch(chunkId).thenApply(DiskRecord::getContent);
+  }
+
+  private Optional<DiskRecord> findCachedResult(long chunkId) {
+    return getState()
+        .getChunks()
+        .find(chunkId)
+        .flatMap(chunk -> store.findCachedResult(chunkId, chunk.checksum()));
   }
 
   /** See {@link ChunkRepair#getReplicatedUntilMillis}. */
@@ -383,7 +394,9 @@ public final class ReplicatedLog {
     }
     return repair.isRestored()
         ? Optional.empty()
-        : Optional.of("the node is fetching its missing replicas");
+        : Optional.of(
+            "the node is fetching its missing replicas"
+                + (store.isFull() ? ", and its disk is full" : ""));
   }
 
   private void stepRepair() {

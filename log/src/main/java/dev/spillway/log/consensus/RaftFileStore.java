@@ -1,7 +1,11 @@
 package dev.spillway.log.consensus;
 
-import dev.spillway.codec.FormatException;
-import dev.spillway.codec.WireReader;
+import static dev.spillway.log.consensus.RaftFileReader.CHECKPOINT;
+import static dev.spillway.log.consensus.RaftFileReader.ENTRIES;
+import static dev.spillway.log.consensus.RaftFileReader.ROLE;
+import static dev.spillway.log.consensus.RaftFileReader.SYNC_MARKER;
+import static dev.spillway.log.consensus.RaftFileReader.TRUNCATION;
+
 import dev.spillway.codec.WireWriter;
 import dev.spillway.log.storage.DiskRecord;
 import dev.spillway.transport.Disk;
@@ -18,6 +22,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a {@link RaftImage} in one file: a checkpoint of the whole image, then the changes since.
@@ -26,10 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RaftFileStore implements RaftStore {
   private static final String FILE_PREFIX = "raft-";
-  private static final int CHECKPOINT = 1;
-  private static final int ROLE = 2;
-  private static final int ENTRIES = 3;
-  private static final int TRUNCATION = 4;
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftFileStore.class);
 
   /** A sync that does not grow the file needs no file system journal commit. */
   private static final int MAX_PREALLOCATION_BYTES = 256 << 10;
@@ -39,6 +42,7 @@ final class RaftFileStore implements RaftStore {
   private final RaftImage image;
   private @Nullable DiskFile file;
   private long position;
+  private long syncedBytes;
   private long allocatedBytes;
 
   /** Replaces whatever Raft state {@code disk} holds by {@code image}. */
@@ -49,32 +53,38 @@ final class RaftFileStore implements RaftStore {
     writeCheckpoint();
   }
 
-  /** Returns the newest image whose checkpoint is intact, up to its first damaged change. */
+  /**
+   * Returns the newest image. A damaged log counts as lost, because its remainder would pass for a
+   * complete one.
+   */
   static Optional<RaftImage> load(Disk disk) throws IOException {
+    return readNewestFile(disk)
+        .filter(content -> content.damagePosition().isEmpty())
+        .flatMap(RaftFileReader.Content::intactPrefix);
+  }
+
+  /** As {@link #load}, for a forced recovery: a damaged log is returned up to the damage. */
+  static Optional<RaftImage> loadIntactPrefix(Disk disk) throws IOException {
+    return readNewestFile(disk).flatMap(RaftFileReader.Content::intactPrefix);
+  }
+
+  /** Skips the files whose checkpoint was never completed. */
+  private static Optional<RaftFileReader.Content> readNewestFile(Disk disk) throws IOException {
     for (String name : listFiles(disk).reversed()) {
-      List<DiskRecord> records;
-      try (DiskFile candidate = disk.open(name)) {
-        records = DiskRecord.readAll(candidate);
+      RaftFileReader.Content content = RaftFileReader.readFile(disk, name);
+      if (content.damagePosition().isPresent()) {
+        LOGGER.warn(
+            "the Raft log {} is damaged at byte {}{}. This node waits for another voter's log."
+                + " If there is none, restore a backup or force a recovery",
+            name,
+            content.damagePosition().getAsLong(),
+            content.intactPrefix().isEmpty() ? ", or its snapshot file is" : "");
       }
-      Optional<RaftImage> image =
-          records.isEmpty() ? Optional.empty() : readCheckpoint(disk, records.getFirst());
-      if (image.isPresent()) {
-        records.subList(1, records.size()).forEach(record -> replay(record, image.get()));
-        return image;
+      if (content.damagePosition().isPresent() || content.intactPrefix().isPresent()) {
+        return Optional.of(content);
       }
     }
     return Optional.empty();
-  }
-
-  private static Optional<RaftImage> readCheckpoint(Disk disk, DiskRecord checkpoint)
-      throws IOException {
-    WireReader reader = new WireReader(checkpoint.getContent());
-    Optional<String> baseName = reader.readOptional(WireReader::readString);
-    if (baseName.isEmpty()) {
-      return Optional.of(RaftImage.readWithoutBase(Optional.empty(), reader));
-    }
-    return SnapshotFiles.read(disk, baseName.get())
-        .map(base -> RaftImage.readWithoutBase(Optional.of(base), reader));
   }
 
   static void deleteAll(Disk disk) throws IOException {
@@ -87,16 +97,6 @@ final class RaftFileStore implements RaftStore {
 
   private static List<String> listFiles(Disk disk) throws IOException {
     return disk.listFiles().stream().filter(name -> name.startsWith(FILE_PREFIX)).toList();
-  }
-
-  private static void replay(DiskRecord record, RaftImage image) {
-    WireReader reader = new WireReader(record.getContent());
-    switch ((int) record.getKey()) {
-      case ROLE -> image.readRole(reader);
-      case ENTRIES -> reader.readList(RaftLogCodec::readEntry).forEach(image::append);
-      case TRUNCATION -> image.truncateFrom(reader.readVarLong());
-      default -> throw new FormatException("unknown Raft file record " + record.getKey());
-    }
   }
 
   private void writeCheckpoint() throws IOException {
@@ -130,6 +130,7 @@ final class RaftFileStore implements RaftStore {
   private void startFile(String name, Optional<String> baseName) throws IOException {
     file = null;
     position = 0;
+    syncedBytes = 0;
     allocatedBytes = 0;
     try {
       file = disk.open(name);
@@ -152,10 +153,11 @@ final class RaftFileStore implements RaftStore {
   private void write(int type, Consumer<WireWriter> encoder) throws IOException {
     WireWriter writer = new WireWriter();
     encoder.accept(writer);
-    DiskRecord record = DiskRecord.create(type, List.of(writer.toBuffer()));
+    DiskRecord record =
+        DiskRecord.create(RaftFileReader.createKey(type, syncedBytes), List.of(writer.toBuffer()));
     getFile().write(position, record.bytes());
     position += record.getSize();
-    if (position > allocatedBytes) {
+    if (position + DiskRecord.HEADER_BYTES > allocatedBytes) {
       int extraBytes = (int) Math.min(position, MAX_PREALLOCATION_BYTES);
       getFile().write(position, ByteBuffer.allocate(extraBytes));
       allocatedBytes = position + extraBytes;
@@ -228,5 +230,8 @@ final class RaftFileStore implements RaftStore {
   @Override
   public void flush() throws IOException {
     getFile().sync();
+    syncedBytes = position;
+    long markerKey = RaftFileReader.createKey(SYNC_MARKER, syncedBytes);
+    getFile().write(position, DiskRecord.create(markerKey, List.of()).bytes());
   }
 }

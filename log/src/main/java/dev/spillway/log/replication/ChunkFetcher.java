@@ -103,7 +103,7 @@ public final class ChunkFetcher {
     if (fetch == null) {
       return;
     }
-    if (chunk.isPresent()) {
+    if (chunk.isPresent() && matchesDescriptor(chunkId, chunk.get())) {
       if (nodeId != localId && nodeId == fetch.source && fetch.timer != null) {
         monitor.recordDuration(environment.clock().getMonotonicNanos() - fetch.requestNanos);
       }
@@ -112,6 +112,15 @@ public final class ChunkFetcher {
     } else if (nodeId == fetch.source && !fetch.untried.isEmpty()) {
       askNext(chunkId);
     }
+  }
+
+  private boolean matchesDescriptor(long chunkId, DiskRecord chunk) {
+    return state
+        .get()
+        .getChunks()
+        .find(chunkId)
+        .filter(expected -> expected.checksum() == chunk.getChecksum())
+        .isPresent();
   }
 
   private void startTimer(long chunkId, Fetch fetch, long timeoutNanos) {

@@ -115,18 +115,22 @@ public final class ChunkRepair {
         keptNodeIds.add(member.nodeId());
       }
     }
+    List<Member> writableMembers =
+        membership.getActiveMembers().stream()
+            .filter(member -> !current.getNodes().isDiskFull(member))
+            .toList();
     Set<Long> nowMissing = new HashSet<>();
     List<ChunkDescriptor> requiredChunks = new ArrayList<>();
     current.getChunks().stream()
         .forEach(
             chunk -> {
               boolean isListed = chunk.replicas().contains(localId);
-              if (isListed && !store.contains(chunk.chunkId())) {
+              if (isListed && !isStored(chunk)) {
                 nowMissing.add(chunk.chunkId());
                 if (!hasScanned || missing.contains(chunk.chunkId())) {
                   requiredChunks.add(chunk);
                 }
-              } else if (isReplacement(chunk, membership, keptNodeIds)) {
+              } else if (isReplacement(chunk, membership, keptNodeIds, writableMembers)) {
                 requiredChunks.add(chunk);
               }
             });
@@ -146,11 +150,22 @@ public final class ChunkRepair {
         chunk -> copies.add(chunk.chunkId(), Math.max(MIN_COPY_BYTES, chunk.length())));
   }
 
+  private boolean isStored(ChunkDescriptor chunk) {
+    return store.contains(chunk.chunkId(), chunk.checksum());
+  }
+
+  private boolean canStore(ChunkDescriptor chunk) {
+    return isStored(chunk) || store.hasSpaceForRepair(chunk.length());
+  }
+
   /**
    * Returns whether this node is the one to add a replica, or to drop a leaving node from the list.
    */
   private boolean isReplacement(
-      ChunkDescriptor chunk, Membership membership, Set<Integer> keptNodeIds) {
+      ChunkDescriptor chunk,
+      Membership membership,
+      Set<Integer> keptNodeIds,
+      List<Member> writableMembers) {
     int keptCount = 0;
     for (int nodeId : chunk.replicas()) {
       keptCount += keptNodeIds.contains(nodeId) ? 1 : 0;
@@ -160,7 +175,7 @@ public final class ChunkRepair {
       return keptCount < chunk.replicas().size() && isLastKeptReplica(chunk, keptNodeIds);
     }
     List<Member> candidates =
-        membership.getActiveMembers().stream()
+        writableMembers.stream()
             .filter(member -> !chunk.replicas().contains(member.nodeId()))
             .toList();
     if (candidates.isEmpty()) {
@@ -194,15 +209,28 @@ public final class ChunkRepair {
   private void startCopy(long chunkId) {
     deadlineMillisByChunk.put(
         chunkId, environment.clock().getMonotonicMillis() + COPY_TIMEOUT_MILLIS);
+    ChunkDescriptor descriptor = state.get().getChunks().find(chunkId).orElse(null);
+    if (descriptor == null) {
+      removeCopy(chunkId);
+    } else if (canStore(descriptor)) {
+      fetchAndStore(descriptor);
+    } else {
+      // A local copy whose last read failed needs no space, and may be readable again.
+      store.read(chunkId, descriptor.checksum(), _ -> removeCopy(chunkId));
+    }
+  }
+
+  private void fetchAndStore(ChunkDescriptor descriptor) {
+    long chunkId = descriptor.chunkId();
     var _ =
         fetcher
             .fetch(chunkId)
             .whenCompleteAsync(
                 (chunk, failure) -> {
-                  if (failure == null) {
+                  if (failure == null && canStore(descriptor)) {
                     store.write(chunk, () -> finishCopy(chunkId));
                   } else {
-                    finishCopy(chunkId);
+                    removeCopy(chunkId);
                   }
                 },
                 environment.mainLoop());

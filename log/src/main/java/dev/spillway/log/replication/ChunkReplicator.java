@@ -4,7 +4,6 @@ import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.state.ChunkDescriptor;
 import dev.spillway.log.state.ChunkTable;
-import dev.spillway.log.state.Incarnation;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.ProposalId;
 import dev.spillway.log.state.ProposalKind;
@@ -255,12 +254,7 @@ public final class ChunkReplicator {
   }
 
   private boolean isFull(Member member) {
-    return state
-        .get()
-        .getNodes()
-        .findLive(member.incarnation())
-        .filter(Incarnation::isDiskFull)
-        .isPresent();
+    return state.get().getNodes().isDiskFull(member);
   }
 
   private int getRequiredCopyCount() {

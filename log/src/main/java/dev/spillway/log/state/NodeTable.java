@@ -37,6 +37,11 @@ public final class NodeTable {
     return Optional.ofNullable(liveIncarnations.get(incarnation));
   }
 
+  /** Returns whether {@code member} is live and has reported a full disk. */
+  public boolean isDiskFull(Member member) {
+    return findLive(member.incarnation()).filter(Incarnation::isDiskFull).isPresent();
+  }
+
   /** Returns the number of the latest registration. */
   public int getLastIncarnation() {
     return lastIncarnation;

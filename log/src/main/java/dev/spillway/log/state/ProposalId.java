@@ -27,6 +27,11 @@ public final class ProposalId {
     return ProposalKind.fromIndex((int) (id >>> COUNTER_BITS) & ((1 << KIND_BITS) - 1));
   }
 
+  /** Unlike {@link #getKind}, this accepts any number. */
+  public static boolean hasKind(long id, ProposalKind kind) {
+    return id == create(getIncarnation(id), kind, getCounter(id));
+  }
+
   public static long getCounter(long id) {
     return id & ((1L << COUNTER_BITS) - 1);
   }

@@ -39,6 +39,11 @@ public final class ChunkStore {
   private final ChunkCache resultCache = new ChunkCache(24 << 20);
   private long expectedResultBytes;
   private long freeBytes;
+
+  /** The size of all writes, and of those that {@link #freeBytes} reflects. */
+  private long acceptedBytes;
+
+  private long measuredAcceptedBytes;
   private boolean isFull;
   private boolean isMeasuring;
 
@@ -49,6 +54,7 @@ public final class ChunkStore {
         new SegmentLog(
             environment,
             environment.inputWriter(),
+            ProposalKind.INPUT,
             "input-",
             config.segmentBytes(),
             new SegmentLog.Linger(
@@ -58,6 +64,7 @@ public final class ChunkStore {
         new SegmentLog(
             environment,
             environment.resultWriter(),
+            ProposalKind.RESULT,
             "result-",
             config.segmentBytes(),
             new SegmentLog.Linger(Integer.MAX_VALUE, 0),
@@ -69,7 +76,16 @@ public final class ChunkStore {
   public void start() throws IOException {
     var _ = input.load(Integer.MAX_VALUE);
     resultCleaner.addUnverified(results.load(MAX_RESULT_BYTES_VERIFIED_AT_START));
-    environment.mainLoop().repeat(FREE_SPACE_INTERVAL_MILLIS, this::measureFreeSpace);
+    freeBytes = readFreeBytes();
+    environment
+        .mainLoop()
+        .repeat(
+            FREE_SPACE_INTERVAL_MILLIS,
+            () -> {
+              measureFreeSpace();
+              input.rescanSegments();
+              results.rescanSegments();
+            });
   }
 
   /** Returns whether only the reserved space is left, or a write has just failed. */
@@ -87,13 +103,23 @@ public final class ChunkStore {
     expectedResultBytes = byteCount;
   }
 
-  /** Returns whether the chunk is durable here. */
-  public boolean contains(long chunkId) {
-    return getLog(chunkId).contains(chunkId);
+  /** Returns whether the chunk is durable here with {@code checksum}, and no read has failed. */
+  public boolean contains(long chunkId, int checksum) {
+    return getLog(chunkId).contains(new ChunkKey(chunkId, checksum));
+  }
+
+  /**
+   * Returns whether repair may write {@code byteCount}. It may use a quarter of the reserve. Half
+   * is for the results of accepted input, and the rest for Raft.
+   */
+  public boolean hasSpaceForRepair(long byteCount) {
+    long unmeasuredBytes = acceptedBytes - measuredAcceptedBytes;
+    return freeBytes - unmeasuredBytes - byteCount >= config.reservedDiskBytes() / 4 * 3;
   }
 
   /** Calls {@code onDurable} once the chunk is synced, or never if the write fails. */
   public void write(DiskRecord chunk, Runnable onDurable) {
+    acceptedBytes += chunk.getSize();
     getLog(chunk.getKey()).write(chunk, onDurable);
   }
 
@@ -106,17 +132,23 @@ public final class ChunkStore {
     resultCache.put(chunk, Integer.MAX_VALUE);
   }
 
-  public Optional<DiskRecord> findCachedResult(long chunkId) {
-    return Optional.ofNullable(resultCache.read(chunkId));
+  public Optional<DiskRecord> findCachedResult(long chunkId, int checksum) {
+    return readCache(resultCache, chunkId, checksum);
+  }
+
+  private static Optional<DiskRecord> readCache(ChunkCache cache, long chunkId, int checksum) {
+    return Optional.ofNullable(cache.read(chunkId))
+        .filter(chunk -> chunk.getChecksum() == checksum);
   }
 
   /** Gives {@code callback} the chunk, or nothing if this node has no intact copy. */
   public void read(long chunkId, int checksum, Consumer<Optional<DiskRecord>> callback) {
-    DiskRecord cached = (isInput(chunkId) ? inputCache : resultCache).read(chunkId);
-    if (cached != null) {
-      callback.accept(Optional.of(cached));
+    Optional<DiskRecord> cached =
+        readCache(isInput(chunkId) ? inputCache : resultCache, chunkId, checksum);
+    if (cached.isPresent()) {
+      callback.accept(cached);
     } else {
-      getLog(chunkId).read(chunkId, checksum, callback);
+      getLog(chunkId).read(new ChunkKey(chunkId, checksum), callback);
     }
   }
 
@@ -141,12 +173,13 @@ public final class ChunkStore {
   private void measureFreeSpace() {
     if (!isMeasuring) {
       isMeasuring = true;
+      long finishedBytes = acceptedBytes - input.getQueuedBytes() - results.getQueuedBytes();
       environment
           .chunkReader()
           .execute(
               () -> {
                 long freeBytes = readFreeBytes();
-                environment.mainLoop().execute(() -> updateFullness(freeBytes));
+                environment.mainLoop().execute(() -> updateFullness(freeBytes, finishedBytes));
               });
     }
   }
@@ -159,16 +192,22 @@ public final class ChunkStore {
     }
   }
 
-  private void updateFullness(long freeBytes) {
+  private void updateFullness(long freeBytes, long finishedBytes) {
+    measuredAcceptedBytes = finishedBytes;
     isMeasuring = false;
     this.freeBytes = freeBytes;
     long sinceMillis = environment.clock().getMonotonicMillis() - FAILURE_MEMORY_MILLIS;
     boolean wasFull = isFull;
     long reservedBytes = config.reservedDiskBytes() + expectedResultBytes;
     isFull =
-        freeBytes + input.getSpareBytes() < reservedBytes
+        freeBytes + input.getSpareBytes() + results.getSpareBytes() < reservedBytes
             || input.hasFailedSince(sinceMillis)
             || results.hasFailedSince(sinceMillis);
+    if (freeBytes < reservedBytes) {
+      // A spare segment is free only for its own log, and the reserve is also for the others.
+      input.deleteEmptySegments();
+      results.deleteEmptySegments();
+    }
     if (isFull && !wasFull) {
       LOGGER.warn(
           "the disk takes no more input: {} bytes are free and {} reserved, or a write failed",

@@ -7,12 +7,12 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.zip.CRC32C;
 
 /**
  * The unit in which the log writes to disk: a format version, a length, a key, the content's
- * CRC-32C, the header's CRC-32C, and the content. A file is a run of records that ends at the first
- * invalid one.
+ * CRC-32C, the header's CRC-32C, and the content. A file is a run of records.
  *
  * @param bytes the header and the content
  */
@@ -59,10 +59,8 @@ public record DiskRecord(ByteBuffer bytes) {
   }
 
   /** Returns the header at the start of {@code source}, if it is intact and its record fits. */
-  private static Optional<Header> parseHeader(ByteBuffer source, long availableBytes) {
-    if (source.remaining() < HEADER_BYTES
-        || source.getInt(HEADER_CHECKSUM_OFFSET)
-            != computeChecksum(source, 0, HEADER_CHECKSUM_OFFSET)) {
+  static Optional<Header> parseHeader(ByteBuffer source, long availableBytes) {
+    if (source.remaining() < HEADER_BYTES || !hasIntactHeader(source, 0)) {
       return Optional.empty();
     }
     new WireReader(source).readVersion("disk record", FORMAT_VERSION);
@@ -75,6 +73,16 @@ public record DiskRecord(ByteBuffer bytes) {
             source.getLong(KEY_OFFSET),
             HEADER_BYTES + length,
             source.getInt(CONTENT_CHECKSUM_OFFSET)));
+  }
+
+  /** As {@link #parse}, for the record at {@code position} of {@code file}. */
+  public static Optional<DiskRecord> read(DiskFile file, long position) throws IOException {
+    long availableBytes = file.getSize() - position;
+    Optional<Header> header =
+        availableBytes < HEADER_BYTES
+            ? Optional.empty()
+            : parseHeader(file.read(position, HEADER_BYTES).slice(), availableBytes);
+    return header.isEmpty() ? Optional.empty() : parse(file.read(position, header.get().size()), 0);
   }
 
   /** Returns the records of {@code file} up to the first invalid one. */
@@ -91,23 +99,20 @@ public record DiskRecord(ByteBuffer bytes) {
     return records;
   }
 
-  /**
-   * Returns the headers of {@code file} up to the first invalid one, without reading any content.
-   */
-  static List<Header> readHeaders(DiskFile file) throws IOException {
-    List<Header> headers = new ArrayList<>();
-    long fileBytes = file.getSize();
-    for (long position = 0;
-        position + HEADER_BYTES <= fileBytes;
-        position += headers.getLast().size()) {
-      Optional<Header> header =
-          parseHeader(file.read(position, HEADER_BYTES).slice(), fileBytes - position);
-      if (header.isEmpty()) {
-        break;
+  /** Returns the first offset with an intact header of this version. */
+  static OptionalInt findHeader(ByteBuffer source) {
+    ByteBuffer bytes = source.slice();
+    for (int offset = 0; offset + HEADER_BYTES <= bytes.limit(); offset++) {
+      if (bytes.get(offset) == FORMAT_VERSION && hasIntactHeader(bytes, offset)) {
+        return OptionalInt.of(offset);
       }
-      headers.add(header.get());
     }
-    return headers;
+    return OptionalInt.empty();
+  }
+
+  private static boolean hasIntactHeader(ByteBuffer source, int offset) {
+    return source.getInt(offset + HEADER_CHECKSUM_OFFSET)
+        == computeChecksum(source, offset, HEADER_CHECKSUM_OFFSET);
   }
 
   private boolean hasIntactContent() {

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One file of chunk records. The counters belong to the main loop, the file to the disk threads.
+ * The file stays open only while it is being written.
  */
 final class Segment {
   private final Disk disk;
@@ -20,26 +21,48 @@ final class Segment {
   long writePosition;
   long fileBytes;
 
+  /** The file may hold records that are not indexed, so it must be kept. */
+  boolean isScanIncomplete;
+
+  /** A read has failed, so the file's blocks are not reused. */
+  boolean hasFailed;
+
   Segment(Disk disk, String name) {
     this.disk = disk;
     this.name = name;
   }
 
-  synchronized DiskFile getFile() throws IOException {
+  String getName() {
+    return name;
+  }
+
+  /** Returns a handle that the caller must close. */
+  synchronized DiskFile openFile() throws IOException {
     if (isDeleted) {
       throw new IOException("segment " + name + " is deleted");
     }
+    return disk.open(name);
+  }
+
+  /** Returns the writer's handle, which stays open until {@link #closeWriterFile}. */
+  synchronized DiskFile getWriterFile() throws IOException {
     if (file == null) {
-      file = disk.open(name);
+      file = openFile();
     }
     return file;
   }
 
+  synchronized void closeWriterFile() throws IOException {
+    DiskFile closed = file;
+    file = null;
+    if (closed != null) {
+      closed.close();
+    }
+  }
+
   synchronized void delete() throws IOException {
     isDeleted = true;
-    if (file != null) {
-      file.close();
-    }
+    closeWriterFile();
     disk.delete(name);
   }
 }

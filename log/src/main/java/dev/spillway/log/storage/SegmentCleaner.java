@@ -9,12 +9,21 @@ import java.util.Optional;
 /**
  * The background work on the result segments, one chunk at a time. Streams expire independently, so
  * the last chunks of a segment are moved to free it. Chunks that the start did not read are
- * verified. Main loop only.
+ * verified, and a slow scrub verifies all of them repeatedly. Main loop only.
  */
 final class SegmentCleaner {
+  private static final long SCRUB_BYTES_PER_STEP = 4 << 20;
+
+  /** A shorter chunk counts with this size, which limits a step to 256 reads. */
+  private static final long MIN_SCRUB_READ_BYTES = SCRUB_BYTES_PER_STEP / 256;
+
+  private static final int MIN_STEPS_PER_SCRUB = 30;
+
   private final SegmentLog log;
-  private final Deque<Long> chunkIds = new ArrayDeque<>();
-  private long activeChunkId;
+  private final Deque<ChunkKey> keys = new ArrayDeque<>();
+  private final Deque<ChunkKey> unscrubbedKeys = new ArrayDeque<>();
+  private ChunkKey activeKey = new ChunkKey(0, 0);
+  private int scrubStepCount;
   private boolean isReading;
 
   SegmentCleaner(SegmentLog log) {
@@ -22,31 +31,46 @@ final class SegmentCleaner {
   }
 
   /** The newest chunks come first, because a crash can have torn them. */
-  void addUnverified(List<Long> unverifiedIds) {
-    unverifiedIds.stream().sorted(Comparator.reverseOrder()).forEachOrdered(chunkIds::add);
+  void addUnverified(List<ChunkKey> unverifiedKeys) {
+    unverifiedKeys.stream()
+        .sorted(Comparator.comparingLong(ChunkKey::chunkId).reversed())
+        .forEachOrdered(keys::add);
   }
 
-  /** Call after garbage was removed. It also resumes the work after a failed write. */
+  /** Call once a second, after garbage was removed. It also resumes after a failed write. */
   void resume() {
-    if (chunkIds.isEmpty()) {
-      chunkIds.addAll(log.listSparseChunkIds());
+    if (keys.isEmpty()) {
+      keys.addAll(log.listSparseKeys());
+      addScrubStep();
     }
     processNextChunk();
   }
 
+  private void addScrubStep() {
+    if (++scrubStepCount >= MIN_STEPS_PER_SCRUB && unscrubbedKeys.isEmpty()) {
+      scrubStepCount = 0;
+      unscrubbedKeys.addAll(log.listKeys());
+    }
+    long byteCount = 0;
+    while (byteCount < SCRUB_BYTES_PER_STEP && !unscrubbedKeys.isEmpty()) {
+      keys.add(unscrubbedKeys.removeFirst());
+      byteCount += Math.max(MIN_SCRUB_READ_BYTES, log.getStoredBytes(keys.getLast()));
+    }
+  }
+
   private void processNextChunk() {
-    while (!isReading && !log.isBeingWritten(activeChunkId) && !chunkIds.isEmpty()) {
-      activeChunkId = chunkIds.removeFirst();
-      if (log.contains(activeChunkId)) {
+    while (!isReading && !log.isBeingWritten(activeKey) && !keys.isEmpty()) {
+      activeKey = keys.removeFirst();
+      if (log.contains(activeKey)) {
         isReading = true;
-        log.verify(activeChunkId, this::moveIfSparse);
+        log.read(activeKey, this::moveIfSparse);
       }
     }
   }
 
   private void moveIfSparse(Optional<DiskRecord> chunk) {
     isReading = false;
-    if (chunk.isPresent() && log.isInSparseSegment(activeChunkId)) {
+    if (chunk.isPresent() && log.isInSparseSegment(activeKey)) {
       log.append(chunk.get(), this::processNextChunk);
     } else {
       processNextChunk();

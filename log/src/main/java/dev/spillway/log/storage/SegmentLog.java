@@ -2,11 +2,13 @@ package dev.spillway.log.storage;
 
 import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.state.ProposalId;
+import dev.spillway.log.state.ProposalKind;
 import dev.spillway.transport.Cancellable;
 import dev.spillway.transport.DiskFile;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,8 +17,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,29 +32,48 @@ import org.slf4j.LoggerFactory;
  * <p>Empty segments are overwritten rather than deleted, because a sync that allocates no blocks is
  * much cheaper. A restart may therefore find old chunks again, which is harmless: a chunk id is
  * never reused, and only the sequencer's state says which chunks count.
+ *
+ * <p>A copy is released only when its chunk is garbage, or another copy here is known to be intact.
+ * One that cannot be read does not count as stored, so that repair replaces it, but it is kept and
+ * every read tries it again.
  */
 final class SegmentLog {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentLog.class);
   private static final int MAX_SPARE_SEGMENTS = 24;
+  private static final long MIN_RESCAN_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_RESCAN_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   /**
    * An idle log waits for {@code chunkCount} chunks before it writes, but at most {@code nanos}.
    */
   record Linger(int chunkCount, long nanos) {}
 
-  private record Location(Segment segment, long position, int size, int checksum) {}
+  private record Location(Segment segment, long position, int size) {}
+
+  private record Rescan(Segment segment, long delayNanos, long failureNanos) {}
+
+  /** {@code failure} says why {@code record} is empty. */
+  private record ReadOutcome(Optional<DiskRecord> record, String failure) {}
 
   private record Write(DiskRecord record, List<Runnable> onDurable) {}
 
   private final LogEnvironment environment;
   private final Executor writer;
+  private final ProposalKind kind;
   private final String prefix;
   private final int segmentBytes;
   private final Linger linger;
   private final long maxQueuedBytes;
-  private final Map<Long, Location> index = new LinkedHashMap<>();
-  private final Map<Long, Write> writes = new LinkedHashMap<>();
+
+  /** A chunk has several copies only from a restart until its next read. */
+  private final Map<ChunkKey, List<Location>> index = new LinkedHashMap<>();
+
+  /** The indexed copies whose latest read failed, and whether that has been logged. */
+  private final Map<Location, Boolean> isLoggedByUnusableCopy = new HashMap<>();
+
+  private final Map<ChunkKey, Write> writes = new LinkedHashMap<>();
   private final ArrayDeque<Segment> spareSegments = new ArrayDeque<>();
+  private final List<Rescan> rescans = new ArrayList<>();
   private @Nullable Segment current;
   private long nextSegmentNumber;
   private long queuedBytes;
@@ -61,15 +84,20 @@ final class SegmentLog {
   /** Writer only. Failures are logged once until a write succeeds. */
   private boolean isFailureLogged;
 
+  /** Writer only. */
+  private @Nullable Segment openSegment;
+
   SegmentLog(
       LogEnvironment environment,
       Executor writer,
+      ProposalKind kind,
       String prefix,
       int segmentBytes,
       Linger linger,
       long maxQueuedBytes) {
     this.environment = environment;
     this.writer = writer;
+    this.kind = kind;
     this.prefix = prefix;
     this.segmentBytes = segmentBytes;
     this.linger = linger;
@@ -77,55 +105,97 @@ final class SegmentLog {
   }
 
   /**
-   * Indexes the records of the existing files, on the calling thread. Returns the ids of those
-   * above {@code maxVerifiedBytes}, whose content has not been read and may be damaged.
+   * Indexes the records of the existing files, on the calling thread. Returns the chunks that
+   * should be read soon: those above {@code maxVerifiedBytes}, which may be damaged, and those with
+   * surplus copies.
    */
-  List<Long> load(int maxVerifiedBytes) throws IOException {
-    List<Segment> segments = new ArrayList<>();
-    List<Long> unverifiedIds = new ArrayList<>();
+  List<ChunkKey> load(int maxVerifiedBytes) throws IOException {
+    List<ChunkKey> unverifiedKeys = new ArrayList<>();
     for (String name : environment.chunkDisk().listFiles()) {
       if (name.startsWith(prefix)) {
         nextSegmentNumber = Long.parseLong(name.substring(prefix.length())) + 1;
-        segments.add(new Segment(environment.chunkDisk(), name));
-        load(segments.getLast(), maxVerifiedBytes, unverifiedIds);
+        Segment segment = new Segment(environment.chunkDisk(), name);
+        RecordScan scan = RecordScan.scanSegment(segment, segmentBytes, maxVerifiedBytes);
+        scan.findFailure()
+            .ifPresent(
+                failure ->
+                    LOGGER.warn(
+                        "cannot read all of segment {}, which is kept and read again: {}",
+                        name,
+                        failure.toString()));
+        unverifiedKeys.addAll(indexSegment(segment, scan, MIN_RESCAN_NANOS));
       }
     }
-    index.values().forEach(location -> location.segment().liveBytes += location.size());
-    for (Segment segment : segments) {
-      if (segment.liveBytes == 0) {
-        segment.delete();
+    return unverifiedKeys;
+  }
+
+  private List<ChunkKey> indexSegment(Segment segment, RecordScan scan, long rescanNanos) {
+    List<ChunkKey> unverifiedKeys = new ArrayList<>();
+    for (RecordScan.Entry entry : scan.getEntries()) {
+      Location location = new Location(segment, entry.position(), entry.size());
+      List<Location> copies = new ArrayList<>(getCopies(entry.key()));
+      if (!ProposalId.hasKind(entry.key().chunkId(), kind) || copies.contains(location)) {
+        continue;
+      }
+      copies.addFirst(location);
+      index.put(entry.key(), List.copyOf(copies));
+      segment.liveBytes += entry.size();
+      segment.writePosition = Math.max(segment.writePosition, entry.position() + entry.size());
+      if (entry.content() == RecordScan.Content.UNUSABLE) {
+        isLoggedByUnusableCopy.put(location, false);
+      }
+      if (entry.content() == RecordScan.Content.UNVERIFIED || copies.size() > 1) {
+        unverifiedKeys.add(entry.key());
       }
     }
-    return unverifiedIds;
+    segment.fileBytes = scan.getFileBytes();
+    segment.isScanIncomplete = scan.findFailure().isPresent();
+    if (segment.isScanIncomplete) {
+      segment.hasFailed = true;
+      rescans.add(new Rescan(segment, rescanNanos, environment.clock().getMonotonicNanos()));
+    } else if (segment.liveBytes == 0) {
+      deleteSegment(segment);
+    }
+    return unverifiedKeys;
   }
 
-  private void load(Segment segment, int maxVerifiedBytes, List<Long> unverifiedIds)
-      throws IOException {
-    // What a crashed process wrote may not be durable yet.
-    segment.getFile().sync();
-    segment.fileBytes = segment.getFile().getSize();
-    // Chunks are independent, so one that is damaged does not invalidate those behind it.
-    for (DiskRecord.Header header : DiskRecord.readHeaders(segment.getFile())) {
-      Location location =
-          new Location(segment, segment.writePosition, header.size(), header.checksum());
-      // Of two copies, one may be torn, and the one that is not indexed is lost.
-      if (header.size() > maxVerifiedBytes && !contains(header.key())) {
-        index.put(header.key(), location);
-        unverifiedIds.add(header.key());
-      } else if (parseRecord(location).isPresent()) {
-        index.put(header.key(), location);
+  /** Scans the segments again whose latest scan failed, with exponential backoff. */
+  void rescanSegments() {
+    long nowNanos = environment.clock().getMonotonicNanos();
+    for (Rescan rescan : List.copyOf(rescans)) {
+      if (nowNanos - rescan.failureNanos() >= rescan.delayNanos()) {
+        rescans.remove(rescan);
+        long nextDelayNanos = Math.min(MAX_RESCAN_NANOS, 2 * rescan.delayNanos());
+        runOnReader(
+            () -> RecordScan.scanSegment(rescan.segment(), segmentBytes, Integer.MAX_VALUE),
+            scan -> {
+              var _ = indexSegment(rescan.segment(), scan, nextDelayNanos);
+            });
       }
-      segment.writePosition += header.size();
     }
   }
 
-  boolean contains(long chunkId) {
-    return index.containsKey(chunkId);
+  /** Returns whether the chunk has a synced copy that no read has found unusable. */
+  boolean contains(ChunkKey key) {
+    for (Location copy : getCopies(key)) {
+      if (!isLoggedByUnusableCopy.containsKey(copy)) {
+        return true;
+      }
+    }
+    return false;
   }
 
-  /** Returns the size of the empty segments, which is free for this log. */
+  private List<Location> getCopies(ChunkKey key) {
+    return index.getOrDefault(key, List.of());
+  }
+
+  /** Returns the size of the empty segments. */
   long getSpareBytes() {
     return spareSegments.stream().mapToLong(segment -> segment.fileBytes).sum();
+  }
+
+  long getQueuedBytes() {
+    return queuedBytes;
   }
 
   boolean hasFailedSince(long monotonicMillis) {
@@ -136,7 +206,7 @@ final class SegmentLog {
    * Calls {@code onDurable} once the record is synced, or never if the disk fails or is too slow.
    */
   void write(DiskRecord record, Runnable onDurable) {
-    if (contains(record.getKey())) {
+    if (contains(ChunkKey.of(record))) {
       onDurable.run();
     } else {
       append(record, onDurable);
@@ -145,11 +215,11 @@ final class SegmentLog {
 
   /** As {@link #write}, but a record that is stored already moves to the current segment. */
   void append(DiskRecord record, Runnable onDurable) {
-    Write pending = writes.get(record.getKey());
+    Write pending = writes.get(ChunkKey.of(record));
     if (pending != null) {
       pending.onDurable().add(onDurable);
     } else if (queuedBytes < maxQueuedBytes) {
-      writes.put(record.getKey(), new Write(record, new ArrayList<>(List.of(onDurable))));
+      writes.put(ChunkKey.of(record), new Write(record, new ArrayList<>(List.of(onDurable))));
       queuedBytes += record.getSize();
       if (!isWriting) {
         isWriting = true;
@@ -190,7 +260,7 @@ final class SegmentLog {
       segment.writePosition = 0;
       current = segment;
     }
-    Location location = new Location(segment, segment.writePosition, size, record.getChecksum());
+    Location location = new Location(segment, segment.writePosition, size);
     segment.writePosition += size;
     segment.liveBytes += size;
     return location;
@@ -201,7 +271,7 @@ final class SegmentLog {
     try {
       for (int position = 0; position < batch.size(); position++) {
         Location location = locations.get(position);
-        DiskFile file = location.segment().getFile();
+        DiskFile file = openForWriting(location.segment());
         file.write(location.position(), batch.get(position).record().bytes());
         if (position == batch.size() - 1
             || !locations.get(position + 1).segment().equals(location.segment())) {
@@ -219,17 +289,23 @@ final class SegmentLog {
     }
   }
 
+  private DiskFile openForWriting(Segment segment) throws IOException {
+    Segment previous = openSegment;
+    openSegment = segment;
+    if (previous != null && !previous.equals(segment)) {
+      previous.closeWriterFile();
+    }
+    return segment.getWriterFile();
+  }
+
   private void finishWriting(List<Write> batch, List<Location> locations, boolean isDurable) {
     for (int position = 0; position < batch.size(); position++) {
       DiskRecord record = batch.get(position).record();
       Location location = locations.get(position);
-      writes.remove(record.getKey());
+      writes.remove(ChunkKey.of(record));
       queuedBytes -= record.getSize();
       if (isDurable) {
-        Location previous = index.put(record.getKey(), location);
-        if (previous != null) {
-          release(previous);
-        }
+        retainOnly(ChunkKey.of(record), location);
         location.segment().fileBytes =
             Math.max(location.segment().fileBytes, location.position() + location.size());
       } else {
@@ -237,7 +313,6 @@ final class SegmentLog {
       }
     }
     if (!isDurable) {
-      // A scan would stop at the gap, so nothing may be written behind it.
       closeCurrent();
       lastFailureMillis = OptionalLong.of(environment.clock().getMonotonicMillis());
     }
@@ -247,71 +322,109 @@ final class SegmentLog {
     }
   }
 
-  /** Reads a chunk. A damaged copy is forgotten, so that repair replaces it. */
-  void read(long chunkId, int checksum, Consumer<Optional<DiskRecord>> callback) {
-    Location location = index.get(chunkId);
+  /** Gives {@code callback} the chunk, or nothing if no copy here can be read now. */
+  void read(ChunkKey key, Consumer<Optional<DiskRecord>> callback) {
+    readNextCopy(key, new ArrayList<>(), callback);
+  }
+
+  private void readNextCopy(
+      ChunkKey key, List<Location> triedCopies, Consumer<Optional<DiskRecord>> callback) {
+    Location location =
+        getCopies(key).stream()
+            .filter(copy -> !triedCopies.contains(copy))
+            .findFirst()
+            .orElse(null);
     if (location == null) {
       // A chunk that waits for a slow disk is served from memory.
-      callback.accept(Optional.ofNullable(writes.get(chunkId)).map(Write::record));
+      callback.accept(Optional.ofNullable(writes.get(key)).map(Write::record));
       return;
     }
+    triedCopies.add(location);
+    runOnReader(
+        () -> readCopy(key, location),
+        outcome -> {
+          // The copy may have been released, and its segment overwritten, during the read.
+          if (getCopies(key).contains(location)) {
+            recordOutcome(key, location, outcome);
+          }
+          if (outcome.record().isPresent()) {
+            callback.accept(outcome.record());
+          } else {
+            readNextCopy(key, triedCopies, callback);
+          }
+        });
+  }
+
+  /** Runs on the reader. */
+  private static ReadOutcome readCopy(ChunkKey key, Location location) {
+    try (DiskFile file = location.segment().openFile()) {
+      return new ReadOutcome(
+          DiskRecord.parse(file.read(location.position(), location.size()), 0)
+              .filter(record -> ChunkKey.of(record).equals(key)),
+          "is damaged");
+    } catch (IOException e) {
+      return new ReadOutcome(Optional.empty(), "cannot be read: " + e);
+    }
+  }
+
+  private void recordOutcome(ChunkKey key, Location location, ReadOutcome outcome) {
+    if (outcome.record().isPresent()) {
+      retainOnly(key, location);
+    } else if (!Objects.equals(isLoggedByUnusableCopy.put(location, true), true)) {
+      Segment segment = location.segment();
+      LOGGER.warn(
+          "the local copy of chunk {}, at byte {} of {}, {}",
+          ProposalId.format(key.chunkId()),
+          location.position(),
+          segment.getName(),
+          outcome.failure());
+      segment.hasFailed = true;
+      if (segment.equals(current)) {
+        closeCurrent();
+      }
+    }
+  }
+
+  /** Releases the chunk's other copies. Requires that the one at {@code location} is intact. */
+  private void retainOnly(ChunkKey key, Location location) {
+    List<Location> copies = getCopies(key);
+    index.put(key, List.of(location));
+    isLoggedByUnusableCopy.remove(location);
+    copies.stream().filter(copy -> !copy.equals(location)).forEach(this::release);
+  }
+
+  private <T> void runOnReader(Supplier<T> task, Consumer<T> callback) {
     environment
         .chunkReader()
         .execute(
             () -> {
-              Optional<DiskRecord> record =
-                  readAt(location)
-                      .filter(
-                          found -> found.getKey() == chunkId && found.getChecksum() == checksum);
-              environment
-                  .mainLoop()
-                  .execute(
-                      () -> {
-                        if (record.isEmpty() && index.remove(chunkId, location)) {
-                          LOGGER.warn(
-                              "the local copy of chunk {} is damaged", ProposalId.format(chunkId));
-                          if (location.segment().equals(current)) {
-                            closeCurrent();
-                          }
-                          release(location);
-                        }
-                        callback.accept(record);
-                      });
+              T result = task.get();
+              environment.mainLoop().execute(() -> callback.accept(result));
             });
   }
 
-  private static Optional<DiskRecord> readAt(Location location) {
-    try {
-      return parseRecord(location);
-    } catch (IOException e) {
-      return Optional.empty();
-    }
+  boolean isBeingWritten(ChunkKey key) {
+    return writes.containsKey(key);
   }
 
-  private static Optional<DiskRecord> parseRecord(Location location) throws IOException {
-    return DiskRecord.parse(
-        location.segment().getFile().read(location.position(), location.size()), 0);
+  List<ChunkKey> listKeys() {
+    return List.copyOf(index.keySet());
   }
 
-  /** As {@link #read}, for an indexed chunk, with the checksum that its header had. */
-  void verify(long chunkId, Consumer<Optional<DiskRecord>> callback) {
-    read(chunkId, Objects.requireNonNull(index.get(chunkId)).checksum(), callback);
-  }
-
-  boolean isBeingWritten(long chunkId) {
-    return writes.containsKey(chunkId);
+  /** Returns the size of all the chunk's copies. */
+  long getStoredBytes(ChunkKey key) {
+    return getCopies(key).stream().mapToLong(Location::size).sum();
   }
 
   /** Returns whether over a third of the closed segment that holds a chunk is garbage. */
-  boolean isInSparseSegment(long chunkId) {
-    Location location = index.get(chunkId);
-    return location != null && isSparse(location.segment());
+  boolean isInSparseSegment(ChunkKey key) {
+    return getCopies(key).stream().anyMatch(copy -> isSparse(copy.segment()));
   }
 
   /** Returns the chunks for which {@link #isInSparseSegment} holds. */
-  List<Long> listSparseChunkIds() {
+  List<ChunkKey> listSparseKeys() {
     return index.entrySet().stream()
-        .filter(entry -> isSparse(entry.getValue().segment()))
+        .filter(entry -> isSparse(entry.getValue().getFirst().segment()))
         .map(Map.Entry::getKey)
         .toList();
   }
@@ -321,12 +434,12 @@ final class SegmentLog {
   }
 
   void removeIf(LongPredicate isGarbage) {
-    Iterator<Map.Entry<Long, Location>> entries = index.entrySet().iterator();
+    Iterator<Map.Entry<ChunkKey, List<Location>>> entries = index.entrySet().iterator();
     while (entries.hasNext()) {
-      Map.Entry<Long, Location> entry = entries.next();
-      if (isGarbage.test(entry.getKey())) {
+      Map.Entry<ChunkKey, List<Location>> entry = entries.next();
+      if (isGarbage.test(entry.getKey().chunkId())) {
         entries.remove();
-        release(entry.getValue());
+        entry.getValue().forEach(this::release);
       }
     }
   }
@@ -340,18 +453,34 @@ final class SegmentLog {
   }
 
   private void release(Location location) {
+    isLoggedByUnusableCopy.remove(location);
     Segment segment = location.segment();
     segment.liveBytes -= location.size();
-    if (segment.liveBytes == 0 && !segment.equals(current)) {
+    if (segment.liveBytes == 0 && !segment.equals(current) && !segment.isScanIncomplete) {
       recycle(segment);
     }
   }
 
   private void recycle(Segment segment) {
-    if (spareSegments.size() < MAX_SPARE_SEGMENTS && segment.fileBytes >= segmentBytes) {
+    if (spareSegments.size() < MAX_SPARE_SEGMENTS
+        && segment.fileBytes >= segmentBytes
+        && !segment.hasFailed) {
       spareSegments.add(segment);
-      return;
+    } else {
+      deleteSegment(segment);
     }
+  }
+
+  /** Returns the space of all empty segments to the file system. */
+  void deleteEmptySegments() {
+    if (current != null && current.liveBytes == 0) {
+      closeCurrent();
+    }
+    spareSegments.forEach(this::deleteSegment);
+    spareSegments.clear();
+  }
+
+  private void deleteSegment(Segment segment) {
     environment
         .chunkReader()
         .execute(
@@ -359,7 +488,7 @@ final class SegmentLog {
               try {
                 segment.delete();
               } catch (IOException e) {
-                LOGGER.warn("cannot delete a segment: {}", e.toString());
+                LOGGER.warn("cannot delete segment {}: {}", segment.getName(), e.toString());
               }
             });
   }

@@ -47,9 +47,7 @@ class DiskRecordTest {
       file.write(DiskRecord.HEADER_BYTES, ByteBuffer.wrap(new byte[] {9}));
 
       assertThat(DiskRecord.readAll(file)).isEmpty();
-      assertThat(DiskRecord.readHeaders(file))
-          .extracting(DiskRecord.Header::size)
-          .containsExactly(record.getSize(), record.getSize());
+      assertThat(RecordScan.listKeysAfter(file, 0)).containsExactly(record.getKey());
       assertThat(DiskRecord.parse(file.read(record.getSize(), record.getSize()), 0)).isPresent();
     }
   }

@@ -7,7 +7,9 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -28,6 +30,8 @@ public final class SimulatedDisk {
   private Observer observer = new Observer() {};
   private long capacityBytes = DEFAULT_CAPACITY_BYTES;
   private int operationsUntilPowerLoss = -1;
+  private Predicate<String> isUnreadable = _ -> false;
+  private int openFileCount;
 
   /** Sees what becomes durable and what is deleted. */
   public interface Observer {
@@ -86,6 +90,25 @@ public final class SimulatedDisk {
     }
   }
 
+  /** Flips the lowest bit of the byte at {@code position} of the file at {@code path}. */
+  public void flipBit(String path, int position) {
+    Objects.requireNonNull(files.get(path), path).flipBit(position, 0);
+  }
+
+  /** Makes reads fail for the paths that meet {@code condition}. Their content stays intact. */
+  public void setUnreadablePaths(Predicate<String> condition) {
+    isUnreadable = condition;
+  }
+
+  public List<String> listPaths() {
+    return List.copyOf(files.keySet());
+  }
+
+  /** Returns the number of handles that were opened and not closed. */
+  public int getOpenFileCount() {
+    return openFileCount;
+  }
+
   /** Returns a backup of what has been synced. */
   public SimulatedDisk copyDurableContent() {
     SimulatedDisk copy = new SimulatedDisk(random);
@@ -132,6 +155,7 @@ public final class SimulatedDisk {
       checkAlive();
       String path = prefix + name;
       deletedFiles.remove(path);
+      openFileCount++;
       return new OpenFile(this, path, files.computeIfAbsent(path, _ -> new SimulatedFile()));
     }
 
@@ -200,6 +224,9 @@ public final class SimulatedDisk {
     @Override
     public ByteBuffer read(long position, int length) throws IOException {
       checkOpen();
+      if (isUnreadable.test(path)) {
+        throw new IOException("Input/output error");
+      }
       return file.read(Math.toIntExact(position), length);
     }
 
@@ -216,6 +243,7 @@ public final class SimulatedDisk {
 
     @Override
     public void close() {
+      openFileCount -= isClosed ? 0 : 1;
       isClosed = true;
     }
 

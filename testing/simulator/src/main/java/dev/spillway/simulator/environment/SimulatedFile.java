@@ -62,8 +62,11 @@ final class SimulatedFile {
   }
 
   void flipBit(RandomGenerator random) {
-    int position = random.nextInt(cached.size);
-    cached.bytes[position] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+    flipBit(random.nextInt(cached.size), random.nextInt(Byte.SIZE));
+  }
+
+  void flipBit(int position, int bitIndex) {
+    cached.bytes[position] ^= (byte) (1 << bitIndex);
     if (position < durable.size) {
       persist(position, 1);
     }

@@ -55,9 +55,15 @@ final class LogCluster {
   final Map<Integer, SimulatedClock> clocks = new TreeMap<>();
   final Map<Integer, SimulatedScheduler> consensusLoops = new TreeMap<>();
   private final Map<Integer, Address> seeds = new TreeMap<>();
+  private final long reservedDiskBytes;
   private int nextSequence;
 
   LogCluster(int nodeCount, long seed) {
+    this(nodeCount, seed, 0);
+  }
+
+  LogCluster(int nodeCount, long seed, long reservedDiskBytes) {
+    this.reservedDiskBytes = reservedDiskBytes;
     random = new SplittableRandom(seed);
     network = new SimulatedNetwork(time, random.split());
     IntStream.range(0, nodeCount).forEach(nodeId -> seeds.put(nodeId, getAddress(nodeId)));
@@ -86,7 +92,7 @@ final class LogCluster {
                 seeds,
                 ClusterSettings.forNodeCount(seeds.size()),
                 LogConfig.Timing.DEFAULT,
-                0,
+                reservedDiskBytes,
                 LogConfig.DEFAULT_MAX_EAGER_COPY_BYTES,
                 4_096,
                 64,

@@ -35,6 +35,7 @@ class ResultSegmentTest {
   private static final int SEGMENT_BYTES = 1 << 20;
   private static final int CHUNK_BYTES = 200_000;
   private static final int CHUNK_COUNT = 360;
+  private static final String FIRST_SEGMENT = "chunks/result-000000000000";
 
   private final VirtualTime time = new VirtualTime();
   private final SplittableRandom random = new SplittableRandom(1);
@@ -42,6 +43,7 @@ class ResultSegmentTest {
   private final List<DiskRecord> chunks = new ArrayList<>();
   private SimulatedProcess process;
   private ChunkStore store;
+  private long reservedDiskBytes;
 
   @Test
   void oneRetainedChunkPerSegmentDoesNotKeepTheSegments() throws IOException {
@@ -82,7 +84,104 @@ class ResultSegmentTest {
     store.removeResultsIf(_ -> false);
     runForMillis(5_000);
 
-    assertThat(chunks).filteredOn(chunk -> !store.contains(chunk.getKey())).hasSize(1);
+    assertThat(chunks).filteredOn(chunk -> !isStored(chunk)).hasSize(1);
+  }
+
+  @Test
+  void aReadErrorDeletesNoChunk() throws IOException {
+    writeChunks();
+    disk.setUnreadablePaths(_ -> true);
+    assertThat(readChunks(chunks)).isEmpty();
+    assertThat(chunks).noneMatch(this::isStored);
+
+    disk.setUnreadablePaths(_ -> false);
+
+    assertThat(readChunks(chunks)).hasSize(CHUNK_COUNT);
+    assertThat(chunks).allMatch(this::isStored);
+  }
+
+  @Test
+  void aSegmentThatIsUnreadableAtTheStartIsKeptAndReadLater() throws IOException {
+    writeChunks();
+    process.kill();
+    disk.setUnreadablePaths(FIRST_SEGMENT::equals);
+
+    startStore();
+    runForMillis(5_000);
+    assertThat(readChunks(chunks)).hasSize(CHUNK_COUNT - 6);
+    disk.setUnreadablePaths(_ -> false);
+    runForMillis(10_000);
+
+    assertThat(readChunks(chunks)).hasSize(CHUNK_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 10, 18})
+  void aDamagedHeaderLosesOnlyItsOwnChunk(int position) throws IOException {
+    writeChunks();
+    process.kill();
+    disk.flipBit(FIRST_SEGMENT, position);
+
+    startStore();
+
+    assertThat(readChunks(chunks)).hasSize(CHUNK_COUNT - 1);
+  }
+
+  @Test
+  void damageIsFoundWithoutARestartOrAReader() throws IOException {
+    writeChunks();
+    disk.flipBit(FIRST_SEGMENT, 100);
+
+    for (int second = 0; second < 60; second++) {
+      store.removeResultsIf(_ -> false);
+      runForMillis(1_000);
+    }
+
+    assertThat(chunks).filteredOn(chunk -> !isStored(chunk)).containsExactly(chunks.getFirst());
+  }
+
+  @Test
+  void aRecordWithTheSameIdAndAnotherChecksumIsNoCopy() throws IOException {
+    writeChunks();
+    DiskRecord other =
+        DiskRecord.create(chunks.getFirst().getKey(), List.of(ByteBuffer.allocate(9)));
+    store.cacheResult(chunks.getFirst());
+    assertThat(readChunks(List.of(other))).isEmpty();
+
+    store.write(other, process::cutPower);
+    runForMillis(100);
+    assertThat(process.isAlive()).isFalse();
+    startStore();
+
+    assertThat(readChunks(List.of(other, chunks.getFirst())))
+        .containsExactlyInAnyOrder(other, chunks.getFirst());
+  }
+
+  @Test
+  void onlyTheCurrentSegmentStaysOpen() throws IOException {
+    writeChunks();
+    assertRetainedChunksAreReadable();
+
+    assertThat(disk.getOpenFileCount()).isOne();
+  }
+
+  @Test
+  void expiredResultsFreeAFullDisk() throws IOException {
+    reservedDiskBytes = 20L * SEGMENT_BYTES;
+    writeChunks();
+    disk.setCapacityBytes(disk.getUsedBytes() + reservedDiskBytes - 2L * SEGMENT_BYTES);
+    runForMillis(1_000);
+    assertThat(store.isFull()).isTrue();
+
+    store.removeResultsIf(chunkId -> ProposalId.getCounter(chunkId) <= 60);
+    runForMillis(1_000);
+
+    assertThat(store.isFull()).isFalse();
+    assertThat(store.getFreeBytes()).isGreaterThan(reservedDiskBytes);
+  }
+
+  private boolean isStored(DiskRecord chunk) {
+    return store.contains(chunk.getKey(), chunk.getChecksum());
   }
 
   private static boolean isGarbage(long chunkId) {
@@ -106,12 +205,16 @@ class ResultSegmentTest {
   private void assertRetainedChunksAreReadable() {
     List<DiskRecord> expected =
         chunks.stream().filter(chunk -> !isGarbage(chunk.getKey())).toList();
+    assertThat(readChunks(expected)).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  private Set<DiskRecord> readChunks(List<DiskRecord> expected) {
     Set<DiskRecord> actual = new HashSet<>();
     expected.forEach(
         chunk ->
             store.read(chunk.getKey(), chunk.getChecksum(), found -> found.ifPresent(actual::add)));
     runForMillis(1_000);
-    assertThat(actual).containsExactlyInAnyOrderElementsOf(expected);
+    return actual;
   }
 
   private void startStore() throws IOException {
@@ -126,7 +229,7 @@ class ResultSegmentTest {
                 Map.of(0, address),
                 ClusterSettings.forNodeCount(1),
                 LogConfig.Timing.DEFAULT,
-                0,
+                reservedDiskBytes,
                 0,
                 SEGMENT_BYTES,
                 64,
