@@ -3,6 +3,7 @@ package dev.spillway.cli.client;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.spillway.server.http.ingest.EventReader;
+import dev.spillway.server.http.ingest.StrictGzipInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -15,7 +16,6 @@ import java.util.Locale;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.zip.GZIPInputStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -97,7 +97,8 @@ public final class ProduceCommand extends ClientCommand {
   private void sendFile(Path file, EventSender sender)
       throws CommandException, InterruptedException {
     try (InputStream raw = InputFiles.open(file);
-        InputStream input = file.toString().endsWith(".gz") ? new GZIPInputStream(raw) : raw) {
+        InputStream input =
+            file.toString().endsWith(".gz") ? new StrictGzipInputStream(raw) : raw) {
       EventReader reader = EventReader.detectFormat(input);
       for (ByteBuffer event = reader.readEvent(); event != null; event = reader.readEvent()) {
         if (!isJsonObject(event) && ++malformedCount <= MAX_REPORTED_LINES) {

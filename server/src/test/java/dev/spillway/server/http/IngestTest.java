@@ -65,7 +65,7 @@ class IngestTest extends EndpointFixture {
     assertThat(node.appended).hasSize(5).allMatch(batch -> batch.digest() == digest);
 
     sendEvents("{\"product\":2}\n{\"product\":1}\n");
-    sendEvents("{\"product\":1\n}{\"product\":2}\n");
+    sendEvents("{\"prod\nuct\":1}{\"product\":2}\n");
     assertThat(node.appended.subList(5, 7)).noneMatch(batch -> batch.digest() == digest);
   }
 

@@ -5,7 +5,6 @@ import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import dev.spillway.codec.BatchFormat;
 import dev.spillway.server.http.protocol.ApiException;
 import java.io.ByteArrayInputStream;
-import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Locale;
@@ -44,7 +43,7 @@ enum ContentEncoding {
     InputStream raw = new ByteArrayInputStream(body);
     return switch (this) {
       case IDENTITY -> raw;
-      case GZIP -> new BoundedInputStream(new StrictGzipInputStream(body), maxBytes);
+      case GZIP -> new BoundedInputStream(new StrictGzipInputStream(raw), maxBytes);
       case ZSTD ->
           new BoundedInputStream(
               new ZstdInputStreamNoFinalizer(raw, RecyclingBufferPool.INSTANCE)
@@ -53,9 +52,8 @@ enum ContentEncoding {
     };
   }
 
-  private static final class BoundedInputStream extends FilterInputStream {
+  private static final class BoundedInputStream extends CountingInputStream {
     private final int maxBytes;
-    private long byteCount;
 
     BoundedInputStream(InputStream input, int maxBytes) {
       super(input);
@@ -63,22 +61,9 @@ enum ContentEncoding {
     }
 
     @Override
-    public int read() throws IOException {
-      int value = in.read();
-      countBytes(value < 0 ? 0 : 1);
-      return value;
-    }
-
-    @Override
-    public int read(byte[] buffer, int offset, int length) throws IOException {
-      int readCount = in.read(buffer, offset, length);
-      countBytes(Math.max(0, readCount));
-      return readCount;
-    }
-
-    private void countBytes(int count) throws IOException {
-      byteCount += count;
-      if (byteCount > maxBytes) {
+    void countBytes(int count) throws IOException {
+      super.countBytes(count);
+      if (getByteCount() > maxBytes) {
         throw new EventReader.SizeLimitException(
             "the decompressed body exceeds the limit of " + maxBytes + " bytes");
       }

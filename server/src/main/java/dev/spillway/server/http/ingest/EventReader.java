@@ -44,7 +44,7 @@ public interface EventReader {
    */
   static EventReader detectFormat(InputStream input) throws IOException {
     LineReader lines = new LineReader(input);
-    if (!JsonValueReader.isRequiredFor(lines.peekLine())) {
+    if (!JsonValueReader.isRequiredFor(lines)) {
       return lines;
     }
     return new JsonValueReader(lines.getRemainingInput(), lines.getLineNumber());

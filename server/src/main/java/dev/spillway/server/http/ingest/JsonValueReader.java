@@ -1,11 +1,9 @@
 package dev.spillway.server.http.ingest;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.spillway.server.http.protocol.Json;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -18,22 +16,24 @@ final class JsonValueReader implements EventReader {
   private static final Pattern PARSER_INTERNALS =
       Pattern.compile(" ?\\([^(]*\\[Source:.*|: enable `.*|, from `[^`]*`");
 
+  private static final int MAX_PENDING_BYTES = 64 * 1024;
+
   private final JsonParser parser;
   private final long firstLineNumber;
-  private final ByteArrayOutputStream event = new ByteArrayOutputStream();
-  private final JsonGenerator generator;
+  private final ValueRecorder recorder;
   private boolean isInArray;
   private long lineNumber;
 
   JsonValueReader(InputStream input, long firstLineNumber) throws IOException {
-    this.parser = Json.FACTORY.createParser(input);
+    recorder = new ValueRecorder(input);
+    this.parser = Json.FACTORY.createParser(recorder);
     this.firstLineNumber = firstLineNumber;
-    this.generator = Json.FACTORY.createGenerator(event).setRootValueSeparator(null);
   }
 
-  /** Returns whether input that starts with {@code firstLine} cannot be split at line ends. */
+  /** Returns whether the input of {@code lines} cannot be split at line ends. */
   @SuppressWarnings("ByteBufferBackingArray") // LineReader returns buffers at array offset 0
-  static boolean isRequiredFor(ByteBuffer firstLine) {
+  static boolean isRequiredFor(LineReader lines) throws IOException {
+    ByteBuffer firstLine = lines.peekLine();
     if (!firstLine.hasRemaining()) {
       return false;
     }
@@ -45,9 +45,42 @@ final class JsonValueReader implements EventReader {
         Json.FACTORY.createParser(firstLine.array(), firstLine.position(), firstLine.remaining())) {
       return line.nextToken() == JsonToken.START_OBJECT
           && line.skipChildren().nextToken() == JsonToken.START_OBJECT;
-    } catch (IOException malformedLine) {
+    } catch (IOException incompleteLine) {
+      return firstByte == '{' && isObjectNotOneLine(lines.openLookahead());
+    }
+  }
+
+  /**
+   * Returns whether the first object continues on another line, or shares a long line with another.
+   * A truncated line of NDJSON does not continue: the next line adds no member to it, and closes
+   * nothing of it.
+   */
+  private static boolean isObjectNotOneLine(InputStream input) throws IOException {
+    try (JsonParser object = Json.FACTORY.createParser(input)) {
+      int depth = 0;
+      int firstLineDepth = 0;
+      for (JsonToken token = object.nextToken(); token != null; token = object.nextToken()) {
+        if (object.currentTokenLocation().getLineNr() > 1) {
+          if (depth == firstLineDepth && token != JsonToken.START_OBJECT) {
+            return true;
+          }
+        } else {
+          firstLineDepth += getDepthChange(token);
+        }
+        depth += getDepthChange(token);
+        if (depth == 0) {
+          return object.nextToken() == JsonToken.START_OBJECT
+              && object.currentTokenLocation().getLineNr() == 1;
+        }
+      }
+      return false;
+    } catch (JsonProcessingException malformedLine) {
       return false;
     }
+  }
+
+  private static int getDepthChange(JsonToken token) {
+    return (token.isStructStart() ? 1 : 0) - (token.isStructEnd() ? 1 : 0);
   }
 
   @Override
@@ -59,12 +92,12 @@ final class JsonValueReader implements EventReader {
         token = parser.nextToken();
       }
       if (token == null) {
-        generator.close();
+
         return null;
       }
       lineNumber = firstLineNumber - 1 + parser.currentTokenLocation().getLineNr();
       copyValue();
-      return ByteBuffer.wrap(event.toByteArray());
+      return ByteBuffer.wrap(recorder.getValue());
     } catch (JsonProcessingException e) {
       long errorLine = firstLineNumber - 1 + parser.currentLocation().getLineNr();
       String cause = PARSER_INTERNALS.matcher(e.getOriginalMessage()).replaceAll("");
@@ -77,19 +110,16 @@ final class JsonValueReader implements EventReader {
     return lineNumber;
   }
 
-  /** Copies numbers as text, so that no digit is lost to a conversion. */
+  /** Copies the value's own text, so that a column reads the same as from a line of NDJSON. */
   private void copyValue() throws IOException {
-    event.reset();
+    recorder.startValue(parser.currentTokenLocation().getByteOffset());
     int depth = 0;
     do {
       JsonToken token = parser.currentToken();
-      if (token.isNumeric()) {
-        generator.writeNumber(parser.getText());
-      } else {
-        generator.copyCurrentEvent(parser);
-      }
-      depth += (token.isStructStart() ? 1 : 0) - (token.isStructEnd() ? 1 : 0);
-      if (event.size() > MAX_EVENT_BYTES) {
+      parser.finishToken();
+      depth += getDepthChange(token);
+      if ((depth == 0 || recorder.getPendingBytes() > MAX_PENDING_BYTES)
+          && recorder.extendValue(parser.currentLocation().getByteOffset()) > MAX_EVENT_BYTES) {
         throw new SizeLimitException(
             "the event on line "
                 + lineNumber
@@ -98,6 +128,5 @@ final class JsonValueReader implements EventReader {
                 + " bytes");
       }
     } while (depth > 0 && parser.nextToken() != null);
-    generator.flush();
   }
 }

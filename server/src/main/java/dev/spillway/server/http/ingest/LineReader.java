@@ -78,6 +78,33 @@ final class LineReader implements EventReader {
     return wrapTrimmed(findLineLength(MAX_PEEK_BYTES));
   }
 
+  /** Returns a stream of the next bytes, as many as one event can have, that consumes nothing. */
+  InputStream openLookahead() {
+    return new InputStream() {
+      private int peekedBytes;
+
+      @Override
+      public int read() throws IOException {
+        return hasMoreBytes() ? buffer[position + peekedBytes++] & 0xFF : -1;
+      }
+
+      @Override
+      public int read(byte[] target, int offset, int length) throws IOException {
+        if (!hasMoreBytes()) {
+          return -1;
+        }
+        int readCount = Math.min(length, limit - position - peekedBytes);
+        System.arraycopy(buffer, position + peekedBytes, target, offset, readCount);
+        peekedBytes += readCount;
+        return readCount;
+      }
+
+      private boolean hasMoreBytes() throws IOException {
+        return peekedBytes <= MAX_EVENT_BYTES && ensureBuffered(peekedBytes + 1);
+      }
+    };
+  }
+
   InputStream getRemainingInput() {
     return new SequenceInputStream(
         new ByteArrayInputStream(buffer, position, limit - position), input);
@@ -145,7 +172,7 @@ final class LineReader implements EventReader {
     return end <= limit && Arrays.equals(buffer, position, end, prefix, 0, prefix.length);
   }
 
-  private static boolean isWhitespace(byte value) {
+  static boolean isWhitespace(byte value) {
     return value == ' ' || value == '\t' || value == '\r' || value == '\n';
   }
 }

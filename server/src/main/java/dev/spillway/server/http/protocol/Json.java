@@ -14,7 +14,10 @@ import java.util.Arrays;
 public final class Json {
   /** Pools its buffers across threads, because most handlers run on short-lived virtual threads. */
   public static final JsonFactory FACTORY =
-      JsonFactory.builder().recyclerPool(JsonRecyclerPools.newBoundedPool(32)).build();
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.CHARSET_DETECTION)
+          .recyclerPool(JsonRecyclerPools.newBoundedPool(32))
+          .build();
 
   private static final ObjectMapper MAPPER = new ObjectMapper(FACTORY);
 

@@ -37,9 +37,11 @@ class EventReaderTest {
         "\uFEFF{\"a\":1}\n\uFEFF{\"a\":\"é\"}\n",
         "{\"a\":1}\r{\"a\":\"é\"}\r",
         "[{\"a\":1},{\"a\":\"é\"}]",
-        "\uFEFF\r\n[\r\n  {\"a\": 1},\r\n  {\"a\": \"\\u00e9\"}\r\n]\r\n",
+        "\uFEFF\r\n[\r\n  {\"a\": 1},\r\n  {\"a\": \"é\"}\r\n]\r\n",
         "[{\"a\":1}]\n[]\n[{\"a\":\"é\"}]",
         "{\n  \"a\": 1\n}\n{\n  \"a\": \"é\"\n}\n",
+        "{ \"a\": 1\n}\n{ \"a\": \"é\"\n}",
+        "{\"a\":\r\n  1}\r\n{\"a\":\"é\"}",
         "{\"a\":1}{\"a\":\"é\"}"
       })
   void everyLayoutGivesTheSameEvents(String text) throws IOException {
@@ -83,5 +85,35 @@ class EventReaderTest {
           };
       assertThat(readAll(EventReader.detectFormat(input))).as("seed %s", seed).isEqualTo(expected);
     }
+  }
+
+  @Test
+  void arrayElementsKeepTheirEscapes() throws IOException {
+    String event =
+        "{\"a\":{\"b\":\"\\u00e9 \\/ \\\" 😀 \\\\\",\"c\":\"" + " ".repeat(100_000) + "\"}}";
+    assertThat(readAll(openReader("[" + event.replace(":", " : ") + " ,\n" + event + "] 1 2")))
+        .containsExactly(event, event, "1", "2");
+  }
+
+  @Test
+  void nestedObjectOnALineOfItsOwnIsNoEvent() throws IOException {
+    assertThat(readAll(openReader("{\"a\": [\n{\"a\": 7}\n]}")))
+        .containsExactly("{\"a\":[{\"a\":7}]}");
+    assertThatThrownBy(() -> readAll(openReader("{\"a\": 1,\n\"b\": [\n{\"a\": 7}\n}")))
+        .hasMessageStartingWith("invalid JSON on line 4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{\"a\":1", "{\"a\":1,", "{\"a\":", "{\"a\":[", "{\"a\":\"x", "{oops"})
+  void truncatedFirstLineIsAnEventOfItsOwn(String line) throws IOException {
+    assertThat(readAll(openReader(line + "\n{\"a\":2}\n{}")))
+        .containsExactly(line, "{\"a\":2}", "{}");
+  }
+
+  @Test
+  void longFirstObjectMayShareItsLine() throws IOException {
+    String event = "{\"a\":\"" + "x".repeat(300_000) + "\"}";
+    assertThat(readAll(openReader(event + "{}"))).containsExactly(event, "{}");
+    assertThat(readAll(openReader(event + "\nbad"))).containsExactly(event, "bad");
   }
 }

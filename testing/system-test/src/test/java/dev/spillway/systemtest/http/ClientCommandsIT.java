@@ -11,6 +11,7 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.zip.GZIPOutputStream;
@@ -95,6 +96,21 @@ class ClientCommandsIT {
           .until(
               () -> tail.readLines().stream().anyMatch(row -> row.contains("\"item\":\"café\"")));
     }
+  }
+
+  @Test
+  void produceFailsAtBytesThatAreNoGzipMember() throws IOException {
+    Path file = directory.resolve("joined.gz");
+    try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
+      output.write(Orders.formatEvent("joined", 1).getBytes(StandardCharsets.UTF_8));
+    }
+    byte[] member = Files.readAllBytes(file);
+    Files.writeString(file, "\n", StandardOpenOption.APPEND);
+    Files.write(file, member, StandardOpenOption.APPEND);
+    assertFailure(
+        run("produce", "--quiet", "orders", "joined.gz"),
+        2,
+        "offset " + member.length + " do not start with a gzip header; 1 event acknowledged");
   }
 
   @Test
