@@ -12,8 +12,6 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -24,9 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's HTTP listener: ingest, results, DDL, status, metrics and the dashboard. */
 public final class HttpEndpoint implements AutoCloseable {
-  private static final int MAX_REQUEST_LINE_BYTES = 8 * 1024;
-  private static final int MAX_HEADER_BYTES = 16 * 1024;
-  private static final int MAX_CONTENT_CHUNK_BYTES = 64 * 1024;
+  /** What the kernel buffers for a client that does not read. */
+  private static final int MAX_UNSENT_SOCKET_BYTES = 64 * 1024;
+
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration SHUTDOWN_POLL_INTERVAL = Duration.ofMillis(5);
 
@@ -52,6 +50,7 @@ public final class HttpEndpoint implements AutoCloseable {
               new RouteMatcher(new RouteTable(settings, node, threads, registry).listRoutes()),
               new AccessControl(security, settings.tls() != null, address.getHostString()),
               settings.limits(),
+              settings.threadCount(),
               threads.virtualThreads,
               registry);
       ServerBootstrap bootstrap =
@@ -59,6 +58,7 @@ public final class HttpEndpoint implements AutoCloseable {
               .group(threads.eventLoops)
               .childOption(ChannelOption.TCP_NODELAY, true)
               .childHandler(createInitializer(settings.tls(), context));
+      EventLoops.limitUnsentBytes(bootstrap, MAX_UNSENT_SOCKET_BYTES);
       Channel listener =
           EventLoops.bind(bootstrap, new Address(address.getHostString(), address.getPort()));
       return new HttpEndpoint(threads, context, listener);
@@ -70,18 +70,10 @@ public final class HttpEndpoint implements AutoCloseable {
 
   private static ChannelInitializer<Channel> createInitializer(
       @Nullable SslContext tls, ServerContext context) {
-    HttpDecoderConfig decoderConfig =
-        new HttpDecoderConfig()
-            .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
-            .setMaxHeaderSize(MAX_HEADER_BYTES)
-            .setMaxChunkSize(MAX_CONTENT_CHUNK_BYTES);
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
-        if (tls != null) {
-          channel.pipeline().addLast(tls.newHandler(channel.alloc()));
-        }
-        channel.pipeline().addLast(new HttpServerCodec(decoderConfig), new HttpConnection(context));
+        HttpConnection.initializeChannel(context, channel, tls);
       }
     };
   }

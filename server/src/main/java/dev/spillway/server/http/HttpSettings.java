@@ -43,6 +43,7 @@ public record HttpSettings(
             count,
             limits.maxStreamedResponses(),
             limits.maxBufferedBodyBytes(),
+            limits.maxConnectionBytes(),
             limits.idleTimeout()));
   }
 

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -24,6 +25,9 @@ final class StaticFiles {
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
           + " require-trusted-types-for 'script'";
+
+  /** By resource name. All responses share one array, which none of them changes. */
+  private static final Map<String, byte[]> CONTENTS = new ConcurrentHashMap<>();
 
   private StaticFiles() {}
 
@@ -47,11 +51,17 @@ final class StaticFiles {
   }
 
   private static Response loadResource(String resource, String contentType) {
+    return Response.ofBytes(
+        contentType + "; charset=utf-8",
+        CONTENTS.computeIfAbsent(resource, StaticFiles::readResource));
+  }
+
+  private static byte[] readResource(String resource) {
     try (InputStream input = StaticFiles.class.getResourceAsStream(resource)) {
       if (input == null) {
         throw createNotFound();
       }
-      return Response.ofBytes(contentType + "; charset=utf-8", input.readAllBytes());
+      return input.readAllBytes();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -126,8 +126,8 @@ abstract class EndpointFixture {
     }
   }
 
-  double getMetric(String name) throws Exception {
-    return sendGet("/metrics")
+  double getMetric(String name, String... headers) throws Exception {
+    return sendGet("/metrics", headers)
         .body()
         .lines()
         .filter(line -> line.startsWith(name + " "))

@@ -190,7 +190,7 @@ class EventStreamTest extends EndpointFixture {
   @Test
   void subscriberThatStaysStalledIsDisconnected() throws Exception {
     restartEndpoint(
-        SETTINGS.withLimits(new HttpLimits(10, 10, 1 << 20, Duration.ofMillis(500))),
+        SETTINGS.withLimits(new HttpLimits(10, 10, 1 << 20, 1 << 20, Duration.ofMillis(500))),
         TokenSecurity.OPEN);
     try (Socket socket = sendRaw(RAW_REQUEST)) {
       assertThat(new Subscriber(socket.getInputStream()).lastEventId).isNotEmpty();
@@ -203,7 +203,7 @@ class EventStreamTest extends EndpointFixture {
   @Test
   void readerPastTheLimitIsRefusedUntilAnotherEnds() throws Exception {
     restartEndpoint(
-        SETTINGS.withLimits(new HttpLimits(10, 1, 1 << 20, Duration.ofMinutes(1))),
+        SETTINGS.withLimits(new HttpLimits(10, 1, 1 << 20, 1 << 20, Duration.ofMinutes(1))),
         TokenSecurity.OPEN);
     Subscriber subscriber = subscribe(PATH);
     assertError(sendGet("/v1/receipts"), 429, "overloaded", "limit of 1 concurrent readers");

@@ -1,6 +1,8 @@
 package dev.spillway.server.http.protocol;
 
 import dev.spillway.server.api.ClientSecurity.User;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.SocketChannel;
@@ -15,6 +17,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslContext;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
@@ -48,29 +51,46 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
       HttpRequest head, RouteMatcher.Match match, User user, RequestBody body) {}
 
   private final ServerContext server;
+  private final ConnectionTable.Entry tableEntry;
+  private final @Nullable MeteredSslHandler tlsHandler;
+  private final RequestDecoder decoder = new RequestDecoder();
   private final Queue<HttpObject> queuedMessages = new ArrayDeque<>();
   private State state = State.READING;
-  private boolean isAdmitted;
+  private long queuedBytes;
+
+  /** The buffer that the newest queued content is a slice of. */
+  private @Nullable ByteBuf queuedBuffer;
+
+  private long unsentBytes;
   private @Nullable Exchange receiving;
   private @Nullable Future<?> closeTimer;
   private String routePath = UNMATCHED_ROUTE;
   private long requestStartNanos;
 
-  public HttpConnection(ServerContext server) {
+  private HttpConnection(ServerContext server, Channel channel, @Nullable SslContext tls) {
     this.server = server;
+    tlsHandler = tls == null ? null : new MeteredSslHandler(tls.newEngine(channel.alloc()));
+    tableEntry = server.connections.addConnection(channel);
+  }
+
+  /** Adds the handlers of an accepted {@code channel}. {@code tls} is null for plain HTTP. */
+  public static void initializeChannel(
+      ServerContext server, Channel channel, @Nullable SslContext tls) {
+    HttpConnection connection = new HttpConnection(server, channel, tls);
+    var _ = channel.closeFuture().addListener(_ -> connection.tableEntry.release());
+    if (connection.tlsHandler != null) {
+      channel.pipeline().addLast(connection.tlsHandler);
+    }
+    channel.pipeline().addLast(connection.decoder, connection.decoder.createEncoder(), connection);
   }
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    isAdmitted = server.connections.tryAcquire(1);
-    scheduleClose(context, isAdmitted ? server.limits.idleTimeout() : LINGER_TIMEOUT);
+    scheduleClose(context, tableEntry.isAdmitted ? server.limits.idleTimeout() : LINGER_TIMEOUT);
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    if (isAdmitted) {
-      server.connections.release(1);
-    }
     state = State.DISCARDING;
     cancelClose();
     releaseBody();
@@ -84,11 +104,32 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
       processMessage(context, (HttpObject) message);
       return;
     }
-    queuedMessages.add((HttpObject) message);
+    queueMessage((HttpObject) message);
     context.channel().config().setAutoRead(false);
     if (queuedMessages.size() > MAX_QUEUED_MESSAGES) {
       var _ = context.close();
     }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    reportHeldBytes();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // ByteBuf.equals compares the content
+  private void queueMessage(HttpObject message) {
+    queuedMessages.add(message);
+    queuedBytes += RequestDecoder.ENTRY_BYTES;
+    ByteBuf buffer = message instanceof HttpContent content ? content.content().unwrap() : null;
+    if (buffer != null && buffer != queuedBuffer) {
+      queuedBuffer = buffer;
+      queuedBytes += buffer.capacity();
+    }
+  }
+
+  private void reportHeldBytes() {
+    long tlsBytes = tlsHandler == null ? 0 : tlsHandler.getHeldBytes(tableEntry.isAuthenticated());
+    tableEntry.setHeldBytes(tlsBytes + decoder.getHeldBytes() + queuedBytes + unsentBytes);
   }
 
   @Override
@@ -125,13 +166,16 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     requestStartNanos = System.nanoTime();
     routePath = UNMATCHED_ROUTE;
     checkDecoded(head);
-    if (!isAdmitted) {
+    if (!tableEntry.isAdmitted) {
       throw ApiException.forUnavailableNode(
           "the node is at its limit of " + server.limits.maxConnections() + " HTTP connections");
     }
     RouteMatcher.Match match = server.routes.match(head);
     routePath = match.route().path();
     User user = server.accessControl.authorize(head.headers(), match);
+    if (match.route().right() != null) {
+      tableEntry.markAuthenticated();
+    }
     long declaredLength = HttpUtil.getContentLength(head, -1L);
     RequestBody body =
         new RequestBody(server.bodyBytes, match.route().maxBodyBytes(), declaredLength);
@@ -215,9 +259,18 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
               .addListener(_ -> server.streamedResponses.release(1));
     } else {
       scheduleClose(context, server.limits.idleTimeout());
-      sent = ResponseSender.sendComplete(context.channel(), response, keepAlive);
+      sent = sendComplete(context.channel(), response, keepAlive);
     }
     sent.addListener(result -> finishResponse(context, keepAlive && result.isSuccess()));
+  }
+
+  private Future<?> sendComplete(Channel channel, Response response, boolean keepAlive) {
+    Future<?> sent = ResponseSender.sendComplete(channel, response, keepAlive);
+    if (!sent.isDone()) {
+      unsentBytes = response.content.length;
+      reportHeldBytes();
+    }
+    return sent;
   }
 
   private void finishResponse(ChannelHandlerContext context, boolean isReusable) {
@@ -226,12 +279,19 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     state = State.READING;
+    unsentBytes = 0;
+    decoder.finishRequest();
     if (closeTimer == null) {
       scheduleClose(context, server.limits.idleTimeout());
     }
     while (state != State.RESPONDING && !queuedMessages.isEmpty()) {
       processMessage(context, queuedMessages.remove());
     }
+    if (queuedMessages.isEmpty()) {
+      queuedBytes = 0;
+      queuedBuffer = null;
+    }
+    reportHeldBytes();
     context.channel().config().setAutoRead(queuedMessages.isEmpty());
   }
 
@@ -242,7 +302,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     server.recordResponse(routePath, response.status, System.nanoTime() - requestStartNanos);
     SocketChannel channel = (SocketChannel) context.channel();
     var _ =
-        ResponseSender.sendComplete(channel, response, false)
+        sendComplete(channel, response, false)
             .addListener(
                 _ -> {
                   var _ = channel.shutdownOutput();

@@ -32,7 +32,11 @@ final class RequestBody {
   }
 
   byte[] toArray() {
-    return length == bytes.length ? bytes : Arrays.copyOf(bytes, length);
+    if (length < bytes.length) {
+      quota.release(bytes.length - length);
+      bytes = Arrays.copyOf(bytes, length);
+    }
+    return bytes;
   }
 
   void release() {

@@ -14,7 +14,7 @@ public final class ServerContext {
   final AccessControl accessControl;
   final HttpLimits limits;
   final Executor virtualThreads;
-  final Quota connections;
+  final ConnectionTable connections;
   final Quota streamedResponses;
   final Quota bodyBytes;
   final AtomicInteger pendingRequestCount = new AtomicInteger();
@@ -27,13 +27,14 @@ public final class ServerContext {
       RouteMatcher routes,
       AccessControl accessControl,
       HttpLimits limits,
+      int eventLoopCount,
       Executor virtualThreads,
       PrometheusRegistry registry) {
     this.routes = routes;
     this.accessControl = accessControl;
     this.limits = limits;
     this.virtualThreads = virtualThreads;
-    connections = new Quota(limits.maxConnections());
+    connections = new ConnectionTable(limits, eventLoopCount);
     streamedResponses = new Quota(limits.maxStreamedResponses());
     bodyBytes = new Quota(limits.maxBufferedBodyBytes());
     responses =
@@ -58,7 +59,15 @@ public final class ServerContext {
                 "Clients that were disconnected because they stopped reading a streamed response.")
             .register(registry);
     registerGauge(
-        registry, "spillway_http_connections", "Open HTTP connections.", connections::getUsage);
+        registry,
+        "spillway_http_connections",
+        "Open HTTP connections.",
+        connections::getConnectionCount);
+    registerGauge(
+        registry,
+        "spillway_http_connection_bytes",
+        "Headers, unprocessed input and unsent responses beyond 8 KiB per HTTP connection.",
+        connections::getPooledBytes);
     registerGauge(
         registry,
         "spillway_http_request_body_bytes",

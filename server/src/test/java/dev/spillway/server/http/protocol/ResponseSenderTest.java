@@ -27,7 +27,8 @@ class ResponseSenderTest {
         new ServerContext(
             null,
             null,
-            new HttpLimits(1, 1, 1, Duration.ofMinutes(1)),
+            new HttpLimits(1, 1, 1, 1 << 20, Duration.ofMinutes(1)),
+            1,
             writers::add,
             new PrometheusRegistry());
     Response response = Response.ofStream("text/plain", output -> output.write("row"));
