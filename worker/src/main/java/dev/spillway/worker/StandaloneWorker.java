@@ -40,8 +40,6 @@ public final class StandaloneWorker {
       Path directory = JarCache.createIn(JarCache.getDefaultCacheDirectory()).directory();
       System.setProperty(JarCache.DIRECTORY_PROPERTY, directory.toString());
     }
-    // A UDF must see the same libraries as in any other executor, and not those of the server.
-    System.setProperty("java.class.path", WorkerClassPath.formatClassPath(List.of()));
     List<String> arguments = new ArrayList<>(nodes);
     arguments.addAll(0, List.of("worker", Long.toString(credential.getWorkerId())));
     WorkerMain.runExecutor(arguments.toArray(new String[0]), credential);

@@ -4,7 +4,6 @@ import java.io.File;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Finds the few files that a worker loads, among those of the running process. */
 public final class WorkerClassPath {
@@ -22,13 +21,13 @@ public final class WorkerClassPath {
 
   private WorkerClassPath() {}
 
-  public static String formatClassPath(List<Path> udfJars) {
-    return String.join(
-        File.pathSeparator, getEntries(udfJars).stream().map(Path::toString).toList());
+  public static String formatClassPath() {
+    return String.join(File.pathSeparator, getEntries().stream().map(Path::toString).toList());
   }
 
-  public static List<Path> getEntries(List<Path> udfJars) {
-    return Stream.concat(CLASS_NAMES.stream().map(WorkerClassPath::findLocation), udfJars.stream())
+  public static List<Path> getEntries() {
+    return CLASS_NAMES.stream()
+        .map(WorkerClassPath::findLocation)
         .map(path -> path.toAbsolutePath().normalize())
         .distinct()
         .toList();

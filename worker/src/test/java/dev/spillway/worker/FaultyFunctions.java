@@ -13,12 +13,18 @@ public final class FaultyFunctions {
     while (action.equals("block")) {
       LockSupport.park();
     }
-    if (action.equals("exit")) {
+    if (action.equals("exit") || (action.equals("require-plain-jvm") && !isLikePlainJvm())) {
       System.exit(0);
     }
     if (action.equals("sleep")) {
       LockSupport.parkNanos(600_000_000);
     }
     return true;
+  }
+
+  /** The test's jar has the first resource only for Java 17 and later, and has no library. */
+  private static boolean isLikePlainJvm() {
+    return FaultyFunctions.class.getResource("/versioned.txt") != null
+        && FaultyFunctions.class.getResource("/com/google/re2j/Pattern.class") == null;
   }
 }

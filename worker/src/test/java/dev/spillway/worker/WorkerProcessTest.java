@@ -23,6 +23,7 @@ import dev.spillway.worker.protocol.WorkerMessage.LeaseChanged;
 import dev.spillway.worker.protocol.WorkerMessage.TaskCompleted;
 import dev.spillway.worker.protocol.WorkerMessage.TaskFailed;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -185,6 +186,13 @@ class WorkerProcessTest {
     replacement.awaitClose();
   }
 
+  @Test
+  void loadsAMultiReleaseJarAsAPlainJvmDoes() throws Exception {
+    Peer worker = startReadyWorker();
+    sendTask(worker, 1, UNREACHABLE_TIMEOUT_MILLIS, false, "require-plain-jvm");
+    assertThat(worker.receiveWorkerMessage()).isInstanceOf(TaskCompleted.class);
+  }
+
   private Peer startReadyWorker() throws Exception {
     // The training run needs jars, so here this only selects the compiler options.
     command.prepareWorkers(List.of(PLAN), node.address, null);
@@ -229,11 +237,24 @@ class WorkerProcessTest {
     return catalog.getTablePlan(catalog.tables().getFirst());
   }
 
-  private Path writeUdfJar() {
+  private Path writeUdfJar() throws IOException {
+    Files.writeString(directory.resolve("versioned.txt"), "17");
     Path jar = directory.resolve("udfs.jar");
     ToolProvider.findFirst("jar")
         .orElseThrow()
-        .run(System.out, System.err, "cf", jar.toString(), "-C", "target/test-classes", ".");
+        .run(
+            System.out,
+            System.err,
+            "cf",
+            jar.toString(),
+            "-C",
+            "target/test-classes",
+            ".",
+            "--release",
+            "17",
+            "-C",
+            directory.toString(),
+            "versioned.txt");
     return jar;
   }
 }

@@ -11,7 +11,7 @@ import java.util.List;
  * String, BigDecimal (DECIMAL) and Instant (TIMESTAMP).
  *
  * @param jarHashes the function's class path: the SHA-256 of each jar, in hexadecimal. If it is
- *     empty, as in plan version 1, each process uses its own class path
+ *     empty, as in plan version 1, each process uses its configured jars
  */
 public record FunctionDefinition(
     String name, String className, String methodName, List<String> jarHashes) {

@@ -2,13 +2,9 @@ package dev.spillway.worker.jar;
 
 import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.UdfLoader;
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ref.WeakReference;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,15 +15,16 @@ import java.util.function.BooleanSupplier;
 /**
  * Loads functions in an executor process, on its task thread.
  *
- * <p>Only classes on the process's class path are in the AOT cache, so the launcher puts the jars
- * of the deployed functions there. A function with other jars gets a loader of its own, with the
- * same libraries in the same order, and so the same behavior.
+ * <p>A function sees the JDK and its own jars, as in a plain JVM, and none of the executor's
+ * libraries.
  */
 public final class ExecutorUdfLoader implements UdfLoader {
+  /** Lists the jar hashes, separated by commas, for functions that are not pinned to any. */
+  public static final String CONFIGURED_JARS_PROPERTY = "spillway.udf-hashes";
+
   private final JarDownloader downloader;
   private final BooleanSupplier isInputReal;
-  private final List<Path> libraries = new ArrayList<>();
-  private final List<Path> classPathJars = new ArrayList<>();
+  private final List<String> configuredHashes;
 
   /** Weak, so that the static fields of a replaced version are freed with its last plan. */
   private final Map<List<String>, WeakReference<ClassLoader>> loaders = new HashMap<>();
@@ -38,36 +35,32 @@ public final class ExecutorUdfLoader implements UdfLoader {
   public ExecutorUdfLoader(JarDownloader downloader, BooleanSupplier isInputReal) {
     this.isInputReal = isInputReal;
     this.downloader = downloader;
-    for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
-      Path path = Path.of(entry);
-      if (!path.startsWith(downloader.cache().directory())) {
-        libraries.add(path);
-      } else if (Files.exists(path)) {
-        classPathJars.add(path);
-      }
-    }
+    String hashes = System.getProperty(CONFIGURED_JARS_PROPERTY, "");
+    configuredHashes = hashes.isEmpty() ? List.of() : List.of(hashes.split(",", -1));
   }
 
   @Override
   public ClassLoader getClassLoader(FunctionDefinition function) {
-    List<String> hashes = function.jarHashes();
-    if (hashes.isEmpty()
-        || hashes.stream().map(downloader.cache()::getFile).toList().equals(classPathJars)) {
-      return ClassLoader.getSystemClassLoader();
-    }
+    List<String> hashes = function.jarHashes().isEmpty() ? configuredHashes : function.jarHashes();
     WeakReference<ClassLoader> reference = loaders.get(hashes);
     ClassLoader loader = reference == null ? null : reference.get();
     if (loader == null) {
       try {
-        List<Path> classPath = new ArrayList<>(libraries);
-        classPath.addAll(downloader.downloadJars(hashes));
-        loader = JarCache.createClassLoader(classPath);
+        loader =
+            new VerifyingClassLoader(
+                downloader.downloadJars(hashes), ExecutorUdfLoader::haltForDamage);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
       loaders.put(hashes, new WeakReference<>(loader));
     }
     return loader;
+  }
+
+  /** An exception would make a valid record a dead letter. The next executor repairs the jar. */
+  private static void haltForDamage(String description) {
+    System.err.println("This executor exits, because " + description);
+    Runtime.getRuntime().halt(1);
   }
 
   /** Libraries find services and resources through the context class loader. */

@@ -23,7 +23,8 @@ import java.util.List;
 
 /**
  * A directory of UDF jars, each named after the SHA-256 of its content, which the processes of a
- * host share. A file is never changed once it has its name. Thread-safe.
+ * host share. A file is checked against its name before each use, and is replaced if it is damaged.
+ * Thread-safe.
  */
 public record JarCache(Path directory) {
   /** Names the directory for an executor process. */
@@ -62,7 +63,10 @@ public record JarCache(Path directory) {
     return hashes;
   }
 
-  /** Returns the files of {@code hashes}, after copying the missing ones from {@code source}. */
+  /**
+   * Returns the files of {@code hashes}, after copying missing and damaged ones from {@code
+   * source}.
+   */
   public List<Path> fetchJars(List<String> hashes, Source source) throws IOException {
     List<Path> files = new ArrayList<>();
     for (String hash : hashes) {
@@ -80,16 +84,25 @@ public record JarCache(Path directory) {
     }
   }
 
+  /** Returns false if the file is missing, is unreadable or has another hash. */
+  boolean hasIntactJar(String hash) {
+    try {
+      return computeHash(getFile(hash)).equals(hash);
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
   /** One process of the host copies a jar, and the others wait for it. */
   private void fetchJar(String hash, Source source) throws IOException {
-    if (Files.exists(getFile(hash))) {
+    if (hasIntactJar(hash)) {
       return;
     }
     Files.createDirectories(directory);
     synchronized (WRITE_LOCK) {
       try (FileChannel lockFile = FileChannel.open(directory.resolve("lock"), CREATE, WRITE);
           var _ = lockFile.lock()) {
-        if (!Files.exists(getFile(hash))) {
+        if (!hasIntactJar(hash)) {
           copyJar(hash, source);
         }
       }

@@ -4,7 +4,6 @@ import dev.spillway.transport.blocking.BlockingConnection;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -17,11 +16,12 @@ public record JarDownloader(JarCache cache, List<String> nodes, Connector connec
     BlockingConnection connect(String node) throws IOException;
   }
 
-  /** Returns the files of {@code hashes}. It tries each node in turn for the missing ones. */
+  /**
+   * Returns the files of {@code hashes}. It tries each node in turn for missing or damaged ones.
+   */
   public List<Path> downloadJars(List<String> hashes) throws IOException {
-    List<Path> files = hashes.stream().map(cache::getFile).toList();
-    if (files.stream().allMatch(Files::exists)) {
-      return files;
+    if (hashes.stream().allMatch(cache::hasIntactJar)) {
+      return hashes.stream().map(cache::getFile).toList();
     }
     IOException failure = null;
     for (String node : nodes) {

@@ -10,6 +10,7 @@ import dev.spillway.transport.security.ClusterSecret;
 import dev.spillway.worker.StandaloneWorker;
 import dev.spillway.worker.WorkerClassPath;
 import dev.spillway.worker.WorkerMain;
+import dev.spillway.worker.jar.ExecutorUdfLoader;
 import dev.spillway.worker.jar.JarCache;
 import dev.spillway.worker.jar.JarDownloader;
 import java.io.IOException;
@@ -36,7 +37,8 @@ public final class WorkerCommand {
           "-Xms64m",
           "-Xmx1g",
           "-XX:-UsePerfData",
-          "-Djdk.util.jar.enableMultiRelease=false",
+          // The AOT cache holds copies of UDF classes, so a damaged one must not be used.
+          "-XX:+VerifySharedSpaces",
           "--enable-native-access=ALL-UNNAMED");
 
   /** Reflection through method handles generates classes, which delays the first UDF call. */
@@ -58,7 +60,7 @@ public final class WorkerCommand {
   private final ClusterSecret secret;
   private final @Nullable Path tlsCaFile;
   private volatile boolean hasUdfCalls;
-  private volatile JavaRuntime runtime;
+  private final JavaRuntime runtime;
 
   /** A command up to its class path, and the AOT cache, which is valid for that class path only. */
   private record JavaRuntime(List<String> command, AotCache aotCache) {}
@@ -80,7 +82,7 @@ public final class WorkerCommand {
     if (!extraOptions.isEmpty()) {
       javaOptions.addAll(List.of(extraOptions.split("\\s+", -1)));
     }
-    runtime = createRuntime(configuredJarHashes);
+    runtime = createRuntime();
     udfOnlyC2Options =
         List.of(
             "-XX:+UnlockDiagnosticVMOptions",
@@ -122,40 +124,31 @@ public final class WorkerCommand {
   }
 
   /**
-   * Tunes later workers for {@code plans}: downloads their UDF jars, puts those of the first
-   * function on the class path, and builds the AOT cache unless it exists. Returns whether it built
-   * one.
+   * Tunes later workers for {@code plans}: downloads their UDF jars, and builds the AOT cache
+   * unless it exists. Returns whether it built one.
    */
   public boolean prepareWorkers(List<TablePlan> plans, Address node, @Nullable String cpus)
       throws IOException, InterruptedException {
     hasUdfCalls = plans.stream().anyMatch(TablePlan::callsUdf);
-    List<List<String>> jarSets =
+    List<String> jarHashes =
         plans.stream()
             .flatMap(plan -> plan.views().stream())
             .flatMap(ViewDefinition::listFunctions)
-            .map(
-                function ->
-                    function.jarHashes().isEmpty() ? configuredJarHashes : function.jarHashes())
+            .flatMap(function -> function.jarHashes().stream())
             .distinct()
             .toList();
     new JarDownloader(jarCache, List.of(node.toString()), _ -> connectAsLauncher(node))
-        .downloadJars(jarSets.stream().flatMap(List::stream).toList());
-    JavaRuntime next = createRuntime(jarSets.isEmpty() ? configuredJarHashes : jarSets.getFirst());
-    boolean isBuilt =
-        next.aotCache.build(
-            plans,
-            (planFile, outputFile) ->
-                createProcess(
-                    next,
-                    TRAINING_IDENTITY,
-                    getPinning(cpus),
-                    Stream.concat(
-                            SHORT_LIFE_OPTIONS.stream(),
-                            Stream.of("-XX:AOTCacheOutput=" + outputFile))
-                        .toList(),
-                    List.of("training", planFile.toString(), node.toString())));
-    runtime = next;
-    return isBuilt;
+        .downloadJars(jarHashes);
+    return runtime.aotCache.build(
+        plans,
+        (planFile, outputFile) ->
+            createProcess(
+                TRAINING_IDENTITY,
+                getPinning(cpus),
+                Stream.concat(
+                        SHORT_LIFE_OPTIONS.stream(), Stream.of("-XX:AOTCacheOutput=" + outputFile))
+                    .toList(),
+                List.of("training", planFile.toString(), node.toString())));
   }
 
   /** Connects to {@code node} as the launcher of these workers. */
@@ -163,15 +156,18 @@ public final class WorkerCommand {
     return BlockingConnection.connect(node, secret.getCredential(Role.LAUNCHER), tlsCaFile);
   }
 
-  private JavaRuntime createRuntime(List<String> jarHashes) throws IOException {
-    List<Path> udfJars = jarHashes.stream().map(jarCache::getFile).toList();
+  private JavaRuntime createRuntime() throws IOException {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(javaOptions);
+    command.add(
+        "-D"
+            + ExecutorUdfLoader.CONFIGURED_JARS_PROPERTY
+            + "="
+            + String.join(",", configuredJarHashes));
     command.add("-cp");
-    command.add(WorkerClassPath.formatClassPath(udfJars));
-    return new JavaRuntime(
-        command, new AotCache(directory, WorkerClassPath.getEntries(udfJars), command));
+    command.add(WorkerClassPath.formatClassPath());
+    return new JavaRuntime(command, new AotCache(directory, WorkerClassPath.getEntries(), command));
   }
 
   private Process startExecutor(
@@ -184,19 +180,14 @@ public final class WorkerCommand {
     List<String> arguments = new ArrayList<>(List.of(mode, Long.toString(identity.workerId())));
     nodes.forEach(node -> arguments.add(node.toString()));
     List<String> options = new ArrayList<>(compilerOptions);
-    JavaRuntime current = runtime;
-    current.aotCache.findFile().ifPresent(file -> options.add("-XX:AOTCache=" + file));
-    return createProcess(current, identity, prefix, options, arguments).start();
+    runtime.aotCache.findFile().ifPresent(file -> options.add("-XX:AOTCache=" + file));
+    return createProcess(identity, prefix, options, arguments).start();
   }
 
   private ProcessBuilder createProcess(
-      JavaRuntime java,
-      WorkerIdentity identity,
-      List<String> prefix,
-      List<String> options,
-      List<String> arguments) {
+      WorkerIdentity identity, List<String> prefix, List<String> options, List<String> arguments) {
     List<String> command = new ArrayList<>(prefix);
-    command.addAll(java.command);
+    command.addAll(runtime.command);
     command.addAll(options);
     command.add(WorkerMain.class.getName());
     command.addAll(arguments);
