@@ -3,15 +3,18 @@ package dev.spillway.systemtest.kafka;
 import static dev.spillway.systemtest.kafka.EventTable.TABLE;
 import static dev.spillway.systemtest.kafka.EventTable.VIEW;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.spillway.systemtest.ClientProcess;
+import dev.spillway.systemtest.ClusterProcess;
 import dev.spillway.systemtest.CommandProcess;
 import dev.spillway.systemtest.LocalCluster;
 import dev.spillway.systemtest.PortBlock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +44,7 @@ class KafkaConnectIT {
       String broker = "127.0.0.1:" + ports.getPort(0);
       List<String> connectCommand = configureConnect(broker, cluster, ports.getPort(2));
 
+      sendAbortedEvent(broker);
       sendEvents(broker, "stopped");
       try (ClientProcess connect = ClientProcess.start(directory, connectCommand, List.of())) {
         awaitEventCount(cluster, EVENT_COUNT);
@@ -63,6 +67,50 @@ class KafkaConnectIT {
     }
   }
 
+  @Test
+  void cleanStopRepeatsNothingWhileANodeIsPaused() throws Exception {
+    try (PortBlock ports = PortBlock.reserve();
+        ClientProcess _ = startBroker(ports.getPort(0), ports.getPort(1));
+        LocalCluster cluster = EventTable.defineCluster(directory).withNodes(3).start()) {
+      String broker = "127.0.0.1:" + ports.getPort(0);
+      List<String> connectCommand = configureConnect(broker, cluster, ports.getPort(2));
+      // Partitioning by key sends a part of these few events to every node.
+      Files.writeString(
+          directory.resolve("mirror.properties"),
+          "producer.override.partitioner.ignore.keys=false\n",
+          StandardOpenOption.APPEND);
+      sendEvents(broker, "before");
+      try (ClientProcess connect = ClientProcess.start(directory, connectCommand, List.of())) {
+        awaitEventCount(cluster, EVENT_COUNT);
+        int leaderId = cluster.getLeaderId();
+        ClusterProcess follower = cluster.getNode((leaderId + 1) % 3);
+        follower.pause();
+        sendEvents(broker, "paused");
+        await()
+            .atMost(LocalCluster.TIMEOUT)
+            .ignoreExceptions()
+            .until(
+                () ->
+                    cluster
+                        .getAllWindows(leaderId, VIEW)
+                        .findValuesAsText("run")
+                        .contains("paused"));
+        connect.terminate();
+        follower.resume();
+      }
+      sendEvents(broker, "after");
+      try (ClientProcess _ = ClientProcess.start(directory, connectCommand, List.of())) {
+        EventTable.readRows(
+            cluster,
+            VIEW,
+            rows ->
+                rows.stream().filter(row -> row.path("run").asText().equals("after")).count()
+                    >= EVENT_COUNT);
+        EventTable.assertIds(EventTable.readView(cluster), "paused", EVENT_COUNT);
+      }
+    }
+  }
+
   private ClientProcess startBroker(int port, int controllerPort) throws IOException {
     String settings =
         """
@@ -73,6 +121,9 @@ class KafkaConnectIT {
         controller.quorum.voters=1@127.0.0.1:%2$d
         log.dirs=%3$s/kafka
         num.partitions=%4$d
+        transaction.state.log.replication.factor=1
+        transaction.state.log.min.isr=1
+        transaction.state.log.num.partitions=1
         """
             .formatted(port, controllerPort, directory, SOURCE_PARTITION_COUNT);
     String file = writeFile("broker.properties", settings);
@@ -97,6 +148,8 @@ class KafkaConnectIT {
         value.converter=org.apache.kafka.connect.json.JsonConverter
         offset.storage.file.filename=%s/offsets
         offset.flush.interval.ms=3600000
+        offset.flush.timeout.ms=20000
+        task.shutdown.graceful.timeout.ms=25000
         plugin.discovery=service_load
         plugin.path=%s/examples
         """
@@ -139,6 +192,16 @@ class KafkaConnectIT {
                     "key-" + id,
                     EventTable.createEvent(run, id)));
       }
+    }
+  }
+
+  private static void sendAbortedEvent(String broker) {
+    try (var producer = EventTable.createProducer(broker, Map.of("transactional.id", "shop"))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      var _ = producer.send(new ProducerRecord<>(TABLE, EventTable.createEvent("aborted", 0)));
+      producer.flush();
+      producer.abortTransaction();
     }
   }
 
