@@ -32,7 +32,7 @@ final class VerifyingClassLoader extends URLClassLoader {
 
   /** {@code damageHandler} receives a description of the damage, and must not return normally. */
   VerifyingClassLoader(List<Path> files, Consumer<String> damageHandler) throws IOException {
-    super("udfs", new URL[0], getPlatformClassLoader());
+    super(new URL[0], getPlatformClassLoader());
     this.damageHandler = damageHandler;
     for (Path file : files) {
       addURL(file.toUri().toURL());
