@@ -40,7 +40,7 @@ final class EntryAppender {
   private final RaftReplica replica;
   private final NodeSessions sessions;
   private final int term;
-  private final long termStartNanos;
+  private final int seedCount;
   private final InputRound round;
   private final ClusterClock clusterClock;
   private final ArrayDeque<Proposal> queue = new ArrayDeque<>();
@@ -52,6 +52,7 @@ final class EntryAppender {
   private long earliestAppendNanos;
   private @Nullable Cancellable timer;
   private long timerNanos;
+  private OptionalLong clockPollStartNanos = OptionalLong.empty();
 
   EntryAppender(
       LogConfig config, LogEnvironment environment, RaftReplica replica, NodeSessions sessions) {
@@ -63,7 +64,8 @@ final class EntryAppender {
         new InputRound(
             TimeUnit.MILLISECONDS.toNanos(config.timing().entryIntervalMillis()),
             TimeUnit.MILLISECONDS.toNanos(config.timing().chunkIntervalMillis()) * 3 / 2);
-    termStartNanos = environment.clock().getMonotonicNanos();
+    seedCount = config.seeds().size();
+    long termStartNanos = environment.clock().getMonotonicNanos();
     clusterClock = new ClusterClock(replica.getState().getTimeMillis(), termStartNanos);
     earliestAppendNanos = termStartNanos;
     lastAppendNanos = earliestAppendNanos - MAX_IDLE_NANOS;
@@ -122,7 +124,11 @@ final class EntryAppender {
     if (inFlightCount == MAX_IN_FLIGHT_COUNT || successor != null || !replica.isLeader(term)) {
       return;
     }
-    int majority = replica.getNode().getCommittedMembers().getMajorityQuorumSize();
+    // The founder is the only voter at first, but all seeds are running.
+    int majority =
+        replica.getState().getClusterId() == 0
+            ? seedCount / 2 + 1
+            : replica.getNode().getCommittedMembers().getMajorityQuorumSize();
     OptionalLong offsetMillis =
         sessions.getClockOffsetMillis(majority, replica.getStateMachine().getClockOffsetMillis());
     long nowNanos = environment.clock().getMonotonicNanos();
@@ -145,9 +151,13 @@ final class EntryAppender {
    * one entry that is too far ahead would misdate all windows until the right clocks catch up.
    */
   private boolean needsMoreClocks(long offsetMillis, long nowNanos) {
-    return nowNanos - termStartNanos < CLOCK_POLL_NANOS
+    clockPollStartNanos = OptionalLong.of(clockPollStartNanos.orElse(nowNanos));
+    SequencerState state = replica.getState();
+    return nowNanos - clockPollStartNanos.getAsLong() < CLOCK_POLL_NANOS
         && sessions.isClockDisputed(
-            offsetMillis, replica.getState().getMembership().getMembers().size());
+            offsetMillis,
+            state.getClusterId() == 0 ? seedCount : state.getMembership().getMembers().size(),
+            replica.getStateMachine().getClockOffsetMillis());
   }
 
   private long getWaitNanos(long nowNanos, long timeMillis) {

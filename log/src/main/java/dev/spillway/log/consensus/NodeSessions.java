@@ -56,10 +56,10 @@ final class NodeSessions {
   }
 
   /**
-   * Returns whether a known clock contradicts {@code offsetMillis}, while those that confirm it are
-   * not a majority of {@code nodeCount}. More clocks could then move the median far.
+   * Returns whether more clocks could move the median far. That is so unless a majority of {@code
+   * nodeCount} confirms {@code offsetMillis}, or all known clocks and {@code previousOffset} do.
    */
-  boolean isClockDisputed(long offsetMillis, int nodeCount) {
+  boolean isClockDisputed(long offsetMillis, int nodeCount, OptionalLong previousOffset) {
     long[] distances =
         sessions.values().stream()
             .filter(session -> session.findHeartbeat(CLOCK_SAMPLE_TIMEOUT_MILLIS).isPresent())
@@ -67,6 +67,10 @@ final class NodeSessions {
             .toArray();
     long confirmingCount =
         Arrays.stream(distances).filter(distance -> distance <= CLOCK_TOLERANCE_MILLIS).count();
-    return confirmingCount < distances.length && confirmingCount <= nodeCount / 2;
+    boolean isContinuous =
+        previousOffset.isPresent()
+            && offsetMillis - previousOffset.getAsLong() <= CLOCK_TOLERANCE_MILLIS;
+    return confirmingCount <= nodeCount / 2
+        && (confirmingCount < distances.length || !isContinuous);
   }
 }

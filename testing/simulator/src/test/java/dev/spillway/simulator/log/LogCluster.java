@@ -56,6 +56,7 @@ final class LogCluster {
   final Map<Integer, SimulatedScheduler> consensusLoops = new TreeMap<>();
   private final Map<Integer, Address> seeds = new TreeMap<>();
   private final long reservedDiskBytes;
+  private final Map<Integer, Long> skewMillisByNodeId;
   private int nextSequence;
 
   LogCluster(int nodeCount, long seed) {
@@ -63,7 +64,13 @@ final class LogCluster {
   }
 
   LogCluster(int nodeCount, long seed, long reservedDiskBytes) {
+    this(nodeCount, seed, reservedDiskBytes, Map.of());
+  }
+
+  LogCluster(
+      int nodeCount, long seed, long reservedDiskBytes, Map<Integer, Long> skewMillisByNodeId) {
     this.reservedDiskBytes = reservedDiskBytes;
+    this.skewMillisByNodeId = skewMillisByNodeId;
     random = new SplittableRandom(seed);
     network = new SimulatedNetwork(time, random.split());
     IntStream.range(0, nodeCount).forEach(nodeId -> seeds.put(nodeId, getAddress(nodeId)));
@@ -83,6 +90,7 @@ final class LogCluster {
     DelayDistribution slow = DelayDistribution.uniform(200_000, 2_000_000);
     Address address = getAddress(nodeId);
     clocks.put(nodeId, new SimulatedClock(time, random.nextLong(-1L << 50, 1L << 50)));
+    clocks.get(nodeId).setSkewMillis(skewMillisByNodeId.getOrDefault(nodeId, 0L));
     consensusLoops.put(nodeId, process.createScheduler(fast));
     ReplicatedLog log =
         new ReplicatedLog(
