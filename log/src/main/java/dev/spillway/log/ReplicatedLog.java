@@ -396,7 +396,10 @@ public final class ReplicatedLog {
         ? Optional.empty()
         : Optional.of(
             "the node is fetching its missing replicas"
-                + (store.isFull() ? ", and its disk is full" : ""));
+                + (store.isFull() ? ", and its disk is full" : "")
+                + (getState().getChunks().hasUnavailableChunks()
+                    ? "; see unavailable_data in /v1/status"
+                    : ""));
   }
 
   private void stepRepair() {

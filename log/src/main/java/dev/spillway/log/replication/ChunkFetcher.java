@@ -10,6 +10,7 @@ import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.storage.DiskRecord;
 import dev.spillway.transport.Cancellable;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +46,9 @@ public final class ChunkFetcher {
   private static final class Fetch {
     final CompletableFuture<DiskRecord> result = new CompletableFuture<>();
     final ArrayDeque<Integer> untried = new ArrayDeque<>();
+    final Set<Integer> lackingNodeIds = new HashSet<>();
+    CompletableFuture<Optional<DiskRecord>> search = new CompletableFuture<>();
+    boolean hasReader;
     int source;
     int roundCount;
 
@@ -89,13 +94,28 @@ public final class ChunkFetcher {
    * java.util.NoSuchElementException}.
    */
   public CompletableFuture<DiskRecord> fetch(long chunkId) {
-    Fetch fetch = fetches.get(chunkId);
-    if (fetch == null) {
-      fetch = new Fetch();
-      fetches.put(chunkId, fetch);
+    return joinFetch(
+        chunkId,
+        fetch -> {
+          fetch.hasReader = true;
+          return fetch.result;
+        });
+  }
+
+  /**
+   * Returns nothing once the chunk is deleted, or all responsive nodes have answered without it.
+   */
+  CompletableFuture<Optional<DiskRecord>> searchChunk(long chunkId) {
+    return joinFetch(chunkId, fetch -> fetch.search);
+  }
+
+  private <T> T joinFetch(long chunkId, Function<Fetch, T> subscriber) {
+    boolean isNew = !fetches.containsKey(chunkId);
+    T future = subscriber.apply(fetches.computeIfAbsent(chunkId, _ -> new Fetch()));
+    if (isNew) {
       enqueueRound(chunkId);
     }
-    return fetch.result;
+    return future;
   }
 
   public void onFetched(int nodeId, long chunkId, Optional<DiskRecord> chunk) {
@@ -109,7 +129,32 @@ public final class ChunkFetcher {
       }
       removeFetch(chunkId);
       fetch.result.complete(chunk.get());
-    } else if (nodeId == fetch.source && !fetch.untried.isEmpty()) {
+      fetch.search.complete(chunk);
+    } else {
+      onLackingNode(nodeId, chunkId, fetch);
+    }
+  }
+
+  private void onLackingNode(int nodeId, long chunkId, Fetch fetch) {
+    fetch.lackingNodeIds.add(nodeId);
+    List<Integer> remainingIds =
+        state.get().getMembership().getResponsiveMembers().stream()
+            .map(Member::nodeId)
+            .filter(id -> !fetch.lackingNodeIds.contains(id))
+            .toList();
+    if (remainingIds.isEmpty()) {
+      fetch.search.complete(Optional.empty());
+      fetch.search = new CompletableFuture<>();
+      fetch.lackingNodeIds.clear();
+      if (!fetch.hasReader) {
+        removeFetch(chunkId);
+        return;
+      }
+    }
+    if (!fetch.hasReader && nodeId == fetch.source && fetch.untried.isEmpty()) {
+      fetch.untried.addAll(remainingIds);
+    }
+    if (nodeId == fetch.source && !fetch.untried.isEmpty()) {
       askNext(chunkId);
     }
   }
@@ -169,6 +214,7 @@ public final class ChunkFetcher {
     ChunkDescriptor chunk = state.get().getChunks().find(chunkId).orElse(null);
     if (chunk == null) {
       removeFetch(chunkId);
+      fetch.search.complete(Optional.empty());
       fetch.result.completeExceptionally(
           new java.util.NoSuchElementException(
               "chunk " + ProposalId.format(chunkId) + " is deleted"));

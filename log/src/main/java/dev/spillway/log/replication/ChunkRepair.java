@@ -11,17 +11,21 @@ import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.storage.ChunkStore;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
 /**
  * Brings this node's store in line with the sequencer's state: deletes garbage, fetches the chunks
  * that it should hold and lacks, and takes over its share of the replicas of lost or leaving nodes.
+ * It tells the sequencer which of those chunks no node has.
  */
 public final class ChunkRepair {
   /** A restart takes less, so it causes no copying. */
@@ -34,6 +38,9 @@ public final class ChunkRepair {
   /** A shorter chunk counts with this length, which limits the active copies to 16. */
   private static final int MIN_COPY_BYTES = MAX_ACTIVE_BYTES / 16;
 
+  /** Unavailable chunks are searched again in turn, at most this many after each scan. */
+  private static final int MAX_RETRY_COUNT = 256;
+
   private final int localId;
   private final LogEnvironment environment;
   private final ChunkStore store;
@@ -42,6 +49,8 @@ public final class ChunkRepair {
   private final Consumer<Command> submitter;
   private final TransferQueue copies = new TransferQueue(MAX_ACTIVE_BYTES, this::startCopy);
   private final Map<Long, Long> deadlineMillisByChunk = new HashMap<>();
+  private final Set<Long> unreportedChunkIds = new TreeSet<>();
+  private Map<Long, Long> attemptMillisByChunk = new HashMap<>();
 
   /**
    * The chunks that the previous scan missed. One seen for the first time may be on its way, or be
@@ -49,7 +58,7 @@ public final class ChunkRepair {
    */
   private Set<Long> missing = Set.of();
 
-  /** The chunks that every scan has missed since the start. */
+  /** The chunks that have needed a copy on this node at every scan since the start. */
   private final Set<Long> unrestored = new HashSet<>();
 
   private long nextScanMillis = Long.MIN_VALUE;
@@ -72,7 +81,7 @@ public final class ChunkRepair {
     this.submitter = submitter;
   }
 
-  /** Returns whether this node has got back every chunk that it lacked when it started. */
+  /** Returns whether this node holds every chunk that needed a copy here when it started. */
   public boolean isRestored() {
     return hasScanned && unrestored.isEmpty();
   }
@@ -97,6 +106,10 @@ public final class ChunkRepair {
         .map(Map.Entry::getKey)
         .toList()
         .forEach(this::removeCopy);
+    if (!unreportedChunkIds.isEmpty()) {
+      submitter.accept(new Command.MarkUnavailable(List.copyOf(unreportedChunkIds)));
+      unreportedChunkIds.clear();
+    }
     if (nowMillis >= nextScanMillis) {
       nextScanMillis = nowMillis + SCAN_INTERVAL_MILLIS;
       store.removeResultsIf(current::isGarbage);
@@ -120,24 +133,31 @@ public final class ChunkRepair {
             .filter(member -> !current.getNodes().isDiskFull(member))
             .toList();
     Set<Long> nowMissing = new HashSet<>();
+    Set<Long> awaitedIds = new HashSet<>();
     List<ChunkDescriptor> requiredChunks = new ArrayList<>();
     current.getChunks().stream()
         .forEach(
             chunk -> {
               boolean isListed = chunk.replicas().contains(localId);
+              boolean isUnavailable = isUnavailable(chunk);
+              if (!isListed && !isUnavailable && isUnderReplicated(chunk, membership)) {
+                awaitedIds.add(chunk.chunkId());
+              }
               if (isListed && !isStored(chunk)) {
                 nowMissing.add(chunk.chunkId());
                 if (!hasScanned || missing.contains(chunk.chunkId())) {
                   requiredChunks.add(chunk);
                 }
-              } else if (isReplacement(chunk, membership, keptNodeIds, writableMembers)) {
+              } else if ((isUnavailable && isStored(chunk))
+                  || isReplacement(chunk, membership, keptNodeIds, writableMembers)) {
                 requiredChunks.add(chunk);
               }
             });
+    awaitedIds.addAll(nowMissing);
     if (hasScanned) {
-      unrestored.retainAll(nowMissing);
+      unrestored.retainAll(awaitedIds);
     } else {
-      unrestored.addAll(nowMissing);
+      unrestored.addAll(awaitedIds);
     }
     if (Collections.disjoint(missing, nowMissing)) {
       replicatedUntilMillis = lastScanTimeMillis;
@@ -145,9 +165,36 @@ public final class ChunkRepair {
     lastScanTimeMillis = current.getTimeMillis();
     missing = nowMissing;
     hasScanned = true;
+    enqueueCopies(requiredChunks);
+  }
+
+  /** The least recently attempted come first, so that chunks without a source starve no other. */
+  private void enqueueCopies(List<ChunkDescriptor> requiredChunks) {
+    Map<Long, Long> previous = attemptMillisByChunk;
+    ToLongFunction<ChunkDescriptor> attemptMillis =
+        chunk -> previous.getOrDefault(chunk.chunkId(), Long.MIN_VALUE);
+    requiredChunks.sort(Comparator.comparingLong(attemptMillis));
+    attemptMillisByChunk = new HashMap<>();
     copies.clearWaiting();
-    requiredChunks.forEach(
-        chunk -> copies.add(chunk.chunkId(), Math.max(MIN_COPY_BYTES, chunk.length())));
+    int retryCount = 0;
+    for (ChunkDescriptor chunk : requiredChunks) {
+      attemptMillisByChunk.put(chunk.chunkId(), attemptMillis.applyAsLong(chunk));
+      if (!isUnavailable(chunk) || retryCount++ < MAX_RETRY_COUNT) {
+        copies.add(chunk.chunkId(), Math.max(MIN_COPY_BYTES, chunk.length()));
+      }
+    }
+  }
+
+  private boolean isUnavailable(ChunkDescriptor chunk) {
+    return state.get().getChunks().isUnavailable(chunk.chunkId());
+  }
+
+  private static boolean isUnderReplicated(ChunkDescriptor chunk, Membership membership) {
+    return chunk.replicas().size() < getReplicaCount(membership);
+  }
+
+  private static int getReplicaCount(Membership membership) {
+    return Math.min(ChunkTable.REPLICA_COUNT, membership.getPermanentCount());
   }
 
   private boolean isStored(ChunkDescriptor chunk) {
@@ -170,8 +217,7 @@ public final class ChunkRepair {
     for (int nodeId : chunk.replicas()) {
       keptCount += keptNodeIds.contains(nodeId) ? 1 : 0;
     }
-    if (keptCount > 0
-        && keptCount >= Math.min(ChunkTable.REPLICA_COUNT, membership.getPermanentCount())) {
+    if (keptCount > 0 && keptCount >= getReplicaCount(membership)) {
       return keptCount < chunk.replicas().size() && isLastKeptReplica(chunk, keptNodeIds);
     }
     List<Member> candidates =
@@ -207,8 +253,9 @@ public final class ChunkRepair {
   }
 
   private void startCopy(long chunkId) {
-    deadlineMillisByChunk.put(
-        chunkId, environment.clock().getMonotonicMillis() + COPY_TIMEOUT_MILLIS);
+    long nowMillis = environment.clock().getMonotonicMillis();
+    attemptMillisByChunk.put(chunkId, nowMillis);
+    deadlineMillisByChunk.put(chunkId, nowMillis + COPY_TIMEOUT_MILLIS);
     ChunkDescriptor descriptor = state.get().getChunks().find(chunkId).orElse(null);
     if (descriptor == null) {
       removeCopy(chunkId);
@@ -224,14 +271,18 @@ public final class ChunkRepair {
     long chunkId = descriptor.chunkId();
     var _ =
         fetcher
-            .fetch(chunkId)
-            .whenCompleteAsync(
-                (chunk, failure) -> {
-                  if (failure == null && canStore(descriptor)) {
-                    store.write(chunk, () -> finishCopy(chunkId));
-                  } else {
-                    removeCopy(chunkId);
+            .searchChunk(chunkId)
+            .thenAcceptAsync(
+                chunk -> {
+                  if (chunk.isPresent() && canStore(descriptor)) {
+                    store.write(chunk.get(), () -> finishCopy(chunkId));
+                    return;
                   }
+                  boolean exists = state.get().getChunks().contains(chunkId);
+                  if (chunk.isEmpty() && exists && !isUnavailable(descriptor)) {
+                    unreportedChunkIds.add(chunkId);
+                  }
+                  removeCopy(chunkId);
                 },
                 environment.mainLoop());
   }
@@ -242,7 +293,11 @@ public final class ChunkRepair {
         current
             .getChunks()
             .find(chunkId)
-            .filter(chunk -> !chunk.replicas().contains(localId) || !missing.contains(chunkId))
+            .filter(
+                chunk ->
+                    !chunk.replicas().contains(localId)
+                        || !missing.contains(chunkId)
+                        || isUnavailable(chunk))
             .isPresent();
     if (isListOutdated) {
       submitter.accept(new Command.AddReplica(chunkId, localId));

@@ -14,10 +14,14 @@ public final class ChunkTable {
   /** The number of nodes that should hold each chunk. */
   public static final int REPLICA_COUNT = 3;
 
+  /** An unavailable chunk counts as lost only after this long, since a read error may pass. */
+  private static final long LOSS_TIMEOUT_MILLIS = 30_000;
+
   /** An input chunk has one reference for each table that it holds batches of. */
   private record Entry(ChunkDescriptor descriptor, int referenceCount) {}
 
   private final Map<Long, Entry> entries = new LinkedHashMap<>();
+  private final Map<Long, Long> unavailableMillisByChunkId = new LinkedHashMap<>();
 
   public Optional<ChunkDescriptor> find(long chunkId) {
     return Optional.ofNullable(entries.get(chunkId)).map(Entry::descriptor);
@@ -36,7 +40,48 @@ public final class ChunkTable {
     return entries.values().stream().map(Entry::descriptor);
   }
 
-  /** A commit needs two copies, so a chunk may be lost once two replicas are drained and down. */
+  public boolean hasUnavailableChunks() {
+    return !unavailableMillisByChunkId.isEmpty();
+  }
+
+  /** Returns whether a search found no copy, and no replica has returned since. */
+  public boolean isUnavailable(long chunkId) {
+    return unavailableMillisByChunkId.containsKey(chunkId);
+  }
+
+  /** Revokes the marks of the chunks that a returning node may hold. */
+  void revokeMarks(int nodeId) {
+    unavailableMillisByChunkId
+        .keySet()
+        .removeIf(chunkId -> find(chunkId).orElseThrow().replicas().contains(nodeId));
+  }
+
+  void markUnavailable(List<Long> chunkIds, long nowMillis) {
+    chunkIds.stream()
+        .filter(this::contains)
+        .forEach(chunkId -> unavailableMillisByChunkId.put(chunkId, nowMillis));
+  }
+
+  /** Returns whether no live node has the chunk, and each replica that is down is being drained. */
+  boolean isLost(long chunkId, Membership membership, long nowMillis) {
+    ChunkDescriptor chunk = find(chunkId).orElseThrow();
+    List<Member> replicas = listReplicas(chunk, membership);
+    if (replicas.stream().anyMatch(member -> !member.isResponsive() && !member.isDraining())) {
+      return false;
+    }
+    long ageMillis = nowMillis - unavailableMillisByChunkId.getOrDefault(chunkId, nowMillis);
+    return replicas.stream().noneMatch(Member::isLive)
+        || (isUnavailable(chunkId)
+            && (ageMillis > LOSS_TIMEOUT_MILLIS || replicas.stream().anyMatch(Member::isDraining)));
+  }
+
+  private static List<Member> listReplicas(ChunkDescriptor chunk, Membership membership) {
+    return chunk.replicas().stream()
+        .flatMap(nodeId -> membership.findByNodeId(nodeId).stream())
+        .toList();
+  }
+
+  /** The rule of entry version 4 for {@link #isLost}: two replicas are drained and down. */
   boolean mayBeLost(long chunkId, Membership membership) {
     List<Integer> replicas = find(chunkId).orElseThrow().replicas();
     long lostCount =
@@ -58,6 +103,9 @@ public final class ChunkTable {
             entry.referenceCount() == 1
                 ? null
                 : new Entry(entry.descriptor(), entry.referenceCount() - 1));
+    if (!contains(chunkId)) {
+      unavailableMillisByChunkId.remove(chunkId);
+    }
   }
 
   /** Adds a replica. Inactive ones are dropped as far as the active ones replace them. */
@@ -66,6 +114,7 @@ public final class ChunkTable {
     if (entry == null || membership.findByNodeId(nodeId).isEmpty()) {
       return false;
     }
+    unavailableMillisByChunkId.remove(chunkId);
     ChunkDescriptor old = entry.descriptor();
     Comparator<Member> preference =
         Comparator.comparing((Member member) -> member.nodeId() != nodeId)
@@ -88,6 +137,9 @@ public final class ChunkTable {
     for (int count = reader.readCount(); count > 0; count--) {
       add(ChunkDescriptor.readFrom(reader), reader.readVarInt());
     }
+    for (int count = reader.getVersion() > 4 ? reader.readCount() : 0; count > 0; count--) {
+      unavailableMillisByChunkId.put(reader.readVarLong(), reader.readVarLong());
+    }
   }
 
   void writeTo(WireWriter writer) {
@@ -96,5 +148,8 @@ public final class ChunkTable {
       entry.descriptor().writeTo(writer);
       writer.writeVarInt(entry.referenceCount());
     }
+    writer.writeList(
+        unavailableMillisByChunkId.entrySet(),
+        (mark, target) -> target.writeVarLong(mark.getKey()).writeVarLong(mark.getValue()));
   }
 }

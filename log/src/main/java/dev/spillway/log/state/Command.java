@@ -56,6 +56,9 @@ public sealed interface Command {
    */
   record CommitResult(ResultHeader header, Optional<ChunkDescriptor> chunk) implements Command {}
 
+  /** Records that no responsive node could read these chunks. {@link AddReplica} revokes it. */
+  record MarkUnavailable(List<Long> chunkIds) implements Command {}
+
   /** Records that {@code nodeId} has stored a chunk, and forgets replicas that are not needed. */
   record AddReplica(long chunkId, int nodeId) implements Command {}
 

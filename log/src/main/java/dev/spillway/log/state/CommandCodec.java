@@ -40,6 +40,8 @@ final class CommandCodec {
         header.writeTo(writer.writeByte(8));
         writer.writeOptional(chunk, ChunkDescriptor::writeTo);
       }
+      case Command.MarkUnavailable(List<Long> chunkIds) ->
+          writer.writeByte(70).writeList(chunkIds, (id, target) -> target.writeVarLong(id));
       case Command.AddReplica(long chunkId, int nodeId) ->
           writer.writeByte(9).writeVarLong(chunkId).writeVarInt(nodeId);
       case Command.UpdateCatalog update -> {
@@ -113,6 +115,7 @@ final class CommandCodec {
       case 8 ->
           new Command.CommitResult(
               ResultHeader.readFrom(reader), reader.readOptional(ChunkDescriptor::readFrom));
+      case 70 -> new Command.MarkUnavailable(reader.readList(WireReader::readVarLong));
       case 9 -> new Command.AddReplica(reader.readVarLong(), reader.readVarInt());
       case 10 -> new Command.UpdateCatalog(reader.readVarLong(), Catalog.readFrom(reader));
       case 80 ->

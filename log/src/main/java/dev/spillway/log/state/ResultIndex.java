@@ -157,6 +157,10 @@ public final class ResultIndex {
         RetentionBudget.computePartBytes(totalBytes, isDeadLetters), sizes);
   }
 
+  void updateBudget(ClusterSettings settings, Membership membership) {
+    budget.updateFloor(settings, membership);
+  }
+
   void setDiskBytes(int nodeId, long byteCount) {
     budget.setDiskBytes(nodeId, byteCount);
   }
@@ -173,7 +177,8 @@ public final class ResultIndex {
   /** Deletes windows that are too old at {@code expiryMillis}, or that exceed their budget. */
   void expire(ClusterSettings settings, Membership membership, long expiryMillis, long nowMillis) {
     version3Retention.clear();
-    long totalBytes = computeTotalBytes(settings, membership);
+    long totalBytes =
+        budget.isLimitUnknown() ? Long.MAX_VALUE : computeTotalBytes(settings, membership);
     long viewBytes = computeFairBytes(totalBytes, false, ResultHistory::getByteCount);
     long deadLetterBytes = computeFairBytes(totalBytes, true, ResultHistory::getByteCount);
     for (ResultStream stream : streams.values()) {

@@ -3,8 +3,10 @@ package dev.spillway.log.state;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * Divides the size limit of results. Dead letters have a fixed part, so they cannot displace other
@@ -12,7 +14,7 @@ import java.util.TreeMap;
  * leave.
  */
 final class RetentionBudget {
-  /** The limit until the size of a disk is known. */
+  /** The default limit of entry version 3, and of version 4 until a disk is known. */
   static final long INITIAL_BYTES = 1L << 30;
 
   /** Without a configured limit, results may take this fraction of each disk. */
@@ -22,8 +24,53 @@ final class RetentionBudget {
 
   private final Map<Integer, Long> diskBytesByNodeId = new TreeMap<>();
 
+  /** The highest limit that the disks have allowed since a node last left. */
+  private long floorBytes;
+
+  private int lastNodeCount;
+
   void setDiskBytes(int nodeId, long byteCount) {
     diskBytesByNodeId.put(nodeId, byteCount);
+  }
+
+  /**
+   * Keeps a joining node or a replaced disk from lowering the limit: a smaller disk fills and is
+   * then avoided. A drain lowers it only to what the largest remaining disks allow.
+   */
+  void updateFloor(ClusterSettings settings, Membership membership) {
+    diskBytesByNodeId
+        .keySet()
+        .removeIf(nodeId -> membership.findByNodeId(nodeId).map(Member::isDraining).orElse(true));
+    int nodeCount = membership.getPermanentCount();
+    if (settings.retentionBytes() != ClusterSettings.RETENTION_BYTES_FROM_DISKS) {
+      floorBytes = 0;
+    } else if (nodeCount < lastNodeCount && !diskBytesByNodeId.isEmpty()) {
+      floorBytes = Math.min(floorBytes, computeLargestDisksBytes());
+    } else if (nodeCount > 0 && diskBytesByNodeId.size() == nodeCount) {
+      floorBytes = computeTotalBytes(settings, membership);
+    }
+    lastNodeCount = nodeCount;
+  }
+
+  /**
+   * Returns whether no node has reported its disk, which it does after its configured limits. That
+   * is so just after an upgrade from 0.1.0. Always false before the first {@link #updateFloor}.
+   */
+  boolean isLimitUnknown() {
+    return lastNodeCount > 0 && diskBytesByNodeId.isEmpty();
+  }
+
+  /** Returns the highest limit of any set of disks that can hold all replicas. */
+  private long computeLargestDisksBytes() {
+    List<Long> sizes = diskBytesByNodeId.values().stream().sorted().toList().reversed();
+    return IntStream.rangeClosed(Math.min(sizes.size(), ChunkTable.REPLICA_COUNT), sizes.size())
+        .mapToLong(count -> computeEvenBytes(sizes.get(count - 1), count))
+        .max()
+        .orElseThrow();
+  }
+
+  private static long computeEvenBytes(long minDiskBytes, int nodeCount) {
+    return minDiskBytes / DISK_DIVISOR / Math.min(nodeCount, ChunkTable.REPLICA_COUNT) * nodeCount;
   }
 
   /** Replicas are spread evenly, so the smallest disk decides. A node that is down still counts. */
@@ -37,9 +84,9 @@ final class RetentionBudget {
           Math.min(minDiskBytes, diskBytesByNodeId.getOrDefault(member.nodeId(), Long.MAX_VALUE));
     }
     int nodeCount = Math.max(1, membership.getPermanentCount());
-    return minDiskBytes == Long.MAX_VALUE
-        ? INITIAL_BYTES
-        : minDiskBytes / DISK_DIVISOR / Math.min(nodeCount, ChunkTable.REPLICA_COUNT) * nodeCount;
+    return Math.max(
+        floorBytes,
+        minDiskBytes == Long.MAX_VALUE ? INITIAL_BYTES : computeEvenBytes(minDiskBytes, nodeCount));
   }
 
   static long computePartBytes(long totalBytes, boolean isDeadLetters) {
@@ -68,11 +115,16 @@ final class RetentionBudget {
     for (int count = reader.readCount(); count > 0; count--) {
       diskBytesByNodeId.put(reader.readVarInt(), reader.readVarLong());
     }
+    if (reader.getVersion() > 4) {
+      floorBytes = reader.readVarLong();
+      lastNodeCount = reader.readVarInt();
+    }
   }
 
   void writeTo(WireWriter writer) {
     writer.writeList(
         diskBytesByNodeId.entrySet(),
         (entry, target) -> target.writeVarInt(entry.getKey()).writeVarLong(entry.getValue()));
+    writer.writeVarLong(floorBytes).writeVarInt(lastNodeCount);
   }
 }

@@ -181,9 +181,12 @@ public final class SequencerState {
     if (isReplayingVersion3()) {
       nodes.normalizeVersion3();
     } else {
-      windows.discardLostDeadLetters(getMembership());
+      windows.discardLostDeadLetters(this::isChunkLost);
     }
     windows.publishWindows(timeMillis, listener);
+    if (entryVersion > 4) {
+      results.updateBudget(settings, getMembership());
+    }
     jars.deleteUnused(timeMillis, this::listUsedFunctions);
     if (isReplayingVersion3()) {
       results.expireAsVersion3(settings, expiryMillis, timeMillis);
@@ -205,7 +208,7 @@ public final class SequencerState {
   private boolean applyCommand(Command decoded, StateListener listener) {
     return switch (decoded) {
       case Command.Initialize command -> initialize(command);
-      case Command.Register command -> clusterId != 0 && nodes.register(command, timeMillis);
+      case Command.Register command -> registerNode(command);
       case Command.Fence(int incarnation) -> nodes.fence(incarnation, timeMillis);
       case Command.SetRampStep command -> nodes.setRampStep(command);
       case Command.Report command -> nodes.report(command);
@@ -216,6 +219,10 @@ public final class SequencerState {
       case Command.CommitResult command ->
           command.chunk().filter(chunk -> chunk.hasStaleReplica(getMembership())).isEmpty()
               && windows.addResultChunk(command, nodes, timeMillis);
+      case Command.MarkUnavailable(List<Long> chunkIds) -> {
+        chunks.markUnavailable(chunkIds, timeMillis);
+        yield true;
+      }
       case Command.AddReplica(long chunkId, int nodeId) ->
           chunks.addReplica(chunkId, nodeId, getMembership());
       case Command.UpdateCatalog command -> updateCatalog(command, listener);
@@ -254,6 +261,12 @@ public final class SequencerState {
     return entryVersion == 3;
   }
 
+  private boolean isChunkLost(long chunkId) {
+    return entryVersion == 4
+        ? chunks.mayBeLost(chunkId, getMembership())
+        : chunks.isLost(chunkId, getMembership(), timeMillis);
+  }
+
   private void advanceTime(long entryMillis) {
     if (timeMillis != 0 && entryMillis - timeMillis > OUTAGE_MILLIS) {
       expiryResumeMillis = entryMillis + EXPIRY_DELAY_MILLIS;
@@ -273,6 +286,14 @@ public final class SequencerState {
     settings = command.settings();
     nodes.addSeeds(command.seeds(), timeMillis);
     return true;
+  }
+
+  private boolean registerNode(Command.Register command) {
+    boolean isRegistered = clusterId != 0 && nodes.register(command, timeMillis);
+    if (isRegistered) {
+      chunks.revokeMarks(command.nodeId());
+    }
+    return isRegistered;
   }
 
   private boolean removeNode(int nodeId) {

@@ -22,15 +22,18 @@ public record UnavailableData(int chunkCount, List<Integer> nodeIds, List<String
     state.getMembership().getMembers().stream()
         .filter(Member::isResponsive)
         .forEach(member -> liveIds.add(member.nodeId()));
-    if (missingChunkIds.isEmpty() && liveIds.size() == state.getMembership().getMembers().size()) {
+    if (missingChunkIds.isEmpty()
+        && !state.getChunks().hasUnavailableChunks()
+        && liveIds.size() == state.getMembership().getMembers().size()) {
       return Optional.empty();
     }
     Set<Long> chunkIds = new HashSet<>();
     Set<Integer> nodeIds = new TreeSet<>();
     for (ChunkDescriptor chunk : state.getChunks().stream().toList()) {
       boolean isMissing = missingChunkIds.contains(chunk.chunkId());
-      if (chunk.replicas().stream()
-          .noneMatch(nodeId -> liveIds.contains(nodeId) && !(nodeId == localId && isMissing))) {
+      if (state.getChunks().isUnavailable(chunk.chunkId())
+          || chunk.replicas().stream()
+              .noneMatch(nodeId -> liveIds.contains(nodeId) && !(nodeId == localId && isMissing))) {
         chunkIds.add(chunk.chunkId());
         nodeIds.addAll(chunk.replicas());
       }
@@ -45,8 +48,10 @@ public record UnavailableData(int chunkCount, List<Integer> nodeIds, List<String
 
   /** Returns one sentence that names the data and the nodes. */
   public String formatMessage() {
-    return "%d chunks have no copy on a live node, and their other replicas %s are down: %s"
-        .formatted(chunkCount, nodeIds, String.join(", ", contents));
+    String replicas =
+        nodeIds.isEmpty() ? "" : ", and their other replicas " + nodeIds + " are down";
+    return "%d chunks have no copy on a live node%s: %s"
+        .formatted(chunkCount, replicas, String.join(", ", contents));
   }
 
   private static List<String> describeContents(SequencerState state, Set<Long> chunkIds) {

@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -202,18 +203,16 @@ public final class WindowTable {
   }
 
   /**
-   * Discards the unpublished dead letters of dropped tables that need a chunk of drained nodes that
-   * are down. Nothing else could release that chunk, so the drain would never end. A window stays
-   * while a view can add to it.
+   * Discards the unpublished dead letters of dropped tables that need a lost chunk. Nothing else
+   * could release that chunk, so a drain of its replicas would never end. A window stays while a
+   * view can add to it.
    */
-  void discardLostDeadLetters(Membership membership) {
+  void discardLostDeadLetters(LongPredicate isLost) {
     for (OutputState output : outputs.headMap(0).values()) {
       if (!tables.containsKey(-output.getId())) {
         for (PendingWindow window : List.copyOf(output.getPendingWindows().values())) {
           if (window.getSlices().stream().noneMatch(Slice::awaitsViewDeadLetters)
-              && window
-                  .streamChunkIds()
-                  .anyMatch(chunkId -> chunks.mayBeLost(chunkId, membership))) {
+              && window.streamChunkIds().anyMatch(isLost::test)) {
             output.getPendingWindows().remove(window.startMillis());
             discard(window);
           }

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RetentionTest {
   private static final int MEBIBYTE = 1 << 20;
@@ -130,6 +132,70 @@ class RetentionTest {
 
     sequencer.applyAsLeader(new Command.SetRetention(Optional.empty(), Optional.of(77L)));
     assertThat(state.getSettings()).isEqualTo(new ClusterSettings(2, 2, 60_000, 77));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 5})
+  void aNodeWithASmallDiskLowersTheDefaultSizeNeitherByJoiningNorByLeaving(int nodeCount) {
+    SequencerFixture sequencer = createSequencerWithDisks(nodeCount);
+    long expectedBytes = computeTotalBytes(sequencer);
+
+    sequencer.changeNode();
+    sequencer.applyAsLeader(new Command.SetDiskSize(nodeCount, 30));
+    assertThat(computeTotalBytes(sequencer)).isEqualTo(expectedBytes);
+
+    sequencer.applyAsLeader(new Command.Drain(nodeCount));
+    assertThat(computeTotalBytes(sequencer)).isEqualTo(expectedBytes);
+
+    Member drained = sequencer.state.getMembership().findByNodeId(nodeCount).orElseThrow();
+    sequencer.applyAsLeader(new Command.Remove(nodeCount));
+    sequencer.applyAsLeader(new Command.Readmit(nodeCount));
+    sequencer.applyAsLeader(new Command.Register(nodeCount, 2, 0, drained.addresses()));
+    assertThat(computeTotalBytes(sequencer)).isGreaterThanOrEqualTo(expectedBytes);
+  }
+
+  @Test
+  void aDrainLowersTheDefaultSizeToWhatTheRemainingDisksAllow() {
+    SequencerFixture sequencer = createSequencerWithDisks(4);
+    assertThat(computeTotalBytes(sequencer)).isEqualTo(800);
+
+    sequencer.applyAsLeader(new Command.Drain(3));
+
+    assertThat(computeTotalBytes(sequencer)).isEqualTo(600);
+  }
+
+  /** The state of 0.1.0 has no disk sizes, and its size limit was not divided between streams. */
+  @Test
+  void noSizeLimitAppliesUntilANodeHasReportedItsSettings() {
+    SequencerFixture sequencer = new SequencerFixture(SequencerFixture.createView(2, 1000));
+    sequencer.applyAsLeader(new Command.SetRetention(Optional.empty(), Optional.of(1L)));
+    for (int second = 0; second < 40; second++) {
+      sequencer.advanceTo(sequencer.timeMillis + 1000);
+    }
+    assertThat(sequencer.getPublished(2)).hasSize(40);
+
+    sequencer.applyAsLeader(new Command.SetDiskSize(0, 3000));
+
+    assertThat(sequencer.getPublished(2)).hasSize(31);
+  }
+
+  private static SequencerFixture createSequencerWithDisks(int nodeCount) {
+    SequencerFixture sequencer = new SequencerFixture();
+    sequencer.applyAsLeader(
+        new Command.SetRetention(
+            Optional.empty(), Optional.of(ClusterSettings.RETENTION_BYTES_FROM_DISKS)));
+    for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+      if (nodeId > 0) {
+        sequencer.changeNode();
+      }
+      sequencer.applyAsLeader(new Command.SetDiskSize(nodeId, 3000));
+    }
+    return sequencer;
+  }
+
+  private static long computeTotalBytes(SequencerFixture sequencer) {
+    SequencerState state = sequencer.state;
+    return state.getResults().computeTotalBytes(state.getSettings(), state.getMembership());
   }
 
   /** Publishes a window with one row at time 0, and returns the id of its chunk. */

@@ -2,12 +2,17 @@ package dev.spillway.simulator.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.engine.plan.Catalog;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.ReplicatedLog;
+import dev.spillway.log.state.ChunkDescriptor;
 import dev.spillway.log.state.Command;
 import dev.spillway.log.state.ProducerKey;
+import dev.spillway.log.state.UnavailableData;
 import dev.spillway.simulator.environment.SimulatedDisk;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 /** The repair of replicas after nodes are lost or added. */
@@ -42,6 +47,89 @@ class ChunkRepairTest {
 
     assertThat(cluster.await(cluster.getAnyLog().submit(new Command.Drain(3)))).isTrue();
     cluster.waitUntil(() -> cluster.getAnyLog().getState().getNodes().isDrained(3));
+  }
+
+  @Test
+  void addedNodesAreReadyOnlyWhenTheyHoldTheirReplicas() {
+    LogCluster cluster = new LogCluster(1, 1, RESERVED_BYTES);
+    cluster.append(100);
+    for (int nodeId : List.of(1, 2)) {
+      // A lack of space makes the copying slower than the joining, as gigabytes of results do.
+      SimulatedDisk disk = new SimulatedDisk(cluster.random.split());
+      setFreeBytes(disk, RESERVED_BYTES / 2);
+      cluster.time.schedule(
+          TimeUnit.SECONDS.toNanos(10), () -> setFreeBytes(disk, 100 * RESERVED_BYTES));
+      cluster.disks.put(nodeId, disk);
+      cluster.start(nodeId);
+    }
+
+    cluster.waitUntilReady();
+
+    for (ReplicatedLog log : cluster.logs.values()) {
+      assertThat(log.getState().getChunks().stream())
+          .hasSize(100)
+          .allMatch(chunk -> log.storesChunk(chunk.chunkId()));
+    }
+  }
+
+  @Test
+  void everyNodeReportsChunksThatNoReplicaCanReadUntilOneCan() {
+    LogCluster cluster = createClusterWithUnreadableChunks(20);
+
+    cluster.waitUntil(() -> hasUnavailableCount(cluster, 20));
+    cluster.disks.values().forEach(disk -> disk.setUnreadablePaths(_ -> false));
+
+    cluster.waitUntil(() -> hasUnavailableCount(cluster, 0));
+    cluster.assertNothingLost();
+  }
+
+  @Test
+  void droppingTheTableReleasesLostInputWhoseReplicasAreLive() {
+    LogCluster cluster = createClusterWithUnreadableChunks(20);
+    ReplicatedLog log = cluster.getAnyLog();
+
+    assertThat(cluster.await(log.submit(new Command.UpdateCatalog(1, Catalog.EMPTY)))).isTrue();
+    cluster.runForMillis(20_000);
+    assertThat(log.getState().getChunks().stream()).hasSize(20);
+
+    cluster.waitUntilReady();
+    assertThat(log.findUnavailableData()).isEmpty();
+  }
+
+  @Test
+  void lostChunksDoNotStarveTheRepairOfOthers() {
+    LogCluster cluster = createClusterWithUnreadableChunks(200);
+    ReplicatedLog log = cluster.getAnyLog();
+    cluster.append(1);
+    cluster.runForMillis(1_000);
+    ChunkDescriptor intact = log.getState().getChunks().stream().toList().getLast();
+    int replacedId = intact.replicas().getFirst();
+
+    cluster.kill(replacedId);
+    cluster.disks.remove(replacedId);
+    cluster.start(replacedId);
+
+    cluster.waitUntil(() -> cluster.logs.get(replacedId).storesChunk(intact.chunkId()));
+  }
+
+  private static LogCluster createClusterWithUnreadableChunks(int chunkCount) {
+    LogCluster cluster = new LogCluster(4, 1);
+    cluster.append(chunkCount);
+    cluster.cutAllPower();
+    cluster.disks.forEach(
+        (nodeId, disk) -> {
+          List<String> paths = disk.listPaths();
+          disk.setUnreadablePaths(path -> path.startsWith("chunks/") && paths.contains(path));
+          cluster.start(nodeId);
+        });
+    cluster.waitUntil(() -> cluster.logs.values().stream().allMatch(ReplicatedLog::isServing));
+    return cluster;
+  }
+
+  private static boolean hasUnavailableCount(LogCluster cluster, int chunkCount) {
+    return cluster.logs.values().stream()
+        .map(log -> log.findUnavailableData().map(UnavailableData::chunkCount).orElse(0))
+        .allMatch(count -> count == chunkCount);
   }
 
   private static void setFreeBytes(SimulatedDisk disk, long byteCount) {
