@@ -3,6 +3,9 @@ package dev.spillway.cli.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.spillway.cli.client.ApiClient.Idempotency;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -34,17 +37,37 @@ public final class DrainCommand extends ClientCommand {
     String printedMessage = "";
     JsonNode status = client.getJson("/v1/status");
     while (!hasLeft(status)) {
-      JsonNode data = status.path("unavailable_data");
-      String message = data.path("message").asText();
-      if (data.path("node_ids").valueStream().anyMatch(id -> id.asInt() == nodeId)
-          && !message.equals(printedMessage)) {
-        printDiagnostic("waiting: " + message + ". See \"Lost data\" in docs/operations.md");
+      String message = findWaitReason(status).orElse(printedMessage);
+      if (!message.equals(printedMessage)) {
+        printDiagnostic("waiting: " + message);
         printedMessage = message;
       }
       Thread.sleep(POLL_INTERVAL);
       status = client.getJson("/v1/status");
     }
     getOutput().println("node " + nodeId + " has left the cluster");
+  }
+
+  private Optional<String> findWaitReason(JsonNode status) {
+    JsonNode data = status.path("unavailable_data");
+    if (data.path("node_ids").valueStream().anyMatch(id -> id.asInt() == nodeId)) {
+      return Optional.of(
+          data.path("message").asText() + ". See \"Lost data\" in docs/operations.md");
+    }
+    boolean isVoter = false;
+    List<Integer> failedIds = new ArrayList<>();
+    for (JsonNode node : status.path("nodes")) {
+      if (node.path("id").asInt() == nodeId) {
+        isVoter = node.path("voter").asBoolean() && !node.path("state").asText().equals("down");
+      } else if (node.path("state").asText().equals("down") || node.path("disk_full").asBoolean()) {
+        failedIds.add(node.path("id").asInt());
+      }
+    }
+    return isVoter && !failedIds.isEmpty()
+        ? Optional.of(
+            "the vote of node %d may be needed while nodes %s are down or have full disks. Repair or drain them, or add a node"
+                .formatted(nodeId, failedIds))
+        : Optional.empty();
   }
 
   /** A node that has just started lists no members at all. */

@@ -103,6 +103,9 @@ public sealed interface Command {
   record StoreJarChunk(String hash, int chunkIndex, int chunkCount, ChunkDescriptor chunk)
       implements Command {}
 
+  /** Records the maximum heap of a node, which bounds the state of producers. */
+  record SetHeapSize(int nodeId, long byteCount) implements Command {}
+
   /** Changes nothing. Once it is applied, so is everything that committed before it was sent. */
   record Barrier() implements Command {}
 

@@ -69,6 +69,8 @@ final class CommandCodec {
           KeyValueStore.writeEntries(values, writer.writeByte(12));
       case Command.PutValuesInEpoch(int epoch, Map<String, String> values) ->
           KeyValueStore.writeEntries(values, writer.writeByte(60).writeVarInt(epoch));
+      case Command.SetHeapSize(int nodeId, long byteCount) ->
+          writer.writeByte(62).writeVarInt(nodeId).writeVarLong(byteCount);
       case Command.Barrier() -> writer.writeByte(13);
       case Command.ArchiveResults archive -> {
         writer.writeByte(20).writeVarInt(archive.streamId()).writeVarInt(archive.historyId());
@@ -152,6 +154,7 @@ final class CommandCodec {
       case 12 -> new Command.PutValues(KeyValueStore.readEntries(reader));
       case 60 ->
           new Command.PutValuesInEpoch(reader.readVarInt(), KeyValueStore.readEntries(reader));
+      case 62 -> new Command.SetHeapSize(reader.readVarInt(), reader.readVarLong());
       case 13 -> new Command.Barrier();
       case 20 ->
           new Command.ArchiveResults(

@@ -24,15 +24,20 @@ public final class Deduplication {
       int idempotencyKeyCount,
       Optional<String> refusalReason) {}
 
+  private final ProducerMemory memory = new ProducerMemory();
   private final ProducerTable kafka =
-      new ProducerTable(Kind.KAFKA, "Kafka producer states", 300_000, MAX_AGE);
+      new ProducerTable(Kind.KAFKA, "Kafka producer states", 300_000, MAX_AGE, memory);
   private final ProducerTable sequenced =
-      new ProducerTable(Kind.SEQUENCED, "HTTP producer states", 50_000, MAX_AGE);
+      new ProducerTable(Kind.SEQUENCED, "HTTP producer states", 50_000, MAX_AGE, memory);
   private final ProducerTable keyed =
-      new ProducerTable(Kind.KEYED, "idempotency keys", 300_000, ProducerTable.MIN_AGE);
+      new ProducerTable(Kind.KEYED, "idempotency keys", 300_000, ProducerTable.MIN_AGE, memory);
   private final List<ProducerTable> tables = List.of(kafka, sequenced, keyed);
 
   Deduplication() {}
+
+  ProducerMemory getMemory() {
+    return memory;
+  }
 
   public Usage getUsage(int tableId, long nowMillis) {
     return new Usage(
@@ -59,15 +64,19 @@ public final class Deduplication {
         : table.sequence(batch, incarnation, nextOffset, nowMillis, isVersion3);
   }
 
-  void expire(long nowMillis, IntPredicate isDefinedTable, boolean isVersion3) {
-    tables.forEach(table -> table.expire(nowMillis, isDefinedTable, isVersion3));
+  void expire(long nowMillis, IntPredicate isDefinedTable, int entryVersion) {
+    tables.forEach(table -> table.expire(nowMillis, isDefinedTable, entryVersion));
   }
 
   void restore(WireReader reader) {
     tables.forEach(table -> table.restore(reader));
+    if (reader.getVersion() > 4) {
+      memory.restore(reader);
+    }
   }
 
   void writeTo(WireWriter writer) {
     tables.forEach(table -> table.writeTo(writer));
+    memory.writeTo(writer);
   }
 }

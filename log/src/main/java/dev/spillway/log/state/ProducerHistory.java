@@ -17,6 +17,7 @@ final class ProducerHistory {
   private static final long EARLIER_BATCH_MILLIS = 300_000;
 
   private static final long[] NO_BATCHES = {};
+  private static final int OBJECT_BYTES = 184;
   private static final int SEQUENCED_BATCH_COUNT = 32;
   private static final int SEQUENCE_MASK = Integer.MAX_VALUE;
 
@@ -79,6 +80,11 @@ final class ProducerHistory {
           case KEYED, ANONYMOUS -> 1;
         };
     maxRingLength = capacity * FIELD_COUNT;
+  }
+
+  /** Returns the heap that this history and its map entry take once its ring is full. */
+  long getReservedBytes() {
+    return OBJECT_BYTES + (long) maxRingLength * Long.BYTES;
   }
 
   long getLastUsedMillis() {

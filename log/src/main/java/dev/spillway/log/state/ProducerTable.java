@@ -7,15 +7,15 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 
 /**
- * The histories of all producers of one kind. A history is kept for at least {@link #MIN_AGE}, and
- * a table with {@code capacity} younger ones refuses new producers. Older histories are a cache:
- * past {@code capacity} in all, they are removed from the tables that exceed an equal share.
+ * The histories of all producers of one kind. A table with {@code capacity} histories replaces its
+ * oldest for a new producer, or refuses that producer if all are younger than {@link #MIN_AGE}.
  */
 final class ProducerTable {
   static final Duration MIN_AGE = Duration.ofMinutes(10);
@@ -26,6 +26,7 @@ final class ProducerTable {
   private final String description;
   private final int capacity;
   private final long maxAgeMillis;
+  private final ProducerMemory memory;
 
   /** The histories of a table are never empty, and the least recently used is first. */
   private final Map<Integer, SequencedMap<Key, ProducerHistory>> historiesByTable = new TreeMap<>();
@@ -33,7 +34,13 @@ final class ProducerTable {
   private int historyCount;
   private long highestExpiredId = Long.MIN_VALUE;
 
-  ProducerTable(ProducerKey.Kind kind, String description, int capacity, Duration maxAge) {
+  ProducerTable(
+      ProducerKey.Kind kind,
+      String description,
+      int capacity,
+      Duration maxAge,
+      ProducerMemory memory) {
+    this.memory = memory;
     this.kind = kind;
     this.description = description;
     this.capacity = capacity;
@@ -89,7 +96,7 @@ final class ProducerTable {
   /** Returns the outcome of a new producer of {@code tableId}, if it would be refused. */
   Optional<AppendResult> findRefusal(int tableId, long nowMillis) {
     if (getHistoryCount(tableId) < capacity) {
-      return Optional.empty();
+      return memory.findRefusal(tableId);
     }
     long waitMillis = getOldestUseMillis(tableId) + MIN_AGE.toMillis() + 1 - nowMillis;
     if (waitMillis <= 0) {
@@ -124,14 +131,19 @@ final class ProducerTable {
         .orElseThrow();
   }
 
-  void expire(long nowMillis, IntPredicate isDefinedTable, boolean isVersion3) {
+  /**
+   * Up to entry version 4, tables past an equal share of one capacity lose their idle histories.
+   */
+  void expire(long nowMillis, IntPredicate isDefinedTable, int entryVersion) {
     int tableCount = historiesByTable.size();
     for (int tableId : historiesByTable.keySet().toArray(Integer[]::new)) {
-      boolean isDropped = !isVersion3 && !isDefinedTable.test(tableId);
+      boolean isDropped = entryVersion > 3 && !isDefinedTable.test(tableId);
       boolean isRemoved = true;
       while (isRemoved) {
         boolean exceedsShare =
-            historyCount > capacity && getHistoryCount(tableId) > capacity / tableCount;
+            entryVersion <= 4
+                && historyCount > capacity
+                && getHistoryCount(tableId) > capacity / tableCount;
         long ageMillis = exceedsShare ? MIN_AGE.toMillis() : maxAgeMillis;
         isRemoved = removeOldest(tableId, isDropped ? Long.MAX_VALUE : nowMillis - ageMillis);
       }
@@ -163,12 +175,13 @@ final class ProducerTable {
     ProducerHistory history = new ProducerHistory(kind);
     getOrCreateHistories(tableId).put(key, history);
     historyCount++;
+    memory.addBytes(tableId, history.getReservedBytes());
     return history;
   }
 
   private void removeHistory(int tableId, Key key) {
     var histories = getOrCreateHistories(tableId);
-    histories.remove(key);
+    memory.addBytes(tableId, -Objects.requireNonNull(histories.remove(key)).getReservedBytes());
     historyCount--;
     if (histories.isEmpty()) {
       historiesByTable.remove(tableId);

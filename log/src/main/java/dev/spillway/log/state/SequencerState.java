@@ -194,7 +194,7 @@ public final class SequencerState {
       results.expire(
           settings, getMembership(), isRetentionLowered ? timeMillis : expiryMillis, timeMillis);
     }
-    deduplication.expire(expiryMillis, id -> windows.findTable(id) != null, isReplayingVersion3());
+    deduplication.expire(expiryMillis, id -> windows.findTable(id) != null, entryVersion);
     Iterator<Slice> slices = windows.getSlices().iterator();
     poisonedRecords.removeBefore(
         slices.hasNext() ? slices.next().startMillis() - 1_000 : Long.MAX_VALUE);
@@ -236,6 +236,10 @@ public final class SequencerState {
       case Command.PutValues command -> values.putAll(command.values());
       case Command.PutValuesInEpoch command ->
           command.epoch() == getMembership().getEpoch() && values.putAll(command.values());
+      case Command.SetHeapSize(int nodeId, long byteCount) -> {
+        deduplication.getMemory().setHeapBytes(nodeId, byteCount);
+        yield true;
+      }
       case Command.Barrier() -> true;
       case Command.ArchiveResults command ->
           !command.chunk().hasStaleReplica(getMembership()) && results.archiveEntries(command);
@@ -299,6 +303,7 @@ public final class SequencerState {
   private boolean removeNode(int nodeId) {
     Optional<Member> member = getMembership().findByNodeId(nodeId).filter(this::isRemovable);
     member.ifPresent(drained -> nodes.remove(drained, !isReplayingVersion3()));
+    member.ifPresent(_ -> deduplication.getMemory().removeNode(nodeId));
     return member.isPresent();
   }
 

@@ -13,8 +13,9 @@ class ProducerTableTest {
   private static final int OTHER_TABLE = 2;
   private static final long MIN_AGE_MILLIS = ProducerTable.MIN_AGE.toMillis();
 
+  private final ProducerMemory memory = new ProducerMemory();
   private final ProducerTable producers =
-      new ProducerTable(ProducerKey.Kind.KAFKA, "states", CAPACITY, Duration.ofDays(7));
+      new ProducerTable(ProducerKey.Kind.KAFKA, "states", CAPACITY, Duration.ofDays(7), memory);
   private long nowMillis = 1_000;
   private boolean isVersion3;
 
@@ -39,15 +40,41 @@ class ProducerTableTest {
     append(OTHER_TABLE, 100, 0);
     floodTable();
     nowMillis += MIN_AGE_MILLIS + 1;
-    producers.expire(nowMillis, _ -> true, false);
+    producers.expire(nowMillis, _ -> true, 4);
     assertThat(producers.getHistoryCount(FLOODED_TABLE)).isEqualTo(CAPACITY - 1);
     assertThat(append(OTHER_TABLE, 100, 0).status()).isEqualTo(Status.DUPLICATE);
   }
 
   @Test
+  void otherTablesEvictNoStateOfATableWithinItsLimit() {
+    floodTable();
+    for (int producerId = 100; producerId < 100 + CAPACITY; producerId++) {
+      append(OTHER_TABLE, producerId, 0);
+    }
+    nowMillis += Duration.ofDays(6).toMillis();
+    producers.expire(nowMillis, _ -> true, SequencerEntry.VERSION);
+    assertThat(append(FLOODED_TABLE, 0, 0).status()).isEqualTo(Status.DUPLICATE);
+    assertThat(append(OTHER_TABLE, 100, 0).status()).isEqualTo(Status.DUPLICATE);
+  }
+
+  @Test
+  void fullMemoryRefusesOnlyNewProducersOfTheTableThatFillsIt() {
+    long historyBytes = new ProducerHistory(ProducerKey.Kind.KAFKA).getReservedBytes();
+    memory.setHeapBytes(0, 1L << 30);
+    memory.setHeapBytes(1, 10 * 4 * historyBytes);
+    assertThat(IntStream.range(0, 5).mapToObj(id -> append(FLOODED_TABLE, id, 0).isAcknowledged()))
+        .containsExactly(true, true, true, true, false);
+    assertThat(append(FLOODED_TABLE, 0, 1).status()).isEqualTo(Status.COMMITTED);
+    assertThat(append(OTHER_TABLE, 100, 0).status()).isEqualTo(Status.COMMITTED);
+    nowMillis += Duration.ofDays(8).toMillis();
+    producers.expire(nowMillis, _ -> true, SequencerEntry.VERSION);
+    assertThat(append(FLOODED_TABLE, 200, 0).status()).isEqualTo(Status.COMMITTED);
+  }
+
+  @Test
   void producerOfADroppedTableResumesInAnother() {
     append(FLOODED_TABLE, 5, 0);
-    producers.expire(nowMillis, tableId -> tableId == OTHER_TABLE, false);
+    producers.expire(nowMillis, tableId -> tableId == OTHER_TABLE, SequencerEntry.VERSION);
     assertThat(producers.getHistoryCount(FLOODED_TABLE)).isZero();
     assertThat(IntStream.range(0, 3).mapToObj(_ -> append(OTHER_TABLE, 5, 1).status()))
         .containsExactly(Status.SEQUENCE_GAP, Status.SEQUENCE_GAP, Status.COMMITTED);
@@ -57,7 +84,7 @@ class ProducerTableTest {
   void version3SharesTheCapacityAndResumesNoProducer() {
     isVersion3 = true;
     floodTable();
-    producers.expire(nowMillis, _ -> false, true);
+    producers.expire(nowMillis, _ -> false, 3);
     assertThat(append(OTHER_TABLE, 100, 0).isAcknowledged()).isFalse();
     nowMillis += MIN_AGE_MILLIS + 1;
     assertThat(append(OTHER_TABLE, 100, 0).status()).isEqualTo(Status.COMMITTED);

@@ -99,6 +99,10 @@ public final class KafkaServer implements AutoCloseable {
     listener = EventLoops.bind(bootstrap, address);
   }
 
+  GroupCoordinator getCoordinator() {
+    return coordinator;
+  }
+
   public synchronized int getPort() {
     return ((InetSocketAddress) Objects.requireNonNull(listener).localAddress()).getPort();
   }

@@ -39,6 +39,10 @@ final class StartupSettings {
     while (true) {
       try {
         access.submit(new Command.SetDiskSize(config.log().nodeId(), diskBytes)).join();
+        access
+            .submit(
+                new Command.SetHeapSize(config.log().nodeId(), Runtime.getRuntime().maxMemory()))
+            .join();
         applyClusterSettings();
         return;
       } catch (CompletionException e) {

@@ -83,6 +83,7 @@ final class FakeCluster implements AutoCloseable {
   volatile Function<ProducerBatch, CompletableFuture<AppendResult>> sequencer =
       batch -> completedFuture(commitAt(batch.key().sequence()));
   volatile Runnable onReadBarrier = () -> {};
+  volatile String lastReadPrefix = "";
   volatile long clusterTimeMillis = ARRIVAL_MILLIS;
 
   /** Completes the reads and writes of the key-value store. */
@@ -140,6 +141,10 @@ final class FakeCluster implements AutoCloseable {
   /** Returns once the nodes' event loop has run the tasks that it has now. */
   void awaitEventLoop() {
     eventLoops.submit(() -> {}).syncUninterruptibly();
+  }
+
+  GroupCoordinator getCoordinator(int nodeId) {
+    return servers.get(nodeId).getCoordinator();
   }
 
   void stopNode(int nodeId) {
@@ -267,6 +272,7 @@ final class FakeCluster implements AutoCloseable {
     @Override
     public CompletableFuture<Map<String, String>> getValues(String prefix) {
       onReadBarrier.run();
+      lastReadPrefix = prefix;
       Map<String, String> matches = new HashMap<>(values);
       matches.keySet().removeIf(key -> !key.startsWith(prefix));
       return CompletableFuture.supplyAsync(() -> matches, valueSequencer);

@@ -4,6 +4,7 @@ import static dev.spillway.server.kafka.FakeCluster.VIEW;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -138,5 +139,26 @@ class GroupStateTest {
             .setPartitionIndexes(Collections.nCopies(repetitionCount, 0));
     client.send(new OffsetFetchRequestData().setGroupId(GROUP).setTopics(List.of(topic)), 5);
     return ((OffsetFetchResponseData) client.receive()).topics().getFirst().partitions();
+  }
+
+  @Test
+  void expiryKeepsACommitThatArrivesDuringItsScan() throws Exception {
+    cluster.values.put("kafka/v1/" + GROUP + "/empty-since", "0");
+    sendCommit(client, 1, "");
+    assertThat(receiveCommitError(client)).isEqualTo(Errors.NONE);
+    cluster.clusterTimeMillis = FakeCluster.ARRIVAL_MILLIS + Duration.ofDays(8).toMillis();
+    cluster.valueSequencer = pendingOperations::add;
+    cluster.getCoordinator(0).deleteExpiredGroups();
+    Runnable ageRead = pendingOperations.take();
+    while (!cluster.lastReadPrefix.endsWith(GROUP + "/")) {
+      ageRead.run();
+      ageRead = pendingOperations.take();
+    }
+    cluster.valueSequencer = Runnable::run;
+    sendCommit(client, 2, "");
+    assertThat(receiveCommitError(client)).isEqualTo(Errors.NONE);
+    ageRead.run();
+    cluster.awaitEventLoop();
+    assertThat(fetchOffsets(1).getFirst().committedOffset()).isEqualTo(2);
   }
 }

@@ -1,0 +1,68 @@
+package dev.spillway.log.state;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Bounds the producer state of all tables by the smallest heap among the nodes. State is never
+ * forgotten for lack of memory: new producers are refused instead.
+ */
+final class ProducerMemory {
+  /** A voter holds the state three times, and encodes it for snapshots. */
+  private static final int HEAP_DIVISOR = 10;
+
+  /** Tables share this further part of the limit equally, so that none excludes the others. */
+  private static final int GUARANTEE_DIVISOR = 8;
+
+  private static final long RETRY_AFTER_MILLIS = 10_000;
+
+  private final Map<Integer, Long> heapBytesByNodeId = new TreeMap<>();
+  private final Map<Integer, Long> byteCountByTableId = new TreeMap<>();
+  private long byteCount;
+
+  void setHeapBytes(int nodeId, long heapBytes) {
+    heapBytesByNodeId.put(nodeId, heapBytes);
+  }
+
+  void removeNode(int nodeId) {
+    heapBytesByNodeId.remove(nodeId);
+  }
+
+  void addBytes(int tableId, long addedBytes) {
+    byteCount += addedBytes;
+    byteCountByTableId.merge(tableId, addedBytes, Long::sum);
+    byteCountByTableId.remove(tableId, 0L);
+  }
+
+  /** Returns the outcome of a new producer of {@code tableId}, if its state would not fit. */
+  Optional<AppendResult> findRefusal(int tableId) {
+    if (heapBytesByNodeId.isEmpty()) {
+      return Optional.empty();
+    }
+    long limitBytes = Collections.min(heapBytesByNodeId.values()) / HEAP_DIVISOR;
+    long guaranteedBytes = limitBytes / GUARANTEE_DIVISOR / Math.max(1, byteCountByTableId.size());
+    if (byteCount < limitBytes || byteCountByTableId.getOrDefault(tableId, 0L) < guaranteedBytes) {
+      return Optional.empty();
+    }
+    String cause =
+        "the states of producers and idempotency keys fill their %d MiB, a tenth of the smallest heap; more need larger heaps"
+            .formatted(limitBytes >> 20);
+    return Optional.of(AppendResult.refuseFor(RETRY_AFTER_MILLIS, cause));
+  }
+
+  void restore(WireReader reader) {
+    for (int count = reader.readCount(); count > 0; count--) {
+      heapBytesByNodeId.put(reader.readVarInt(), reader.readVarLong());
+    }
+  }
+
+  void writeTo(WireWriter writer) {
+    writer.writeList(
+        heapBytesByNodeId.entrySet(),
+        (entry, target) -> target.writeVarInt(entry.getKey()).writeVarLong(entry.getValue()));
+  }
+}
