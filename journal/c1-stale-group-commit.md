@@ -1,0 +1,17 @@
+# C1: a stale commit rewinds a group's offsets
+
+**Found by** the independent client tester. After a coordinator's pause of 1.8 s, or a partition of 5 s, committed offsets went from 1,000 back to 100.
+
+**Cause.** A commit was an unconditional write to the key-value store. The old coordinator kept its proposal queued, or read the request from its socket
+after the pause, and the sequencer applied it after the next coordinator's writes. Group state and deletions had the same flaw.
+
+**Fix.** The membership alone determines a group's coordinator. Every write of a group now names the membership epoch at the request's arrival, and the sequencer
+rejects it in any other epoch (`PutValuesInEpoch`). Within one epoch, one node's queue orders all writes. Two twins were found by reading:
+a coordinator looked only every 200 ms whether it had lost a group, so it could keep an outdated one; and a request that waited for its group's load could be overtaken by a later one.
+
+A version per group was considered and not built. A resumed coordinator would read the current version first, and then write the old offset under it.
+
+**Tests.** `KeyValueStoreTest` and `GroupStateTest.commitOfAFormerCoordinatorDoesNotOverrideALaterOne`; each failed with its half of the fence taken out.
+On real processes, offsets went back in 0 of 10 pauses and 0 of 7 partitions.
+
+**Cost.** A commit that is in flight at any change of the membership gets the retriable `COORDINATOR_NOT_AVAILABLE`. One new command in entry version 5.
