@@ -1,6 +1,5 @@
 package dev.spillway.worker;
 
-import java.io.File;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.util.List;
@@ -21,10 +20,6 @@ public final class WorkerClassPath {
 
   private WorkerClassPath() {}
 
-  public static String formatClassPath() {
-    return String.join(File.pathSeparator, getEntries().stream().map(Path::toString).toList());
-  }
-
   public static List<Path> getEntries() {
     return CLASS_NAMES.stream()
         .map(WorkerClassPath::findLocation)
@@ -33,7 +28,7 @@ public final class WorkerClassPath {
         .toList();
   }
 
-  private static Path findLocation(String className) {
+  public static Path findLocation(String className) {
     try {
       Class<?> type = Class.forName(className, false, WorkerClassPath.class.getClassLoader());
       return Path.of(type.getProtectionDomain().getCodeSource().getLocation().toURI());

@@ -13,6 +13,7 @@ import dev.spillway.worker.WorkerMain;
 import dev.spillway.worker.jar.ExecutorUdfLoader;
 import dev.spillway.worker.jar.JarCache;
 import dev.spillway.worker.jar.JarDownloader;
+import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -166,8 +167,11 @@ public final class WorkerCommand {
             + "="
             + String.join(",", configuredJarHashes));
     command.add("-cp");
-    command.add(WorkerClassPath.formatClassPath());
-    return new JavaRuntime(command, new AotCache(directory, WorkerClassPath.getEntries(), command));
+    List<Path> classPath = new ArrayList<>(WorkerClassPath.getEntries());
+    classPath.addFirst(ZstdBaseClasses.writeJar(directory));
+    command.add(
+        classPath.stream().map(Path::toString).collect(Collectors.joining(File.pathSeparator)));
+    return new JavaRuntime(command, new AotCache(directory, classPath, command));
   }
 
   private Process startExecutor(
