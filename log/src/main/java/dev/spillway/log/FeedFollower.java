@@ -39,7 +39,6 @@ final class FeedFollower {
   private Membership membership = Membership.EMPTY;
   private List<Integer> voterIds = List.of();
   private boolean areVotersSettled;
-  private long diskClusterId;
   private long clockOffsetMillis;
   private boolean hasRegistered;
   private volatile int incarnation;
@@ -59,11 +58,6 @@ final class FeedFollower {
     this.link = link;
     this.appender = appender;
     this.replicator = replicator;
-  }
-
-  /** Sets the cluster that the data directory belongs to, or 0 if it belongs to none yet. */
-  void setDiskClusterId(long diskClusterId) {
-    this.diskClusterId = diskClusterId;
   }
 
   void addListener(LogListener listener) {
@@ -164,13 +158,10 @@ final class FeedFollower {
 
   private void checkClusterId() {
     long clusterId = state.getClusterId();
-    if (clusterId != 0 && clusterId != diskClusterId) {
-      if (diskClusterId != 0) {
-        throw new IllegalStateException(
-            "the data directory belongs to cluster %016x, but the seeds form cluster %016x"
-                .formatted(diskClusterId, clusterId));
-      }
-      diskClusterId = clusterId;
+    if (clusterId != 0 && clusterId != consensus.getClusterId()) {
+      throw new IllegalStateException(
+          "the leader has the log of cluster %016x, but the cluster file of cluster %016x"
+              .formatted(clusterId, consensus.getClusterId()));
     }
   }
 
@@ -181,15 +172,14 @@ final class FeedFollower {
     }
 
     membership = state.getMembership();
-    consensus.recordCluster(state.getClusterId(), membership);
+    consensus.recordCluster(membership);
     for (Member member : membership.getLiveMembers()) {
       if (member.nodeId() != nodeId) {
         if (incarnation != 0 && member.incarnation() > incarnation) {
           peers.put(member.nodeId(), member.addresses().internal());
         } else {
-          // The address may predate a restart of all nodes. Its node learns this one's, and
-          // connects.
-          peers.putIfAbsent(member.nodeId(), member.addresses().internal());
+          // The address may predate a restart of all nodes.
+          peers.putUnlessInContact(member.nodeId(), member.addresses().internal());
         }
         // An election should not wait for handshakes.
         environment.network().connect(member.nodeId(), PeerChannel.CONSENSUS);

@@ -2,12 +2,12 @@ package dev.spillway.log;
 
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
+import dev.spillway.log.consensus.ClusterNetwork;
 import dev.spillway.log.consensus.ConsensusMessage.FeedReceipt;
 import dev.spillway.log.consensus.ConsensusMessage.Heartbeat;
 import dev.spillway.log.consensus.ConsensusMessage.Registration;
 import dev.spillway.log.consensus.FeedMessage;
 import dev.spillway.log.consensus.NodePhase;
-import dev.spillway.log.consensus.PeerDirectory;
 import dev.spillway.log.consensus.VoterStatus;
 import dev.spillway.log.state.Command;
 import dev.spillway.log.state.Member;
@@ -40,7 +40,7 @@ final class LeaderLink {
 
   private final LogConfig config;
   private final LogEnvironment environment;
-  private final PeerDirectory peers;
+  private final ClusterNetwork network;
   private final Supplier<SequencerState> state;
   private final Supplier<VoterStatus> voterStatus;
   private final BooleanSupplier isDiskFull;
@@ -65,13 +65,13 @@ final class LeaderLink {
   LeaderLink(
       LogConfig config,
       LogEnvironment environment,
-      PeerDirectory peers,
+      ClusterNetwork network,
       Supplier<SequencerState> state,
       Supplier<VoterStatus> voterStatus,
       BooleanSupplier isDiskFull) {
     this.config = config;
     this.environment = environment;
-    this.peers = peers;
+    this.network = network;
     this.state = state;
     this.voterStatus = voterStatus;
     this.isDiskFull = isDiskFull;
@@ -251,9 +251,9 @@ final class LeaderLink {
       lastCatchUpRequestMillis = lastSendMillis;
     }
     if (hasLeader) {
-      environment.network().send(leaderId, PeerChannel.CONSENSUS, heartbeat);
+      network.send(leaderId, PeerChannel.CONSENSUS, heartbeat);
     } else {
-      peers.broadcast(PeerChannel.CONSENSUS, heartbeat);
+      network.broadcast(PeerChannel.CONSENSUS, heartbeat);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.spillway.log;
 
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
+import dev.spillway.log.consensus.ClusterNetwork;
 import dev.spillway.log.consensus.Consensus;
 import dev.spillway.log.consensus.PeerDirectory;
 import dev.spillway.log.consensus.VoterStatus;
@@ -25,6 +26,7 @@ import dev.spillway.log.state.UnavailableData;
 import dev.spillway.log.storage.ChunkStore;
 import dev.spillway.log.storage.DiskRecord;
 import dev.spillway.transport.PeerChannel;
+import dev.spillway.transport.PeerNetwork;
 import dev.spillway.transport.Scheduler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -32,7 +34,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -52,10 +54,16 @@ public final class ReplicatedLog {
 
   private static final int MAX_PENDING_COMMANDS = 10_000;
 
+  /** Above the ids of releases before 0.3.0, which were made of the incarnation and a counter. */
+  private static final long MIN_PRODUCER_ID = 1L << 56;
+
+  private static final long MAX_FIRST_PRODUCER_ID = Long.MAX_VALUE - MIN_PRODUCER_ID;
+
   private final LogConfig config;
   private final LogEnvironment environment;
   private final StageMetrics stages;
   private final PeerDirectory peers;
+  private final ClusterNetwork network;
   private final Consensus consensus;
   private final ChunkStore store;
   private final ChunkProtocol chunkProtocol;
@@ -66,17 +74,19 @@ public final class ReplicatedLog {
   private final InputAppender appender;
   private final ResultCommitter results;
   private final FeedFollower follower;
-  private final AtomicInteger producerCount = new AtomicInteger();
+  private final AtomicLong nextProducerId;
   private boolean wasServing;
   private volatile Optional<String> startUpUnreadyReason = Optional.of("the node is starting");
 
-  public ReplicatedLog(LogConfig config, LogEnvironment environment) {
+  public ReplicatedLog(LogConfig config, LogEnvironment host) {
     this.config = config;
-    this.environment = environment;
+    peers = new PeerDirectory(config, host, this::hasLeader);
+    network = new ClusterNetwork(config, host.network(), peers);
+    environment = host.withNetwork(network);
     int nodeId = config.nodeId();
+    nextProducerId = new AtomicLong(host.random().nextLong(MIN_PRODUCER_ID, MAX_FIRST_PRODUCER_ID));
     stages = new StageMetrics(environment.registry());
-    peers = new PeerDirectory(environment.network());
-    consensus = new Consensus(config, environment, peers, this::hasLeader);
+    consensus = new Consensus(config, environment, network);
     store = new ChunkStore(config, environment);
     ResponseMonitor monitor = new ResponseMonitor(environment.clock());
     chunkProtocol =
@@ -95,7 +105,7 @@ public final class ReplicatedLog {
             });
     link =
         new LeaderLink(
-            config, environment, peers, this::getState, consensus::getStatus, store::isFull);
+            config, environment, network, this::getState, consensus::getStatus, store::isFull);
     appender =
         new InputAppender(config, environment, link, store, replicator, stages, this::isServing);
     link.setInputDelay(appender::getOldestPendingMillis);
@@ -113,17 +123,18 @@ public final class ReplicatedLog {
 
   /** Reads the Raft log on the calling thread, which may be any, and then joins the cluster. */
   public void start() throws IOException {
-    config.seeds().forEach(peers::put);
-    peers.put(config.nodeId(), config.addresses().internal());
     addListener(new PublicationTimer(environment.clock(), stages));
-    follower.setDiskClusterId(consensus.start());
+    consensus.start();
     Scheduler mainLoop = environment.mainLoop();
     environment.network().listen(PeerChannel.CHUNKS, mainLoop, chunkProtocol);
-    environment
-        .network()
-        .listen(PeerChannel.SEQUENCER, mainLoop, (_, bytes) -> follower.onFeed(bytes));
+    environment.network().listen(PeerChannel.SEQUENCER, mainLoop, (_, bytes) -> applyFeed(bytes));
     mainLoop.repeat(config.timing().getTickMillis(), this::tick);
     mainLoop.repeat(REPAIR_INTERVAL_MILLIS, this::stepRepair);
+  }
+
+  /** Returns the network for all messages between nodes, which excludes other clusters. */
+  public PeerNetwork getNetwork() {
+    return network;
   }
 
   public int getNodeId() {
@@ -147,6 +158,7 @@ public final class ReplicatedLog {
   /** Returns whether this node has an incarnation and hears a leader. Any thread may call. */
   public boolean isServing() {
     return getIncarnation() != 0
+        && !consensus.isClaimed()
         && link.hasHeardLeaderWithin(
             SERVING_TIMEOUT_FACTOR * config.timing().electionTimeoutMillis());
   }
@@ -158,7 +170,9 @@ public final class ReplicatedLog {
   public Optional<String> getUnreadyReason() {
     return isServing()
         ? startUpUnreadyReason
-        : Optional.of("the node is not in contact with the sequencer");
+        : Optional.of(
+            "the node is not in contact with the sequencer"
+                + consensus.getConflict().map(conflict -> ": " + conflict).orElse(""));
   }
 
   /** Returns the leader's node id, or -1. */
@@ -190,12 +204,15 @@ public final class ReplicatedLog {
     return appender.getQueuedRecordCount();
   }
 
-  /** Returns a number that no node has returned before. May be called from any thread. */
+  /**
+   * Returns an unused id. Each process counts from a random number, because a restored or new
+   * cluster does not know the ids of producers that are still running. May be called from any
+   * thread.
+   */
   public OptionalLong allocateProducerId() {
-    long current = getIncarnation();
-    return current == 0
+    return getIncarnation() == 0
         ? OptionalLong.empty()
-        : OptionalLong.of(current << 32 | Integer.toUnsignedLong(producerCount.incrementAndGet()));
+        : OptionalLong.of(nextProducerId.getAndIncrement());
   }
 
   public void addListener(LogListener listener) {
@@ -351,6 +368,13 @@ public final class ReplicatedLog {
 
   public Optional<UnavailableData> findUnavailableData() {
     return UnavailableData.find(getState(), getNodeId(), repair.getMissingChunkIds());
+  }
+
+  private void applyFeed(ByteBuffer message) {
+    follower.onFeed(message);
+    if (getState().getEntryCount() > 0) {
+      network.bindToFeed();
+    }
   }
 
   private boolean hasLeader() {

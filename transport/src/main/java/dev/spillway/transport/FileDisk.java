@@ -35,8 +35,13 @@ public final class FileDisk implements Disk {
             StandardOpenOption.CREATE,
             StandardOpenOption.READ,
             StandardOpenOption.WRITE);
-    if (channel.size() == 0) {
-      syncDirectory(directory);
+    try {
+      if (channel.size() == 0) {
+        syncDirectory(directory);
+      }
+    } catch (IOException e) {
+      channel.close();
+      throw e;
     }
     return new ChannelFile(channel);
   }

@@ -10,6 +10,7 @@ public interface PeerNetwork {
   /** The largest message that {@link #send} accepts. A result of one group travels as one. */
   int MAX_MESSAGE_BYTES = 1 << 30;
 
+  /** Only this call sets an address. A connection does not, because any cluster may have the id. */
   void setAddress(int nodeId, Address address);
 
   /** Delivers the messages of {@code channel} to {@code listener} on {@code scheduler}. */
@@ -23,6 +24,9 @@ public interface PeerNetwork {
    * buffers' positions do not change, and their content must not change afterwards.
    */
   void send(int nodeId, PeerChannel channel, ByteBuffer... parts);
+
+  /** Like {@link #send} on {@link PeerChannel#CONSENSUS}, to whichever node has {@code address}. */
+  void sendToAddress(Address address, ByteBuffer... parts);
 
   /**
    * Returns the recent TCP retransmissions per {@link PeerChannel#CONSENSUS} message to {@code

@@ -30,4 +30,20 @@ public record LogEnvironment(
     Executor snapshotWriter,
     Disk consensusDisk,
     Disk chunkDisk,
-    PrometheusRegistry registry) {}
+    PrometheusRegistry registry) {
+  public LogEnvironment withNetwork(PeerNetwork replacement) {
+    return new LogEnvironment(
+        clock,
+        replacement,
+        random,
+        mainLoop,
+        consensusLoop,
+        inputWriter,
+        resultWriter,
+        chunkReader,
+        snapshotWriter,
+        consensusDisk,
+        chunkDisk,
+        registry);
+  }
+}

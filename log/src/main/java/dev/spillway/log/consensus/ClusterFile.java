@@ -7,82 +7,177 @@ import dev.spillway.transport.Address;
 import dev.spillway.transport.Disk;
 import dev.spillway.transport.DiskFile;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * Remembers which cluster a disk belongs to, its nodes, and the last Raft id that was dismissed
- * from it. Each change is appended, so a torn write leaves the previous record.
+ * from it. Each change is appended to two files, so a torn write or damage leaves a record.
  */
 final class ClusterFile {
-  private static final String NAME = "cluster";
+  private static final List<String> NAMES = List.of("cluster", "cluster-copy");
+
+  /** Follows the fields of version 1, which had no number. */
+  private static final int FORMAT_VERSION = 2;
+
+  /** How the node was configured when it last took part in its cluster. */
+  record Location(Address address, long seedsHash) {}
+
+  /** The fields of one record. The one with the highest sequence holds. */
+  private static final class Content {
+    long sequence;
+    ClusterIdentity identity = ClusterIdentity.NONE;
+    MemberAddresses members = new MemberAddresses(0, Map.of());
+    long dismissedGeneration = -1;
+    Optional<Location> location = Optional.empty();
+    boolean hasHadPeers;
+    boolean isRecoveryOptionUsed;
+
+    static Content decode(DiskRecord record) {
+      Content content = new Content();
+      WireReader reader = new WireReader(record.getContent());
+      content.members = MemberAddresses.readFrom(reader);
+      content.dismissedGeneration = reader.readSignedVarLong();
+      if (reader.remaining() == 0) {
+        content.identity = ClusterIdentity.forNewCluster(record.getKey());
+        content.hasHadPeers = content.members.addresses().size() > 1;
+        return content;
+      }
+      reader.readVersion("cluster file", FORMAT_VERSION);
+      content.sequence = reader.readVarLong();
+      content.identity = ClusterIdentity.readFrom(reader);
+      content.location =
+          reader.readOptional(source -> new Location(Address.readFrom(source), source.readLong()));
+      content.hasHadPeers = reader.readBoolean();
+      content.isRecoveryOptionUsed = reader.readBoolean();
+      return content;
+    }
+
+    DiskRecord encode() {
+      WireWriter writer = new WireWriter();
+      members.writeTo(writer);
+      writer.writeSignedVarLong(dismissedGeneration).writeByte(FORMAT_VERSION);
+      identity.writeTo(writer.writeVarLong(sequence));
+      writer.writeOptional(
+          location,
+          (value, target) -> {
+            value.address.writeTo(target);
+            target.writeLong(value.seedsHash);
+          });
+      writer.writeBoolean(hasHadPeers).writeBoolean(isRecoveryOptionUsed);
+      return DiskRecord.create(identity.clusterId(), List.of(writer.toBuffer()));
+    }
+  }
 
   private final Disk disk;
-  private long clusterId;
-  private MemberAddresses members;
-  private long dismissedGeneration = -1;
-  private long endPosition;
+  private final Map<Integer, Address> seeds;
+  private final Map<String, Long> endPositionsByName = new HashMap<>();
+  private Content content = new Content();
 
   ClusterFile(Disk disk, Map<Integer, Address> seeds) {
     this.disk = disk;
-    members = new MemberAddresses(0, seeds);
+    this.seeds = seeds;
   }
 
   void load() throws IOException {
-    if (!disk.listFiles().contains(NAME)) {
-      return;
-    }
-    try (DiskFile file = disk.open(NAME)) {
-      for (DiskRecord record : DiskRecord.readAll(file)) {
-        clusterId = record.getKey();
-        WireReader content = new WireReader(record.getContent());
-        members = MemberAddresses.readFrom(content);
-        dismissedGeneration = content.readSignedVarLong();
-        endPosition += record.getSize();
+    for (String name : disk.listFiles()) {
+      if (NAMES.contains(name)) {
+        loadFile(name);
       }
     }
   }
 
-  /** Returns 0 if the disk has never belonged to a cluster. */
-  long getClusterId() {
-    return clusterId;
+  private void loadFile(String name) throws IOException {
+    try (DiskFile file = disk.open(name)) {
+      for (DiskRecord record : DiskRecord.readAll(file)) {
+        Content loaded = Content.decode(record);
+        if (loaded.sequence >= content.sequence) {
+          content = loaded;
+        }
+        endPositionsByName.merge(name, (long) record.getSize(), Long::sum);
+      }
+    }
+  }
+
+  ClusterIdentity getIdentity() {
+    return content.identity;
+  }
+
+  /** Returns whether the disk has been part of a cluster that was fully created. */
+  boolean hasJoined() {
+    return content.members.epoch() > 0;
   }
 
   MemberAddresses getMemberAddresses() {
-    return members;
+    return hasJoined() ? content.members : new MemberAddresses(0, seeds);
   }
 
-  /** Writes a record unless the file already says the same. */
-  void update(long currentClusterId, MemberAddresses current) throws IOException {
-    boolean isChanged =
-        current.epoch() > members.epoch() && !current.addresses().equals(members.addresses());
-    if (currentClusterId != clusterId || isChanged) {
-      append(currentClusterId, current, dismissedGeneration);
-    }
+  /** Returns nothing for a disk that is empty or was last used by a release before 0.3.0. */
+  Optional<Location> getLocation() {
+    return content.location;
+  }
+
+  /** Returns whether another disk can have this one's identity without being a copy of it. */
+  boolean hasHadPeers() {
+    return content.hasHadPeers;
+  }
+
+  /** Returns whether the node has had a leader since {@code --force-recovery} was added. */
+  boolean isRecoveryOptionUsed() {
+    return content.isRecoveryOptionUsed;
   }
 
   /** Returns the highest generation that is known to have left the Raft group, or -1. */
   long getDismissedGeneration() {
-    return dismissedGeneration;
+    return content.dismissedGeneration;
+  }
+
+  void recordIdentity(ClusterIdentity identity, Location location, boolean hasPeers)
+      throws IOException {
+    update(
+        next -> {
+          next.identity = identity;
+          next.location = Optional.of(location);
+          next.hasHadPeers |= hasPeers;
+        });
+  }
+
+  void recordMembers(MemberAddresses current) throws IOException {
+    if (current.epoch() > content.members.epoch()
+        && !current.addresses().equals(content.members.addresses())) {
+      update(next -> next.members = current);
+    }
+  }
+
+  void recordRecoveryOption(boolean isUsed) throws IOException {
+    update(next -> next.isRecoveryOptionUsed = isUsed);
   }
 
   void recordDismissal(VoterId id) throws IOException {
-    append(clusterId, members, Math.max(dismissedGeneration, id.generation()));
+    update(next -> next.dismissedGeneration = Math.max(next.dismissedGeneration, id.generation()));
   }
 
-  private void append(long currentClusterId, MemberAddresses current, long generation)
-      throws IOException {
-    WireWriter content = new WireWriter();
-    current.writeTo(content);
-    content.writeSignedVarLong(generation);
-    DiskRecord record = DiskRecord.create(currentClusterId, List.of(content.toBuffer()));
-    try (DiskFile file = disk.open(NAME)) {
-      file.write(endPosition, record.bytes());
-      file.sync();
+  /** Writes a record unless the files already say the same. */
+  private void update(Consumer<Content> change) throws IOException {
+    Content next = Content.decode(content.encode());
+    change.accept(next);
+    if (next.encode().equals(content.encode())) {
+      return;
     }
-    endPosition += record.getSize();
-    clusterId = currentClusterId;
-    members = current;
-    dismissedGeneration = generation;
+    // A failed attempt may have reached one file, so its number is not used again.
+    next.sequence = ++content.sequence;
+    DiskRecord record = next.encode();
+    for (String name : NAMES) {
+      long position = endPositionsByName.getOrDefault(name, 0L);
+      try (DiskFile file = disk.open(name)) {
+        file.write(position, record.bytes());
+        file.sync();
+      }
+      endPositionsByName.put(name, position + record.getSize());
+    }
+    content = next;
   }
 }

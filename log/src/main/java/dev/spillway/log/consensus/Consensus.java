@@ -18,7 +18,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,60 +32,69 @@ public final class Consensus implements PeerListener {
   private static final long TICK_MILLIS = 50;
   private static final long FLOOR_TIMEOUT_MILLIS = 5_000;
 
-  /** Puts a forced recovery above every term that the lost disks can have reached. */
-  private static final int FORCED_TERM_STEP = 100_000;
-
   private final LogConfig config;
   private final LogEnvironment environment;
   private final RandomGenerator random;
   private final PeerDirectory peers;
-  private final BooleanSupplier hasLeader;
+  private final ClusterNetwork network;
+  private final IdentityManager identities;
   private final LogComparison comparison;
   private final ClusterFile clusterFile;
   private final Map<Integer, Integer> exitedIncarnationByNodeId = new HashMap<>();
   private Optional<RaftImage> image = Optional.empty();
   private @Nullable RaftReplica replica;
   private @Nullable SequencerLeader leader;
+  private ClusterIdentity comparedIdentity = ClusterIdentity.NONE;
+  private boolean isImageIdentified;
+  private boolean isImageUnreadable;
+  private boolean isDiskDamaged;
   private long resumedMillis;
   private volatile VoterStatus status;
 
-  /**
-   * @param hasLeader thread-safe; whether this node is receiving a leader's feed
-   */
-  public Consensus(
-      LogConfig config,
-      LogEnvironment environment,
-      PeerDirectory peers,
-      BooleanSupplier hasLeader) {
+  /** {@code network} must also be that of {@code environment}. */
+  public Consensus(LogConfig config, LogEnvironment environment, ClusterNetwork network) {
     this.config = config;
     this.environment = environment;
-    this.peers = peers;
-    this.hasLeader = hasLeader;
+    this.network = network;
+    peers = network.getPeers();
     status = new VoterStatus(Optional.empty(), false, environment.clock().getMonotonicNanos());
     random = new SplittableRandom(environment.random().nextLong());
-    comparison = new LogComparison(config, random);
     clusterFile = new ClusterFile(environment.consensusDisk(), config.seeds());
+    identities =
+        new IdentityManager(config, environment, random, network, clusterFile, () -> image);
+    comparison = new LogComparison(config, random, identities::isWholeCluster);
   }
 
-  /** Reads the disk on the calling thread. Returns the cluster that it belongs to, or 0. */
-  public long start() throws IOException {
+  /** Reads the disk on the calling thread. */
+  public void start() throws IOException {
     Disk disk = environment.consensusDisk();
     clusterFile.load();
-    clusterFile.getMemberAddresses().addresses().forEach(peers::putIfAbsent);
-    setStored(RaftFileStore.load(disk));
-    if (config.isRecoveryForced()) {
-      RaftImage forced =
-          image.orElseThrow(
-              () ->
-                  new IOException(
-                      "cannot force recovery: node " + config.nodeId() + " has no Raft log"));
-      forced.makeSoleVoter(forced.getTerm() + FORCED_TERM_STEP);
-      environment.consensusLoop().execute(() -> run(forced, LogPosition.EMPTY));
-    }
-    long clusterId = clusterFile.getClusterId();
+    Optional<RaftImage> stored = RaftFileStore.load(disk);
+    isDiskDamaged =
+        stored.isEmpty()
+            && clusterFile.getIdentity().isNone()
+            && !RaftFileStore.listFiles(disk).isEmpty();
+    identities.start(stored);
+    comparedIdentity = network.getIdentity();
+    isImageIdentified = !network.getIdentity().isNone();
+    setStored(stored);
     environment.network().listen(PeerChannel.CONSENSUS, environment.consensusLoop(), this);
     environment.consensusLoop().repeat(TICK_MILLIS, this::tick);
-    return clusterId;
+  }
+
+  /** Returns 0 until the node has found a cluster. May be called from any thread. */
+  public long getClusterId() {
+    return network.getIdentity().clusterId();
+  }
+
+  /** See {@link IdentityManager#getConflict}. */
+  public Optional<String> getConflict() {
+    return identities.getConflict();
+  }
+
+  /** See {@link IdentityManager#isClaimed}. */
+  public boolean isClaimed() {
+    return identities.isClaimed();
   }
 
   /** May be called from any thread. */
@@ -98,13 +106,13 @@ public final class Consensus implements PeerListener {
    * Marks the disk as used, so that it is never taken for a new cluster's, and remembers the nodes.
    * Any thread may call.
    */
-  public void recordCluster(long clusterId, Membership membership) {
+  public void recordCluster(Membership membership) {
     environment
         .consensusLoop()
         .execute(
             () -> {
               try {
-                clusterFile.update(clusterId, MemberAddresses.of(membership));
+                identities.recordMembership(membership);
               } catch (IOException e) {
                 LOGGER.warn("cannot write the cluster file: {}", e.toString());
               }
@@ -120,10 +128,6 @@ public final class Consensus implements PeerListener {
         }
       }
       case Heartbeat heartbeat -> {
-        heartbeat
-            .registration()
-            .ifPresent(request -> peers.put(senderId, request.addresses().internal()));
-
         if (leader != null) {
           leader.onHeartbeat(senderId, heartbeat);
         }
@@ -186,18 +190,31 @@ public final class Consensus implements PeerListener {
     if (replica != null && (replica.isTerminated() || isWaitingForLostLog(replica))) {
       stopReplica();
       reloadImage();
+    } else if (isImageUnreadable) {
+      reloadImage();
     }
     if (!status.isDiskWritable()) {
       probeDisk();
     }
-    boolean isReceivingFeed = hasLeader.getAsBoolean();
+    identities.tick(TICK_MILLIS);
+    identities.startRecoveryIfDue().ifPresent(this::forceRecovery);
+    boolean isReceivingFeed = peers.hasLeader();
     if (replica != null || isReceivingFeed) {
       comparison.reset();
     }
     if (!isReceivingFeed) {
       // A running replica compares nothing. Its query tells restarted nodes its address.
       LogQuery query = comparison.getQuery(environment.clock().getMonotonicMillis());
-      peers.broadcast(PeerChannel.CONSENSUS, query.encode());
+      network.broadcast(PeerChannel.CONSENSUS, query.encode());
+    }
+  }
+
+  private void forceRecovery(RaftImage forced) {
+    LOGGER.warn(
+        "node {} forces a recovery, and continues as {}", config.nodeId(), network.getIdentity());
+    run(forced, LogPosition.EMPTY);
+    if (replica == null) {
+      throw new IllegalStateException("cannot force recovery: the Raft log cannot be written");
     }
   }
 
@@ -209,7 +226,6 @@ public final class Consensus implements PeerListener {
   }
 
   private void answer(int senderId, LogQuery query) {
-    peers.put(senderId, query.sender());
     if (replica != null && !replica.hasLeader()) {
       replica.raiseTerm(query.minTerm());
     }
@@ -218,11 +234,15 @@ public final class Consensus implements PeerListener {
         .consensusLoop()
         .execute(
             () -> {
+              if (isImageUnreadable) {
+                // A reply without a log would count as that of a lost disk.
+                return;
+              }
               LogReply reply =
                   new LogReply(
                       query.nonce(),
                       replica != null && !replica.isTerminated() && replica.hasLeader(),
-                      clusterFile.getClusterId() != 0,
+                      clusterFile.hasJoined() || isDiskDamaged,
                       replica != null,
                       image.map(LogSummary::of),
                       image
@@ -230,13 +250,20 @@ public final class Consensus implements PeerListener {
                           .map(RaftImage::encode),
                       getRetiredGeneration(),
                       clusterFile.getMemberAddresses(),
-                      peers.getAddresses());
+                      peers.getAddresses(),
+                      peers.getRecentSenders());
               environment.network().send(senderId, PeerChannel.CONSENSUS, reply.encode());
             });
   }
 
   private void compare(int senderId, LogReply reply) {
     reply.peers().forEach(peers::putIfAbsent);
+    reply.recentSenders().forEach(peers::putUnlessInContact);
+    if (!comparedIdentity.equals(network.getIdentity())) {
+      // The round's earlier replies came from another cluster.
+      comparedIdentity = network.getIdentity();
+      comparison.reset();
+    }
     if (replica != null && reply.log().filter(this::hasLaterOwnId).isPresent()) {
       // An old disk has followed an outdated invitation, and the group may need the later id's
       // vote.
@@ -258,6 +285,7 @@ public final class Consensus implements PeerListener {
     switch (outcome) {
       case LogComparison.Create() -> {
         LOGGER.info("node {} creates the cluster", config.nodeId());
+        identities.createIdentity();
         RaftImage founder = new RaftImage(VoterId.create(config.nodeId(), 0, 0));
         founder.makeSoleVoter(1);
         run(founder, LogPosition.EMPTY);
@@ -279,9 +307,12 @@ public final class Consensus implements PeerListener {
     stopReplica();
     comparison.reset();
     try {
+      identities.storeIdentity();
       replica = new RaftReplica(config, environment, random, newImage, floor, this::lead);
       resumedMillis = environment.clock().getMonotonicMillis();
       image = Optional.of(newImage);
+      isImageIdentified = true;
+      isImageUnreadable = false;
       status = new VoterStatus(Optional.of(newImage.getId()), true, status.startNanos());
     } catch (IOException e) {
       LOGGER.warn("cannot start Raft: {}", e.toString());
@@ -295,7 +326,7 @@ public final class Consensus implements PeerListener {
           new SequencerLeader(
               config,
               environment,
-              random,
+              network.getIdentity().clusterId(),
               peers,
               elected,
               exitedIncarnationByNodeId::containsValue);
@@ -307,6 +338,7 @@ public final class Consensus implements PeerListener {
     if (status.id().equals(Optional.of(id))) {
       stopReplica();
       try {
+        identities.storeIdentity();
         clusterFile.recordDismissal(id);
         RaftFileStore.deleteAll(environment.consensusDisk());
       } catch (IOException e) {
@@ -339,17 +371,22 @@ public final class Consensus implements PeerListener {
   private void reloadImage() {
     try {
       setStored(RaftFileStore.load(environment.consensusDisk()));
+      isImageUnreadable = false;
     } catch (IOException e) {
-      LOGGER.warn("cannot read the Raft log: {}", e.toString());
+      if (!isImageUnreadable) {
+        LOGGER.warn("cannot read the Raft log, and will retry: {}", e.toString());
+      }
+      isImageUnreadable = true;
       setStored(Optional.empty());
     }
   }
 
   private void setStored(Optional<RaftImage> stored) {
-    image = stored;
+    // Without an identity, the log ends before the cluster was created, and could be any cluster's.
+    image = stored.filter(_ -> isImageIdentified);
     // This node's own reply in the current round describes the previous image.
     comparison.reset();
-    status = new VoterStatus(stored.map(RaftImage::getId), false, status.startNanos());
+    status = new VoterStatus(image.map(RaftImage::getId), false, status.startNanos());
     probeDisk();
   }
 

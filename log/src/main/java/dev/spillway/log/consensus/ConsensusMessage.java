@@ -35,12 +35,7 @@ public sealed interface ConsensusMessage {
       case 2 -> Heartbeat.readFrom(reader);
       case 3 -> new Invitation(VoterId.readFrom(reader), reader.readLong());
       case 4 -> new Dismissal(VoterId.readFrom(reader));
-      case 5 ->
-          new LogQuery(
-              reader.readLong(),
-              reader.readVarInt(),
-              reader.readVarInt(),
-              Address.readFrom(reader));
+      case 5 -> new LogQuery(reader.readLong(), reader.readVarInt(), reader.readVarInt());
       case 6 -> LogReply.readFrom(reader);
       case 7 -> new StepDown(reader.readVarInt());
       case 8 -> new Probe(reader.readLong());
@@ -203,12 +198,10 @@ public sealed interface ConsensusMessage {
    *
    * @param copySourceId the node that should send its whole log, or -1
    */
-  record LogQuery(long nonce, int minTerm, int copySourceId, Address sender)
-      implements ConsensusMessage {
+  record LogQuery(long nonce, int minTerm, int copySourceId) implements ConsensusMessage {
     @Override
     public void writeTo(WireWriter writer) {
-      sender.writeTo(
-          writer.writeByte(5).writeLong(nonce).writeVarInt(minTerm).writeVarInt(copySourceId));
+      writer.writeByte(5).writeLong(nonce).writeVarInt(minTerm).writeVarInt(copySourceId);
     }
   }
 
@@ -219,6 +212,7 @@ public sealed interface ConsensusMessage {
    * @param encodedImage the whole log, if the query asked this node for it
    * @param retiredGeneration the node's ids up to this generation have been removed permanently
    * @param peers the addresses that the answering node knows
+   * @param recentSenders those of {@code peers} from which it is receiving messages
    */
   record LogReply(
       long nonce,
@@ -229,7 +223,8 @@ public sealed interface ConsensusMessage {
       Optional<ByteBuffer> encodedImage,
       long retiredGeneration,
       MemberAddresses members,
-      Map<Integer, Address> peers)
+      Map<Integer, Address> peers,
+      Map<Integer, Address> recentSenders)
       implements ConsensusMessage {
 
     private static LogReply readFrom(WireReader reader) {
@@ -242,6 +237,7 @@ public sealed interface ConsensusMessage {
           reader.readOptional(WireReader::readBuffer),
           reader.readSignedVarLong(),
           MemberAddresses.readFrom(reader),
+          MemberAddresses.readAddresses(reader),
           MemberAddresses.readAddresses(reader));
     }
 
@@ -257,6 +253,7 @@ public sealed interface ConsensusMessage {
       writer.writeOptional(encodedImage, (image, target) -> target.writeBytes(image));
       members.writeTo(writer.writeSignedVarLong(retiredGeneration));
       MemberAddresses.writeAddresses(peers, writer);
+      MemberAddresses.writeAddresses(recentSenders, writer);
     }
   }
 }

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
@@ -35,10 +36,18 @@ final class LogComparison {
   record Resume(VoterId id, int term, LogPosition floor, Optional<RaftImage> copy)
       implements Outcome {}
 
+  /**
+   * Judges replies that no disk confirms: those of empty seeds, or of a node that knows no other.
+   */
+  interface CompletenessCheck {
+    boolean isWholeCluster(Set<Integer> repliedIds, boolean isCreation);
+  }
+
   private static final long ROUND_TIMEOUT_MILLIS = 3_000;
 
   private final LogConfig config;
   private final RandomGenerator random;
+  private final CompletenessCheck completeness;
   private final Map<Integer, LogReply> replies = new TreeMap<>();
   private long nonce;
   private long roundEndMillis = Long.MIN_VALUE;
@@ -48,7 +57,8 @@ final class LogComparison {
 
   private int copySourceId = -1;
 
-  LogComparison(LogConfig config, RandomGenerator random) {
+  LogComparison(LogConfig config, RandomGenerator random, CompletenessCheck completeness) {
+    this.completeness = completeness;
     this.config = config;
     this.random = random;
   }
@@ -59,7 +69,7 @@ final class LogComparison {
       startRound(0);
       roundEndMillis = nowMillis + ROUND_TIMEOUT_MILLIS;
     }
-    return new LogQuery(nonce, minTerm, copySourceId, config.addresses().internal());
+    return new LogQuery(nonce, minTerm, copySourceId);
   }
 
   void reset() {
@@ -132,7 +142,8 @@ final class LogComparison {
   private boolean isFounder() {
     return config.nodeId() == Collections.min(config.seeds().keySet())
         && haveAllNodesReplied()
-        && replies.values().stream().noneMatch(LogReply::hasJoined);
+        && replies.values().stream().noneMatch(LogReply::hasJoined)
+        && completeness.isWholeCluster(replies.keySet(), true);
   }
 
   private boolean haveAllNodesReplied() {
@@ -164,7 +175,10 @@ final class LogComparison {
     int voterCount = voters.size();
     if (voterCount < 3) {
       // So small a configuration may be an old disk's memory of the cluster's first moments.
-      return haveAllNodesReplied() && silentCount == 0 && lostCount < voterCount;
+      return haveAllNodesReplied()
+          && silentCount == 0
+          && lostCount < voterCount
+          && (replies.size() > 1 || completeness.isWholeCluster(replies.keySet(), false));
     }
     // For an even count this is one below the majority, as a margin for a change in flight.
     int commitQuorum = (voterCount + 1) / 2;

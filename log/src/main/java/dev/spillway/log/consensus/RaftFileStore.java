@@ -95,7 +95,7 @@ final class RaftFileStore implements RaftStore {
     }
   }
 
-  private static List<String> listFiles(Disk disk) throws IOException {
+  static List<String> listFiles(Disk disk) throws IOException {
     return disk.listFiles().stream().filter(name -> name.startsWith(FILE_PREFIX)).toList();
   }
 

@@ -5,6 +5,8 @@ import static dev.spillway.log.consensus.RaftLogCodec.MODELS;
 import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.log.state.SequencerEntry;
+import dev.spillway.log.state.SequencerState;
 import io.microraft.MembershipChangeMode;
 import io.microraft.model.groupop.UpdateRaftGroupMembersOp;
 import io.microraft.model.log.BaseLogEntry;
@@ -53,6 +55,30 @@ final class RaftImage {
     return snapshot
         .map(chunk -> VoterId.castAll(chunk.getGroupMembersView().getVotingMembers()))
         .orElse(List.of(VoterId.NOBODY));
+  }
+
+  /** Returns the state after all entries, committed or not. */
+  SequencerState replayEntries() {
+    SequencerState state =
+        snapshot
+            .map(chunk -> RaftLogCodec.getContent(chunk).decode())
+            .orElseGet(SequencerState::new);
+    for (LogEntry entry : entries) {
+      if (entry.getOperation() instanceof ByteBuffer encoded) {
+        state.applyEncoded(encoded);
+      }
+    }
+    return state;
+  }
+
+  /** Returns the time of the last sequencer entry, or 0. */
+  long getLastEntryMillis() {
+    for (LogEntry entry : entries.reversed()) {
+      if (entry.getOperation() instanceof ByteBuffer encoded) {
+        return SequencerEntry.decode(encoded).timeMillis();
+      }
+    }
+    return replayEntries().getTimeMillis();
   }
 
   long getSnapshotIndex() {

@@ -3,7 +3,6 @@ package dev.spillway.log.consensus;
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.consensus.ConsensusMessage.Heartbeat;
-import dev.spillway.log.consensus.ConsensusMessage.LogQuery;
 import dev.spillway.log.consensus.ConsensusMessage.Registration;
 import dev.spillway.log.state.Command;
 import dev.spillway.log.state.Incarnation;
@@ -12,14 +11,12 @@ import dev.spillway.log.state.Membership;
 import dev.spillway.log.state.NodeAddresses;
 import dev.spillway.log.state.Proposal;
 import dev.spillway.log.state.SequencerState;
-import dev.spillway.transport.PeerChannel;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
-import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,11 +31,10 @@ final class SequencerLeader {
   private static final long REPEAT_MILLIS = 100;
 
   private static final long REMOVAL_CHECK_MILLIS = 500;
-  private static final long LOCATION_MILLIS = 1_000;
 
   private final LogConfig config;
   private final LogEnvironment environment;
-  private final RandomGenerator random;
+  private final long clusterId;
   private final PeerDirectory peers;
   private final RaftReplica replica;
   private final int term;
@@ -61,14 +57,14 @@ final class SequencerLeader {
   SequencerLeader(
       LogConfig config,
       LogEnvironment environment,
-      RandomGenerator random,
+      long clusterId,
       PeerDirectory peers,
       RaftReplica replica,
       IntPredicate hasExited) {
     this.hasExited = hasExited;
     this.config = config;
     this.environment = environment;
-    this.random = random;
+    this.clusterId = clusterId;
     this.peers = peers;
     this.replica = replica;
     term = replica.getTerm();
@@ -222,7 +218,7 @@ final class SequencerLeader {
         .forEach(
             (nodeId, address) ->
                 seeds.add(Member.forSeed(nodeId, new NodeAddresses(address, address, address), 0)));
-    issue("initialize", new Command.Initialize(random.nextLong() | 1, config.settings(), seeds));
+    issue("initialize", new Command.Initialize(clusterId, config.settings(), seeds));
   }
 
   private void updateRampSteps(long nowMillis, long runningMillis) {
@@ -252,11 +248,6 @@ final class SequencerLeader {
     Incarnation incarnation =
         replica.getState().getNodes().findLive(member.incarnation()).orElse(null);
     if (incarnation == null) {
-      if (isDue("locate " + nodeId, LOCATION_MILLIS)) {
-        // A node with an empty disk knows only the seeds, which may all have left.
-        LogQuery query = new LogQuery(0, 0, -1, config.addresses().internal());
-        environment.network().send(nodeId, PeerChannel.CONSENSUS, query.encode());
-      }
       return;
     }
     long silenceMillis = sessions.get(nodeId).getIncarnationSilenceMillis();

@@ -27,7 +27,8 @@ class LogComparisonTest {
   private final LogComparison comparison =
       new LogComparison(
           LogConfig.withDefaults(0, new NodeAddresses(ADDRESS, ADDRESS, ADDRESS), SEEDS),
-          new SplittableRandom(1));
+          new SplittableRandom(1),
+          (_, _) -> true);
 
   @Test
   void resumesWhenOneDiskIsEmpty() {
@@ -74,6 +75,7 @@ class LogComparisonTest {
         Optional.empty(),
         retiredGeneration,
         new MemberAddresses(1, SEEDS),
+        SEEDS,
         SEEDS);
   }
 }

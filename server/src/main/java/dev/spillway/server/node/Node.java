@@ -103,7 +103,7 @@ public final class Node implements AutoCloseable {
             new Dataflow.Environment(
                 log,
                 router,
-                transport.getPeerNetwork(),
+                log.getNetwork(),
                 Clock.SYSTEM,
                 mainLoop,
                 ComputeThreads.start(

@@ -6,6 +6,7 @@ import dev.spillway.transport.security.Handshake;
 import dev.spillway.transport.security.TlsSettings;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -41,8 +42,11 @@ final class Connector {
 
   private final Credential credential;
   private final @Nullable SSLContext tls;
+  private final ChannelFactory<? extends Channel> channels;
 
-  Connector(Credential credential, @Nullable SSLContext tls) {
+  Connector(
+      Credential credential, @Nullable SSLContext tls, ChannelFactory<? extends Channel> channels) {
+    this.channels = channels;
     this.credential = credential;
     this.tls = tls;
   }
@@ -55,15 +59,24 @@ final class Connector {
         loop,
         address,
         createInitializer(address, handler),
-        attempt ->
-            attempt.channel().closeFuture().addListener(_ -> session.onClosed(attempt.channel())));
+        attempt -> attempt.addListener(_ -> reportClose(loop, attempt, session)));
+  }
+
+  /** Without a free file descriptor, the attempt has a placeholder channel that never closes. */
+  private static void reportClose(EventLoop loop, ChannelFuture attempt, Session session) {
+    Channel channel = attempt.channel();
+    if (attempt.isSuccess()) {
+      channel.closeFuture().addListener(_ -> session.onClosed(channel));
+    } else if (!loop.isShuttingDown()) {
+      loop.execute(() -> session.onClosed(channel));
+    }
   }
 
   /**
    * Runs {@code onRefused} on {@code loop} if {@code address} refuses a connection, or closes it at
    * once, as an exiting process and a proxy without a backend do. Silence proves nothing.
    */
-  static void probe(EventLoop loop, Address address, Runnable onRefused) {
+  void probe(EventLoop loop, Address address, Runnable onRefused) {
     ChannelHandler handler =
         new SimpleChannelInboundHandler<Object>() {
           private boolean hasStayedOpen;
@@ -107,7 +120,7 @@ final class Connector {
                 }));
   }
 
-  private static void open(
+  private void open(
       EventLoop loop, Address address, ChannelHandler handler, Consumer<ChannelFuture> onAttempt) {
     RESOLVER.execute(
         () -> {
@@ -116,7 +129,7 @@ final class Connector {
             onAttempt.accept(
                 new Bootstrap()
                     .group(loop)
-                    .channel(EventLoops.getChannelClass())
+                    .channelFactory(channels)
                     .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                     .disableResolver()
                     .handler(handler)

@@ -13,19 +13,23 @@ import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * One TCP connection per peer, direction and channel. If a channel's listener runs on an event
  * loop, that loop also serves the channel's sockets, so a message crosses no thread boundary.
  */
 final class NettyPeerNetwork implements PeerNetwork {
+  private static final long ADDRESS_LINK_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(20);
+
   private final TransportSettings settings;
   private final ExecutorScheduler mainLoop;
   private final Connector connector;
   private final TransportMetrics metrics;
   private final Map<PeerChannel, PeerInbox> inboxes = new ConcurrentHashMap<>();
   private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
+  private final Map<Address, PeerLink> linksByAddress = new ConcurrentHashMap<>();
 
   NettyPeerNetwork(
       TransportSettings settings,
@@ -40,7 +44,7 @@ final class NettyPeerNetwork implements PeerNetwork {
 
   @Override
   public void setAddress(int nodeId, Address address) {
-    getOrCreatePeer(nodeId, address).setDeclaredAddress(address);
+    peers.computeIfAbsent(nodeId, id -> new Peer(id, address)).changeAddress(address);
   }
 
   @Override
@@ -79,13 +83,40 @@ final class NettyPeerNetwork implements PeerNetwork {
   }
 
   @Override
+  public void sendToAddress(Address address, ByteBuffer... parts) {
+    if (!linksByAddress.computeIfAbsent(address, this::createAddressLink).send(parts)) {
+      metrics.countDropped(PeerChannel.CONSENSUS);
+    }
+  }
+
+  private PeerLink createAddressLink(Address address) {
+    PeerLink link = createLink(PeerHello.ANY_NODE, PeerChannel.CONSENSUS, () -> address);
+    mainLoop.schedule(
+        ADDRESS_LINK_LIFETIME_NANOS,
+        () -> {
+          linksByAddress.remove(address);
+          link.close();
+        });
+    return link;
+  }
+
+  private PeerLink createLink(int nodeId, PeerChannel channel, Supplier<Address> address) {
+    PeerInbox inbox = inboxes.get(channel);
+    return new PeerLink(
+        inbox == null ? mainLoop : inbox.getLoop(),
+        connector,
+        new PeerHello(settings.nodeId(), settings.advertisedAddress(), nodeId, channel),
+        address);
+  }
+
+  @Override
   public double getRetransmissionRate(int nodeId) {
     Peer peer = peers.get(nodeId);
     return peer == null ? 0 : peer.getLink(PeerChannel.CONSENSUS).getRetransmissionRate();
   }
 
   ServerHandler.Route findRoute(PeerHello hello) throws ProtocolException {
-    if (hello.receiverId() != settings.nodeId()) {
+    if (hello.receiverId() != settings.nodeId() && hello.receiverId() != PeerHello.ANY_NODE) {
       throw new ProtocolException(
           "node "
               + hello.senderId()
@@ -100,11 +131,6 @@ final class NettyPeerNetwork implements PeerNetwork {
     }
     return new ServerHandler.Route(
         (EventLoop) inbox.getLoop().getExecutor(), new IncomingSession(hello, inbox));
-  }
-
-  private Peer getOrCreatePeer(int nodeId, Address address) {
-    Peer peer = peers.get(nodeId);
-    return peer != null ? peer : peers.computeIfAbsent(nodeId, id -> new Peer(id, address));
   }
 
   private static ByteBuffer concatenate(ByteBuffer... parts) {
@@ -123,19 +149,10 @@ final class NettyPeerNetwork implements PeerNetwork {
     private final int nodeId;
     private final Map<PeerChannel, PeerLink> links = new ConcurrentHashMap<>();
     private volatile Address address;
-    private @Nullable Address declaredAddress;
 
     Peer(int nodeId, Address address) {
       this.nodeId = nodeId;
       this.address = address;
-    }
-
-    /** Repeating a declaration does not override a newer address learned from a handshake. */
-    synchronized void setDeclaredAddress(Address declared) {
-      if (!declared.equals(declaredAddress)) {
-        declaredAddress = declared;
-        changeAddress(declared);
-      }
     }
 
     synchronized void changeAddress(Address changed) {
@@ -147,16 +164,9 @@ final class NettyPeerNetwork implements PeerNetwork {
 
     PeerLink getLink(PeerChannel channel) {
       PeerLink link = links.get(channel);
-      return link != null ? link : links.computeIfAbsent(channel, this::createLink);
-    }
-
-    private PeerLink createLink(PeerChannel channel) {
-      PeerInbox inbox = inboxes.get(channel);
-      return new PeerLink(
-          inbox == null ? mainLoop : inbox.getLoop(),
-          connector,
-          new PeerHello(settings.nodeId(), settings.advertisedAddress(), nodeId, channel),
-          () -> address);
+      return link != null
+          ? link
+          : links.computeIfAbsent(channel, _ -> createLink(nodeId, channel, () -> address));
     }
   }
 
@@ -176,8 +186,7 @@ final class NettyPeerNetwork implements PeerNetwork {
 
     @Override
     public void onAuthenticated(Channel channel) {
-      getOrCreatePeer(hello.senderId(), hello.senderAddress()).changeAddress(hello.senderAddress());
-      inbox.addConnection(hello.senderId(), channel);
+      inbox.addConnection(hello, channel);
     }
 
     @Override
@@ -190,10 +199,16 @@ final class NettyPeerNetwork implements PeerNetwork {
 
     @Override
     public void onClosed(Channel channel) {
-      if (inbox.removeConnection(hello.senderId(), channel)
-          && hello.channel() == PeerChannel.CONSENSUS) {
-        Connector.probe(
-            channel.eventLoop(), hello.senderAddress(), () -> inbox.reportExit(hello.senderId()));
+      Peer peer = peers.get(hello.senderId());
+      boolean isOtherNode = peer != null && !peer.address.equals(hello.senderAddress());
+      if (!inbox.removeConnection(hello, channel)
+          || isOtherNode
+          || hello.receiverId() == PeerHello.ANY_NODE) {
+        return;
+      }
+      inbox.reportDisconnect(hello.senderId());
+      if (hello.channel() == PeerChannel.CONSENSUS) {
+        connector.probe(channel.eventLoop(), hello.senderAddress(), () -> inbox.reportExit(hello));
       }
     }
   }

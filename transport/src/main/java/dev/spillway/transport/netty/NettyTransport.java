@@ -14,6 +14,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ReflectiveChannelFactory;
 import io.netty.handler.ssl.SslHandler;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -54,7 +55,8 @@ public final class NettyTransport implements AutoCloseable {
     Connector connector =
         new Connector(
             settings.secret().getCredential(Role.NODE),
-            tls == null ? null : TlsSettings.createClientContext(tls.caFile()));
+            tls == null ? null : TlsSettings.createClientContext(tls.caFile()),
+            new ReflectiveChannelFactory<>(EventLoops.getChannelClass()));
     mainLoop = startLoop("main-loop");
     peerNetwork =
         new NettyPeerNetwork(settings, mainLoop, connector, new TransportMetrics(registry));

@@ -7,6 +7,9 @@ import dev.spillway.transport.PeerChannel;
 
 /** The handshake attachment of a connection between nodes. */
 record PeerHello(int senderId, Address senderAddress, int receiverId, PeerChannel channel) {
+  /** The {@code receiverId} of a connection to an address whose node is not known. */
+  static final int ANY_NODE = -1;
+
   static PeerHello readFrom(WireReader reader) {
     return new PeerHello(
         reader.readVarInt(),

@@ -17,7 +17,9 @@ final class PeerInbox {
   private final Scheduler scheduler;
   private final PeerListener listener;
   private final AtomicLong pendingBytes = new AtomicLong();
-  private final Map<Integer, Channel> channelsBySender = new HashMap<>();
+
+  /** Nodes of different clusters can have one id, so the key includes the address. */
+  private final Map<PeerHello, Channel> channelsBySender = new HashMap<>();
 
   /** The sockets are served by {@code loop}, and {@code listener} runs on {@code scheduler}. */
   PeerInbox(ExecutorScheduler loop, Scheduler scheduler, PeerListener listener) {
@@ -55,26 +57,26 @@ final class PeerInbox {
   }
 
   /** Replaces the sender's previous connection, which a partition may have left half open. */
-  void addConnection(int senderId, Channel channel) {
-    Channel previous = channelsBySender.put(senderId, channel);
+  void addConnection(PeerHello sender, Channel channel) {
+    Channel previous = channelsBySender.put(sender, channel);
     if (previous != null) {
       FrameHandler.closeChannel(previous);
     }
   }
 
   /** Returns whether {@code channel} was the sender's current connection. */
-  boolean removeConnection(int senderId, Channel channel) {
-    boolean wasCurrent = channelsBySender.remove(senderId, channel);
-    if (wasCurrent) {
-      scheduler.execute(() -> listener.onDisconnect(senderId));
-    }
-    return wasCurrent;
+  boolean removeConnection(PeerHello sender, Channel channel) {
+    return channelsBySender.remove(sender, channel);
+  }
+
+  void reportDisconnect(int senderId) {
+    scheduler.execute(() -> listener.onDisconnect(senderId));
   }
 
   /** Tells the listener, unless the sender has connected again. */
-  void reportExit(int senderId) {
-    if (!channelsBySender.containsKey(senderId)) {
-      scheduler.execute(() -> listener.onExit(senderId));
+  void reportExit(PeerHello sender) {
+    if (!channelsBySender.containsKey(sender)) {
+      scheduler.execute(() -> listener.onExit(sender.senderId()));
     }
   }
 }

@@ -33,6 +33,8 @@ final class PeerLink implements Session {
   /** True from the start of an attempt until the retry delay after its connection has closed. */
   private boolean started;
 
+  private volatile boolean isClosed;
+
   PeerLink(
       ExecutorScheduler loop, Connector connector, PeerHello hello, Supplier<Address> address) {
     this.loop = loop;
@@ -84,8 +86,18 @@ final class PeerLink implements Session {
         });
   }
 
+  /** Disconnects permanently. Thread-safe. */
+  void close() {
+    isClosed = true;
+    disconnect();
+  }
+
   @Override
   public void onAuthenticated(Channel authenticated) {
+    if (isClosed) {
+      FrameHandler.closeChannel(authenticated);
+      return;
+    }
     SocketOptions.enableUnacknowledgedTimeout(authenticated);
     channel = authenticated;
     sampledRetransmissionCount = 0;
@@ -128,7 +140,7 @@ final class PeerLink implements Session {
   }
 
   private void startAttempt() {
-    if (!started) {
+    if (!started && !isClosed) {
       started = true;
       connector.connect(getEventLoop(), address.get(), hello.toArray(), this);
     }

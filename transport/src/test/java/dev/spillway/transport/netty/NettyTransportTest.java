@@ -88,16 +88,34 @@ class NettyTransportTest {
   }
 
   @Test
-  void answersANodeWhoseAddressWasNeverSet() throws Exception {
+  void sendsToAnAddressWithoutKnowingItsNode() throws Exception {
     TestNode joining = new TestNode(7, findFreeAddress());
     TestNode member = new TestNode(0, findFreeAddress());
-    joining.network.setAddress(0, member.address);
-    joining.network.send(0, PeerChannel.CONSENSUS, encodeText("join"));
-    assertThat(member.messages.take().senderId).isEqualTo(7);
 
-    member.network.send(7, PeerChannel.SEQUENCER, encodeText("welcome"));
+    joining.network.sendToAddress(member.address, encodeText("join"));
 
-    assertThat(joining.messages.take().message).isEqualTo(encodeText("welcome"));
+    Received received = member.messages.take();
+    assertThat(received.senderId).isEqualTo(7);
+    assertThat(received.message).isEqualTo(encodeText("join"));
+  }
+
+  @Test
+  void secondNodeWithTheSameIdNeitherMovesNorDisconnectsAPeer() throws Exception {
+    TestNode observer = new TestNode(0, findFreeAddress());
+    TestNode peer = new TestNode(1, findFreeAddress());
+    TestNode duplicate = new TestNode(1, findFreeAddress());
+    observer.network.setAddress(1, peer.address);
+    for (TestNode sender : List.of(peer, duplicate)) {
+      sender.network.setAddress(0, observer.address);
+      sender.network.send(0, PeerChannel.CONSENSUS, encodeText("hello"));
+      observer.messages.take();
+    }
+
+    duplicate.transport.close();
+    observer.network.send(1, PeerChannel.SEQUENCER, encodeText("entry"));
+
+    assertThat(observer.disconnectedNodeIds.poll(400, TimeUnit.MILLISECONDS)).isNull();
+    assertThat(peer.messages.take().message).isEqualTo(encodeText("entry"));
   }
 
   @Test
@@ -133,6 +151,7 @@ class NettyTransportTest {
     TestNode stable = new TestNode(0, findFreeAddress());
     TestNode first = new TestNode(1, findFreeAddress());
     first.network.setAddress(0, stable.address);
+    stable.network.setAddress(1, first.address);
     first.network.send(0, PeerChannel.CHUNKS, encodeText("hello"));
     stable.messages.take();
     stable.network.send(1, PeerChannel.CHUNKS, encodeText("before"));

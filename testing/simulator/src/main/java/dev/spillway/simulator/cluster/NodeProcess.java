@@ -70,7 +70,7 @@ public final class NodeProcess {
         new Dataflow.Environment(
             log,
             router,
-            network,
+            log.getNetwork(),
             machine.getClock(),
             mainLoop,
             ComputeThreads.start(1, _ -> process.createScheduler(COMPUTE_DELAY)));

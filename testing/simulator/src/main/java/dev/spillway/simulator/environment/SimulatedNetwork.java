@@ -56,6 +56,11 @@ public final class SimulatedNetwork {
     return endpoint;
   }
 
+  /** Returns the id that is attached at {@code address}, whose host must be {@code node-ID}. */
+  public static int parseNodeId(Address address) {
+    return Integer.parseInt(address.host().substring("node-".length()));
+  }
+
   public void setConditions(NetworkConditions conditions) {
     this.conditions = conditions;
   }
@@ -171,7 +176,9 @@ public final class SimulatedNetwork {
 
     private final Map<PeerChannel, Long> extraDelayNanos = new EnumMap<>(PeerChannel.class);
 
-    /** Per known peer and channel, the time of the last delivery that keeps its order. */
+    private final Set<Integer> knownPeerIds = new HashSet<>();
+
+    /** Per peer and channel, the time of the last delivery that keeps its order. */
     private final Map<Integer, long[]> lastDeliveryNanos = new HashMap<>();
 
     private final Map<Integer, RetransmissionRate> retransmissionsByPeerId = new HashMap<>();
@@ -183,7 +190,7 @@ public final class SimulatedNetwork {
 
     @Override
     public void setAddress(int peerId, Address address) {
-      lastDeliveryNanos.computeIfAbsent(peerId, _ -> new long[PeerChannel.values().length]);
+      knownPeerIds.add(peerId);
     }
 
     @Override
@@ -193,6 +200,17 @@ public final class SimulatedNetwork {
 
     @Override
     public void send(int receiverId, PeerChannel channel, ByteBuffer... parts) {
+      if (receiverId == nodeId || knownPeerIds.contains(receiverId)) {
+        transmit(receiverId, channel, parts);
+      }
+    }
+
+    @Override
+    public void sendToAddress(Address address, ByteBuffer... parts) {
+      transmit(parseNodeId(address), PeerChannel.CONSENSUS, parts);
+    }
+
+    private void transmit(int receiverId, PeerChannel channel, ByteBuffer... parts) {
       if (!process.isAlive()) {
         return;
       }
@@ -203,8 +221,9 @@ public final class SimulatedNetwork {
         return;
       }
       process.getTraffic().addMessage(channel.name(), frame.length);
-      long[] lastDeliveries = lastDeliveryNanos.get(receiverId);
-      if (lastDeliveries == null || sampleEvent(conditions.lossProbability())) {
+      long[] lastDeliveries =
+          lastDeliveryNanos.computeIfAbsent(receiverId, _ -> new long[PeerChannel.values().length]);
+      if (sampleEvent(conditions.lossProbability())) {
         return;
       }
       long nowNanos = time.getNowNanos();

@@ -42,6 +42,7 @@ class RaftReplicaTest {
   private static final Address ADDRESS = new Address("node", 1);
   private static final VoterId BEHIND = VoterId.create(0, 1, 1);
   private static final VoterId AHEAD = VoterId.create(1, 1, 2);
+  private static final ClusterIdentity IDENTITY = ClusterIdentity.forNewCluster(1);
   private static final int TERM = 2;
   private static final Map<Integer, Address> SEEDS =
       Map.of(BEHIND.nodeId(), ADDRESS, AHEAD.nodeId(), ADDRESS);
@@ -199,20 +200,29 @@ class RaftReplicaTest {
   }
 
   private static Consensus startConsensus(LogEnvironment environment) throws IOException {
+    LogConfig config = createConfig(BEHIND.nodeId());
+    ClusterFile file = new ClusterFile(environment.consensusDisk(), SEEDS);
+    file.recordIdentity(IDENTITY, new ClusterFile.Location(ADDRESS, 0), true);
+    file.recordMembers(new MemberAddresses(1, SEEDS));
+    ClusterNetwork clusterNetwork = createClusterNetwork(config, environment);
     Consensus consensus =
-        new Consensus(
-            createConfig(BEHIND.nodeId()),
-            environment,
-            new PeerDirectory(environment.network()),
-            () -> false);
+        new Consensus(config, environment.withNetwork(clusterNetwork), clusterNetwork);
     consensus.start();
     return consensus;
+  }
+
+  private static ClusterNetwork createClusterNetwork(LogConfig config, LogEnvironment environment) {
+    return new ClusterNetwork(
+        config, environment.network(), new PeerDirectory(config, environment, () -> false));
   }
 
   /** Acts as a stopped {@link #AHEAD}. A {@code delayed} message precedes the chosen answers. */
   private void answerQueries(
       Predicate<ConsensusMessage.LogQuery> isChosen, ConsensusMessage delayed) {
-    LogEnvironment peer = createEnvironment(AHEAD.nodeId());
+    LogEnvironment host = createEnvironment(AHEAD.nodeId());
+    ClusterNetwork clusterNetwork = createClusterNetwork(createConfig(AHEAD.nodeId()), host);
+    clusterNetwork.bindIdentity(IDENTITY);
+    LogEnvironment peer = host.withNetwork(clusterNetwork);
     RaftImage image = createImage(AHEAD, 2);
     peer.network()
         .listen(
@@ -233,6 +243,7 @@ class RaftReplicaTest {
                         Optional.of(image.encode()),
                         -1,
                         new MemberAddresses(1, SEEDS),
+                        SEEDS,
                         SEEDS);
                 peer.network().send(senderId, PeerChannel.CONSENSUS, reply.encode());
               }

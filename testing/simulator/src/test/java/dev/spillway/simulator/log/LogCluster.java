@@ -22,6 +22,7 @@ import dev.spillway.simulator.environment.SimulatedScheduler;
 import dev.spillway.simulator.environment.VirtualTime;
 import dev.spillway.sql.SqlPlanner;
 import dev.spillway.transport.Address;
+import dev.spillway.transport.Disk;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -34,6 +35,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -46,7 +48,7 @@ final class LogCluster {
               Catalog.EMPTY,
               "CREATE TABLE events (id BIGINT, arrival_time AS PROCTIME()) WITH ('format' = 'json')");
 
-  final VirtualTime time = new VirtualTime();
+  final VirtualTime time;
   final SplittableRandom random;
   final SimulatedNetwork network;
   final Map<Integer, SimulatedDisk> disks = new TreeMap<>();
@@ -54,7 +56,12 @@ final class LogCluster {
   final Map<Integer, ReplicatedLog> logs = new TreeMap<>();
   final Map<Integer, SimulatedClock> clocks = new TreeMap<>();
   final Map<Integer, SimulatedScheduler> consensusLoops = new TreeMap<>();
-  private final Map<Integer, Address> seeds = new TreeMap<>();
+  final Map<Integer, Address> seeds = new TreeMap<>();
+
+  /** The host of each node whose host id is not its node id. */
+  final Map<Integer, Integer> hostIds = new TreeMap<>();
+
+  UnaryOperator<Disk> raftDiskDecorator = UnaryOperator.identity();
   private final long reservedDiskBytes;
   private final Map<Integer, Long> skewMillisByNodeId;
   private int nextSequence;
@@ -71,8 +78,23 @@ final class LogCluster {
       int nodeCount, long seed, long reservedDiskBytes, Map<Integer, Long> skewMillisByNodeId) {
     this.reservedDiskBytes = reservedDiskBytes;
     this.skewMillisByNodeId = skewMillisByNodeId;
+    time = new VirtualTime();
     random = new SplittableRandom(seed);
     network = new SimulatedNetwork(time, random.split());
+    create(nodeCount);
+  }
+
+  /** Describes another cluster on the network of {@code neighbor}, and starts nothing. */
+  LogCluster(LogCluster neighbor, int firstHostId) {
+    reservedDiskBytes = 0;
+    skewMillisByNodeId = Map.of();
+    time = neighbor.time;
+    random = neighbor.random;
+    network = neighbor.network;
+    IntStream.range(0, 10).forEach(nodeId -> hostIds.put(nodeId, firstHostId + nodeId));
+  }
+
+  void create(int nodeCount) {
     IntStream.range(0, nodeCount).forEach(nodeId -> seeds.put(nodeId, getAddress(nodeId)));
     seeds.keySet().forEach(this::start);
     waitUntilReady();
@@ -107,7 +129,8 @@ final class LogCluster {
                 isRecoveryForced),
             new LogEnvironment(
                 clocks.get(nodeId),
-                network.attachNode(nodeId, process),
+                new AddressedNetwork(
+                    nodeId, network.attachNode(SimulatedNetwork.parseNodeId(address), process)),
                 random.split(),
                 process.createScheduler(fast),
                 consensusLoops.get(nodeId),
@@ -115,7 +138,7 @@ final class LogCluster {
                 process.createScheduler(slow),
                 process.createScheduler(slow),
                 process.createScheduler(slow),
-                disk.mount(process, "raft"),
+                raftDiskDecorator.apply(disk.mount(process, "raft")),
                 disk.mount(process, "chunks"),
                 new PrometheusRegistry()));
     processes.put(nodeId, process);
@@ -221,7 +244,7 @@ final class LogCluster {
     }
   }
 
-  private static Address getAddress(int nodeId) {
-    return new Address("node-" + nodeId, 7_000);
+  Address getAddress(int nodeId) {
+    return new Address("node-" + hostIds.getOrDefault(nodeId, nodeId), 7_000);
   }
 }

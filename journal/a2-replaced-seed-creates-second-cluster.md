@@ -1,0 +1,14 @@
+# A2: a replaced seed created a second cluster
+
+**Found by** the independent storage and review testers. A cluster of one seed grew to three nodes, and the seed got an empty disk.
+It created a second cluster and acknowledged events, and the other nodes deleted their Raft logs.
+
+**Cause.** A founder waited only for the other seeds, of which there were none. Its leader then dismissed the voter ids that it did not know.
+
+**Fix.** Nodes announce their cluster to absent members and seeds four times a second, and a founder listens for 3 s. One that has no seed's address creates nothing.
+A second cluster that is created all the same cannot reach the first one's disks, and stops serving when it hears of it.
+A seed's old disk from before the growth had the same effect under the same cluster id, so the growth starts a new branch.
+
+**Tests.** `ClusterIdentityTest`: the four cases on the only seed and its old disk, and `emptyNodesWithTheIdsOfAllDrainedSeedsJoin`.
+
+**Cost.** See [cluster identity](cluster-identity.md), which also states the case that remains.

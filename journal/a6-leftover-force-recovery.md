@@ -1,0 +1,13 @@
+# A6: a leftover --force-recovery rolled a cluster back
+
+**Found by** the independent operator tester. A node restarted with the unchanged options of an earlier recovery, and 106 of 234 requests were lost with all nodes ready.
+
+**Cause.** The option made the node the only voter at every start, in a term that overrode the others.
+
+**Fix.** The cluster file records that the option was used, until a start without it. A new option waits 5 s, and has no effect if the node finds a leader, resumes with
+the other voters, or meets a node that has the option and a better log. A recovery starts a branch, which a log with later entries does not join.
+Survivors keep a copy of the log that they give up.
+
+**Tests.** `ForcedRecoveryTest`.
+
+**Cost.** A recovery takes 5 s longer, and a second one needs a start without the option first. If the recovering node's clock is behind a survivor's last entry, that survivor refuses to join.

@@ -1,0 +1,30 @@
+# Cluster identity
+
+Messages between nodes carried only node ids, and voter ids, terms and incarnations are counters that every cluster issues alike. The only check of the cluster id ran on
+the feed, after Raft had overwritten or deleted a log. Bugs A2 to A6 share that cause.
+
+## Design
+
+`ClusterNetwork` puts a branch id and the sender's address on every message, and drops those of other branches. The transport no longer learns an address from a connection,
+and a connection no longer replaces that of another process with the same id. [Architecture](../docs/architecture.md#cluster-identity) lists when a branch starts.
+
+## Options that were considered and not built
+
+| Option | Why not |
+|---|---|
+| The id in the connection's handshake | An empty node changes its identity while it is connected, and the simulator does not run the handshake |
+| Only the cluster id | A copy, a recovered cluster and their original all have the same one |
+| A copy only forgets its stored addresses | Its replicated membership still lists the original's, and its leader dials them |
+| A new branch at each restart of a sole node | It locks out a node that was joining during the restart. A branch at the cluster's growth separates the same disks |
+| An option that creates the cluster | It would close the gap below, and break every documented start command |
+| A node exits when it meets another cluster | Neither side knows which is wrong, so one misconfigured node could stop a healthy cluster |
+
+## What remains
+
+An only seed with an empty disk, or with a disk from before the cluster grew, cannot know of nodes that are all down or cut off. It starts a cluster and acknowledges events.
+When the others return, it stops serving and no disk is changed, but those events are not in the first cluster.
+
+## Cost
+
+Creating a cluster takes 3 s longer, restarting a cluster of one node 1.5 s, and forcing a recovery 5 s. A node that takes over an id on a new address waits until the
+previous one is fenced, which takes up to 10 s. Each message has about 22 bytes more. The handshake has version 2, and the cluster file has version 2 and a second copy.

@@ -1,0 +1,187 @@
+package dev.spillway.log.consensus;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import dev.spillway.log.config.LogConfig;
+import dev.spillway.transport.Address;
+import dev.spillway.transport.PeerChannel;
+import dev.spillway.transport.PeerListener;
+import dev.spillway.transport.PeerNetwork;
+import dev.spillway.transport.Scheduler;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+
+/**
+ * Confines a node's messages to its own cluster. Each carries the sender's branch and address, and
+ * is dropped if the branch differs or another running process has the sender's id. Thread-safe.
+ *
+ * <p>A starting node may still change its identity. It is <em>bound</em> to one from its first
+ * applied entry or the start of its Raft replica, and stores nothing before that.
+ */
+public final class ClusterNetwork implements PeerNetwork {
+  /** Receives what is not for the cluster's protocols, on the consensus loop. */
+  interface DiscoveryListener {
+    void onAnnouncement(int senderId, Address sender, Announcement announcement);
+
+    void onForeignMessage(Address sender);
+  }
+
+  private final Address ownAddress;
+  private final PeerNetwork network;
+  private final PeerDirectory peers;
+  private volatile Optional<DiscoveryListener> discovery = Optional.empty();
+  private volatile ClusterIdentity identity = ClusterIdentity.NONE;
+  private volatile ByteBuffer messageHeader;
+  private volatile boolean isBound;
+
+  public ClusterNetwork(LogConfig config, PeerNetwork network, PeerDirectory peers) {
+    ownAddress = config.addresses().internal();
+    this.network = network;
+    this.peers = peers;
+    messageHeader = encodeHeader(false);
+  }
+
+  void setDiscoveryListener(DiscoveryListener listener) {
+    discovery = Optional.of(listener);
+  }
+
+  PeerDirectory getPeers() {
+    return peers;
+  }
+
+  ClusterIdentity getIdentity() {
+    return identity;
+  }
+
+  boolean isBound() {
+    return isBound;
+  }
+
+  /** Changes the identity unless the node is bound, and returns whether it has changed. */
+  synchronized boolean selectIdentity(ClusterIdentity selected) {
+    if (isBound || selected.equals(identity)) {
+      return false;
+    }
+    identity = selected;
+    messageHeader = encodeHeader(false);
+    return true;
+  }
+
+  synchronized void bindIdentity(ClusterIdentity bound) {
+    identity = bound;
+    messageHeader = encodeHeader(false);
+    isBound = true;
+  }
+
+  /** Binds the node to the identity of the feed message that the caller is handling. */
+  public void bindToFeed() {
+    isBound = true;
+  }
+
+  /** Sends {@code message} to every known node, this one included. */
+  public void broadcast(PeerChannel channel, ByteBuffer message) {
+    peers.getAddresses().keySet().forEach(nodeId -> send(nodeId, channel, message));
+  }
+
+  void sendAnnouncement(Address address, Announcement announcement) {
+    ByteBuffer[] parts = {encodeHeader(true), announcement.encode()};
+    peers
+        .findRecentSender(address)
+        .ifPresentOrElse(
+            receiverId -> network.send(receiverId, PeerChannel.CONSENSUS, parts),
+            () -> network.sendToAddress(address, parts));
+  }
+
+  @Override
+  public void setAddress(int peerId, Address address) {
+    peers.put(peerId, address);
+  }
+
+  @Override
+  public void listen(PeerChannel channel, Scheduler scheduler, PeerListener listener) {
+    network.listen(channel, scheduler, new Filter(channel, listener));
+  }
+
+  @Override
+  public void connect(int peerId, PeerChannel channel) {
+    network.connect(peerId, channel);
+  }
+
+  @Override
+  public void send(int peerId, PeerChannel channel, ByteBuffer... parts) {
+    network.send(peerId, channel, prependHeader(parts));
+  }
+
+  @Override
+  public void sendToAddress(Address address, ByteBuffer... parts) {
+    network.sendToAddress(address, prependHeader(parts));
+  }
+
+  @Override
+  public double getRetransmissionRate(int peerId) {
+    return network.getRetransmissionRate(peerId);
+  }
+
+  /** The version of this format is that of the connection's handshake. */
+  private ByteBuffer encodeHeader(boolean isAnnouncement) {
+    WireWriter writer =
+        new WireWriter().writeBoolean(isAnnouncement).writeLong(identity.branchId());
+    ownAddress.writeTo(writer);
+    return writer.toBuffer();
+  }
+
+  private ByteBuffer[] prependHeader(ByteBuffer[] parts) {
+    ByteBuffer[] message = new ByteBuffer[parts.length + 1];
+    message[0] = messageHeader;
+    System.arraycopy(parts, 0, message, 1, parts.length);
+    return message;
+  }
+
+  private final class Filter implements PeerListener {
+    private final PeerChannel channel;
+    private final PeerListener listener;
+
+    Filter(PeerChannel channel, PeerListener listener) {
+      this.channel = channel;
+      this.listener = listener;
+    }
+
+    @Override
+    public void onMessage(int senderId, ByteBuffer message) {
+      if (isBound || channel == PeerChannel.CONSENSUS) {
+        deliver(senderId, message);
+      } else if (channel == PeerChannel.SEQUENCER) {
+        // The identity must not change between the check and bindToFeed.
+        synchronized (ClusterNetwork.this) {
+          deliver(senderId, message);
+        }
+      }
+    }
+
+    private void deliver(int senderId, ByteBuffer message) {
+      WireReader reader = new WireReader(message);
+      boolean isAnnouncement = reader.readBoolean();
+      long branchId = reader.readLong();
+      Address sender = Address.readFrom(reader);
+      boolean isAdmitted = branchId == identity.branchId() && peers.admitSender(senderId, sender);
+      if (isAnnouncement) {
+        discovery.ifPresent(
+            target -> target.onAnnouncement(senderId, sender, Announcement.readFrom(reader)));
+      } else if (isAdmitted) {
+        listener.onMessage(senderId, reader.readRaw(reader.remaining()));
+      } else if (channel == PeerChannel.CONSENSUS) {
+        discovery.ifPresent(target -> target.onForeignMessage(sender));
+      }
+    }
+
+    @Override
+    public void onDisconnect(int peerId) {
+      listener.onDisconnect(peerId);
+    }
+
+    @Override
+    public void onExit(int peerId) {
+      listener.onExit(peerId);
+    }
+  }
+}

@@ -1,0 +1,294 @@
+package dev.spillway.log.consensus;
+
+import dev.spillway.log.config.LogConfig;
+import dev.spillway.log.config.LogEnvironment;
+import dev.spillway.log.state.Membership;
+import dev.spillway.transport.Address;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the identity of a node's network and disk: it selects one at the start, stores it before
+ * anything else is stored, starts new branches, and reports conflicts with other clusters. It runs
+ * on the consensus loop, except where a method says otherwise.
+ */
+final class IdentityManager implements ClusterDiscovery.Participant {
+  private static final Logger LOGGER = LoggerFactory.getLogger(IdentityManager.class);
+
+  /** The time in which a living cluster reaches an empty seed, before that creates a new one. */
+  private static final long CREATION_DELAY_MILLIS = 3_000;
+
+  /** The same for a disk that knows no other node, and may predate the cluster's growth. */
+  private static final long SOLE_NODE_DELAY_MILLIS = 1_500;
+
+  private final LogConfig config;
+  private final LogEnvironment environment;
+  private final RandomGenerator random;
+  private final ClusterNetwork network;
+  private final PeerDirectory peers;
+  private final ClusterFile file;
+  private final ClusterFile.Location location;
+  private final Supplier<Optional<RaftImage>> image;
+  private final ClusterDiscovery discovery;
+  private final ForcedRecovery recovery;
+  private IdentitySelector selector;
+  private boolean hasFoundCluster;
+  private boolean hasPeers;
+  private volatile boolean isClaimed;
+  private volatile Optional<String> conflict = Optional.empty();
+
+  IdentityManager(
+      LogConfig config,
+      LogEnvironment environment,
+      RandomGenerator random,
+      ClusterNetwork network,
+      ClusterFile file,
+      Supplier<Optional<RaftImage>> image) {
+    this.config = config;
+    this.environment = environment;
+    this.random = random;
+    this.network = network;
+    this.file = file;
+    this.image = image;
+    peers = network.getPeers();
+    location =
+        new ClusterFile.Location(
+            config.addresses().internal(), ClusterIdentity.hashSeeds(config.seeds()));
+    discovery = new ClusterDiscovery(config, network, peers, this);
+    recovery = new ForcedRecovery(config, file);
+    selector = new IdentitySelector(config, file, Optional.empty());
+  }
+
+  /** Called once the cluster file is loaded, with the log that the disk holds. */
+  void start(Optional<RaftImage> stored) throws IOException {
+    Optional<RaftImage> intactPrefix =
+        stored.isPresent() ? stored : RaftFileStore.loadIntactPrefix(environment.consensusDisk());
+    selector = new IdentitySelector(config, file, intactPrefix);
+    recovery.start(stored, intactPrefix);
+    network.selectIdentity(selector.getInitialIdentity());
+    network.setDiscoveryListener(discovery);
+    if (selector.isCopy()) {
+      LOGGER.warn(
+          "node.address and cluster.seeds are new to this data directory, so it continues as {}, apart from {}",
+          network.getIdentity(),
+          file.getIdentity());
+    } else if (file.hasJoined()) {
+      peers.putStored(file.getMemberAddresses().addresses());
+    }
+  }
+
+  /** Returns why this node may be unable to join. May be called from any thread. */
+  Optional<String> getConflict() {
+    return conflict;
+  }
+
+  /**
+   * Returns whether this is a cluster of one node whose address another cluster counts as a member.
+   * Clients that mean the other cluster would lose their events here. Any thread may call.
+   */
+  boolean isClaimed() {
+    return isClaimed;
+  }
+
+  void tick(long intervalMillis) {
+    discovery.tick(intervalMillis, peers.hasLeader());
+    selectIdentity();
+    isClaimed = discovery.getContacts().stream().anyMatch(this::isClaimedBy);
+    Optional<String> current = findConflict();
+    if (current.isPresent()
+        && conflict.isEmpty()
+        && discovery.getContacts().stream().noneMatch(this::isForeign)) {
+      LOGGER.warn("{}", current.get());
+    }
+    conflict = current;
+  }
+
+  /** Returns whether the nodes with {@code repliedIds} can be trusted to be the whole cluster. */
+  boolean isWholeCluster(Set<Integer> repliedIds, boolean isCreation) {
+    long delayMillis = isCreation ? CREATION_DELAY_MILLIS : SOLE_NODE_DELAY_MILLIS;
+    if (discovery.getListeningMillis() < delayMillis
+        || (isCreation && (hasFoundCluster || !discovery.isSeed()))) {
+      return false;
+    }
+    for (Contact contact : discovery.getContacts()) {
+      boolean isObstacle =
+          contact.getIdentity().equals(network.getIdentity())
+              ? contact.announcement().hasLeader() || !repliedIds.contains(contact.nodeId())
+              : isClaimedBy(contact) || (isCreation && isForeign(contact));
+      if (isObstacle) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Keeps the identity of a creation that was interrupted, because other seeds may have it. */
+  void createIdentity() {
+    hasPeers |= config.seeds().size() > 1;
+    if (network.getIdentity().isNone()) {
+      network.bindIdentity(ClusterIdentity.forNewCluster(random.nextLong() | 1));
+    }
+  }
+
+  /** If a recovery is to be forced, starts its branch and returns its log. */
+  Optional<RaftImage> startRecoveryIfDue() {
+    boolean isStarted =
+        !network.isBound()
+            && recovery.isDue(
+                network.getIdentity(), discovery.getContacts(), discovery.getListeningMillis())
+            && network.getIdentity().equals(selector.getInitialIdentity())
+            && network.selectIdentity(createSuccessor());
+    return isStarted ? Optional.of(recovery.rewriteLog()) : Optional.empty();
+  }
+
+  /** Binds the node to its identity and stores that. It must precede every change of the log. */
+  void storeIdentity() throws IOException {
+    ClusterIdentity identity = network.getIdentity();
+    network.bindIdentity(identity);
+    recovery.cancel();
+    boolean isNew = !identity.equals(file.getIdentity());
+    if (identity.findAncestor(file.getIdentity()).isPresent()) {
+      AbandonedLogs.saveCopy(environment.consensusDisk(), file.getIdentity());
+    }
+    file.recordIdentity(identity, location, hasPeers);
+    if (isNew) {
+      discovery.sendRequests(peers.hasLeader());
+    }
+  }
+
+  void recordMembership(Membership membership) throws IOException {
+    peers.setMembership(membership);
+    hasPeers |=
+        membership.getMembers().stream().anyMatch(member -> member.nodeId() != config.nodeId());
+    storeIdentity();
+    file.recordMembers(MemberAddresses.of(membership));
+    file.recordRecoveryOption(config.isRecoveryForced());
+  }
+
+  @Override
+  public Announcement createAnnouncement(Announcement.Kind kind, Address receiver) {
+    ClusterIdentity identity = network.getIdentity();
+    boolean isCertain = network.isBound() || identity.equals(selector.getInitialIdentity());
+    return new Announcement(
+        kind,
+        identity,
+        location.seedsHash(),
+        !identity.isNone() && isCertain && !isAlone(),
+        file.hasJoined(),
+        peers.hasLeader(),
+        peers.listMemberAddresses().contains(receiver),
+        config.seeds().containsValue(receiver),
+        recovery.getPosition());
+  }
+
+  @Override
+  public void onContact(Contact contact, boolean isNew) {
+    hasFoundCluster |= contact.announcement().hasJoined() && selector.isConfiguredCluster(contact);
+    if (isAlone() && network.isBound() && !isClaimed && contact.getIdentity().isNone()) {
+      startGrowth();
+    }
+    selectIdentity();
+    if (isNew && isForeign(contact) && !network.getIdentity().isNone()) {
+      LOGGER.warn("{}", describeConflict(contact));
+    }
+  }
+
+  /** Returns whether the disk belongs to a cluster that has never had another node. */
+  private boolean isAlone() {
+    return !file.getIdentity().isNone() && !file.hasHadPeers();
+  }
+
+  /**
+   * An older copy of this disk would resume alone, so it must not share the grown cluster's branch.
+   */
+  private void startGrowth() {
+    ClusterIdentity grown = createSuccessor();
+    try {
+      file.recordIdentity(grown, location, true);
+      network.bindIdentity(grown);
+    } catch (IOException e) {
+      LOGGER.warn(
+          "cannot admit a second node, because the cluster file cannot be written: {}",
+          e.toString());
+    }
+  }
+
+  private ClusterIdentity createSuccessor() {
+    long lastEntryMillis = image.get().map(RaftImage::getLastEntryMillis).orElse(0L);
+    return network
+        .getIdentity()
+        .createSuccessor(random, Math.max(lastEntryMillis, environment.clock().getWallMillis()));
+  }
+
+  private void selectIdentity() {
+    if (network.isBound()) {
+      return;
+    }
+    Optional<ClusterIdentity> selected =
+        selector
+            .selectIdentity(discovery.getContacts(), discovery.getListeningMillis())
+            .filter(identity -> !identity.equals(network.getIdentity()));
+    if (selected.isPresent() && network.selectIdentity(selected.get())) {
+      LOGGER.info("node {} joins {}", config.nodeId(), selected.get());
+      hasPeers = true;
+      discovery.getContacts().stream()
+          .filter(contact -> contact.getIdentity().equals(selected.get()))
+          .forEach(contact -> peers.admitSender(contact.nodeId(), contact.address()));
+    }
+  }
+
+  private boolean isForeign(Contact contact) {
+    return !contact.getIdentity().isNone() && !contact.getIdentity().equals(network.getIdentity());
+  }
+
+  private boolean isClaimedBy(Contact contact) {
+    ClusterIdentity own = network.getIdentity();
+    ClusterIdentity other = contact.getIdentity();
+    return isAlone()
+        && isForeign(contact)
+        && contact.announcement().isReceiverMember()
+        && (other.clusterId() != own.clusterId() || other.findAncestor(own).isPresent());
+  }
+
+  private Optional<String> findConflict() {
+    Optional<String> foreign =
+        discovery.getContacts().stream()
+            .filter(this::isForeign)
+            .findFirst()
+            .map(this::describeConflict);
+    if (foreign.isPresent()
+        || network.isBound()
+        || discovery.getListeningMillis() < CREATION_DELAY_MILLIS) {
+      return foreign;
+    }
+    ClusterIdentity own = network.getIdentity();
+    if (discovery.getContacts().stream()
+        .anyMatch(
+            contact -> contact.hasLeaderIn(own) && !contact.announcement().isReceiverMember())) {
+      return Optional.of(
+          "%s has not admitted this node; check that no running node has node.id %d"
+              .formatted(own, config.nodeId()));
+    }
+    if (own.isNone() && !discovery.isSeed()) {
+      return Optional.of(
+          "no cluster answers at cluster.seeds %s, and this node creates none, because its address %s is not among them"
+              .formatted(config.seeds().values(), location.address()));
+    }
+    return Optional.empty();
+  }
+
+  private String describeConflict(Contact contact) {
+    ClusterIdentity own = network.getIdentity();
+    return "node %d at %s belongs to %s, but this node belongs to %s; check node.data-dir and cluster.seeds of both, and restart the wrong one"
+        .formatted(
+            contact.nodeId(),
+            contact.address(),
+            contact.getIdentity(),
+            own.isNone() ? "none" : own);
+  }
+}

@@ -1,0 +1,345 @@
+package dev.spillway.simulator.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.spillway.log.ReplicatedLog;
+import dev.spillway.log.state.Command;
+import dev.spillway.simulator.environment.SimulatedDisk;
+import dev.spillway.simulator.environment.SimulatedProcess;
+import dev.spillway.transport.Disk;
+import dev.spillway.transport.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Empty, foreign and restored disks, wrong seeds, and nodes that move. */
+class ClusterIdentityTest {
+  private static final int OTHER_HOST_ID = 100;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1_500, 15_000})
+  void onlySeedRejoinsWithAnEmptyDisk(int downMillis) {
+    LogCluster cluster = new LogCluster(1, downMillis);
+    addNodes(cluster, 1, 2);
+    cluster.cutPower(0);
+    cluster.disks.remove(0);
+    cluster.runForMillis(downMillis);
+
+    cluster.start(0);
+
+    cluster.assertNothingLost();
+  }
+
+  @Test
+  void onlySeedAtANewAddressWaitsForALiveAddress() {
+    LogCluster cluster = new LogCluster(1, 1);
+    addNodes(cluster, 1, 2);
+    replaceMachine(cluster, 0);
+    cluster.runForMillis(15_000);
+    assertThat(cluster.logs.get(0).getUnreadyReason().orElse("")).contains("creates none");
+
+    cluster.kill(0);
+    cluster.seeds.put(0, cluster.getAddress(2));
+    cluster.start(0);
+
+    cluster.assertNothingLost();
+  }
+
+  @Test
+  void secondClusterOfTheOnlySeedStopsServingWhenTheFirstReturns() {
+    LogCluster cluster = new LogCluster(1, 2);
+    addNodes(cluster, 1, 2);
+    String firstName = getClusterName(cluster);
+    cluster.cutAllPower();
+    cluster.disks.remove(0);
+    cluster.start(0);
+    cluster.runForMillis(10_000);
+
+    cluster.start(1);
+    cluster.start(2);
+    cluster.runForMillis(10_000);
+    assertThat(cluster.logs.get(0).getUnreadyReason().orElse("")).contains(firstName);
+    assertThat(cluster.logs.values()).noneMatch(ReplicatedLog::isServing);
+
+    cluster.kill(0);
+    cluster.disks.remove(0);
+    cluster.start(0);
+    cluster.assertNothingLost();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void diskFromBeforeTheGrowthDoesNotRollTheClusterBack(boolean startsAlone) {
+    LogCluster cluster = new LogCluster(1, 3);
+    SimulatedDisk oldDisk = cluster.disks.get(0).copyDurableContent();
+    addNodes(cluster, 1, 2);
+    cluster.cutPower(0);
+    SimulatedDisk currentDisk = cluster.disks.put(0, oldDisk);
+
+    if (startsAlone) {
+      cluster.cutAllPower();
+      cluster.start(0);
+      cluster.runForMillis(10_000);
+      cluster.start(1);
+      cluster.start(2);
+      cluster.runForMillis(10_000);
+      cluster.kill(0);
+      cluster.disks.put(0, currentDisk);
+    }
+    cluster.start(0);
+
+    cluster.assertNothingLost();
+  }
+
+  @Test
+  void emptyNodesWithTheIdsOfAllDrainedSeedsJoin() {
+    LogCluster cluster = createClusterWithoutSeeds();
+    for (int seedId : cluster.seeds.keySet()) {
+      assertThat(cluster.await(cluster.logs.get(3).submit(new Command.Readmit(seedId)))).isTrue();
+      cluster.disks.remove(seedId);
+    }
+
+    cluster.seeds.keySet().forEach(cluster::start);
+
+    cluster.assertNothingLost();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void foreignDiskAtARestartChangesNoDisk(int foreignNodeCount) throws IOException {
+    LogCluster foreign = new LogCluster(foreignNodeCount, 4);
+    for (int round = 0; round < 3; round++) {
+      restartAll(foreign);
+    }
+    LogCluster cluster = new LogCluster(3, 5);
+    cluster.append(10);
+    List<String> names = List.of(getClusterName(foreign), getClusterName(cluster));
+    foreign.cutAllPower();
+    cluster.cutAllPower();
+    SimulatedDisk ownDisk = cluster.disks.put(0, foreign.disks.get(0).copyDurableContent());
+    Map<String, ByteBuffer> files = readFiles(cluster);
+
+    cluster.seeds.keySet().forEach(cluster::start);
+    cluster.runForMillis(15_000);
+
+    assertRefused(cluster, names);
+    assertThat(readFiles(cluster)).isEqualTo(files);
+    cluster.kill(0);
+    cluster.disks.put(0, ownDisk);
+    cluster.start(0);
+    cluster.assertNothingLost();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void seedsOfAnotherClusterDisturbNeither(int nodeCount) {
+    LogCluster other = new LogCluster(3, 6);
+    LogCluster cluster = new LogCluster(other, OTHER_HOST_ID);
+    cluster.create(nodeCount);
+    cluster.append(10);
+    other.append(20);
+    List<Object> roles = listRoles(other);
+    cluster.cutAllPower();
+
+    cluster.seeds.putAll(other.seeds);
+    for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+      cluster.start(nodeId);
+      cluster.runForMillis(5_000);
+    }
+
+    cluster.assertNothingLost();
+    other.assertNothingLost();
+    assertThat(listRoles(other)).isEqualTo(roles);
+  }
+
+  @Test
+  void emptyNodeDoesNotTakeTheIdOfARunningOne() {
+    LogCluster cluster = new LogCluster(4, 7);
+    List<Object> roles = listRoles(cluster);
+    LogCluster duplicates = new LogCluster(cluster, OTHER_HOST_ID);
+    duplicates.seeds.putAll(cluster.seeds);
+
+    cluster.seeds.keySet().forEach(duplicates::start);
+    cluster.runForMillis(15_000);
+
+    assertRefused(duplicates, List.of("node.id"));
+    assertThat(listRoles(cluster)).isEqualTo(roles);
+  }
+
+  @Test
+  void copyOnOtherAddressesRunsApartFromItsOriginal() {
+    LogCluster original = new LogCluster(3, 8);
+    addNodes(original, 3, 4);
+    original.cutAllPower();
+    LogCluster copy = new LogCluster(original, OTHER_HOST_ID);
+    original.disks.forEach((nodeId, disk) -> copy.disks.put(nodeId, disk.copyDurableContent()));
+    original.seeds.keySet().forEach(nodeId -> copy.seeds.put(nodeId, copy.getAddress(nodeId)));
+    IntStream.range(0, 5).forEach(original::start);
+    original.waitUntilReady();
+    List<Object> roles = listRoles(original);
+
+    for (int nodeId = 0; nodeId < 5; nodeId++) {
+      copy.start(nodeId);
+      original.runForMillis(3_000);
+      original.append(5);
+    }
+
+    copy.waitUntilReady();
+    assertThat(copy.logs.values())
+        .allSatisfy(log -> assertThat(log.getState().getEventCount()).isEqualTo(10));
+    original.assertNothingLost();
+    assertThat(listRoles(original)).isEqualTo(roles);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredOrEmptyDiskIssuesNoProducerIdAgain(boolean isEmpty) {
+    LogCluster cluster = new LogCluster(1, 13);
+    SimulatedDisk backup =
+        isEmpty ? new SimulatedDisk(cluster.random) : cluster.disks.get(0).copyDurableContent();
+    List<Long> producerIds = new ArrayList<>();
+    for (int round = 0; round < 3; round++) {
+      cluster.disks.put(0, backup.copyDurableContent());
+      restartAll(cluster);
+      IntStream.range(0, 100)
+          .forEach(_ -> producerIds.add(cluster.getAnyLog().allocateProducerId().orElseThrow()));
+    }
+
+    assertThat(producerIds).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void nodeThatKeepsItsAddressFollowsSeedsThatMoveWithTheirDisks() {
+    LogCluster cluster = new LogCluster(2, 9);
+    addNodes(cluster, 2);
+    for (int seedId = 0; seedId < 2; seedId++) {
+      cluster.hostIds.put(seedId, OTHER_HOST_ID + seedId);
+      cluster.seeds.put(seedId, cluster.getAddress(seedId));
+    }
+
+    restartAll(cluster);
+    restartAll(cluster);
+
+    cluster.assertNothingLost();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartsAfterTwoSeedsHaveMoved(boolean losesDisk) {
+    LogCluster cluster = new LogCluster(3, 10);
+    for (int nodeId = 0; nodeId < 2; nodeId++) {
+      cluster.append(5);
+      replaceMachine(cluster, nodeId);
+      cluster.waitUntilReady();
+    }
+    if (losesDisk) {
+      cluster.disks.remove(0);
+    }
+
+    restartAll(cluster);
+
+    cluster.assertNothingLost();
+  }
+
+  @Test
+  void nodeJoinsThroughAnyLiveAddress() {
+    LogCluster cluster = createClusterWithoutSeeds();
+    cluster.seeds.put(0, cluster.getAddress(4));
+
+    addNodes(cluster, 6);
+
+    cluster.assertNothingLost();
+  }
+
+  @Test
+  void nodeWithoutItsClusterFilesRejoinsTheClusterOfItsLog() throws IOException {
+    LogCluster cluster = new LogCluster(1, 11);
+    addNodes(cluster, 1, 2);
+    Disk disk = cluster.disks.get(0).mount(cluster.processes.get(0), "raft");
+    disk.delete("cluster");
+    disk.delete("cluster-copy");
+    cluster.kill(0);
+
+    cluster.start(0);
+
+    cluster.assertNothingLost();
+  }
+
+  private static LogCluster createClusterWithoutSeeds() {
+    LogCluster cluster = new LogCluster(3, 12);
+    addNodes(cluster, 3, 4, 5);
+    for (int seedId : cluster.seeds.keySet()) {
+      // A live node would stay for its input, which no dataflow consumes here.
+      cluster.kill(seedId);
+      cluster.runForMillis(5_000);
+      assertThat(cluster.await(cluster.logs.get(3).submit(new Command.Drain(seedId)))).isTrue();
+      cluster.waitUntil(() -> cluster.logs.get(3).getState().getNodes().isDrained(seedId));
+    }
+    return cluster;
+  }
+
+  private static void addNodes(LogCluster cluster, int... nodeIds) {
+    IntStream.of(nodeIds).forEach(cluster::start);
+    cluster.waitUntilReady();
+    cluster.append(10);
+    cluster.runForMillis(2_000);
+  }
+
+  private static void replaceMachine(LogCluster cluster, int nodeId) {
+    cluster.cutPower(nodeId);
+    cluster.disks.remove(nodeId);
+    cluster.hostIds.put(nodeId, OTHER_HOST_ID + nodeId);
+    cluster.start(nodeId);
+  }
+
+  private static void restartAll(LogCluster cluster) {
+    List<Integer> nodeIds = List.copyOf(cluster.logs.keySet());
+    cluster.cutAllPower();
+    nodeIds.forEach(cluster::start);
+    cluster.waitUntilReady();
+  }
+
+  private static String getClusterName(LogCluster cluster) {
+    return "%016x".formatted(cluster.getAnyLog().getState().getClusterId());
+  }
+
+  /** Returns what changes if a node is fenced or a leader is replaced. */
+  private static List<Object> listRoles(LogCluster cluster) {
+    return cluster.logs.values().stream()
+        .<Object>map(log -> List.of(log.getIncarnation(), log.getLeadership()))
+        .toList();
+  }
+
+  private static void assertRefused(LogCluster cluster, List<String> expectedTexts) {
+    assertThat(cluster.logs.values())
+        .allSatisfy(log -> assertThat(log.getUnreadyReason().orElse("")).contains(expectedTexts));
+  }
+
+  private static Map<String, ByteBuffer> readFiles(LogCluster cluster) throws IOException {
+    SimulatedProcess reader = new SimulatedProcess("reader", cluster.time, cluster.random.split());
+    Map<String, ByteBuffer> contentByPath = new TreeMap<>();
+    for (int nodeId : cluster.disks.keySet()) {
+      for (String directory : List.of("raft", "chunks")) {
+        Disk disk = cluster.disks.get(nodeId).copyDurableContent().mount(reader, directory);
+        for (String name : disk.listFiles()) {
+          try (DiskFile file = disk.open(name)) {
+            contentByPath.put(
+                nodeId + "/" + directory + "/" + name, file.read(0, (int) file.getSize()));
+          }
+        }
+      }
+    }
+    // A starting node preallocates files.
+    contentByPath
+        .values()
+        .removeIf(content -> content.equals(ByteBuffer.allocate(content.remaining())));
+    return contentByPath;
+  }
+}

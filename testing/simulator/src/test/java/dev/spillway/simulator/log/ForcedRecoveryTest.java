@@ -1,0 +1,120 @@
+package dev.spillway.simulator.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.spillway.log.ReplicatedLog;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Forced recoveries that are needed, needless, repeated or left in a node's options. */
+class ForcedRecoveryTest {
+  private final LogCluster cluster = new LogCluster(3, 1);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leftoverOptionRollsNothingBack(boolean areOthersDown) {
+    cluster.cutAllPower();
+    cluster.disks.keySet().retainAll(List.of(0));
+    IntStream.range(0, 3).forEach(nodeId -> cluster.start(nodeId, nodeId == 0));
+    cluster.waitUntilReady();
+    cluster.kill(0);
+    cluster.append(20);
+    if (areOthersDown) {
+      cluster.cutAllPower();
+    }
+
+    cluster.start(0, true);
+    cluster.runForMillis(15_000);
+    if (areOthersDown) {
+      cluster.start(1);
+      cluster.start(2);
+    }
+
+    cluster.append(1);
+    cluster.assertNothingLost();
+  }
+
+  @Test
+  void optionHasNoEffectOnAHealthyCluster() {
+    cluster.kill(0);
+    cluster.append(20);
+
+    cluster.start(0, true);
+    cluster.runForMillis(15_000);
+
+    cluster.append(1);
+    cluster.assertNothingLost();
+  }
+
+  @Test
+  void onlyTheBestLogIsUsedIfSeveralSurvivorsHaveTheOption() {
+    cluster.kill(0);
+    cluster.append(20);
+    cluster.cutAllPower();
+
+    cluster.start(0, true);
+    cluster.start(1, true);
+
+    cluster.assertNothingLost();
+  }
+
+  @Test
+  void survivorWithLaterCommitsJoinsAndKeepsACopyOfItsLog() throws IOException {
+    cluster.kill(0);
+    cluster.append(20);
+    cluster.cutAllPower();
+
+    cluster.start(0, true);
+    cluster.start(1);
+    cluster.waitUntilReady();
+
+    assertThat(cluster.logs.get(1).getState().getEventCount()).isZero();
+    assertThat(cluster.disks.get(1).mount(cluster.processes.get(1), "raft").listFiles())
+        .anyMatch(name -> name.matches("abandoned-.*-raft-.*"));
+  }
+
+  @Test
+  void recoveryDuringAPartitionDoesNotDisturbTheOriginal() {
+    cluster.kill(0);
+    for (int nodeId : List.of(1, 2)) {
+      cluster.network.blockLink(0, nodeId);
+      cluster.network.blockLink(nodeId, 0);
+    }
+    cluster.start(0, true);
+    ReplicatedLog recovered = cluster.logs.remove(0);
+    cluster.waitUntil(recovered::isServing);
+    cluster.network.healPartitions();
+    cluster.runForMillis(5_000);
+    cluster.append(20);
+
+    cluster.cutAllPower();
+    cluster.start(1);
+    cluster.start(2);
+    cluster.runForMillis(15_000);
+    cluster.kill(0);
+    cluster.disks.remove(0);
+    cluster.start(0);
+
+    cluster.assertNothingLost();
+  }
+
+  @Test
+  void optionWorksAgainAfterAStartWithoutIt() {
+    for (int round = 0; round < 2; round++) {
+      cluster.append(5);
+      cluster.runForMillis(100);
+      cluster.cutAllPower();
+      cluster.disks.keySet().retainAll(List.of(0));
+      cluster.start(0);
+      cluster.kill(0);
+
+      IntStream.range(0, 3).forEach(nodeId -> cluster.start(nodeId, nodeId == 0));
+
+      cluster.assertNothingLost();
+    }
+  }
+}
