@@ -6,6 +6,7 @@ import dev.spillway.engine.TaskExecutor;
 import dev.spillway.engine.WindowMerger;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.LengthBound;
+import dev.spillway.engine.plan.PlanSize;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.transport.Scheduler;
@@ -13,14 +14,17 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Combines, merges and encodes synthetic windows of each new table plan, so that the JIT has
  * compiled this code before the first burst. Each step is a short task of its own, which lets real
- * windows pass between steps.
+ * windows pass between steps. No admission control limits this work, so it bounds its own memory.
  */
 final class WarmUp {
   private static final long STEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
@@ -29,9 +33,23 @@ final class WarmUp {
   private static final int MAX_PARTIAL_BYTES = 2 << 20;
   private static final int KEY_GROUP_COUNT = 2;
 
+  private static final int BYTES_PER_GROUP_VALUE = 48;
+  private static final int MAX_INPUT_BYTES = 8 << 20;
+  private static final int MAX_RUNNING_PLAN_COUNT = 2;
+
+  // Further plans and views would only run the same code, and delay a start.
+  private static final int MAX_UNFINISHED_PLAN_COUNT = 8;
+  private static final int MAX_NODE_COUNT = 1_000;
+
   private final Scheduler compute;
   private final int roundCount;
-  private final Set<TablePlan> runningPlans = ConcurrentHashMap.newKeySet();
+  private final Queue<TablePlan> queuedPlans = new ConcurrentLinkedQueue<>();
+
+  /** The queued and the running plans that are not cancelled. */
+  private final Set<TablePlan> unfinishedPlans = ConcurrentHashMap.newKeySet();
+
+  private final AtomicInteger runningPlanCount = new AtomicInteger();
+
   private Catalog catalog = Catalog.EMPTY;
   private Set<TablePlan> warmPlans = Set.of();
 
@@ -42,32 +60,68 @@ final class WarmUp {
 
   /** Starts the warm-up of each plan that the previous catalog did not have. Main loop only. */
   void includeCatalog(Catalog current) {
-    if (roundCount == 0 || current.equals(catalog)) {
+    if (roundCount == 0) {
       return;
     }
-    catalog = current;
-    List<TablePlan> plans = current.tables().stream().map(current::getTablePlan).toList();
+    if (!current.equals(catalog)) {
+      catalog = current;
+      queuePlans(
+          current.tables().stream().map(current::getTablePlan).map(WarmUp::selectViews).toList());
+    }
+    while (runningPlanCount.get() < MAX_RUNNING_PLAN_COUNT && !queuedPlans.isEmpty()) {
+      runningPlanCount.incrementAndGet();
+      startNextPlan();
+    }
+  }
+
+  private void queuePlans(List<TablePlan> plans) {
+    Set<TablePlan> previousPlans = warmPlans;
+    warmPlans = new HashSet<>(plans);
+    unfinishedPlans.retainAll(warmPlans);
+    queuedPlans.retainAll(warmPlans);
     for (TablePlan plan : plans) {
-      if (!warmPlans.contains(plan)) {
-        TablePlan withoutUdfs = UdfRemover.removeCalls(plan);
-        runningPlans.add(withoutUdfs);
-        compute.execute(() -> runStep(withoutUdfs, new ArrayList<>(), 0));
+      if (!previousPlans.contains(plan) && unfinishedPlans.size() < MAX_UNFINISHED_PLAN_COUNT) {
+        unfinishedPlans.add(plan);
+        queuedPlans.add(plan);
       }
     }
-    warmPlans = new HashSet<>(plans);
+  }
+
+  private static TablePlan selectViews(TablePlan plan) {
+    List<ViewDefinition> views = new ArrayList<>();
+    long remainingNodeCount = MAX_NODE_COUNT;
+    for (ViewDefinition view : plan.views()) {
+      long nodeCount = PlanSize.countNodes(view);
+      if (nodeCount <= remainingNodeCount) {
+        views.add(view);
+        remainingNodeCount -= nodeCount;
+      }
+    }
+    return UdfRemover.removeCalls(new TablePlan(plan.table(), views));
   }
 
   boolean isFinished() {
-    return runningPlans.isEmpty();
+    return unfinishedPlans.isEmpty();
   }
 
   /** Skips the remaining steps of the plans included so far. */
   void cancel() {
-    runningPlans.clear();
+    queuedPlans.clear();
+    unfinishedPlans.clear();
+  }
+
+  private void startNextPlan() {
+    TablePlan plan = queuedPlans.poll();
+    if (plan == null) {
+      runningPlanCount.decrementAndGet();
+    } else {
+      compute.execute(() -> runStep(plan, new ArrayList<>(), 0));
+    }
   }
 
   private void runStep(TablePlan plan, List<ByteBuffer> partials, int step) {
-    if (!runningPlans.contains(plan)) {
+    if (!unfinishedPlans.contains(plan)) {
+      startNextPlan();
       return;
     }
     if (step < PARTIAL_COUNT) {
@@ -79,18 +133,23 @@ final class WarmUp {
     if (step + 1 < PARTIAL_COUNT + roundCount) {
       compute.schedule(STEP_INTERVAL_NANOS, () -> runStep(plan, partials, step + 1));
     } else {
-      runningPlans.remove(plan);
+      unfinishedPlans.remove(plan);
+      startNextPlan();
     }
   }
 
-  /** No admission control limits this input, and views can compute long strings from it. */
+  /** Each record can be a new group with long strings, and holds every column of the table. */
   private static int getRecordCount(TablePlan plan) {
     double recordBytes = 1;
     for (ViewDefinition view : plan.views()) {
+      recordBytes += BYTES_PER_GROUP_VALUE * (view.groupKeys().size() + view.aggregates().size());
       recordBytes += LengthBound.sumComputedBytes(view.listRecordExpressions(), 0, true);
       recordBytes += LengthBound.sumComputedBytes(view.listGroupExpressions(), 0, true);
     }
-    return (int) Math.clamp(MAX_PARTIAL_BYTES / recordBytes, 1, RECORDS_PER_PARTIAL);
+    double inputRecordCount = (double) MAX_INPUT_BYTES / PlanSize.measureEncoding(plan::writeTo);
+    return (int)
+        Math.clamp(
+            Math.min(MAX_PARTIAL_BYTES / recordBytes, inputRecordCount), 1, RECORDS_PER_PARTIAL);
   }
 
   private static void runWindow(TablePlan plan, List<ByteBuffer> partials) {

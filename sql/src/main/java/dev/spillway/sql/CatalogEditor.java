@@ -8,6 +8,7 @@ import dev.spillway.engine.plan.ViewDefinition;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -51,6 +52,15 @@ final class CatalogEditor {
   /** By view name, the definition of its table against which the view was compiled. */
   private final Map<String, TableDefinition> boundTables = new HashMap<>();
 
+  /** The names of the tables and views that the script creates or alters. */
+  private final Set<String> targetNames = new HashSet<>();
+
+  private final Set<String> createdTableNames = new HashSet<>();
+  private final Set<String> createdFunctionNames = new HashSet<>();
+
+  /** The checks of {@link #applyUnordered} that no view is left without its table or function. */
+  private final List<Runnable> dependencyChecks = new ArrayList<>();
+
   private int nextId;
 
   /** For {@code isIdempotent}, see {@link SqlPlanner#applyIdempotently}. */
@@ -73,8 +83,9 @@ final class CatalogEditor {
     return new Catalog(nextId, tables, views, hasSameFunctions ? initial.functions() : functions);
   }
 
-  /** Returns the final catalog. A definition with an unchanged plan keeps its statement's text. */
-  Catalog finish() {
+  /** Returns the final catalog. A definition that is only written differently keeps its text. */
+  PlannedScript finish() {
+    checkDependencies();
     for (TableDefinition table : tables) {
       if (!functions.containsAll(listFunctions(table).toList())) {
         throw new SqlException(
@@ -82,7 +93,8 @@ final class CatalogEditor {
                 .formatted(table.name()));
       }
     }
-    List.copyOf(views).stream().filter(this::isOutdated).forEach(this::recompileView);
+    Catalog edited = getCatalog();
+    views.replaceAll(view -> updateView(view, edited));
     tables.replaceAll(
         table ->
             initial
@@ -94,11 +106,42 @@ final class CatalogEditor {
             initial
                 .findView(view.id())
                 .filter(old -> old.equals(view.withIdentity(old.id(), old.sql())))
+                .filter(old -> ViewCompiler.hasSameQuery(old, view))
                 .orElse(view));
-    return getCatalog();
+    return new PlannedScript(getCatalog(), listTargetIds());
+  }
+
+  private Set<Integer> listTargetIds() {
+    Catalog catalog = getCatalog();
+    Set<Integer> ids = new HashSet<>();
+    tables.stream()
+        .filter(table -> targetNames.contains(table.name()))
+        .forEach(table -> ids.add(table.id()));
+    for (ViewDefinition view : views) {
+      if (targetNames.contains(view.name())
+          || createdTableNames.contains(catalog.findTable(view.tableId()).orElseThrow().name())
+          || (!createdFunctionNames.isEmpty()
+              && view.listFunctions()
+                  .map(FunctionDefinition::name)
+                  .anyMatch(createdFunctionNames::contains))) {
+        ids.add(view.id());
+      }
+    }
+    return ids;
   }
 
   void apply(ScriptParser.Statement statement) {
+    applyUnordered(statement);
+    checkDependencies();
+  }
+
+  private void checkDependencies() {
+    dependencyChecks.forEach(Runnable::run);
+    dependencyChecks.clear();
+  }
+
+  /** As {@link #apply}, but a dropped table or function may have users until {@link #finish}. */
+  void applyUnordered(ScriptParser.Statement statement) {
     SqlNode node = statement.node();
     if (node instanceof SqlCreateObject create && create.isTemporary()) {
       throw new SqlException(node, "TEMPORARY is not supported");
@@ -127,6 +170,7 @@ final class CatalogEditor {
   private void createTable(SqlCreateTable statement, String sql, boolean mayReplace) {
     String name = getStreamName(statement);
     Catalog catalog = getCatalog();
+    targetNames.add(name);
     Optional<TableDefinition> existing = catalog.findTable(name);
     if (statement.isIfNotExists() && existing.isPresent()) {
       return;
@@ -139,6 +183,7 @@ final class CatalogEditor {
             .or(() -> initial.findTable(name))
             .map(TableDefinition::id)
             .orElseGet(() -> nextId++);
+    createdTableNames.add(name);
     existing.ifPresent(tables::remove);
     tables.add(table.withIdentity(id, sql));
   }
@@ -153,6 +198,7 @@ final class CatalogEditor {
       }
       throw new SqlException(statement.getTableName(), "table " + name + " does not exist");
     }
+    targetNames.add(name);
     TableBinder binder = new TableBinder(catalog, userFunctions);
     tables.set(tables.indexOf(table), binder.alterTable(table, sql, statement, isIdempotent));
   }
@@ -160,6 +206,7 @@ final class CatalogEditor {
   private void createView(SqlCreateView statement, String sql, boolean mayReplace) {
     String name = getStreamName(statement);
     Catalog catalog = getCatalog();
+    targetNames.add(name);
     Optional<ViewDefinition> existing = catalog.findView(name);
     if (statement.isIfNotExists() && existing.isPresent()) {
       return;
@@ -183,17 +230,22 @@ final class CatalogEditor {
     boundTables.put(name, catalog.findTable(view.tableId()).orElseThrow());
   }
 
-  private boolean isOutdated(ViewDefinition view) {
+  /** Returns {@code view} as its text compiles against {@code catalog}. */
+  private ViewDefinition updateView(ViewDefinition view, Catalog catalog) {
     TableDefinition bound = Objects.requireNonNull(boundTables.get(view.name()));
-    TableDefinition table = getCatalog().findTable(view.tableId()).orElseThrow();
-    return !table.extendsColumnsOf(bound)
-        || !table.computedColumns().containsAll(bound.computedColumns())
-        || !view.listFunctions().allMatch(functions::contains);
-  }
-
-  private void recompileView(ViewDefinition view) {
+    TableDefinition table = catalog.findTable(view.tableId()).orElseThrow();
+    ViewCompiler compiler = new ViewCompiler(userFunctions);
     try {
-      addView((SqlCreateView) ScriptParser.parse(view.sql()).getFirst().node(), view.sql());
+      if (!table.equals(bound)) {
+        compiler.checkAddedColumns(view, bound, catalog);
+      }
+      if (table.extendsColumnsOf(bound)
+          && table.computedColumns().containsAll(bound.computedColumns())
+          && view.listFunctions().allMatch(functions::contains)) {
+        return view;
+      }
+      compiler.checkTextMatchesPlan(view, bound, catalog);
+      return compiler.recompileView(view, catalog);
     } catch (SqlException e) {
       throw new SqlException(
           "view %s would become invalid (%s); replace or drop it in the same script"
@@ -207,6 +259,7 @@ final class CatalogEditor {
     if (BuiltinFunctions.find(upperName) != null || Aggregation.isAggregateName(upperName)) {
       throw new SqlException(statement.getName(), upperName + " is a built-in function");
     }
+    createdFunctionNames.add(name);
     Optional<FunctionDefinition> existing = getCatalog().findFunction(name);
     if (existing.isPresent() && statement.isIfNotExists()) {
       return;
@@ -227,20 +280,33 @@ final class CatalogEditor {
   private void dropTable(SqlDropTable statement) {
     Optional<TableDefinition> table = findDropped(statement, "table", getCatalog()::findTable);
     if (table.isPresent()) {
-      checkUnused(
-          statement,
-          getCatalog().getTablePlan(table.get()).views().stream().map(ViewDefinition::name));
       tables.remove(table.get());
+      dependencyChecks.add(() -> checkUnused(statement, listOrphans(table.get())));
     }
   }
 
   private void dropFunction(SqlDropFunction statement) {
     Optional<FunctionDefinition> function =
         findDropped(statement, "function", getCatalog()::findFunction);
-    if (function.isEmpty()) {
-      return;
+    if (function.isPresent()) {
+      functions.remove(function.get());
+      dependencyChecks.add(() -> checkUnused(statement, listOrphans(function.get())));
     }
-    Predicate<FunctionDefinition> isDropped = other -> other.name().equals(function.get().name());
+  }
+
+  /** Returns the names of the users of a dropped table, unless it has been created again. */
+  private Stream<String> listOrphans(TableDefinition dropped) {
+    Catalog catalog = getCatalog();
+    return catalog.findTable(dropped.id()).isPresent()
+        ? Stream.empty()
+        : catalog.getTablePlan(dropped).views().stream().map(ViewDefinition::name);
+  }
+
+  private Stream<String> listOrphans(FunctionDefinition dropped) {
+    if (getCatalog().findFunction(dropped.name()).isPresent()) {
+      return Stream.empty();
+    }
+    Predicate<FunctionDefinition> isDropped = other -> other.name().equals(dropped.name());
     Stream<String> tableNames =
         tables.stream()
             .filter(table -> listFunctions(table).anyMatch(isDropped))
@@ -249,8 +315,7 @@ final class CatalogEditor {
         views.stream()
             .filter(view -> view.listFunctions().anyMatch(isDropped))
             .map(ViewDefinition::name);
-    checkUnused(statement, Stream.concat(tableNames, viewNames));
-    functions.remove(function.get());
+    return Stream.concat(tableNames, viewNames);
   }
 
   private <T> Optional<T> findDropped(

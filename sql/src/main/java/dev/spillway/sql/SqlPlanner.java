@@ -41,6 +41,11 @@ public final class SqlPlanner {
 
   /** Returns {@code catalog} with every statement of {@code script} applied. */
   public Catalog apply(Catalog catalog, String script) {
+    return planScript(catalog, script).catalog();
+  }
+
+  /** As {@link #apply}, with the definitions that the script names. */
+  public PlannedScript planScript(Catalog catalog, String script) {
     return applyScript(new CatalogEditor(userFunctions, catalog, false), script);
   }
 
@@ -49,7 +54,11 @@ public final class SqlPlanner {
    * definition, and dropping a missing one or adding an existing column is no error.
    */
   public Catalog applyIdempotently(Catalog catalog, String script) {
-    return applyScript(new CatalogEditor(userFunctions, catalog, true), script);
+    return applyScript(createIdempotentEditor(catalog), script).catalog();
+  }
+
+  CatalogEditor createIdempotentEditor(Catalog catalog) {
+    return new CatalogEditor(userFunctions, catalog, true);
   }
 
   /**
@@ -73,7 +82,7 @@ public final class SqlPlanner {
           "unknown view %s; the views are %s"
               .formatted(name, catalog.views().stream().map(ViewDefinition::name).toList()));
     }
-    CatalogEditor editor = new CatalogEditor(userFunctions, catalog, true);
+    CatalogEditor editor = createIdempotentEditor(catalog);
     List<String> plans = new ArrayList<>();
     for (ScriptParser.Statement statement : ScriptParser.parse(viewNameOrSql)) {
       if (statement.node().isA(SqlKind.QUERY)) {
@@ -97,7 +106,7 @@ public final class SqlPlanner {
     return String.join("\n", plans);
   }
 
-  private static Catalog applyScript(CatalogEditor editor, String script) {
+  private static PlannedScript applyScript(CatalogEditor editor, String script) {
     return PlanningBudget.run(
         () -> {
           ScriptParser.parse(script).forEach(editor::apply);

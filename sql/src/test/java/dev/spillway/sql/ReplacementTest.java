@@ -8,7 +8,11 @@ import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -130,6 +134,82 @@ public class ReplacementTest {
     assertThatThrownBy(() -> planner.apply(catalog, script))
         .isInstanceOf(SqlException.class)
         .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void viewKeepsItsLatestQueryThroughRandomScripts(long seed) {
+    Random random = new Random(seed);
+    Catalog current = Catalog.EMPTY;
+    Map<String, String> queriesByName = new HashMap<>();
+    for (int step = 0; step < 1_000; step++) {
+      List<String> statements =
+          Stream.generate(() -> RandomDdl.createStatement(random))
+              .filter(text -> !text.contains("IF NOT"))
+              .limit(1 + random.nextInt(3))
+              .toList();
+      try {
+        current = planner.apply(current, String.join("", statements));
+      } catch (SqlException e) {
+        continue;
+      }
+      for (String statement : statements) {
+        if (statement.contains("SELECT")) {
+          String name =
+              statement.substring("CREATE OR REPLACE VIEW ".length(), statement.indexOf(" AS"));
+          queriesByName.put(name, RandomDdl.getQuery(statement));
+        }
+      }
+      current
+          .views()
+          .forEach(
+              view ->
+                  assertThat(queriesByName)
+                      .containsEntry(view.name(), RandomDdl.getQuery(view.sql())));
+      RandomDdl.assertTextsMatchPlans(current);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE t ADD parity INT",
+        "ALTER TABLE t ADD parity AS b + 1",
+        "ALTER TABLE t ADD B BIGINT",
+        "CREATE OR REPLACE TABLE t (parity INT, a BIGINT, b BIGINT, arrival AS PROCTIME())"
+      })
+  void refusesColumnThatTakesOverANameOfAView(String script) {
+    String view = VIEW.formatted("MOD(a, 2) AS parity, MAX(B)").replace(";", ", a, parity");
+    Catalog grouped = planner.apply(catalog, "CREATE OR REPLACE " + view);
+
+    assertThatThrownBy(() -> planner.apply(grouped, script))
+        .hasMessageContaining("would take over a name");
+    assertThat(planner.apply(grouped, script + "; CREATE OR REPLACE " + view).views()).hasSize(1);
+  }
+
+  @Test
+  void refusesToRecompileATextThatDiffersFromItsPlan() {
+    ViewDefinition view = catalog.views().getFirst();
+    List<ViewDefinition> views =
+        List.of(view.withIdentity(view.id(), "CREATE " + VIEW.formatted("MAX(a)")));
+    Catalog inconsistent =
+        new Catalog(catalog.nextId(), catalog.tables(), views, catalog.functions());
+
+    assertThatThrownBy(
+            () -> planner.apply(inconsistent, "CREATE OR REPLACE " + TABLE.formatted("a INT")))
+        .hasMessageContaining("its stored text reads other columns than its running plan");
+  }
+
+  @Test
+  void repeatedStatementNamesItsTargets() {
+    int viewId = catalog.views().getFirst().id();
+    for (String definition :
+        List.of(VIEW.formatted(OUTPUTS), TABLE.formatted(COLUMNS), FUNCTION.formatted("negate"))) {
+      assertThat(planner.planScript(catalog, "CREATE OR REPLACE " + definition).targetIds())
+          .contains(viewId);
+    }
+    assertThat(planner.planScript(catalog, "ALTER TABLE t ADD d INT").targetIds())
+        .doesNotContain(viewId);
   }
 
   private Catalog plan(String method, String columns, String outputs) {

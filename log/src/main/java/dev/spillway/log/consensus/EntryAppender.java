@@ -44,6 +44,7 @@ final class EntryAppender {
   private final InputRound round;
   private final ClusterClock clusterClock;
   private final ArrayDeque<Proposal> queue = new ArrayDeque<>();
+  private final EntryByteBudget byteBudget = new EntryByteBudget();
   private @Nullable VoterId successor;
   private boolean hasUrgentProposal;
   private int inFlightCount;
@@ -166,6 +167,10 @@ final class EntryAppender {
         state.getWindows().getNextBoundary(Math.max(state.getTimeMillis(), lastTimeMillis));
     long boundaryNanos =
         TimeUnit.MILLISECONDS.toNanos(Math.min(boundaryMillis, timeMillis + 1_000) - timeMillis);
+    if (byteBudget.isExceeded()) {
+      // An overlapping request would repeat the large entry.
+      return inFlightCount == 0 ? 0 : MAX_IDLE_NANOS;
+    }
     if (hasUrgentProposal) {
       return 0;
     }
@@ -196,7 +201,11 @@ final class EntryAppender {
 
   private void append(long nowNanos, long timeMillis) {
     List<Proposal> proposals = new ArrayList<>();
-    for (int byteCount = 0; !queue.isEmpty() && byteCount < MAX_ENTRY_BYTES; ) {
+    for (int byteCount = 0;
+        !queue.isEmpty()
+            && byteCount < MAX_ENTRY_BYTES
+            && queue.getFirst().command().remaining()
+                <= byteBudget.getMaxProposalBytes() - byteCount; ) {
       proposals.add(queue.removeFirst());
       byteCount += proposals.getLast().command().remaining();
     }
@@ -208,6 +217,7 @@ final class EntryAppender {
     lastTimeMillis = timeMillis;
     lastAppendNanos = nowNanos;
     ByteBuffer entry = new SequencerEntry(Math.max(0, timeMillis), proposals).encode();
+    byteBudget.recordEntry(entry.remaining());
     var _ =
         replica
             .getNode()

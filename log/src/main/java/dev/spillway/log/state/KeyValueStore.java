@@ -25,12 +25,21 @@ public final class KeyValueStore {
     return matches;
   }
 
-  boolean putAll(Map<String, String> values) {
+  public boolean hasCapacityFor(Map<String, String> values) {
+    return countCharactersWith(values) <= MAX_CHARACTERS;
+  }
+
+  private long countCharactersWith(Map<String, String> values) {
     long newCount = characterCount;
     for (Map.Entry<String, String> entry : values.entrySet()) {
       String key = entry.getKey();
       newCount += getSize(key, entry.getValue()) - getSize(key, entries.getOrDefault(key, ""));
     }
+    return newCount;
+  }
+
+  boolean putAll(Map<String, String> values) {
+    long newCount = countCharactersWith(values);
     if (newCount > MAX_CHARACTERS) {
       return false;
     }

@@ -97,6 +97,10 @@ public final class SequencerState {
     return revisionsBySubject.getOrDefault(subject, 0L);
   }
 
+  public Map<String, Long> getRevisions() {
+    return Map.copyOf(revisionsBySubject);
+  }
+
   public Membership getMembership() {
     return nodes.getMembership();
   }

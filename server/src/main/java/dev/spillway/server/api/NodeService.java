@@ -32,6 +32,9 @@ public interface NodeService {
   /** Returns the current view. The call is cheap enough for every request. */
   ClusterView getCluster();
 
+  /** Completes once {@link #getCluster} includes every change that committed before this call. */
+  CompletableFuture<?> awaitLatestCluster();
+
   /** Calls {@code listener} after each change of {@link #getCluster}. */
   void addClusterListener(Runnable listener);
 

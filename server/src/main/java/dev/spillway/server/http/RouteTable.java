@@ -9,6 +9,7 @@ import static dev.spillway.server.http.protocol.Route.forPost;
 import dev.spillway.server.api.NodeService;
 import dev.spillway.server.http.cluster.ActivityHistory;
 import dev.spillway.server.http.cluster.CatalogApi;
+import dev.spillway.server.http.cluster.CatalogLookup;
 import dev.spillway.server.http.cluster.ConsumerGroupApi;
 import dev.spillway.server.http.cluster.MetricsApi;
 import dev.spillway.server.http.cluster.RetentionApi;
@@ -29,6 +30,7 @@ import java.util.function.Function;
 final class RouteTable {
   private static final int MAX_IGNORED_BODY_BYTES = 1024;
 
+  private final NodeService node;
   private final HttpThreads threads;
   private final IngestApi ingest;
   private final ResultsApi results;
@@ -41,6 +43,7 @@ final class RouteTable {
 
   RouteTable(
       HttpSettings settings, NodeService node, HttpThreads threads, PrometheusRegistry registry) {
+    this.node = node;
     this.threads = threads;
     WindowCache cache =
         new WindowCache(
@@ -68,10 +71,24 @@ final class RouteTable {
   }
 
   List<Route> listRoutes() {
+    return createRoutes().stream()
+        .map(
+            route ->
+                route.isLimitable()
+                    ? route.withHandler(CatalogLookup.retryIfNotFound(node, route.handler()))
+                    : route)
+        .toList();
+  }
+
+  private List<Route> createRoutes() {
     return List.of(
         forPost("/v1/tables/{name}/events", PRODUCE, IngestApi.MAX_BODY_BYTES, ingest::appendEvents)
             .allowLimitedRight(),
-        forGet("/v1/tables/{name}", PRODUCE, runBlocking(catalog::getTable)).allowLimitedRight(),
+        forGet(
+                "/v1/tables/{name}",
+                PRODUCE,
+                CatalogLookup.withLatestCatalog(node, runBlocking(catalog::getTable)))
+            .allowLimitedRight(),
         forGet(
                 "/v1/views/{name}/stream",
                 READ,
@@ -109,7 +126,11 @@ final class RouteTable {
             .allowLimitedRight(),
         forGet("/v1/receipts", READ, runBlocking(results::getRecentReceipts), "limit")
             .allowLimitedRight(),
-        forGet("/v1/catalog", READ, runBlocking(catalog::getCatalog)).allowLimitedRight(),
+        forGet(
+                "/v1/catalog",
+                READ,
+                CatalogLookup.withLatestCatalog(node, runBlocking(catalog::getCatalog)))
+            .allowLimitedRight(),
         forPost("/v1/explain", READ, CatalogApi.MAX_SQL_BYTES, catalog::explain),
         forPost("/v1/sql", ADMIN, CatalogApi.MAX_SQL_BYTES, catalog::executeSql),
         forGet("/v1/status", READ, status::getStatus),

@@ -5,10 +5,13 @@ import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.LogListener;
 import dev.spillway.log.UnavailableException;
+import dev.spillway.log.state.CatalogChange;
 import dev.spillway.log.state.Command;
 import dev.spillway.log.state.DiscardedWindows;
 import dev.spillway.log.state.SequencerState;
+import dev.spillway.log.state.WindowTable;
 import dev.spillway.server.api.NodeService.SqlResult;
+import dev.spillway.sql.PlannedScript;
 import dev.spillway.sql.SqlException;
 import dev.spillway.sql.SqlPlanner;
 import dev.spillway.worker.jar.JarCache;
@@ -18,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -28,6 +32,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,10 +46,19 @@ final class CatalogService implements LogListener {
   private static final int MAX_ATTEMPTS = 32;
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
-  private record Version(long number, Catalog catalog) {}
+  /** A change of the catalog, and the entries of the key-value store that commit with it. */
+  record Edit(PlannedScript script, Map<String, String> values) {}
+
+  interface Editor {
+    Edit planEdit(SqlPlanner planner, Catalog catalog);
+  }
+
+  /** For {@code knownCatalog}, see {@link RequestOrder#getKnownCatalog}. */
+  private record Version(long number, Catalog catalog, Catalog knownCatalog, Editor editor) {}
 
   private final LogAccess log;
   private final JarStore jars;
+  private final CatalogBudget budget = new CatalogBudget(Runtime.getRuntime().maxMemory());
   private final List<Path> udfJars;
 
   /** By view id, the drops during the current edit. */
@@ -75,17 +89,26 @@ final class CatalogService implements LogListener {
   }
 
   /** {@code edit} may run more than once. */
-  CompletableFuture<SqlResult> update(BiFunction<SqlPlanner, Catalog, Catalog> edit) {
-    return runPlanner(
-        planner -> {
-          isEditing = true;
-          try {
-            return commitEdit(planner, edit);
-          } finally {
-            isEditing = false;
-            discardedWindows.clear();
-          }
-        });
+  CompletableFuture<SqlResult> update(BiFunction<SqlPlanner, Catalog, PlannedScript> edit) {
+    return updateWithValues(
+        _ -> (planner, catalog) -> new Edit(edit.apply(planner, catalog), Map.of()));
+  }
+
+  /** {@code editors} runs on the main loop, with the state whose catalog its result then edits. */
+  CompletableFuture<SqlResult> updateWithValues(Function<SequencerState, Editor> editors) {
+    return log.read(log.getRequestOrder()::observeState)
+        .thenCompose(
+            arrival ->
+                runPlanner(
+                    planner -> {
+                      isEditing = true;
+                      try {
+                        return commitEdit(planner, arrival, editors);
+                      } finally {
+                        isEditing = false;
+                        discardedWindows.clear();
+                      }
+                    }));
   }
 
   CompletableFuture<String> explain(String viewNameOrSql) {
@@ -102,7 +125,7 @@ final class CatalogService implements LogListener {
     List<String> hashes = jars.cache().importJars(udfJars);
     for (FunctionDefinition function : log.read(SequencerState::getCatalog).join().functions()) {
       if (function.jarHashes().isEmpty()) {
-        while (!tryPinFunction(function)) {
+        while (!log.isRemoved() && !tryPinFunction(function)) {
           Thread.sleep(RETRY_DELAY);
         }
       } else if (!hashes.isEmpty() && !function.jarHashes().equals(hashes)) {
@@ -120,9 +143,11 @@ final class CatalogService implements LogListener {
     try {
       update(
               (planner, catalog) ->
-                  catalog.functions().contains(function)
-                      ? planner.pinFunction(catalog, function)
-                      : catalog)
+                  new PlannedScript(
+                      catalog.functions().contains(function)
+                          ? planner.pinFunction(catalog, function)
+                          : catalog,
+                      Set.of()))
           .join();
     } catch (CompletionException e) {
       if (e.getCause() instanceof UnavailableException) {
@@ -137,19 +162,27 @@ final class CatalogService implements LogListener {
     return true;
   }
 
-  private SqlResult commitEdit(SqlPlanner planner, BiFunction<SqlPlanner, Catalog, Catalog> edit) {
+  /** A script that changes nothing commits too, so that no earlier one can apply after it. */
+  private SqlResult commitEdit(
+      SqlPlanner planner, RequestOrder.Arrival arrival, Function<SequencerState, Editor> editors) {
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       Version base =
-          log.readLatest(state -> new Version(state.getCatalogVersion(), state.getCatalog()))
+          log.readLatest(
+                  state ->
+                      new Version(
+                          state.getCatalogVersion(),
+                          state.getCatalog(),
+                          log.getRequestOrder().getKnownCatalog(arrival, state),
+                          editors.apply(state)))
               .join();
-      Catalog edited = edit.apply(planner, base.catalog);
-      if (edited.equals(base.catalog) || commitCatalog(base.number, edited)) {
+      Edit edit = base.editor.planEdit(planner, base.catalog);
+      if (commitCatalog(base, edit)) {
         return log.read(
                 state ->
                     new SqlResult(
                         base.catalog,
-                        edited,
-                        getEffectiveMillis(state, base.catalog, edited),
+                        edit.script.catalog(),
+                        getEffectiveMillis(state, base.catalog, edit.script),
                         Map.copyOf(discardedWindows)))
             .join();
       }
@@ -158,21 +191,43 @@ final class CatalogService implements LogListener {
         "the script was not applied: other scripts changed the catalog " + MAX_ATTEMPTS + " times");
   }
 
-  private boolean commitCatalog(long baseVersion, Catalog edited) {
+  private boolean commitCatalog(Version base, Edit edit) {
+    Catalog edited = edit.script.catalog();
+    RequestOrder.checkDisjointChanges(base.knownCatalog, base.catalog, edited);
+    budget.checkChange(base.catalog, edited);
     Optional<String> refusalReason =
-        log.read(state -> state.findCatalogRefusalReason(edited)).join();
+        log.read(
+                state ->
+                    state.getValues().hasCapacityFor(edit.values)
+                        ? state.findCatalogRefusalReason(edited)
+                        : Optional.of("the key-value store is full"))
+            .join();
     if (refusalReason.isPresent()) {
       throw new SqlException(refusalReason.get());
     }
     jars.storeJars(edited);
-    return log.submit(new Command.UpdateCatalog(baseVersion, edited)).join();
+    CatalogChange change = CatalogChange.between(base.catalog, edited);
+    return log.submit(new Command.UpdateCatalog(base.number, change, edit.values)).join();
   }
 
-  private static long getEffectiveMillis(SequencerState state, Catalog before, Catalog after) {
-    return after.views().stream()
-        .filter(view -> !before.views().contains(view) || isTableRedefined(view, before, after))
-        .map(view -> state.getWindows().findDefinitionStart(view.id()))
-        .flatMap(Optional::stream)
+  /** A repeated statement changes nothing, but the switch of the first one may still be ahead. */
+  private static long getEffectiveMillis(
+      SequencerState state, Catalog before, PlannedScript script) {
+    Catalog after = script.catalog();
+    WindowTable windows = state.getWindows();
+    Stream<Long> changeTimes =
+        after.views().stream()
+            .filter(view -> !before.views().contains(view) || isTableRedefined(view, before, after))
+            .flatMap(view -> windows.findDefinitionStart(view.id()).stream());
+    Stream<Long> scheduledTimes =
+        script.targetIds().stream()
+            .map(
+                id ->
+                    windows
+                        .findDefinitionStart(id)
+                        .orElseGet(() -> windows.getColumnSwitchMillis(id)))
+            .filter(startMillis -> startMillis > state.getTimeMillis());
+    return Stream.concat(changeTimes, scheduledTimes)
         .reduce(Math::max)
         .orElse(state.getTimeMillis());
   }

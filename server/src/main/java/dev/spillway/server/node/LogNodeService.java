@@ -93,6 +93,11 @@ final class LogNodeService implements NodeService, LogListener {
   }
 
   @Override
+  public CompletableFuture<?> awaitLatestCluster() {
+    return access.readLatest(_ -> view);
+  }
+
+  @Override
   public void addClusterListener(Runnable listener) {
     clusterListeners.add(listener);
   }
@@ -155,7 +160,7 @@ final class LogNodeService implements NodeService, LogListener {
 
   @Override
   public CompletableFuture<SqlResult> executeSql(String script) {
-    return catalogs.update((planner, catalog) -> planner.apply(catalog, script));
+    return catalogs.update((planner, catalog) -> planner.planScript(catalog, script));
   }
 
   @Override
@@ -165,12 +170,12 @@ final class LogNodeService implements NodeService, LogListener {
 
   @Override
   public CompletableFuture<Boolean> drainNode(int nodeId) {
-    return access.submit(new Command.Drain(nodeId));
+    return access.submitInOrder("node " + nodeId, new Command.Drain(nodeId));
   }
 
   @Override
   public CompletableFuture<Boolean> readmitNode(int nodeId) {
-    return access.submit(new Command.Readmit(nodeId));
+    return access.submitInOrder("node " + nodeId, new Command.Readmit(nodeId));
   }
 
   @Override

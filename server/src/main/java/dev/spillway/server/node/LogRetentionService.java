@@ -15,6 +15,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Serves {@link RetentionService} from the node's log. */
 final class LogRetentionService implements RetentionService {
+  /** The {@link Command.ApplyAtRevision#subject} of both limits. */
+  static final String SUBJECT = "the retention";
+
   private final LogAccess access;
 
   LogRetentionService(LogAccess access) {
@@ -43,7 +46,7 @@ final class LogRetentionService implements RetentionService {
 
   @Override
   public CompletableFuture<?> setRetention(Command.SetRetention change) {
-    return access.submit(change);
+    return access.submitInOrder(SUBJECT, change);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.spillway.server.node;
 
 import dev.spillway.engine.plan.FunctionDefinition;
+import dev.spillway.sql.SqlException;
 import dev.spillway.sql.SqlPlanner;
 import dev.spillway.worker.jar.JarCache;
 import java.io.IOException;
@@ -10,6 +11,8 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.zip.ZipException;
+import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,11 +50,25 @@ final class PlannerJars implements AutoCloseable {
   private List<String> importConfiguredJars() {
     try {
       if (configuredHashes == null) {
-        configuredHashes = cache.importJars(configuredJars);
+        List<String> hashes = cache.importJars(configuredJars);
+        for (int index = 0; index < hashes.size(); index++) {
+          checkArchive(configuredJars.get(index), cache.getFile(hashes.get(index)));
+        }
+        configuredHashes = hashes;
       }
       return configuredHashes;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** A class loader would skip an empty or truncated jar, and the log cannot store an empty one. */
+  private static void checkArchive(Path source, Path copy) throws IOException {
+    try {
+      new ZipFile(copy.toFile()).close();
+    } catch (ZipException e) {
+      throw new SqlException(
+          "%s in sql.udf-jars is not a valid jar: %s".formatted(source, e.getMessage()));
     }
   }
 

@@ -4,40 +4,69 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.log.UnavailableException;
-import dev.spillway.log.state.Command;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.server.config.ConfigurationException;
 import dev.spillway.server.config.NodeConfig;
 import dev.spillway.server.config.TextFiles;
+import dev.spillway.sql.PlannedScript;
 import dev.spillway.sql.SqlException;
+import dev.spillway.sql.SqlFiles;
 import dev.spillway.sql.SqlPlanner;
 import dev.spillway.worker.jar.JarCache;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The SQL files of a node's configuration. The cluster remembers the digest of each file that it
- * has applied and skips it from then on, so a view that is dropped later stays dropped.
+ * has applied and skips it from then on, so a view that is dropped later stays dropped. It also
+ * remembers the files and statements that it applied last, which {@link SqlFiles} compares an edit
+ * with.
  */
 public final class StartupScripts {
   private static final Logger LOG = LoggerFactory.getLogger(StartupScripts.class);
   private static final String KEY_PREFIX = "startup-sql/";
+  private static final String STATEMENT_PREFIX = KEY_PREFIX + "statement/";
+
+  /** Followed by the digest, the modification time and the name of a file, separated by slashes. */
+  private static final String FILE_PREFIX = KEY_PREFIX + "file/";
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   /** How long the other nodes leave the work, and the planner's memory, to the first. */
   private static final Duration TAKEOVER_DELAY = Duration.ofSeconds(20);
 
-  private record Script(Path file, String text, String key) {}
+  private record Script(Path file, String text, FileVersion version) {
+    String formatKey() {
+      return KEY_PREFIX + version.digest;
+    }
+  }
+
+  private record FileVersion(String digest, long modifiedMillis, String name) {
+    static FileVersion parse(String text) {
+      String[] fields = text.split("/", 3);
+      return new FileVersion(fields[0], Long.parseLong(fields[1]), fields[2]);
+    }
+
+    String formatKey() {
+      return FILE_PREFIX + digest + "/" + modifiedMillis + "/" + name;
+    }
+  }
 
   private final List<Script> scripts;
 
@@ -52,7 +81,7 @@ public final class StartupScripts {
    */
   public static void checkScripts(NodeConfig config) throws IOException {
     CatalogCopy.Content copy = CatalogCopy.read(config.dataDirectory());
-    List<Script> pending = new StartupScripts(config.sqlFiles()).findPending(copy.scriptKeys());
+    StartupScripts scripts = new StartupScripts(config.sqlFiles());
     JarCache.Source noCluster =
         request -> {
           throw new ConfigurationException(
@@ -60,7 +89,7 @@ public final class StartupScripts {
         };
     try (PlannerJars jars =
         new PlannerJars(config.process().udfJars(), config.process().getJarCache(), noCluster)) {
-      applyAll(pending, jars.createPlanner(), copy.catalog());
+      scripts.planEdit(jars.createPlanner(), copy.catalog(), copy.scriptKeys());
     }
   }
 
@@ -75,7 +104,7 @@ public final class StartupScripts {
    */
   void apply(int nodeId, LogAccess log, CatalogService catalogs) throws InterruptedException {
     long takeoverNanos = System.nanoTime() + TAKEOVER_DELAY.toNanos();
-    while (!log.read(this::findPending).join().isEmpty()) {
+    while (!log.isRemoved() && !log.read(this::findPending).join().isEmpty()) {
       if (System.nanoTime() - takeoverNanos > 0
           || log.read(state -> isFirstMember(state, nodeId)).join()) {
         applyPending(log, catalogs);
@@ -90,13 +119,13 @@ public final class StartupScripts {
       if (pending.isEmpty()) {
         return;
       }
-      catalogs.update((planner, catalog) -> applyAll(pending, planner, catalog)).join();
-      Map<String, String> markers =
-          pending.stream()
-              .collect(Collectors.toMap(Script::key, _ -> "applied", (first, _) -> first));
-      if (!log.submit(new Command.PutValues(markers)).join()) {
-        throw new ConfigurationException("cannot record sql.files: the key-value store is full");
-      }
+      catalogs
+          .updateWithValues(
+              state -> {
+                List<String> appliedKeys = listAppliedKeys(state);
+                return (planner, catalog) -> planEdit(planner, catalog, appliedKeys);
+              })
+          .join();
       LOG.info("Applied {}", pending.stream().map(Script::file).toList());
     } catch (CompletionException e) {
       if (e.getCause() instanceof ConfigurationException invalidScript) {
@@ -117,7 +146,7 @@ public final class StartupScripts {
   }
 
   private List<Script> findPending(List<String> appliedKeys) {
-    return scripts.stream().filter(script -> !appliedKeys.contains(script.key)).toList();
+    return scripts.stream().filter(script -> !appliedKeys.contains(script.formatKey())).toList();
   }
 
   private static boolean isFirstMember(SequencerState state, int nodeId) {
@@ -126,16 +155,68 @@ public final class StartupScripts {
         .anyMatch(member -> member.nodeId() == nodeId && member.isLive());
   }
 
-  private static Catalog applyAll(List<Script> pending, SqlPlanner planner, Catalog base) {
-    Catalog catalog = base;
-    for (Script script : pending) {
-      try {
-        catalog = planner.applyIdempotently(catalog, script.text);
-      } catch (SqlException e) {
-        throw new ConfigurationException(script.file + ", " + e.getMessage());
-      }
+  /** Returns the change that the files make to a cluster that has {@code appliedKeys}. */
+  CatalogService.Edit planEdit(SqlPlanner planner, Catalog base, List<String> appliedKeys) {
+    if (findPending(appliedKeys).isEmpty()) {
+      return new CatalogService.Edit(new PlannedScript(base, Set.of()), Map.of());
     }
-    return catalog;
+    List<FileVersion> lastFiles =
+        streamSuffixes(appliedKeys, FILE_PREFIX).map(FileVersion::parse).toList();
+    List<SqlFiles.File> files = new ArrayList<>();
+    for (Script script : scripts) {
+      // Up to release 0.2.0, a cluster did not record which files it applied last.
+      boolean isChanged =
+          lastFiles.isEmpty()
+              ? !appliedKeys.contains(script.formatKey())
+              : lastFiles.stream().noneMatch(last -> last.digest.equals(script.version.digest));
+      if (isChanged) {
+        lastFiles.forEach(last -> checkNotOlder(script, last));
+      }
+      files.add(new SqlFiles.File(script.file.toString(), script.text, isChanged));
+    }
+    try {
+      SqlFiles sqlFiles = new SqlFiles(files);
+      Set<String> lastStatements =
+          streamSuffixes(appliedKeys, STATEMENT_PREFIX).collect(Collectors.toSet());
+      return new CatalogService.Edit(
+          new PlannedScript(sqlFiles.applyTo(base, lastStatements, planner), Set.of()),
+          createMarkers(appliedKeys, sqlFiles));
+    } catch (SqlException e) {
+      throw new ConfigurationException("cannot apply sql.files: " + e.getReason());
+    }
+  }
+
+  private void checkNotOlder(Script script, FileVersion last) {
+    if (last.name.equals(script.version.name)
+        && last.modifiedMillis > script.version.modifiedMillis
+        && scripts.stream().noneMatch(other -> other.version.digest.equals(last.digest))) {
+      throw new ConfigurationException(
+          ("%s was modified at %s, but the cluster has applied another content from %s; copy that"
+                  + " file to this node, or touch this one to apply it")
+              .formatted(
+                  script.file,
+                  Instant.ofEpochMilli(script.version.modifiedMillis),
+                  Instant.ofEpochMilli(last.modifiedMillis)));
+    }
+  }
+
+  private Map<String, String> createMarkers(List<String> appliedKeys, SqlFiles sqlFiles) {
+    Map<String, String> markers = new HashMap<>();
+    appliedKeys.stream()
+        .filter(key -> key.startsWith(FILE_PREFIX) || key.startsWith(STATEMENT_PREFIX))
+        .forEach(key -> markers.put(key, ""));
+    Stream.concat(
+            scripts.stream()
+                .flatMap(script -> Stream.of(script.formatKey(), script.version.formatKey())),
+            sqlFiles.listStatementKeys().stream().map(key -> STATEMENT_PREFIX + key))
+        .forEach(key -> markers.put(key, "applied"));
+    return markers;
+  }
+
+  private static Stream<String> streamSuffixes(List<String> keys, String prefix) {
+    return keys.stream()
+        .filter(key -> key.startsWith(prefix))
+        .map(key -> key.substring(prefix.length()));
   }
 
   /** Line endings and surrounding white space do not make a file a different one. */
@@ -144,7 +225,14 @@ public final class StartupScripts {
     byte[] normalized = String.join("\n", text.strip().lines().toList()).getBytes(UTF_8);
     try {
       byte[] digest = MessageDigest.getInstance("SHA-256").digest(normalized);
-      return new Script(file, text, KEY_PREFIX + HexFormat.of().formatHex(digest));
+      long modifiedMillis = Files.getLastModifiedTime(file).toMillis();
+      return new Script(
+          file,
+          text,
+          new FileVersion(
+              HexFormat.of().formatHex(digest), modifiedMillis, file.getFileName().toString()));
+    } catch (IOException e) {
+      throw new ConfigurationException("cannot read " + file + ": " + e);
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("the JDK does not provide SHA-256", e);
     }

@@ -3,6 +3,7 @@ package dev.spillway.server.node;
 import dev.spillway.log.UnavailableException;
 import dev.spillway.log.state.ClusterSettings;
 import dev.spillway.log.state.Command;
+import dev.spillway.log.state.Member;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.server.config.NodeConfig;
 import dev.spillway.server.config.Setting;
@@ -10,10 +11,11 @@ import dev.spillway.server.config.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
-import java.util.Map;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
-import java.util.function.LongFunction;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,8 +24,7 @@ final class StartupSettings {
   private static final Logger LOG = LoggerFactory.getLogger(StartupSettings.class);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
-  /** Under this prefix the cluster keeps the value that a configuration set last. */
-  private static final String CONFIGURED_PREFIX = "configured/";
+  private record PlannedChange(long revision, ConfiguredLimit.Change change) {}
 
   private final NodeConfig config;
   private final LogAccess access;
@@ -33,10 +34,10 @@ final class StartupSettings {
     this.access = access;
   }
 
-  /** Blocks until the settings have committed. */
+  /** Blocks until the settings have committed, or the node has been drained. */
   void apply() throws IOException, InterruptedException {
     long diskBytes = Files.getFileStore(config.dataDirectory()).getTotalSpace();
-    while (true) {
+    while (!access.isRemoved()) {
       try {
         access.submit(new Command.SetDiskSize(config.log().nodeId(), diskBytes)).join();
         access
@@ -62,14 +63,12 @@ final class StartupSettings {
         Settings.PARTITIONS, config.log().settings().partitionCount(), current.partitionCount());
     applyLimit(
         Settings.RETENTION_MILLIS,
-        config.log().settings().retentionMillis(),
-        current.retentionMillis(),
-        value -> new Command.SetRetention(Optional.of(value), Optional.empty()));
+        ClusterSettings::retentionMillis,
+        value -> new Command.SetRetention(value, Optional.empty()));
     applyLimit(
         Settings.RETENTION_BYTES,
-        config.log().settings().retentionBytes(),
-        current.retentionBytes(),
-        value -> new Command.SetRetention(Optional.empty(), Optional.of(value)));
+        ClusterSettings::retentionBytes,
+        value -> new Command.SetRetention(Optional.empty(), value));
   }
 
   private void warnIfDifferent(Setting<Integer> setting, int value, int currentValue) {
@@ -82,24 +81,45 @@ final class StartupSettings {
     }
   }
 
-  /** An unchanged value does not undo a later change through the HTTP interface. */
   private void applyLimit(
-      Setting<Long> setting, long value, long currentValue, LongFunction<Command> change) {
-    if (!config.explicitKeys().contains(setting.key())) {
-      return;
-    }
-    String key = CONFIGURED_PREFIX + setting.key();
-    String text = Long.toString(value);
-    if (!text.equals(access.read(state -> state.getValues().getByPrefix(key)).join().get(key))) {
-      access.submit(change.apply(value)).join();
-      access.submit(new Command.PutValues(Map.of(key, text))).join();
-      LOG.info("Applied {} = {} to the cluster", setting.key(), value);
-    } else if (value != currentValue) {
-      LOG.warn(
-          "{} is {}, but POST /v1/retention has since changed it to {}",
-          setting.key(),
-          value,
-          currentValue);
+      Setting<Long> setting,
+      ToLongFunction<ClusterSettings> getLimit,
+      Function<Optional<Long>, Command> createCommand) {
+    ConfiguredLimit limit =
+        new ConfiguredLimit(
+            setting.key(),
+            config.log().nodeId(),
+            Optional.of(getLimit.applyAsLong(config.log().settings()))
+                .filter(_ -> config.explicitKeys().contains(setting.key())),
+            getLimit.applyAsLong(ClusterSettings.forNodeCount(1)));
+    PlannedChange planned =
+        access
+            .readLatest(
+                state ->
+                    new PlannedChange(
+                        state.getRevision(LogRetentionService.SUBJECT),
+                        limit.planChange(
+                            getLimit.applyAsLong(state.getSettings()),
+                            state.getValues().getByPrefix(ConfiguredLimit.KEY_PREFIX),
+                            state.getMembership().getMembers().stream()
+                                .map(Member::nodeId)
+                                .toList())))
+            .join();
+    Optional<Long> newLimit = planned.change.limit();
+    Command write = new Command.PutValues(planned.change.values());
+    if (newLimit.isPresent()) {
+      List<Command> commands = List.of(write, createCommand.apply(newLimit));
+      if (access
+          .submitAtRevision(
+              new Command.ApplyAtRevision(LogRetentionService.SUBJECT, planned.revision, commands))
+          .join()) {
+        LOG.info("Applied {} = {} to the cluster", setting.key(), newLimit.get());
+      } else {
+        LOG.error(
+            "Cannot apply {}: the key-value store is full; use POST /v1/retention", setting.key());
+      }
+    } else if (!planned.change.values().isEmpty()) {
+      access.submit(write).join();
     }
   }
 }

@@ -5,9 +5,11 @@ import dev.spillway.log.UnavailableException;
 import dev.spillway.log.state.Command;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.sql.PlanUpgrade;
+import dev.spillway.sql.PlannedScript;
 import dev.spillway.sql.SqlException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,14 +24,17 @@ final class StoredPlans {
 
   /** Blocks until the cluster has upgraded its plans. */
   static void upgradePlans(LogAccess log, CatalogService catalogs) throws InterruptedException {
-    while (log.read(StoredPlans::needsUpgrade).join()) {
+    while (!log.isRemoved() && log.read(StoredPlans::needsUpgrade).join()) {
       try {
         Catalog stored =
             log.readLatest(state -> needsUpgrade(state) ? state.getCatalog() : Catalog.EMPTY)
                 .join();
         // Most catalogs need no change, and then the node need not load the planner.
         if (!PlanUpgrade.upgradeCatalog(stored).equals(stored)) {
-          catalogs.update((_, catalog) -> PlanUpgrade.upgradeCatalog(catalog)).join();
+          catalogs
+              .update(
+                  (_, catalog) -> new PlannedScript(PlanUpgrade.upgradeCatalog(catalog), Set.of()))
+              .join();
           LOG.info("Corrected the plans that an earlier release stored");
         }
         var _ = log.submit(new Command.PutValues(Map.of(MARKER_KEY, "applied"))).join();

@@ -50,6 +50,18 @@ class ClusterApiTest extends EndpointFixture {
   }
 
   @Test
+  void nodeKnowsAChangeThatAnotherNodeHasAcknowledged() throws Exception {
+    node.executeSqlElsewhere("CREATE TABLE orders (a INT)");
+    assertThat(
+            sendPost("/v1/tables/orders/events", "{\"a\": 1}", "Idempotency-Key", "1").statusCode())
+        .isEqualTo(200);
+
+    node.executeSqlElsewhere("DROP TABLE orders");
+    assertThat(getJson("/v1/catalog").path("tables").findValuesAsText("name"))
+        .doesNotContain("orders");
+  }
+
+  @Test
   void invalidSqlReportsItsPosition() throws Exception {
     HttpResponse<String> response = sendPost("/v1/sql", "\nDROP VIEW missing");
     assertError(response, 400, "invalid_sql", "missing");

@@ -24,12 +24,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 
 /** A node with the real SQL planner, which records appends and answers them as told. */
 final class FakeNode implements NodeService {
+  private final Queue<String> unseenScripts = new ConcurrentLinkedQueue<>();
+
   private static final SqlPlanner PLANNER = new SqlPlanner(FakeNode.class.getClassLoader());
   private static final Catalog INITIAL_CATALOG =
       PLANNER.apply(
@@ -67,6 +71,19 @@ final class FakeNode implements NodeService {
         new Membership(1, List.of(MEMBER)),
         catalog,
         Map.of());
+  }
+
+  /**
+   * Has another node apply {@code script}, which this one learns when it asks for the latest state.
+   */
+  void executeSqlElsewhere(String script) {
+    unseenScripts.add(script);
+  }
+
+  @Override
+  public CompletableFuture<?> awaitLatestCluster() {
+    String script = unseenScripts.poll();
+    return script == null ? CompletableFuture.completedFuture(null) : executeSql(script);
   }
 
   @Override

@@ -215,6 +215,11 @@ final class FakeCluster implements AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<?> awaitLatestCluster() {
+      return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
     public void addClusterListener(Runnable listener) {
       clusterListeners.add(listener);
     }

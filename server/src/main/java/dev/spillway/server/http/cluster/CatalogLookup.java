@@ -4,13 +4,39 @@ import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.server.api.ClientSecurity.User;
 import dev.spillway.server.api.ClusterView;
+import dev.spillway.server.api.NodeService;
 import dev.spillway.server.http.protocol.ApiException;
 import dev.spillway.server.http.protocol.Request;
+import dev.spillway.server.http.protocol.Route;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Resolves names in request paths. A node with a possibly stale catalog answers 503, not 404. */
 public final class CatalogLookup {
   private CatalogLookup() {}
+
+  /** Returns a handler that runs {@code handler} once the node knows all committed changes. */
+  public static Route.Handler withLatestCatalog(NodeService node, Route.Handler handler) {
+    return request -> {
+      checkServing(node.getCluster());
+      return node.awaitLatestCluster()
+          .thenComposeAsync(_ -> handler.handle(request), request.getEventLoop());
+    };
+  }
+
+  /** Returns a handler that answers 404 only if the name is missing from the latest catalog too. */
+  public static Route.Handler retryIfNotFound(NodeService node, Route.Handler handler) {
+    Route.Handler retry = withLatestCatalog(node, handler);
+    return request ->
+        CompletableFuture.completedFuture(request)
+            .thenCompose(handler::handle)
+            .exceptionallyCompose(
+                failure ->
+                    ApiException.unwrap(failure) instanceof ApiException error
+                            && error.getStatus() == 404
+                        ? retry.handle(request)
+                        : CompletableFuture.failedFuture(failure));
+  }
 
   /** A known table is returned even while the node is not serving: the append decides. */
   public static TableDefinition getTable(ClusterView cluster, Request request) {

@@ -147,7 +147,7 @@ public final class IngestApi {
                   Long.toString(Math.max(1, Math.ceilDiv(result.retryAfterMillis(), 1000))));
       case TOO_LARGE -> ApiException.forOversizedRequest(message).toResponse();
       case UNAVAILABLE -> ApiException.forUnavailableNode(message).toResponse();
-      case UNKNOWN_TABLE -> new ApiException(404, "unknown_table", message).toResponse();
+      case UNKNOWN_TABLE -> throw new ApiException(404, "unknown_table", message);
       case CONFLICT -> new ApiException(409, "content_mismatch", message).toResponse();
       case SEQUENCE_GAP, OUT_OF_ORDER ->
           new ApiException(409, "sequence_gap", message).toResponse();

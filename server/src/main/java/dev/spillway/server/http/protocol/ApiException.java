@@ -62,6 +62,10 @@ public final class ApiException extends RuntimeException {
     return isWrapper && failure.getCause() != null ? unwrap(failure.getCause()) : failure;
   }
 
+  public int getStatus() {
+    return status;
+  }
+
   /** Returns the JSON body, to which the thrower may add members. */
   public ObjectNode getBody() {
     return body;

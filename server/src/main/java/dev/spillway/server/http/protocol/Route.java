@@ -47,6 +47,10 @@ public record Route(
     return new Route(method, path, right, true, parameters, maxBodyBytes, handler);
   }
 
+  public Route withHandler(Handler other) {
+    return new Route(method, path, right, isLimitable, parameters, maxBodyBytes, other);
+  }
+
   boolean acceptsParameter(String name) {
     return parameters.stream()
         .anyMatch(known -> known.endsWith(".") ? name.startsWith(known) : name.equals(known));

@@ -2,11 +2,13 @@ package dev.spillway.simulator.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.log.state.Command;
 import dev.spillway.simulator.environment.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -43,6 +45,16 @@ class SnapshotTest {
         .hasSizeGreaterThan(1)
         .allSatisfy(
             index -> assertThat(syncedPaths.get(index + 1)).isEqualTo(syncedPaths.get(index - 1)));
+  }
+
+  @Test
+  void largeCommandsDoNotAccumulateInTheLog() {
+    for (int index = 0; index < 40; index++) {
+      Command write = new Command.PutValues(Map.of("key", index + "x".repeat(1 << 20)));
+      assertThat(cluster.await(cluster.getAnyLog().submit(write))).isTrue();
+
+      assertThat(cluster.disks.get(0).getUsedBytes()).isLessThan(10 << 20);
+    }
   }
 
   @Test

@@ -92,6 +92,17 @@ class ReplaceViewIT {
   }
 
   @Test
+  void repeatedReplacementNamesTheScheduledSwitch() throws Exception {
+    try (LocalCluster cluster = LocalCluster.builder(directory).withNodes(1).start()) {
+      cluster.executeSql(0, TABLE.formatted("", COLUMNS) + formatView("", 0, "1", ""));
+      String script = formatView("OR REPLACE", 1, "60", "");
+      Instant effectiveTime = getTime(cluster.executeSql(0, script), "effective_time");
+
+      assertThat(getTime(cluster.executeSql(0, script), "effective_time")).isAfterOrEqualTo(effectiveTime);
+    }
+  }
+
+  @Test
   void editedSqlFileIsCheckedAndThenReplacesDefinitions() throws Exception {
     Path file = Files.writeString(directory.resolve("orders.sql"), TABLE.formatted("", COLUMNS));
     try (LocalCluster cluster =

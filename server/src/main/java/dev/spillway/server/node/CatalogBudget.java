@@ -1,0 +1,54 @@
+package dev.spillway.server.node;
+
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.PlanSize;
+import dev.spillway.engine.plan.TableDefinition;
+import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.sql.SqlException;
+
+/** Refuses a catalog whose copies would take more than a third of a heap of {@code heapBytes}. */
+record CatalogBudget(long heapBytes) {
+  /** The node's state, its Raft replica's, and the snapshot encoder's. */
+  private static final int STATE_COPY_COUNT = 3;
+
+  /** The previous snapshot, and the next one in its growing buffer and on its way to the disk. */
+  private static final int SNAPSHOT_COPY_COUNT = 5;
+
+  /** A snapshot holds a view in the catalog, in its output and in the plan of its slices. */
+  private static final int VIEW_ENCODING_COUNT = 3;
+
+  private static final int NODE_BYTES = 100;
+
+  /** A change that does not enlarge the catalog is accepted, even if that is above the limit. */
+  void checkChange(Catalog current, Catalog next) {
+    long limitBytes = heapBytes / 3;
+    long byteCount = estimateBytes(next);
+    if (byteCount > limitBytes && byteCount > estimateBytes(current)) {
+      throw new SqlException(
+          ("the catalog would need %d MiB on each node, and may use %d MiB, a third of the heap;"
+                  + " drop or simplify definitions, or give all nodes a larger heap")
+              .formatted(Math.ceilDiv(byteCount, 1 << 20), limitBytes >> 20));
+    }
+  }
+
+  private static long estimateBytes(Catalog catalog) {
+    long byteCount = 0;
+    for (TableDefinition table : catalog.tables()) {
+      byteCount +=
+          estimateBytes(PlanSize.countNodes(table), PlanSize.measureEncoding(table::writeTo), 1);
+    }
+    for (ViewDefinition view : catalog.views()) {
+      byteCount +=
+          estimateBytes(
+              PlanSize.countNodes(view),
+              PlanSize.measureEncoding(view::writeTo),
+              VIEW_ENCODING_COUNT);
+    }
+    return byteCount;
+  }
+
+  private static long estimateBytes(long nodeCount, long encodedBytes, int encodingCount) {
+    return STATE_COPY_COUNT * (encodedBytes + NODE_BYTES * nodeCount)
+        + encodedBytes * SNAPSHOT_COPY_COUNT * encodingCount;
+  }
+}

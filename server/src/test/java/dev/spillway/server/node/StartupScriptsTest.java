@@ -1,0 +1,70 @@
+package dev.spillway.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.Column;
+import dev.spillway.server.config.ConfigurationException;
+import dev.spillway.sql.SqlPlanner;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StartupScriptsTest {
+  @TempDir Path directory;
+
+  private final Map<String, String> values = new HashMap<>();
+  private Catalog catalog = Catalog.EMPTY;
+
+  @Test
+  void editOfTheFirstFileKeepsTheEffectOfTheSecond() throws IOException {
+    Path second = writeFile("2.sql", "ALTER TABLE t ADD b INT", 1);
+    startNode(writeFile("1.sql", "CREATE TABLE t (a INT)", 1), second);
+
+    startNode(writeFile("1.sql", "CREATE TABLE t (a INT, c INT)", 2), second);
+
+    assertThat(listColumnNames()).containsExactly("a", "c", "b");
+  }
+
+  @Test
+  void nodeWithAnOlderFileRevertsNothing() throws IOException {
+    startNode(writeFile("1.sql", "CREATE TABLE t (a INT)", 2));
+    startNode(writeFile("1.sql", "CREATE TABLE t (b INT)", 3));
+
+    Path applied = writeFile("1.sql", "CREATE TABLE t (a INT)", 2);
+    startNode(applied);
+    assertThatThrownBy(() -> startNode(applied, writeFile("2.sql", "CREATE TABLE u (a INT)", 4)))
+        .isInstanceOf(ConfigurationException.class);
+    assertThatThrownBy(() -> startNode(writeFile("1.sql", "CREATE TABLE t (c INT)", 1)))
+        .hasMessageContaining("the cluster has applied another content from 1970-01-01T00:00:03Z");
+
+    assertThat(listColumnNames()).containsExactly("b");
+  }
+
+  private Path writeFile(String name, String text, long modifiedSeconds) throws IOException {
+    return Files.setLastModifiedTime(
+        Files.writeString(directory.resolve(name), text),
+        FileTime.fromMillis(1_000 * modifiedSeconds));
+  }
+
+  private void startNode(Path... files) {
+    CatalogService.Edit edit =
+        new StartupScripts(List.of(files))
+            .planEdit(
+                new SqlPlanner(getClass().getClassLoader()), catalog, List.copyOf(values.keySet()));
+    catalog = edit.script().catalog();
+    values.putAll(edit.values());
+    values.values().removeIf(String::isEmpty);
+  }
+
+  private List<String> listColumnNames() {
+    return catalog.tables().getFirst().columns().stream().map(Column::getName).toList();
+  }
+}

@@ -1,0 +1,202 @@
+package dev.spillway.sql;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.spillway.engine.plan.Catalog;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.flink.sql.parser.ddl.SqlCreateFunction;
+import org.apache.flink.sql.parser.ddl.SqlCreateObject;
+import org.apache.flink.sql.parser.ddl.SqlDropFunction;
+import org.apache.flink.sql.parser.ddl.SqlDropObject;
+import org.apache.flink.sql.parser.ddl.table.SqlAlterTable;
+import org.apache.flink.sql.parser.ddl.table.SqlCreateTable;
+import org.apache.flink.sql.parser.ddl.table.SqlDropTable;
+import org.apache.flink.sql.parser.ddl.view.SqlCreateView;
+import org.apache.flink.sql.parser.ddl.view.SqlDropView;
+
+/**
+ * The statements of a list of SQL files, of which a cluster may have applied earlier contents.
+ *
+ * <p>After an edit, each definition that a changed file names, or that has lost a statement,
+ * becomes what all files in order make it. Other definitions stay as they are. Statements that a
+ * later one supersedes are not run again, because they may not fit the present catalog.
+ */
+public final class SqlFiles {
+  private static final char KEY_SEPARATOR = '/';
+
+  /** {@code name} is for messages. */
+  public record File(String name, String text, boolean isChanged) {}
+
+  /** In the order of their dependencies. */
+  private enum Kind {
+    UNSUPPORTED,
+    FUNCTION,
+    TABLE,
+    VIEW
+  }
+
+  private record Target(Kind kind, String name) {
+    String formatKey() {
+      return kind + " " + name;
+    }
+  }
+
+  /** {@code key} identifies the statement together with all earlier ones of its target. */
+  private record Step(
+      int fileIndex, int index, ScriptParser.Statement statement, Target target, String key) {
+    boolean isDrop() {
+      return statement.node() instanceof SqlDropObject;
+    }
+
+    /** Returns whether the outcome does not depend on earlier statements of the same target. */
+    boolean isUnconditional() {
+      return isDrop()
+          || (statement.node() instanceof SqlCreateObject create && !create.isIfNotExists());
+    }
+
+    int getPhase() {
+      return isDrop() ? 0 : 1 + List.of(Kind.values()).indexOf(target.kind);
+    }
+  }
+
+  private final List<File> files;
+  private final List<Step> steps = new ArrayList<>();
+
+  /** Throws {@link SqlException} for a syntax error. */
+  public SqlFiles(List<File> files) {
+    this.files = files;
+    Map<Target, String> lastKeys = new HashMap<>();
+    for (int fileIndex = 0; fileIndex < files.size(); fileIndex++) {
+      File file = files.get(fileIndex);
+      for (ScriptParser.Statement statement :
+          runInFile(file, () -> ScriptParser.parse(file.text))) {
+        Target target = getTarget(statement.node());
+        byte[] history = (lastKeys.getOrDefault(target, "") + statement.text()).getBytes(UTF_8);
+        String key = target.formatKey() + KEY_SEPARATOR + UUID.nameUUIDFromBytes(history);
+        lastKeys.put(target, key);
+        steps.add(new Step(fileIndex, steps.size(), statement, target, key));
+      }
+    }
+  }
+
+  /** Returns what identifies each statement, for the {@link #applyTo} after the next edit. */
+  public Set<String> listStatementKeys() {
+    return steps.stream().map(Step::key).collect(Collectors.toSet());
+  }
+
+  /** The reason of a {@link SqlException} names the file and the position, if there is one. */
+  public Catalog applyTo(Catalog catalog, Set<String> previousStatementKeys, SqlPlanner planner) {
+    if (catalog.equals(Catalog.EMPTY) && files.stream().allMatch(File::isChanged)) {
+      return applyInOrder(planner);
+    }
+    CatalogEditor editor = planner.createIdempotentEditor(catalog);
+    Map<List<Integer>, List<Step>> batches =
+        selectSteps(previousStatementKeys).stream()
+            .sorted(Comparator.comparingInt(Step::getPhase).thenComparingInt(Step::index))
+            .collect(
+                Collectors.groupingBy(
+                    step -> List.of(step.getPhase(), step.fileIndex),
+                    LinkedHashMap::new,
+                    Collectors.toList()));
+    for (List<Step> batch : batches.values()) {
+      runInFile(
+          files.get(batch.getFirst().fileIndex),
+          () -> {
+            batch.forEach(step -> editor.applyUnordered(step.statement));
+            return editor;
+          });
+    }
+    return PlanningBudget.run(editor::finish).catalog();
+  }
+
+  private Catalog applyInOrder(SqlPlanner planner) {
+    Catalog result = Catalog.EMPTY;
+    for (File file : files) {
+      Catalog base = result;
+      result = runInFile(file, () -> planner.applyIdempotently(base, file.text));
+    }
+    return result;
+  }
+
+  private List<Step> selectSteps(Set<String> previousStatementKeys) {
+    Set<String> removedKeys = new HashSet<>(previousStatementKeys);
+    removedKeys.removeAll(listStatementKeys());
+    Set<String> resetTargets =
+        removedKeys.stream()
+            .map(key -> key.substring(0, key.lastIndexOf(KEY_SEPARATOR)))
+            .collect(Collectors.toSet());
+    List<Step> selected = new ArrayList<>();
+    steps.stream()
+        .collect(Collectors.groupingBy(Step::target))
+        .forEach(
+            (target, history) ->
+                selected.addAll(
+                    selectTargetSteps(history, resetTargets.contains(target.formatKey()))));
+    return selected;
+  }
+
+  /** If {@code isReset}, the target has lost a statement, whose effect the others must undo. */
+  private List<Step> selectTargetSteps(List<Step> history, boolean isReset) {
+    List<Step> selected = new ArrayList<>();
+    Step first = history.getFirst();
+    if (isReset && first.statement.node() instanceof SqlCreateObject) {
+      // IF NOT EXISTS must not keep what an earlier content of the files created.
+      String drop =
+          "DROP %s `%s`".formatted(first.target.kind, first.target.name.replace("`", "``"));
+      selected.add(
+          new Step(
+              first.fileIndex,
+              first.index,
+              ScriptParser.parse(drop).getFirst(),
+              first.target,
+              first.key));
+    }
+    for (Step step : history) {
+      if (isReset || !selected.isEmpty() || files.get(step.fileIndex).isChanged) {
+        if (step.isUnconditional()) {
+          selected.clear();
+        }
+        selected.add(step);
+      }
+    }
+    return selected;
+  }
+
+  private static Target getTarget(SqlNode node) {
+    Kind kind =
+        switch (node) {
+          case SqlCreateFunction _, SqlDropFunction _ -> Kind.FUNCTION;
+          case SqlCreateTable _, SqlAlterTable _, SqlDropTable _ -> Kind.TABLE;
+          case SqlCreateView _, SqlDropView _ -> Kind.VIEW;
+          default -> Kind.UNSUPPORTED;
+        };
+    String name =
+        switch (node) {
+          case SqlCreateObject create -> String.join(".", create.getName().names);
+          case SqlDropObject drop -> String.join(".", drop.getFullName());
+          case SqlAlterTable alter -> String.join(".", alter.fullTableName());
+          default -> "";
+        };
+    return new Target(kind, kind == Kind.FUNCTION ? name.toLowerCase(Locale.ROOT) : name);
+  }
+
+  private static <T> T runInFile(File file, Supplier<T> planning) {
+    try {
+      return PlanningBudget.run(planning);
+    } catch (SqlException e) {
+      throw new SqlException(file.name + ", " + e.getMessage());
+    }
+  }
+}

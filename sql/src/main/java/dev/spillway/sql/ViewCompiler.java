@@ -1,0 +1,116 @@
+package dev.spillway.sql;
+
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.Column;
+import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.NamedExpression;
+import dev.spillway.engine.plan.TableDefinition;
+import dev.spillway.engine.plan.ViewDefinition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.apache.calcite.util.Litmus;
+import org.apache.flink.sql.parser.ddl.view.SqlCreateView;
+
+/** Compiles the stored text of a view again, and checks that the text keeps its meaning. */
+record ViewCompiler(UserFunctions userFunctions) {
+  /** Returns whether the queries differ at most in white space, comments and keyword case. */
+  static boolean hasSameQuery(ViewDefinition left, ViewDefinition right) {
+    return left.sql().equals(right.sql())
+        || parseView(left).getQuery().equalsDeep(parseView(right).getQuery(), Litmus.IGNORE);
+  }
+
+  ViewDefinition recompileView(ViewDefinition view, Catalog catalog) {
+    SqlCreateView statement = parseView(view);
+    return new QueryBinder(catalog, userFunctions)
+        .bindView(view.name(), view.sql(), statement.getFieldList(), statement.getQuery())
+        .withIdentity(view.id(), view.sql());
+  }
+
+  /**
+   * Refuses columns that were added to {@code bound} and would take over a name that means
+   * something else in the view, such as an alias in GROUP BY.
+   */
+  void checkAddedColumns(ViewDefinition view, TableDefinition bound, Catalog catalog) {
+    TableDefinition table = catalog.findTable(view.tableId()).orElseThrow();
+    Set<String> addedNames = listTopLevelNames(table);
+    addedNames.removeAll(listTopLevelNames(bound));
+    String text = view.sql().toLowerCase(Locale.ROOT);
+    addedNames.removeIf(name -> !text.contains(name.toLowerCase(Locale.ROOT)));
+    if (addedNames.isEmpty()) {
+      return;
+    }
+    Optional<ViewDefinition> expected = tryCompile(view, hideColumns(table, addedNames), catalog);
+    if (expected.isPresent() && !expected.equals(tryCompile(view, table, catalog))) {
+      throw new SqlException(
+          "one of the new columns %s would take over a name that it uses".formatted(addedNames));
+    }
+  }
+
+  /** Refuses a text that release 0.2.0 kept although the view was replaced by another query. */
+  void checkTextMatchesPlan(ViewDefinition view, TableDefinition bound, Catalog catalog) {
+    if (tryCompile(view, bound, catalog)
+        .filter(compiled -> !listColumnIndexes(compiled).equals(listColumnIndexes(view)))
+        .isPresent()) {
+      throw new SqlException("its stored text reads other columns than its running plan");
+    }
+  }
+
+  /** The result is not retained, so it has a budget of its own. */
+  private Optional<ViewDefinition> tryCompile(
+      ViewDefinition view, TableDefinition table, Catalog catalog) {
+    Catalog context = new Catalog(catalog.nextId(), List.of(table), List.of(), catalog.functions());
+    PlanningBudget.checkTime();
+    try {
+      return Optional.of(PlanningBudget.run(() -> recompileView(view, context)));
+    } catch (SqlException e) {
+      return Optional.empty();
+    }
+  }
+
+  private static SqlCreateView parseView(ViewDefinition view) {
+    return (SqlCreateView) ScriptParser.parse(view.sql()).getFirst().node();
+  }
+
+  private static Set<String> listTopLevelNames(TableDefinition table) {
+    Set<String> names = new TreeSet<>();
+    table.columns().forEach(column -> names.add(column.path().getFirst()));
+    table.computedColumns().forEach(column -> names.add(column.name()));
+    return names;
+  }
+
+  /** Renames the columns, so that all others keep their indexes. */
+  private static TableDefinition hideColumns(TableDefinition table, Set<String> names) {
+    UnaryOperator<String> rename = name -> names.contains(name) ? "\n" + name : name;
+    List<Column> columns = new ArrayList<>();
+    for (Column column : table.columns()) {
+      List<String> path = new ArrayList<>(column.path());
+      path.set(0, rename.apply(path.getFirst()));
+      columns.add(new Column(path, column.type()));
+    }
+    List<NamedExpression> computedColumns =
+        table.computedColumns().stream()
+            .map(column -> new NamedExpression(rename.apply(column.name()), column.expression()))
+            .toList();
+    return new TableDefinition(
+        table.id(), table.name(), table.sql(), table.atLeastOnce(), columns, computedColumns);
+  }
+
+  private static List<Integer> listColumnIndexes(ViewDefinition view) {
+    return view.listRecordExpressions().stream()
+        .flatMap(ViewCompiler::streamColumnIndexes)
+        .distinct()
+        .toList();
+  }
+
+  private static Stream<Integer> streamColumnIndexes(Expression expression) {
+    return expression instanceof Expression.ColumnReference column
+        ? Stream.of(column.index())
+        : expression.arguments().stream().flatMap(ViewCompiler::streamColumnIndexes);
+  }
+}
