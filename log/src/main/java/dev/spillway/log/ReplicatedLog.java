@@ -6,6 +6,7 @@ import dev.spillway.log.consensus.ClusterNetwork;
 import dev.spillway.log.consensus.Consensus;
 import dev.spillway.log.consensus.PeerDirectory;
 import dev.spillway.log.consensus.VoterStatus;
+import dev.spillway.log.relay.RelayNetwork;
 import dev.spillway.log.replication.ChunkFetcher;
 import dev.spillway.log.replication.ChunkProtocol;
 import dev.spillway.log.replication.ChunkRepair;
@@ -63,6 +64,7 @@ public final class ReplicatedLog {
   private final LogEnvironment environment;
   private final StageMetrics stages;
   private final PeerDirectory peers;
+  private final RelayNetwork relay;
   private final ClusterNetwork network;
   private final Consensus consensus;
   private final ChunkStore store;
@@ -81,7 +83,8 @@ public final class ReplicatedLog {
   public ReplicatedLog(LogConfig config, LogEnvironment host) {
     this.config = config;
     peers = new PeerDirectory(config, host, this::hasLeader);
-    network = new ClusterNetwork(config, host.network(), peers);
+    relay = new RelayNetwork(config.nodeId(), host.network(), this::getBranchId);
+    network = new ClusterNetwork(config, relay, peers);
     environment = host.withNetwork(network);
     int nodeId = config.nodeId();
     nextProducerId = new AtomicLong(host.random().nextLong(MIN_PRODUCER_ID, MAX_FIRST_PRODUCER_ID));
@@ -130,6 +133,7 @@ public final class ReplicatedLog {
     environment.network().listen(PeerChannel.SEQUENCER, mainLoop, (_, bytes) -> applyFeed(bytes));
     mainLoop.repeat(config.timing().getTickMillis(), this::tick);
     mainLoop.repeat(REPAIR_INTERVAL_MILLIS, this::stepRepair);
+    mainLoop.repeat(RelayNetwork.BEACON_INTERVAL_MILLIS, this::exchangeBeacons);
   }
 
   /** Returns the network for all messages between nodes, which excludes other clusters. */
@@ -375,6 +379,18 @@ public final class ReplicatedLog {
     if (getState().getEntryCount() > 0) {
       network.bindToFeed();
     }
+  }
+
+  private long getBranchId() {
+    return network.getBranchId();
+  }
+
+  private void exchangeBeacons() {
+    List<Member> members = getState().getMembership().getMembers();
+    relay.exchangeBeacons(
+        members.isEmpty()
+            ? config.seeds().keySet()
+            : members.stream().map(Member::nodeId).toList());
   }
 
   private boolean hasLeader() {

@@ -43,4 +43,11 @@ public final class Frames {
     }
     return length;
   }
+
+  public static ByteBuffer[] prependHeader(ByteBuffer header, ByteBuffer... parts) {
+    ByteBuffer[] message = new ByteBuffer[parts.length + 1];
+    message[0] = header;
+    System.arraycopy(parts, 0, message, 1, parts.length);
+    return message;
+  }
 }

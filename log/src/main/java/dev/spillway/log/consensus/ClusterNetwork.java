@@ -4,6 +4,7 @@ import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.transport.Address;
+import dev.spillway.transport.Frames;
 import dev.spillway.transport.PeerChannel;
 import dev.spillway.transport.PeerListener;
 import dev.spillway.transport.PeerNetwork;
@@ -51,6 +52,10 @@ public final class ClusterNetwork implements PeerNetwork {
 
   ClusterIdentity getIdentity() {
     return identity;
+  }
+
+  public long getBranchId() {
+    return identity.branchId();
   }
 
   boolean isBound() {
@@ -109,12 +114,12 @@ public final class ClusterNetwork implements PeerNetwork {
 
   @Override
   public void send(int peerId, PeerChannel channel, ByteBuffer... parts) {
-    network.send(peerId, channel, prependHeader(parts));
+    network.send(peerId, channel, Frames.prependHeader(messageHeader, parts));
   }
 
   @Override
   public void sendToAddress(Address address, ByteBuffer... parts) {
-    network.sendToAddress(address, prependHeader(parts));
+    network.sendToAddress(address, Frames.prependHeader(messageHeader, parts));
   }
 
   @Override
@@ -128,13 +133,6 @@ public final class ClusterNetwork implements PeerNetwork {
         new WireWriter().writeBoolean(isAnnouncement).writeLong(identity.branchId());
     ownAddress.writeTo(writer);
     return writer.toBuffer();
-  }
-
-  private ByteBuffer[] prependHeader(ByteBuffer[] parts) {
-    ByteBuffer[] message = new ByteBuffer[parts.length + 1];
-    message[0] = messageHeader;
-    System.arraycopy(parts, 0, message, 1, parts.length);
-    return message;
   }
 
   private final class Filter implements PeerListener {
