@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param declaredCount the record count for which the batch was acknowledged
  * @param firstRecord the index in the batch of the range's first record
  * @param poisonReasons if not null, the reasons for which outputs dead-letter the records without
- *     evaluating them, by view id. The negated table id stands for all views
+ *     evaluating them, by view id. The negated table id stands for all views, and the id of a UDF
+ *     call for those that make it
  */
 public record BatchRange(
     ByteBuffer batch,
@@ -29,5 +30,13 @@ public record BatchRange(
           "firstRecord %d and recordCount %d exceed declaredCount %d"
               .formatted(firstRecord, recordCount, declaredCount));
     }
+  }
+
+  /** Returns whether this range has the next records of the buffer of {@code previous}. */
+  @SuppressWarnings("ReferenceEquality") // Comparing the contents would cost time per byte.
+  public boolean isContinuationOf(BatchRange previous) {
+    return batch == previous.batch
+        && declaredCount == previous.declaredCount
+        && firstRecord == previous.firstRecord + previous.recordCount;
   }
 }

@@ -9,17 +9,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes the dead letters of one task as JSON rows, in one compressed block per range. */
 final class DeadLetterEncoder {
-  /**
-   * Longer payloads are cut, so that a row fits a subscriber's fetch; the row states the length.
-   */
-  static final int MAX_PAYLOAD_BYTES = 1 << 20;
+  /** Covers any HTTP event, and any batch as it is sent. A row states the length before the cut. */
+  private static final int MAX_PAYLOAD_BYTES = 16 << 20;
+
+  // The limits of a record's further rows: of each, of all together, and of each beyond that.
+  private static final int MAX_COPY_BYTES = 1 << 20;
+  private static final int MAX_TOTAL_COPY_BYTES = 32 << 20;
+  private static final int SHORT_COPY_BYTES = 1 << 10;
+
+  /** The payloads of all rows of one record. */
+  static final int MAX_RECORD_BYTES = MAX_PAYLOAD_BYTES + MAX_TOTAL_COPY_BYTES;
 
   private static final long WINDOW_MILLIS = 1000;
 
   private final String tableName;
   private final DeadLetterBlocks blocks = new DeadLetterBlocks();
-  private final ByteArena text = new ByteArena(0);
-  private final ByteArena payloadBytes = new ByteArena(0);
+  private final ByteArena text;
+  private final ByteArena payloadBytes;
   private RecordBatchWriter writer = new RecordBatchWriter(0);
   private int blockPartition;
   private long blockOffset = -1;
@@ -27,8 +33,26 @@ final class DeadLetterEncoder {
   /** The members that are the same in every row of the block. */
   private byte[] blockMembers = new byte[0];
 
-  DeadLetterEncoder(String tableName) {
+  /** {@code text} and {@code payloadBytes} are scratch space, which encoders may share. */
+  DeadLetterEncoder(String tableName, ByteArena text, ByteArena payloadBytes) {
     this.tableName = tableName;
+    this.text = text;
+    this.payloadBytes = payloadBytes;
+  }
+
+  /**
+   * Returns how much of a payload of {@code length} bytes goes into row {@code rowIndex} of the
+   * {@code rowCount} rows of one record. Their total has a bound that does not depend on the number
+   * of views.
+   */
+  static int getKeptLength(int length, int rowIndex, int rowCount) {
+    if (rowIndex == 0) {
+      return Math.min(length, MAX_PAYLOAD_BYTES);
+    }
+    int copyLength = Math.min(length, MAX_COPY_BYTES);
+    return copyLength * (rowCount - 1L) <= MAX_TOTAL_COPY_BYTES
+        ? copyLength
+        : Math.min(length, SHORT_COPY_BYTES);
   }
 
   /**
@@ -36,6 +60,7 @@ final class DeadLetterEncoder {
    *
    * @param viewName null if no view counts the records
    * @param payload the record's value, or the whole batch; null for a null value
+   * @param keptLength the result of {@link #getKeptLength}
    */
   void addRow(
       BatchRange range,
@@ -43,7 +68,8 @@ final class DeadLetterEncoder {
       int recordCount,
       @Nullable String viewName,
       String reason,
-      @Nullable ByteBuffer payload) {
+      @Nullable ByteBuffer payload,
+      int keptLength) {
     long rangeOffset = range.baseOffset() + range.firstRecord();
     if (range.partition() != blockPartition || rangeOffset != blockOffset) {
       finishBlock();
@@ -59,13 +85,13 @@ final class DeadLetterEncoder {
     appendNumber(",\"record_count\":", recordCount);
     text.append(blockMembers);
     appendText(",\"reason\":", reason);
-    appendPayload(payload);
+    appendPayload(payload, keptLength);
     text.appendByte('}');
     writer.appendRecord(text);
   }
 
   long getMemoryBytes() {
-    return blocks.getMemoryBytes();
+    return blocks.getMemoryBytes() + writer.getMemoryBytes();
   }
 
   DeadLetterBlocks finish() {
@@ -90,13 +116,18 @@ final class DeadLetterEncoder {
     }
   }
 
-  private void appendPayload(@Nullable ByteBuffer payload) {
+  private void appendPayload(@Nullable ByteBuffer payload, int keptLength) {
     int length = payload == null ? 0 : payload.remaining();
     payloadBytes.setSize(0);
     if (payload != null) {
-      payloadBytes.append(payload.slice(payload.position(), Math.min(length, MAX_PAYLOAD_BYTES)));
+      payloadBytes.append(payload.slice(payload.position(), keptLength));
     }
-    boolean isText = JsonOutput.isUtf8(payloadBytes.getArray(), 0, payloadBytes.getSize());
+    // Escaped control characters would make a long row six times as long.
+    boolean isText =
+        JsonOutput.isUtf8(payloadBytes.getArray(), 0, payloadBytes.getSize())
+            && (keptLength <= MAX_COPY_BYTES
+                || JsonOutput.countStringBytes(payloadBytes, payloadBytes.getSliceFrom(0))
+                    <= 2L * keptLength);
     appendNumber(",\"payload_length\":", length);
     appendText(",\"payload_encoding\":", isText ? "utf-8" : "base64");
     if (payload != null && isText) {

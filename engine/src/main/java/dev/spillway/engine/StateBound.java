@@ -2,16 +2,19 @@ package dev.spillway.engine;
 
 import dev.spillway.engine.ResultBound.Cost;
 import dev.spillway.engine.aggregate.GroupTable;
+import dev.spillway.engine.aggregate.GroupTables;
 import dev.spillway.engine.batch.DecompressedSize;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.LengthBound;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.Unnest;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.result.RowBound;
 import dev.spillway.engine.vector.KeyEncoding;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntToDoubleFunction;
 
 /**
  * Bounds the state that a batch can add to the outputs of a table, before it is aggregated: every
@@ -37,10 +40,14 @@ public final class StateBound {
   /** The longest key encoding of a number, and the framing of a string. */
   private static final int MAX_SCALAR_BYTES = 17;
 
+  /** An escape of two bytes in the input can have six in a row. */
+  private static final int MAX_ESCAPE_FACTOR = 3;
+
   /** Far above any heap, and low enough that sums of bounds do not overflow. */
   private static final double MAX_BYTES = 1e15;
 
   private final List<ViewDefinition> views;
+  private final List<RowGrowth> rows;
   private final Growth allViews;
   private final Growth results;
   private Growth largestView = new Growth(0, 0);
@@ -99,8 +106,21 @@ public final class StateBound {
     }
   }
 
+  /** A view's rows. The strings of one group have {@code stringFactor} bytes per byte of input. */
+  private record RowGrowth(RowBound bound, double constantBytes, double stringFactor) {
+    static RowGrowth of(ViewDefinition view) {
+      LengthBound stored = LengthBound.sum(view.listStoredExpressions());
+      return new RowGrowth(RowBound.of(view), stored.constantBytes(), stored.getMaxFactor());
+    }
+
+    double computeTextBytes(long decompressedBytes) {
+      return MAX_ESCAPE_FACTOR * (constantBytes + stringFactor * decompressedBytes);
+    }
+  }
+
   public StateBound(TablePlan plan) {
     views = plan.views();
+    rows = views.stream().map(RowGrowth::of).toList();
     allViews = Growth.forMemory(views);
     results = Growth.sum(views, 0, view -> ResultBound.of(view).disk());
     for (ViewDefinition view : plan.views()) {
@@ -110,36 +130,58 @@ public final class StateBound {
   }
 
   /** {@code sizes} is used only if a view stores strings from the input, or has UNNEST. */
-  public StateSize computeSize(ByteBuffer batch, int recordCount, DecompressedSize sizes) {
+  public BatchSize computeSize(ByteBuffer batch, int recordCount, DecompressedSize sizes) {
     long formatBound = DecompressedSize.readFormatBound(batch);
     long decompressedBytes =
         allViews.stringFactor == 0 ? 0 : sizes.computeUpperBound(batch, formatBound);
     double payloadBytes = computePayloadBytes(batch, recordCount, formatBound);
-    return new StateSize(
-        allViews.computeBytes(recordCount, decompressedBytes, payloadBytes),
-        largestView.computeBytes(recordCount, decompressedBytes, payloadBytes),
-        results.computeBytes(recordCount, decompressedBytes, 0));
+    StateSize state =
+        new StateSize(
+            allViews.computeBytes(recordCount, decompressedBytes, payloadBytes),
+            largestView.computeBytes(recordCount, decompressedBytes, payloadBytes),
+            results.computeBytes(recordCount, decompressedBytes, 0));
+    // Other views can reject a record that some store.
+    long recordBytes =
+        allViews.computeBytes(1, decompressedBytes, 0)
+            + toByteCount(Math.min(payloadBytes, DeadLetterEncoder.MAX_RECORD_BYTES));
+    return includeRows(
+        state, recordBytes, index -> rows.get(index).computeTextBytes(decompressedBytes));
+  }
+
+  /** {@code textBytes} returns the length of the strings of a view's largest group. */
+  private BatchSize includeRows(StateSize state, long recordBytes, IntToDoubleFunction textBytes) {
+    double rowBytes = 0;
+    double reservedBytes = 0;
+    for (int index = 0; index < rows.size(); index++) {
+      RowBound bound = rows.get(index).bound;
+      double groupBytes = textBytes.applyAsDouble(index);
+      rowBytes = Math.max(rowBytes, bound.computeBytes(groupBytes));
+      reservedBytes += bound.computeReservedBytes(groupBytes);
+    }
+    return new BatchSize(state, recordBytes, toByteCount(rowBytes), toByteCount(reservedBytes));
   }
 
   /** Bounds the state of the records of a valid {@code partial}, by their actual groups. */
-  public StateSize measurePartial(ByteBuffer partial) {
+  public BatchSize measurePartial(ByteBuffer partial) {
     List<EncodedState> outputs = Partials.readSections(partial);
     long deadLetterBytes =
         outputs.stream().skip(views.size()).mapToLong(output -> output.state().remaining()).sum();
+    List<GroupTables.SectionSize> sections =
+        new GroupTables(views).measureSections(outputs.stream().map(EncodedState::state).toList());
     StateSize size = ResultBound.NONE.computeSize(deadLetterBytes, 0, 0);
     for (int index = 0; index < views.size(); index++) {
       ViewDefinition view = views.get(index);
-      ByteBuffer groups = outputs.get(index).state();
-      int groupCount = GroupTable.readGroupCount(groups);
+      int groupCount = sections.get(index).groupCount();
       size =
           size.addOutput(
               ResultBound.of(view)
                   .computeSize(
-                      groups.remaining(),
+                      sections.get(index).byteCount(),
                       groupCount,
                       groupCount * GroupTable.getBytesPerGroup(view)));
     }
-    return size;
+    // Each of its records has fitted a partial.
+    return includeRows(size, 0, index -> (double) sections.get(index).maxTextBytes());
   }
 
   /** Returns the highest {@link ResultBound#candidateLimit} of the views. */

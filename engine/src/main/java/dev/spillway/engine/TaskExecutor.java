@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,10 +40,15 @@ public final class TaskExecutor {
   private static final int MAX_IDLE_ARENA_BYTES = 4 << 20;
   private static final int MAX_COMPUTED_BYTES = 8 << 20;
   private static final int MAX_VECTOR_TEXT_BYTES = 1 << 20;
+  private static final int MAX_SHARED_STRING_BYTES = 32 << 20;
 
   // The limits of tryExecute, for an executor's heap and for its node's.
   private static final int MAX_TABLE_BYTES = 192 << 20;
   private static final int MAX_PARTIAL_BYTES = 16 << 20;
+  private static final int MAX_RECORD_TABLE_BYTES = 320 << 20;
+
+  /** The limit of the partial of one record, which must fit an executor's message. */
+  public static final int MAX_RECORD_PARTIAL_BYTES = 127 << 20;
 
   private final TablePlan plan;
   private final ByteArena arena = new ByteArena(64 << 10);
@@ -63,6 +69,9 @@ public final class TaskExecutor {
   private final long[] textByRow = new long[VECTOR_CAPACITY];
   private int rowCount;
   private int vectorTextBytes;
+  private LongSupplier cpuNanos = () -> 0;
+  private long rereadNanos;
+  private List<Integer> oversizedViewIds = List.of();
 
   /** The {@link BatchRange#poisonReasons} that all decoded rows share. */
   private Map<Integer, String> poisonReasons = Map.of();
@@ -101,7 +110,7 @@ public final class TaskExecutor {
 
   /** Returns the partial of {@code ranges}, for {@link Combiner#add}. */
   public ByteBuffer execute(List<BatchRange> ranges) {
-    return computePartial(ranges, Long.MAX_VALUE);
+    return computePartial(ranges, Long.MAX_VALUE, Long.MAX_VALUE);
   }
 
   /** Returns the progress of the running task. An aborted task returns an empty buffer. */
@@ -109,55 +118,99 @@ public final class TaskExecutor {
     return compiler.getProgress();
   }
 
-  /** As {@link #execute}, but returns an empty buffer if the task should be split for its size. */
-  public ByteBuffer tryExecute(List<BatchRange> ranges) {
-    if (ranges.size() == 1 && ranges.getFirst().recordCount() == 1) {
-      return execute(ranges);
-    }
-    ByteBuffer partial = computePartial(ranges, MAX_TABLE_BYTES);
-    return partial.remaining() > MAX_PARTIAL_BYTES ? ByteBuffer.allocate(0) : partial;
+  /** Sets the clock of {@link #getRereadNanos}. */
+  public void setCpuClock(LongSupplier cpuNanos) {
+    this.cpuNanos = cpuNanos;
   }
 
-  private ByteBuffer computePartial(List<BatchRange> ranges, long maxTableBytes) {
+  /** Returns how long the last task decompressed batches that other tasks decompress too. */
+  public long getRereadNanos() {
+    return rereadNanos;
+  }
+
+  /** Returns the views with the most state, if the last task was too large. */
+  public List<Integer> getOversizedViewIds() {
+    return oversizedViewIds;
+  }
+
+  /** As {@link #execute}, but returns an empty buffer if the task is too large. */
+  public ByteBuffer tryExecute(List<BatchRange> ranges) {
+    return ranges.size() == 1 && ranges.getFirst().recordCount() == 1
+        ? computePartial(ranges, MAX_RECORD_TABLE_BYTES, MAX_RECORD_PARTIAL_BYTES)
+        : computePartial(ranges, MAX_TABLE_BYTES, MAX_PARTIAL_BYTES);
+  }
+
+  private ByteBuffer computePartial(
+      List<BatchRange> ranges, long maxTableBytes, long maxPartialBytes) {
     TaskOutput output = new TaskOutput(plan, maxTableBytes);
     getProgress().reset();
     long recordCount = 0;
     rowCount = 0;
     arena.setSize(literalBytes);
-    for (int rangeIndex = 0; rangeIndex < ranges.size() && !isDiscarded(output); rangeIndex++) {
-      Map<Integer, String> rangeReasons =
-          Objects.requireNonNullElse(ranges.get(rangeIndex).poisonReasons(), Map.of());
-      if (rowCount > 0 && !rangeReasons.equals(poisonReasons)) {
-        aggregateRows(ranges, output, literalBytes);
-      }
-      poisonReasons = rangeReasons;
-      decodeRange(ranges, rangeIndex, output);
-      recordCount += ranges.get(rangeIndex).recordCount();
+    rereadNanos = 0;
+    oversizedViewIds = List.of();
+    for (int end = 0; end < ranges.size() && !isDiscarded(output); ) {
+      int start = end;
+      do {
+        recordCount += ranges.get(end++).recordCount();
+      } while (end < ranges.size() && ranges.get(end).isContinuationOf(ranges.get(end - 1)));
+      decodeBatch(ranges, start, end, output);
       if (arena.getSize() - literalBytes > MAX_PENDING_TEXT_BYTES) {
         aggregateRows(ranges, output, literalBytes);
       }
     }
     aggregateRows(ranges, output, literalBytes);
     arena.shrink(literalBytes + MAX_IDLE_ARENA_BYTES);
-    return isDiscarded(output) ? ByteBuffer.allocate(0) : output.encodePartial(recordCount);
+    ByteBuffer partial =
+        isDiscarded(output)
+            ? ByteBuffer.allocate(0)
+            : output.encodePartial(recordCount, maxPartialBytes);
+    if (!partial.hasRemaining() && !getProgress().isAborted()) {
+      oversizedViewIds = output.listLargestViewIds(poisonReasons.keySet());
+    }
+    return partial;
   }
 
   private boolean isDiscarded(TaskOutput output) {
     return output.isOversized() || getProgress().isAborted();
   }
 
-  private void decodeRange(List<BatchRange> ranges, int rangeIndex, TaskOutput output) {
-    BatchRange range = ranges.get(rangeIndex);
+  /** Decodes the ranges from {@code start} to below {@code end}, which continue one another. */
+  private void decodeBatch(List<BatchRange> ranges, int start, int end, TaskOutput output) {
+    BatchRange first = ranges.get(start);
+    BatchRange last = ranges.get(end - 1);
+    int recordCount = last.firstRecord() + last.recordCount() - first.firstRecord();
+    boolean isWhole = recordCount == first.declaredCount();
+    long startNanos = isWhole ? 0 : cpuNanos.getAsLong();
     try {
-      reader.read(range.batch(), range.declaredCount(), range.firstRecord(), range.recordCount());
+      reader.read(first.batch(), first.declaredCount(), first.firstRecord(), recordCount);
     } catch (DataException e) {
-      output.rejectBatch(range, e.getReason());
+      ranges.subList(start, end).forEach(range -> output.rejectBatch(range, e.getReason()));
       return;
+    } finally {
+      rereadNanos += isWhole ? 0 : cpuNanos.getAsLong() - startNanos;
     }
     int batchEnd = arena.getSize();
+    for (int rangeIndex = start; rangeIndex < end && !isDiscarded(output); rangeIndex++) {
+      BatchRange range = ranges.get(rangeIndex);
+      Map<Integer, String> reasons = Objects.requireNonNullElse(range.poisonReasons(), Map.of());
+      if (rowCount > 0 && !reasons.equals(poisonReasons)) {
+        aggregateRows(ranges, output, batchEnd);
+      }
+      poisonReasons = reasons;
+      decodeRange(ranges, rangeIndex, range.firstRecord() - first.firstRecord(), batchEnd, output);
+    }
+  }
+
+  /**
+   * The range starts at the reader's value {@code firstValue}. Its batch ends at {@code batchEnd}.
+   */
+  private void decodeRange(
+      List<BatchRange> ranges, int rangeIndex, int firstValue, int batchEnd, TaskOutput output) {
+    BatchRange range = ranges.get(rangeIndex);
     String tablePoisonReason = poisonReasons.get(-plan.table().id());
     for (int index = 0; index < range.recordCount(); index++) {
-      long text = reader.getValue(index);
+      long text = reader.getValue(firstValue + index);
       String reason = tablePoisonReason == null ? decodeRecord(text) : null;
       int recordIndex = range.firstRecord() + index;
       if (tablePoisonReason != null) {
@@ -202,27 +255,19 @@ public final class TaskExecutor {
   private void aggregateRows(List<BatchRange> ranges, TaskOutput output, int retainedBytes) {
     rows.selectAll(rowCount);
     compiler.startBatch();
-    for (int viewIndex = 0; viewIndex < views.length; viewIndex++) {
-      String poisonReason =
-          poisonReasons.isEmpty() ? null : poisonReasons.get(plan.views().get(viewIndex).id());
-      if (poisonReason != null) {
-        for (int row = 0; row < rowCount; row++) {
-          rejectRow(ranges, output, row, viewIndex, poisonReason);
-        }
-        if (views[viewIndex] instanceof ViewAggregator view
-            && sharesKeysWithUnmarkedView(output.getTables(), viewIndex)) {
-          view.addEmptyGroups(rows, output.getTables(), viewIndex);
-        }
-        continue;
+    getProgress().setPoisonReasons(poisonReasons);
+    int decodedBytes = arena.getSize();
+    for (int viewIndex = 0;
+        viewIndex < views.length && rowCount > 0 && !output.isOversized();
+        viewIndex++) {
+      // Whether a view has enough memory must not depend on the views before it.
+      if (arena.getSize() - decodedBytes > MAX_SHARED_STRING_BYTES) {
+        compiler.releaseStrings(decodedBytes);
       }
-      RowFailures failures = views[viewIndex].aggregate(rows, output.getTables(), viewIndex);
-      for (int row = 0; row < rowCount && !failures.isEmpty(); row++) {
-        String reason = failures.getReason(row);
-        if (reason != null) {
-          rejectRow(ranges, output, row, viewIndex, reason);
-        }
-      }
+      aggregateView(ranges, output, viewIndex);
+      output.updateTableBytes(viewIndex);
     }
+    getProgress().startView(EvaluationProgress.NO_VIEW);
     output.finishVector();
     getProgress().addSteps(callsUdf ? 0 : rowCount);
     vectorTextBytes = 0;
@@ -230,14 +275,38 @@ public final class TaskExecutor {
     arena.setSize(retainedBytes);
   }
 
-  private boolean sharesKeysWithUnmarkedView(GroupTables tables, int viewIndex) {
-    for (int otherIndex = 0; otherIndex < views.length; otherIndex++) {
-      if (tables.sharesKeys(viewIndex, otherIndex)
-          && !poisonReasons.containsKey(plan.views().get(otherIndex).id())) {
-        return true;
+  private void aggregateView(List<BatchRange> ranges, TaskOutput output, int viewIndex) {
+    int viewId = plan.views().get(viewIndex).id();
+    String poisonReason = poisonReasons.isEmpty() ? null : poisonReasons.get(viewId);
+    if (poisonReason != null) {
+      for (int row = 0; row < rowCount; row++) {
+        rejectRow(ranges, output, row, viewIndex, poisonReason);
+      }
+      addKeysForUnmarkedView(output.getTables(), viewIndex);
+      return;
+    }
+    getProgress().startView(viewId);
+    RowFailures failures = views[viewIndex].aggregate(rows, output.getTables(), viewIndex);
+    for (int row = 0; row < rowCount && !failures.isEmpty(); row++) {
+      String reason = failures.getReason(row);
+      if (reason != null) {
+        rejectRow(ranges, output, row, viewIndex, reason);
       }
     }
-    return false;
+  }
+
+  /** Evaluates the keys of a marked view, as the work of an unmarked one that shares them. */
+  private void addKeysForUnmarkedView(GroupTables tables, int viewIndex) {
+    for (int otherIndex = 0; otherIndex < views.length; otherIndex++) {
+      int otherId = plan.views().get(otherIndex).id();
+      if (tables.sharesKeys(viewIndex, otherIndex)
+          && !poisonReasons.containsKey(otherId)
+          && views[viewIndex] instanceof ViewAggregator view) {
+        getProgress().startView(otherId);
+        view.addEmptyGroups(rows, tables, viewIndex);
+        return;
+      }
+    }
   }
 
   private void rejectRow(

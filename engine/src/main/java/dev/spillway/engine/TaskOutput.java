@@ -2,12 +2,14 @@ package dev.spillway.engine;
 
 import dev.spillway.engine.aggregate.GroupTables;
 import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.engine.vector.ByteArena;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,9 @@ final class TaskOutput {
   /** By view index. A view is present once it has a dead letter. */
   private final Map<Integer, DeadLetterSection> deadLetters = new HashMap<>();
 
+  private final ByteArena rowText = new ByteArena(0);
+  private final ByteArena payloadBytes = new ByteArena(0);
+  private final long[] tableBytesByView;
   private final long maxBytes;
   private long memoryBytes;
 
@@ -30,6 +35,7 @@ final class TaskOutput {
     this.maxBytes = maxBytes;
     this.plan = plan;
     tables = new GroupTables(plan.views());
+    tableBytesByView = new long[plan.views().size()];
   }
 
   GroupTables getTables() {
@@ -67,39 +73,71 @@ final class TaskOutput {
   /** Call it only when every view has seen every record up to the last rejected one. */
   void finishVector() {
     Collections.sort(pendingDeadLetters);
-    for (DeadLetter letter : pendingDeadLetters) {
-      String viewName =
-          letter.viewIndex == ALL_VIEWS ? null : plan.views().get(letter.viewIndex).name();
-      getSection(letter.viewIndex)
-          .encoder
-          .addRow(
-              letter.range,
-              letter.recordIndex,
-              letter.recordCount,
-              viewName,
-              letter.reason,
-              letter.payload);
+    int start = 0;
+    while (start < pendingDeadLetters.size() && !isOversized()) {
+      int end = start + 1;
+      while (end < pendingDeadLetters.size()
+          && pendingDeadLetters.get(end).compareTo(pendingDeadLetters.get(start)) == 0) {
+        end++;
+      }
+      encodeDeadLetters(pendingDeadLetters.subList(start, end));
+      start = end;
     }
     pendingDeadLetters.clear();
-    memoryBytes = 0;
-    for (DeadLetterSection section : deadLetters.values()) {
-      memoryBytes += section.encoder.getMemoryBytes();
+  }
+
+  /** Encodes the dead letters of one record. */
+  private void encodeDeadLetters(List<DeadLetter> letters) {
+    for (int index = 0; index < letters.size(); index++) {
+      DeadLetter letter = letters.get(index);
+      String viewName =
+          letter.viewIndex == ALL_VIEWS ? null : plan.views().get(letter.viewIndex).name();
+      int length = letter.payload == null ? 0 : letter.payload.remaining();
+      DeadLetterEncoder encoder = getSection(letter.viewIndex).encoder;
+      memoryBytes -= encoder.getMemoryBytes();
+      encoder.addRow(
+          letter.range,
+          letter.recordIndex,
+          letter.recordCount,
+          viewName,
+          letter.reason,
+          letter.payload,
+          DeadLetterEncoder.getKeptLength(length, index, letters.size()));
+      memoryBytes += encoder.getMemoryBytes();
     }
+  }
+
+  /** Counts what a view's table has gained since the last call. */
+  void updateTableBytes(int viewIndex) {
+    long byteCount = tables.getOwnMemoryBytes(viewIndex);
+    memoryBytes += byteCount - tableBytesByView[viewIndex];
+    tableBytesByView[viewIndex] = byteCount;
+  }
+
+  /** Returns the views outside {@code excludedIds} that have at least half the largest table. */
+  List<Integer> listLargestViewIds(Set<Integer> excludedIds) {
+    Map<Integer, Long> bytesByViewId = new HashMap<>();
     for (int index = 0; index < plan.views().size(); index++) {
-      memoryBytes += tables.getTable(index).getMemoryBytes();
+      bytesByViewId.put(plan.views().get(index).id(), tables.getTable(index).getMemoryBytes());
     }
+    bytesByViewId.keySet().removeAll(excludedIds);
+    long largestBytes = bytesByViewId.values().stream().reduce(0L, Math::max);
+    bytesByViewId.values().removeIf(byteCount -> byteCount < largestBytes / 2);
+    return bytesByViewId.keySet().stream().sorted().toList();
   }
 
   boolean isOversized() {
     return memoryBytes > maxBytes;
   }
 
-  ByteBuffer encodePartial(long recordCount) {
+  /** Returns an empty buffer if the sections exceed {@code maxPartialBytes}. */
+  ByteBuffer encodePartial(long recordCount, long maxPartialBytes) {
     List<EncodedState> sections = new ArrayList<>();
     DeadLetterSection table = getSection(ALL_VIEWS);
     List<EncodedState> deadLetterSections = new ArrayList<>();
     deadLetterSections.add(table.encode(-plan.table().id(), recordCount));
-    for (int index = 0; index < plan.views().size(); index++) {
+    long byteCount = deadLetterSections.getFirst().getMaxEncodedBytes();
+    for (int index = 0; index < plan.views().size() && byteCount <= maxPartialBytes; index++) {
       int viewId = plan.views().get(index).id();
       DeadLetterSection own = deadLetters.get(index);
       long deadLetterCount = table.recordCount + (own == null ? 0 : own.recordCount);
@@ -107,18 +145,23 @@ final class TaskOutput {
       sections.add(
           new EncodedState(
               viewId, recordCount, deadLetterCount, digest, 0, tables.encodeSection(index)));
+      byteCount += sections.getLast().getMaxEncodedBytes();
       if (own != null) {
         deadLetterSections.add(own.encode(-viewId, recordCount));
+        byteCount += deadLetterSections.getLast().getMaxEncodedBytes();
       }
     }
     sections.addAll(deadLetterSections);
-    return Partials.encode(recordCount, sections);
+    return byteCount > maxPartialBytes
+        ? ByteBuffer.allocate(0)
+        : Partials.encode(recordCount, sections);
   }
 
   private DeadLetterSection getSection(int viewIndex) {
     DeadLetterSection section = deadLetters.get(viewIndex);
     if (section == null) {
-      section = new DeadLetterSection(plan.table().name());
+      section =
+          new DeadLetterSection(new DeadLetterEncoder(plan.table().name(), rowText, payloadBytes));
       deadLetters.put(viewIndex, section);
     }
     return section;
@@ -135,8 +178,8 @@ final class TaskOutput {
     long recordCount;
     long digest;
 
-    DeadLetterSection(String tableName) {
-      encoder = new DeadLetterEncoder(tableName);
+    DeadLetterSection(DeadLetterEncoder encoder) {
+      this.encoder = encoder;
     }
 
     EncodedState encode(int outputId, long coveredCount) {

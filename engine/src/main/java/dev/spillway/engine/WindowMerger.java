@@ -6,6 +6,7 @@ import dev.spillway.engine.aggregate.GroupTable;
 import dev.spillway.engine.aggregate.OutputState;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.result.RowBound;
 import dev.spillway.engine.result.RowSource;
 import dev.spillway.engine.result.ViewFinalizer;
 import java.nio.ByteBuffer;
@@ -30,6 +31,7 @@ public final class WindowMerger {
 
   private final OutputState state;
   private final ResultBound resultBound;
+  private final int maxRowBytes;
   private long recordCount;
   private long deadLetterCount;
   private long deadLetterDigest;
@@ -38,6 +40,11 @@ public final class WindowMerger {
 
   /** {@code view} is empty for dead letters. */
   public WindowMerger(int outputId, Optional<ViewDefinition> view) {
+    this(outputId, view, RowBound.MAX_BYTES);
+  }
+
+  WindowMerger(int outputId, Optional<ViewDefinition> view, int maxRowBytes) {
+    this.maxRowBytes = maxRowBytes;
     this.outputId = outputId;
     this.view = view.orElse(null);
     state = this.view == null ? new DeadLetterBlocks() : new GroupTable(this.view);
@@ -89,7 +96,7 @@ public final class WindowMerger {
     if (view == null) {
       throw new IllegalStateException("the dead letters have no top-k");
     }
-    return new ViewFinalizer(view, (GroupTable) state, windowStart, windowEnd)
+    return new ViewFinalizer(view, (GroupTable) state, windowStart, windowEnd, maxRowBytes)
         .selectCandidates(resultGroupCount).stream()
             .map(
                 candidates ->
@@ -145,7 +152,7 @@ public final class WindowMerger {
     }
     return state.getKeyCount() == 0
         ? _ -> true
-        : new ViewFinalizer(view, (GroupTable) state, windowStart, windowEnd)
+        : new ViewFinalizer(view, (GroupTable) state, windowStart, windowEnd, maxRowBytes)
             .openRows(omittedGroupCount);
   }
 

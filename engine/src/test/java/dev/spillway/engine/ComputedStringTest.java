@@ -69,7 +69,8 @@ class ComputedStringTest {
     long digestBytes = 20L * 64 * batch.recordCount();
     StateSize reserved =
         new StateBound(plan)
-            .computeSize(batch.batch(), batch.recordCount(), new DecompressedSize());
+            .computeSize(batch.batch(), batch.recordCount(), new DecompressedSize())
+            .state();
     assertThat(List.of(reserved, combiner.computeSize(1)))
         .allMatch(size -> size.resultBytes() > digestBytes && size.totalBytes() < digestBytes / 10);
   }

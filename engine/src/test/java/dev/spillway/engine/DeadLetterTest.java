@@ -201,7 +201,7 @@ class DeadLetterTest {
   @Test
   void deadLettersStayCompressedAndLongPayloadsAreCut() {
     List<String> events = new ArrayList<>(Collections.nCopies(5000, "not JSON ".repeat(400)));
-    events.add("x".repeat(3 << 20));
+    events.add("x".repeat(17 << 20));
     List<BatchRange> ranges = List.of(createRange(0, 0, events));
     Combiner combiner = new Combiner(COUNT_PLAN);
 
@@ -211,8 +211,8 @@ class DeadLetterTest {
     List<String> rows = new Pipeline(COUNT_PLAN, ranges, 0).getRows(DEAD_LETTERS);
     assertThat(rows).hasSize(5001);
     assertThat(rows.getLast())
-        .contains("'payload_length':3145728")
-        .hasSizeBetween(1 << 20, (1 << 20) + 500);
+        .contains("'payload_length':17825792")
+        .hasSizeBetween(16 << 20, (16 << 20) + 500);
   }
 
   private static void checkCounts(

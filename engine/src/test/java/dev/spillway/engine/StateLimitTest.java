@@ -112,6 +112,7 @@ class StateLimitTest {
   static long computeBound(TablePlan plan, BatchRange batch) {
     return new StateBound(plan)
         .computeSize(batch.batch(), batch.recordCount(), new DecompressedSize())
+        .state()
         .totalBytes();
   }
 

@@ -25,6 +25,16 @@ public interface Admission {
 
   Decision admitBatch(long chunkId, ProducerBatch batch);
 
+  /** Returns the version of the catalog by which batches are judged now. */
+  default long getCatalogVersion() {
+    return Long.MAX_VALUE;
+  }
+
+  /** Returns whether the sequencer refuses what was admitted under {@code catalogVersion}. */
+  default boolean isOutdated(int tableId, long catalogVersion) {
+    return false;
+  }
+
   /** Called when the log refuses a batch for a cause of its own, without asking. */
   default void onRefused(Refusal refusal) {}
 

@@ -69,6 +69,7 @@ final class InputAppender {
     int byteCount;
 
     long proposedNanos;
+    long catalogVersion;
 
     PendingChunk(ProposalQueue.Slot slot, long sealNanos) {
       this.slot = slot;
@@ -203,6 +204,7 @@ final class InputAppender {
   private void sealChunk() {
     ProposalQueue.Slot slot = link.getQueue(ProposalKind.INPUT).reserve();
     PendingChunk chunk = new PendingChunk(slot, lastSealNanos);
+    chunk.catalogVersion = admission.getCatalogVersion();
     stages.record(Stage.CHUNK_LINGER, lastSealNanos - arrivals.element().nanos());
     boolean hasDiskSpace = replicator.hasDiskSpace();
     Set<Integer> tableIds = new HashSet<>();
@@ -309,7 +311,8 @@ final class InputAppender {
 
   private void propose(PendingChunk chunk, ChunkDescriptor descriptor) {
     chunk.proposedNanos = environment.clock().getMonotonicNanos();
-    link.propose(chunk.slot, new Command.CommitInput(descriptor, chunk.batches));
+    link.propose(
+        chunk.slot, new Command.CommitInput(descriptor, chunk.batches, chunk.catalogVersion));
   }
 
   void onBatchesSequenced(long chunkId, List<AppendResult> outcomes) {
@@ -323,7 +326,16 @@ final class InputAppender {
     for (int index = 0; index < outcomes.size(); index++) {
       AppendResult outcome = outcomes.get(index);
       Arrival arrival = chunk.arrivals.get(index);
-      if (outcome.status() == Status.REFUSED || chunk.batches.get(index).isRefused()) {
+      BatchDescriptor batch = chunk.batches.get(index);
+      if (outcome.status() == Status.REFUSED
+          && !batch.isRefused()
+          && !arrival.result().isDone()
+          && admission.isOutdated(batch.tableId(), chunk.catalogVersion)) {
+        // The table's new views must judge it too.
+        requeueArrival(arrival);
+        continue;
+      }
+      if (outcome.status() == Status.REFUSED || batch.isRefused()) {
         reorderBuffer.suspendHolding(nowNanos);
       } else if (outcome.status() == Status.SEQUENCE_GAP
           && reorderBuffer.tryHold(arrival, nowNanos)) {

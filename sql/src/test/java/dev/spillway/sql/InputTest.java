@@ -169,8 +169,8 @@ class InputTest {
         new TaskExecutor(plan, getClass().getClassLoader())
             .execute(List.of(new BatchRange(batch, 0, 0, 0, 1, 0, 1, null)));
     StateBound bound = new StateBound(plan);
-    assertThat(bound.computeSize(batch, 1, new DecompressedSize()).totalBytes())
-        .isGreaterThan(bound.measurePartial(partial).totalBytes());
+    assertThat(bound.computeSize(batch, 1, new DecompressedSize()).state().totalBytes())
+        .isGreaterThan(bound.measurePartial(partial).state().totalBytes());
     LocalPipeline.Result result = createPipeline(plan, record).finishView(0);
     assertThat(result.deadLetterCount()).isEqualTo(deadLetterCount);
     assertThat(result.rows()).hasSize(deadLetterCount == 0 ? elementCount : 0);

@@ -33,6 +33,9 @@ final class Watchdog {
   /** A deadlock of class initializers looks like starvation, so it gets a longer timeout. */
   private static final int RUNNABLE_TIMEOUT_FACTOR = 4;
 
+  /** Static initializers may load large models, and run inside the first call of a UDF. */
+  private static final long INITIALIZER_TIMEOUT_NANOS = MILLISECONDS.toNanos(60_000);
+
   private static final int HANG_EXIT_CODE = 3;
 
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
@@ -93,13 +96,16 @@ final class Watchdog {
 
   /** Blocks until {@code evaluation} is done, or one of its steps has exceeded the timeout. */
   private boolean isHung(WorkerSession current, Evaluation evaluation) {
-    long timeoutNanos = MILLISECONDS.toNanos(evaluation.getTimeoutMillis());
+
     long cpuNanos = threads.getThreadCpuTime(taskThread.threadId());
     long stepCount = evaluation.getStepCount();
+    long stageNumber = evaluation.getStageNumber();
+    long initializerNanos = 0;
     long taskNanos = 0;
     long stepNanos = 0;
     long observedStepNanos = 0;
-    while (stepNanos < timeoutNanos && observedStepNanos < RUNNABLE_TIMEOUT_FACTOR * timeoutNanos) {
+    while (Math.max(stepNanos - initializerNanos, observedStepNanos / RUNNABLE_TIMEOUT_FACTOR)
+        < MILLISECONDS.toNanos(evaluation.getTimeoutMillis())) {
       LockSupport.parkNanos(CHECK_INTERVAL_NANOS);
       long usedCpuNanos = threads.getThreadCpuTime(taskThread.threadId()) - cpuNanos;
       ThreadInfo thread = threads.getThreadInfo(taskThread.threadId());
@@ -113,9 +119,18 @@ final class Watchdog {
       boolean isWaiting = thread.isInNative() || thread.getThreadState() != Thread.State.RUNNABLE;
       long usedNanos = isWaiting ? CHECK_INTERVAL_NANOS : usedCpuNanos;
       taskNanos += stepCount > 0 ? usedNanos : 0;
-      boolean isSameStep = stepCount == evaluation.getStepCount();
+      long previousStageNumber = stageNumber;
+      stageNumber = evaluation.getStageNumber();
+      boolean isSameStep = stageNumber == previousStageNumber;
       stepNanos = isSameStep ? stepNanos + usedNanos : 0;
-      observedStepNanos = isSameStep ? observedStepNanos + CHECK_INTERVAL_NANOS : 0;
+      // Unlike a deadlocked thread, a starved one uses some CPU time.
+      observedStepNanos =
+          isSameStep && usedNanos == 0 ? observedStepNanos + CHECK_INTERVAL_NANOS : 0;
+      if (!isSameStep) {
+        initializerNanos = 0;
+      } else if (initializerNanos < INITIALIZER_TIMEOUT_NANOS && isInStaticInitializer()) {
+        initializerNanos += usedNanos;
+      }
       stepCount = evaluation.getStepCount();
       current.reportProgress(evaluation, stepCount > 0 && stepNanos >= CHECK_INTERVAL_NANOS);
       if (taskNanos >= MAX_TASK_NANOS) {
@@ -123,6 +138,11 @@ final class Watchdog {
       }
     }
     return true;
+  }
+
+  private boolean isInStaticInitializer() {
+    return Arrays.stream(taskThread.getStackTrace())
+        .anyMatch(frame -> frame.getMethodName().equals("<clinit>"));
   }
 
   /** Signals run shutdown hooks too, so only an exit from the task thread is reported. */

@@ -6,6 +6,7 @@ import dev.spillway.transport.security.Credential;
 import dev.spillway.worker.jar.JarCache;
 import dev.spillway.worker.jar.JarDownloader;
 import dev.spillway.worker.protocol.ExecutorRole;
+import dev.spillway.worker.protocol.ExitCodes;
 import dev.spillway.worker.protocol.RouterMessage;
 import dev.spillway.worker.protocol.WorkerMessage.Hello;
 import java.io.BufferedReader;
@@ -91,6 +92,12 @@ public final class WorkerMain {
       }
     } catch (IOException e) {
       System.err.println("Executor " + workerId + " has no connection to " + node + ": " + e);
+    } catch (RuntimeException | Error e) {
+      System.err.println("Executor " + workerId + " failed outside an evaluation:");
+      e.printStackTrace();
+    } finally {
+      // Any other exit code is evidence against the record of the current task.
+      System.exit(ExitCodes.SESSION_ENDED);
     }
   }
 
@@ -141,6 +148,6 @@ public final class WorkerMain {
     } catch (IOException e) {
       System.err.println("Cannot read standard input: " + e);
     }
-    Runtime.getRuntime().halt(0);
+    Runtime.getRuntime().halt(ExitCodes.SESSION_ENDED);
   }
 }

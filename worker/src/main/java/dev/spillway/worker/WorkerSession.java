@@ -36,8 +36,10 @@ import org.jspecify.annotations.Nullable;
  * and computes each task inside {@link #onMessage}.
  */
 public final class WorkerSession implements ConnectionListener {
-  /** Covers the static initializers of UDF classes, which may load large models. */
   private static final int PLAN_TIMEOUT_MILLIS = 10_000;
+
+  /** A UDF may never return for synthetic arguments, and no table's task runs meanwhile. */
+  private static final int WARM_UP_TIMEOUT_MILLIS = 1_000;
 
   private static final int WARM_UP_RECORD_COUNT = 128;
   private static final int MAX_WARM_UP_ITERATION_COUNT = 2_000;
@@ -68,7 +70,14 @@ public final class WorkerSession implements ConnectionListener {
     }
 
     int getTimeoutMillis() {
-      return message instanceof RunTask task ? task.timeoutMillis() : PLAN_TIMEOUT_MILLIS;
+      if (message instanceof RunTask task) {
+        return task.timeoutMillis();
+      }
+      return getStepCount() > 0 ? WARM_UP_TIMEOUT_MILLIS : PLAN_TIMEOUT_MILLIS;
+    }
+
+    long getStageNumber() {
+      return progress.getStageNumber();
     }
 
     long getStepCount() {
@@ -178,7 +187,13 @@ public final class WorkerSession implements ConnectionListener {
   private ByteBuffer evaluate(
       TaskExecutor executor, RouterMessage message, List<BatchRange> ranges) {
     executor.getProgress().reset();
-    setEvaluation(new Evaluation(message, executor.getProgress()));
+    executor.setCpuClock(cpuNanos);
+    Evaluation running = new Evaluation(message, executor.getProgress());
+    running.progress.setObserver(
+        message instanceof RunTask task && task.isIsolated() && running.isSingleRecord()
+            ? new StageReporter(task.taskId(), this::send)
+            : null);
+    setEvaluation(running);
     ByteBuffer partial = executor.tryExecute(ranges);
     setEvaluation(null);
     return partial;
@@ -236,7 +251,7 @@ public final class WorkerSession implements ConnectionListener {
       throw new FormatException("task " + task.taskId() + " uses unknown plan " + task.planId());
     }
     if (task.isIsolated()) {
-      send(new TaskStarted(task.taskId()));
+      send(new TaskStarted(task.taskId(), EvaluationProgress.NO_VIEW, EvaluationProgress.NO_CALL));
     }
     long startCpuNanos = cpuNanos.getAsLong();
     long startWaitNanos = waitNanos.getAsLong();
@@ -257,7 +272,15 @@ public final class WorkerSession implements ConnectionListener {
     EvaluationProgress progress = executor.getProgress();
     long abortedStepCount =
         progress.isAborted() && !partial.hasRemaining() ? progress.getStepCount() : 0;
-    send(new TaskCompleted(task.taskId(), costNanos, taskWaitNanos, abortedStepCount, partial));
+    send(
+        new TaskCompleted(
+            task.taskId(),
+            costNanos,
+            taskWaitNanos,
+            abortedStepCount,
+            executor.getRereadNanos(),
+            executor.getOversizedViewIds(),
+            partial));
   }
 
   private void fail(RouterMessage message, Throwable cause) {

@@ -10,6 +10,7 @@ import dev.spillway.transport.netty.NettyTransport;
 import dev.spillway.transport.netty.TransportSettings;
 import dev.spillway.transport.security.ClusterSecret;
 import dev.spillway.worker.process.WorkerCommand;
+import dev.spillway.worker.protocol.RouterMessage;
 import dev.spillway.worker.protocol.WorkerMessage;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -86,7 +87,12 @@ final class FakeNode implements AutoCloseable {
     /** Skips the reports of a running task, whose number depends on the machine's speed. */
     WorkerMessage receiveWorkerMessage() throws InterruptedException {
       WorkerMessage message = WorkerMessage.decode(receive());
-      return message instanceof WorkerMessage.TaskRunning ? receiveWorkerMessage() : message;
+      if (message instanceof WorkerMessage.TaskRunning) {
+        // A worker leaves a router that is silent for 3 s.
+        connection.send(new RouterMessage.Heartbeat().encode());
+        return receiveWorkerMessage();
+      }
+      return message;
     }
 
     /** Waits for the close, and returns the messages that were not received. */

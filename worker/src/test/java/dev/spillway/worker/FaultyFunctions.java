@@ -1,6 +1,7 @@
 package dev.spillway.worker;
 
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 
 /** A UDF that fails in the way that its argument names. */
 public final class FaultyFunctions {
@@ -16,10 +17,18 @@ public final class FaultyFunctions {
     if (action.equals("exit") || (action.equals("require-plain-jvm") && !isLikePlainJvm())) {
       System.exit(0);
     }
+    if (action.equals("halt")) {
+      Runtime.getRuntime().halt(0);
+    }
     if (action.equals("sleep")) {
       LockSupport.parkNanos(600_000_000);
     }
-    return true;
+    return !action.equals("initialize") || SlowModel.IS_LOADED;
+  }
+
+  private static final class SlowModel {
+    static final boolean IS_LOADED =
+        Stream.of("sleep", "sleep", "sleep").allMatch(FaultyFunctions::perform);
   }
 
   /** The test's jar has the first resource only for Java 17 and later, and has no library. */

@@ -37,7 +37,9 @@ public final class ProtocolFuzzTest {
             join(new RouterMessage.RunTask(1, 1, 100, false, ranges).encode()),
             join(new WorkerMessage.Hello(7, ExecutorRole.RESIDENT).encode()),
             join(new WorkerMessage.PlanFailed(1, true, "reason").encode()),
-            join(new WorkerMessage.TaskCompleted(1, 2, 1, 0, ByteBuffer.allocate(4)).encode()),
+            join(
+                new WorkerMessage.TaskCompleted(1, 2, 1, 0, 1, List.of(1), ByteBuffer.allocate(4))
+                    .encode()),
             join(
                 new LauncherRequest.Configure(1, List.of(new Address("a", 1)), List.of(plan))
                     .encode()),

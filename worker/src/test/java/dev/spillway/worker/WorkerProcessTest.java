@@ -16,6 +16,7 @@ import dev.spillway.worker.FakeNode.Peer;
 import dev.spillway.worker.process.ResidentExecutors;
 import dev.spillway.worker.process.WorkerCommand;
 import dev.spillway.worker.protocol.ExecutorRole;
+import dev.spillway.worker.protocol.ExitCodes;
 import dev.spillway.worker.protocol.RouterMessage;
 import dev.spillway.worker.protocol.WorkerMessage;
 import dev.spillway.worker.protocol.WorkerMessage.Hello;
@@ -67,8 +68,12 @@ class WorkerProcessTest {
     TaskCompleted first = (TaskCompleted) worker.receiveWorkerMessage();
     assertThat(first.taskId()).isOne();
     assertThat(Partials.readRecordCount(first.partial())).isEqualTo(3);
-    assertThat(worker.receiveWorkerMessage()).isEqualTo(new WorkerMessage.TaskStarted(2));
-    assertThat(((TaskCompleted) worker.receiveWorkerMessage()).taskId()).isEqualTo(2);
+    assertThat(worker.receiveWorkerMessage()).isEqualTo(new WorkerMessage.TaskStarted(2, 0, 0));
+    int viewId = PLAN.views().getFirst().id();
+    assertThat(worker.receiveWorkerMessage())
+        .isEqualTo(new WorkerMessage.TaskStarted(2, viewId, 0));
+    assertThat(((WorkerMessage.TaskStarted) worker.receiveWorkerMessage()).callId()).isNegative();
+    assertThat(((TaskCompleted) receiveOutcome(worker)).taskId()).isEqualTo(2);
     worker.connection.send(new RouterMessage.Retire().encode());
     assertExited();
   }
@@ -138,7 +143,7 @@ class WorkerProcessTest {
     String pause =
         "sleep 0.3; kill -STOP %d; sleep 2; kill -CONT %d".formatted(process.pid(), process.pid());
     new ProcessBuilder("sh", "-c", pause).start().waitFor();
-    assertThat(worker.receiveWorkerMessage()).isInstanceOf(TaskCompleted.class);
+    assertThat(receiveOutcome(worker)).isInstanceOf(TaskCompleted.class);
   }
 
   @Test
@@ -191,6 +196,45 @@ class WorkerProcessTest {
     Peer worker = startReadyWorker();
     sendTask(worker, 1, UNREACHABLE_TIMEOUT_MILLIS, false, "require-plain-jvm");
     assertThat(worker.receiveWorkerMessage()).isInstanceOf(TaskCompleted.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"halt, none, true", "block, kill, false", "sleep, disconnect, false"})
+  void theExitCodeShowsWhetherAResidentExecutorEndedItself(
+      String action, String fault, boolean isEvidence) throws Exception {
+    try (ResidentExecutors residents = new ResidentExecutors(command, node.address, 1)) {
+      residents.start();
+      Peer executor = node.awaitWorker();
+      long workerId = ((Hello) executor.receiveWorkerMessage()).workerId();
+      executor.connection.send(new RouterMessage.LoadPlan(1, 0, PLAN).encode());
+      executor.receiveWorkerMessage();
+      sendTask(executor, 1, UNREACHABLE_TIMEOUT_MILLIS, true, action);
+      executor.receiveWorkerMessage();
+
+      if (fault.equals("kill")) {
+        residents.kill(workerId);
+      } else if (fault.equals("disconnect")) {
+        executor.connection.close();
+      }
+      node.awaitWorker();
+
+      assertThat(ExitCodes.isCausedByEvaluation(residents.findExitCode(workerId).orElseThrow()))
+          .isEqualTo(isEvidence);
+    }
+  }
+
+  @Test
+  void doesNotBlameARecordForASlowStaticInitializer() throws Exception {
+    Peer worker = startReadyWorker();
+
+    sendTask(worker, 1, 1_000, false, "initialize");
+
+    assertThat(worker.receiveWorkerMessage()).isInstanceOf(TaskCompleted.class);
+  }
+
+  private static WorkerMessage receiveOutcome(Peer worker) throws Exception {
+    WorkerMessage message = worker.receiveWorkerMessage();
+    return message instanceof WorkerMessage.TaskStarted ? receiveOutcome(worker) : message;
   }
 
   private Peer startReadyWorker() throws Exception {

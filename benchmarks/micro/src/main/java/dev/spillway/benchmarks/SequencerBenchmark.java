@@ -90,7 +90,9 @@ public class SequencerBenchmark {
           Proposal.create(
               chunkId,
               new Command.CommitInput(
-                  new ChunkDescriptor(chunkId, 1, 0, List.of(0, 1, 2), NODE_COUNT), batches)));
+                  new ChunkDescriptor(chunkId, 1, 0, List.of(0, 1, 2), NODE_COUNT),
+                  batches,
+                  Long.MAX_VALUE)));
     }
     apply(proposals);
     if (state.getEventCount() != batchCount * RECORDS_PER_BATCH) {

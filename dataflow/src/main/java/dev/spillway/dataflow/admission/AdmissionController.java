@@ -3,6 +3,7 @@ package dev.spillway.dataflow.admission;
 import dev.spillway.dataflow.admission.AdmissionLimits.TableLoad;
 import dev.spillway.dataflow.routing.JobRunner;
 import dev.spillway.dataflow.routing.RouterStatus;
+import dev.spillway.engine.BatchSize;
 import dev.spillway.engine.StateSize;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.log.Admission;
@@ -11,6 +12,7 @@ import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.BatchDescriptor;
 import dev.spillway.log.state.InputBatch;
+import dev.spillway.log.state.InputPlans;
 import dev.spillway.log.state.NodeReport;
 import dev.spillway.log.state.PendingWindow;
 import dev.spillway.log.state.Refusal;
@@ -69,7 +71,8 @@ public final class AdmissionController implements Admission {
     this.clock = clock;
     this.sealListener = sealListener;
     metrics = new AdmissionMetrics(registry);
-    sizer = new BatchSizer(limits, jobRunner);
+    sizer =
+        new BatchSizer(limits, jobRunner, tableId -> InputPlans.listPlans(log.getState(), tableId));
     delays = new WindowDelays(limits.maxDelayMillis());
   }
 
@@ -85,6 +88,7 @@ public final class AdmissionController implements Admission {
   /** Takes a new sample of the load. {@code usage} is what the pipeline holds. */
   public void update(MemoryUsage usage) {
     SequencerState state = log.getState();
+    sizer.refreshPlans(state.getCatalog(), state.getTimeMillis());
     RouterStatus router = jobRunner.getStatus();
     reservations.removeDecided(state.getNodes()::isDecided);
     reservations.addMemoryUsage(usage);
@@ -198,19 +202,20 @@ public final class AdmissionController implements Admission {
             state.getSettings().keyGroupCount(),
             state.getTimeMillis(),
             diskQuotaBytes);
-    CompletableFuture<StateSize> measurement = sizer.computeSize(batch, cluster);
+    CompletableFuture<BatchSize> measurement = sizer.computeSize(batch, cluster);
     return measurement.isDone()
         ? reserveMemory(chunkId, batch, load, measurement.resultNow())
         : new Decision.Deferred(measurement);
   }
 
   private Decision reserveMemory(
-      long chunkId, ProducerBatch batch, TableLoad load, StateSize size) {
-    Optional<String> oversizeReason = limits.findOversizeReason(size);
+      long chunkId, ProducerBatch batch, TableLoad load, BatchSize batchSize) {
+    Optional<String> oversizeReason = limits.findOversizeReason(batchSize);
     if (oversizeReason.isPresent()) {
       return new Decision.Rejected(
           AppendResult.reject(AppendResult.Status.TOO_LARGE, oversizeReason.get()));
     }
+    StateSize size = batchSize.getReservation();
     Optional<Refusal> refusal =
         limits
             .findLargeBatchRefusal(load, size)
@@ -244,5 +249,15 @@ public final class AdmissionController implements Admission {
   @Override
   public void onSealed(long chunkId, List<BatchDescriptor> batches) {
     sealListener.accept(chunkId, batches);
+  }
+
+  @Override
+  public long getCatalogVersion() {
+    return log.getState().getCatalogVersion();
+  }
+
+  @Override
+  public boolean isOutdated(int tableId, long catalogVersion) {
+    return InputPlans.hasChanged(log.getState(), tableId, catalogVersion);
   }
 }

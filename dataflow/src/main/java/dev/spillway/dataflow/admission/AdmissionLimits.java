@@ -1,6 +1,8 @@
 package dev.spillway.dataflow.admission;
 
+import dev.spillway.engine.BatchSize;
 import dev.spillway.engine.StateSize;
+import dev.spillway.engine.TaskExecutor;
 import dev.spillway.log.state.Refusal;
 import dev.spillway.log.state.Refusal.Cause;
 import java.util.Optional;
@@ -97,6 +99,21 @@ public record AdmissionLimits(
               .formatted(MAX_TABLE_BYTES, load.nodeId));
     }
     return Optional.empty();
+  }
+
+  /** Returns why a batch, one of its records or one of its rows fits no node, however idle. */
+  Optional<String> findOversizeReason(BatchSize size) {
+    if (size.recordBytes() > TaskExecutor.MAX_RECORD_PARTIAL_BYTES) {
+      return Optional.of(
+          "one event of the batch adds more than the limit of %d bytes of window state; send smaller events"
+              .formatted(TaskExecutor.MAX_RECORD_PARTIAL_BYTES));
+    }
+    if (size.rowBytes() > BatchSize.MAX_ROW_BYTES) {
+      return Optional.of(
+          "one result row of the batch could need %d bytes, above the limit of %d; send shorter strings or give the nodes more memory"
+              .formatted(size.rowBytes(), BatchSize.MAX_ROW_BYTES));
+    }
+    return findOversizeReason(size.getReservation());
   }
 
   /** Returns why a batch that can add {@code size} fits no node, however idle. */

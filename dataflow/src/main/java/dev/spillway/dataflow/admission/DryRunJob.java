@@ -3,8 +3,8 @@ package dev.spillway.dataflow.admission;
 import dev.spillway.dataflow.routing.Job;
 import dev.spillway.dataflow.routing.JobListener;
 import dev.spillway.dataflow.routing.JobRunner;
+import dev.spillway.engine.BatchSize;
 import dev.spillway.engine.StateBound;
-import dev.spillway.engine.StateSize;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.state.InputBatch;
@@ -15,11 +15,11 @@ import java.util.concurrent.CompletableFuture;
 
 /** Aggregates a batch that is not admitted yet, only to learn the size of its state. */
 final class DryRunJob implements JobListener {
-  private final CompletableFuture<StateSize> result = new CompletableFuture<>();
+  private final CompletableFuture<BatchSize> result = new CompletableFuture<>();
   private final StateBound bound;
   private final long maxBytes;
   private final Job job;
-  private StateSize size = StateSize.ZERO;
+  private BatchSize size = BatchSize.ZERO;
 
   /** Starts the job, which stops early once the size exceeds {@code maxBytes}. */
   DryRunJob(
@@ -43,17 +43,30 @@ final class DryRunJob implements JobListener {
     job.close();
   }
 
-  CompletableFuture<StateSize> getResult() {
+  CompletableFuture<BatchSize> getResult() {
     return result;
   }
 
   @Override
   public void onPartial(ByteBuffer partial) {
     size = size.addInput(bound.measurePartial(partial));
-    if (size.totalBytes() > maxBytes) {
+    if (size.getReservation().totalBytes() > maxBytes) {
       job.cancel();
       onCovered();
     }
+  }
+
+  /** Ends the job without a result. */
+  void cancel() {
+    job.cancel();
+    // Whoever waits asks again, and starts another job.
+    result.complete(BatchSize.ZERO);
+  }
+
+  @Override
+  public void onOversizedRecord() {
+    job.cancel();
+    result.complete(new BatchSize(size.state(), Long.MAX_VALUE, 0, 0));
   }
 
   @Override

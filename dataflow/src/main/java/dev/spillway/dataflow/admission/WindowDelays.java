@@ -1,12 +1,14 @@
 package dev.spillway.dataflow.admission;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
- * How long each table's oldest window has waited for its result. A wait counts from the end of the
- * last outage at the earliest, because windows that an outage delayed are no sign of overload. It
- * is at least the duration of the input after that window, which no outage or restart resets.
+ * How long each table's oldest window has waited for its result. A wait excludes the duration of
+ * each outage, because windows that an outage delayed are no sign of overload. It is at least the
+ * duration of the input after that window, which no outage or restart resets.
  */
 final class WindowDelays {
   /** A working sequencer commits many entries in this time. */
@@ -20,7 +22,11 @@ final class WindowDelays {
   private Map<Integer, Long> oldestEndByTableId = Map.of();
   private Map<Integer, Long> laterInputMillisByTableId = Map.of();
   private long timeMillis;
-  private long outageEndMillis;
+
+  /** The outages since the end of the oldest window, in order. */
+  private final Deque<Outage> outages = new ArrayDeque<>();
+
+  private record Outage(long startMillis, long endMillis) {}
 
   WindowDelays(long maxDelayMillis) {
     this.maxDelayMillis = maxDelayMillis;
@@ -37,8 +43,14 @@ final class WindowDelays {
       long nowMillis,
       boolean isServing) {
     if (!isServing || nowMillis - timeMillis > OUTAGE_MILLIS) {
-      outageEndMillis = nowMillis;
+      boolean isContinued = !outages.isEmpty() && outages.getLast().endMillis == timeMillis;
+      outages.add(
+          new Outage(isContinued ? outages.removeLast().startMillis : timeMillis, nowMillis));
     }
+    // A window can lose its results again, so recent outages are kept even if none is waiting.
+    long oldestEndMillis =
+        oldestEnds.values().stream().reduce(nowMillis - maxDelayMillis, Math::min);
+    outages.removeIf(outage -> outage.endMillis < oldestEndMillis);
     timeMillis = nowMillis;
     oldestEndByTableId = oldestEnds;
     laterInputMillisByTableId = laterInputMillis;
@@ -52,9 +64,11 @@ final class WindowDelays {
 
   long computeDelayMillis(int tableId) {
     long endMillis = oldestEndByTableId.getOrDefault(tableId, timeMillis);
-    return Math.max(
-        laterInputMillisByTableId.getOrDefault(tableId, 0L),
-        timeMillis - Math.max(endMillis, outageEndMillis));
+    long waitMillis = timeMillis - endMillis;
+    for (Outage outage : outages) {
+      waitMillis -= Math.max(0, outage.endMillis - Math.max(outage.startMillis, endMillis));
+    }
+    return Math.max(laterInputMillisByTableId.getOrDefault(tableId, 0L), waitMillis);
   }
 
   boolean isRecovering(int tableId) {

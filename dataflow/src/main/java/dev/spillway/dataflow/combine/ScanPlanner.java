@@ -79,16 +79,6 @@ final class ScanPlanner {
     return scans;
   }
 
-  /**
-   * Returns whether a separation would put the expensive views of {@code scan} in several scans.
-   */
-  static boolean isSeparable(Slice slice, Scan scan) {
-    Set<List<Expression>> callLists = new HashSet<>();
-    scan.plan.views().forEach(view -> callLists.add(listExpensiveCalls(view)));
-    callLists.remove(List.of());
-    return callLists.size() > 1 && !isJoint(slice);
-  }
-
   private static boolean isJoint(Slice slice) {
     return slice.hasJointDeadLetters() && slice.listPendingOutputIds().contains(-slice.tableId());
   }

@@ -70,6 +70,11 @@ final class SpeculativeJob implements JobListener {
     fail();
   }
 
+  @Override
+  public void onOversizedRecord() {
+    fail();
+  }
+
   private void fail() {
     job.cancel();
     isFailed = true;

@@ -247,16 +247,6 @@ final class UnitJob implements JobListener {
   }
 
   @Override
-  public List<Integer> listSuspectViewIds() {
-    return scan.expensiveViewIds().stream().sorted().toList();
-  }
-
-  @Override
-  public boolean isSeparable() {
-    return ScanPlanner.isSeparable(slice, scan);
-  }
-
-  @Override
   public void onCovered() {
     endStep(Step.LAST_TASKS, context.getNodeId());
     List<List<MergeTarget>> targets = new ArrayList<>();

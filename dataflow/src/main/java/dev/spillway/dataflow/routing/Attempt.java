@@ -15,6 +15,11 @@ final class Attempt {
   /** Whether the executor has confirmed the start, which only isolated attempts ask for. */
   boolean isStarted;
 
+  /** The view and the UDF call that the executor started last, or 0. Set for one record only. */
+  int viewId;
+
+  int callId;
+
   /** Whether a UDF call of this attempt has been reported as slow. A copy would be as slow. */
   boolean isSlow;
 

@@ -8,6 +8,7 @@ import dev.spillway.engine.BatchRange;
 import dev.spillway.transport.Clock;
 import dev.spillway.transport.Scheduler;
 import dev.spillway.worker.protocol.ExecutorRole;
+import dev.spillway.worker.protocol.ResidentControl;
 import dev.spillway.worker.protocol.RouterMessage.RunTask;
 import dev.spillway.worker.protocol.WorkerMessage.TaskCompleted;
 import java.util.ArrayList;
@@ -53,6 +54,7 @@ final class Dispatcher {
       Clock clock,
       Scheduler mainLoop,
       ExecutorPool pool,
+      ResidentControl residents,
       RouterMetrics metrics) {
     this.cluster = cluster;
     this.clock = clock;
@@ -61,7 +63,7 @@ final class Dispatcher {
     this.metrics = metrics;
     selector = new ExecutorSelector(pool);
     jobs = new JobQueue(clock, this::scheduleDispatch);
-    poison = new PoisonIsolator(cluster, metrics, task -> enqueue(task, false));
+    poison = new PoisonIsolator(cluster, residents, metrics, task -> enqueue(task, false));
   }
 
   /** Dispatches after the current main loop task, so that one entry's chunks are cut together. */
@@ -82,6 +84,7 @@ final class Dispatcher {
         }
       }
     }
+    poison.checkPendingExits(nowNanos);
     poison.checkPendingMarks(nowNanos);
     scheduleDispatch();
   }
@@ -100,14 +103,15 @@ final class Dispatcher {
           "task %d took %d ns, of which it waited %d"
               .formatted(task.id, result.costNanos(), result.waitNanos()));
     }
-    if (!isSplitRequest(task, result)) {
+    if (!isDeclined(task, result)) {
       cluster.validatePartial(task.ledger.plan, result.partial(), task.recordCount);
     }
   }
 
   /** An executor sends no partial for a task whose output or duration is too large. */
-  private static boolean isSplitRequest(Task task, TaskCompleted result) {
-    return !result.partial().hasRemaining() && task.recordCount > 1;
+  private static boolean isDeclined(Task task, TaskCompleted result) {
+    return !result.partial().hasRemaining()
+        && (task.recordCount > 1 || !result.oversizedViewIds().isEmpty());
   }
 
   /** Accepts a validated result, unless its task is no longer open. */
@@ -126,10 +130,15 @@ final class Dispatcher {
     if (task.isOpen() && (result.abortedStepCount() > 0 || attempt.isSlow)) {
       task.ledger.confirmCounts();
     }
-    if (isSplitRequest(task, result) && task.isOpen()) {
-      split(task, OVERSIZED_PIECE_COUNT);
+    boolean isDeclined = isDeclined(task, result);
+    if (isDeclined && task.isOpen()) {
+      if (task.recordCount > 1) {
+        split(task, OVERSIZED_PIECE_COUNT);
+      } else {
+        poison.handleOversizedRecord(task, result.oversizedViewIds(), nowNanos);
+      }
     }
-    boolean isAccepted = task.ledger.cover(task);
+    boolean isAccepted = !isDeclined && task.ledger.cover(task);
     metrics.recordAttempt(executor, attempt, isAccepted, result.costNanos(), busyNanos);
     scheduleDispatch();
     if (isAccepted) {
@@ -157,7 +166,7 @@ final class Dispatcher {
       if (task.isOpen()) {
         metrics.retries.inc();
         if (isCurrent) {
-          poison.handleFailure(attempt, reason, clock.getMonotonicNanos());
+          poison.handleFailure(executor, attempt, reason, clock.getMonotonicNanos());
         } else {
           enqueue(task, false);
         }
@@ -181,6 +190,7 @@ final class Dispatcher {
       plan.recordSlowRecord(result.costNanos());
     } else {
       plan.recordTaskCost(result.costNanos(), attempt.task.recordCount);
+      plan.recordDivisibleCost(result.costNanos() - result.rereadNanos(), attempt.task.recordCount);
     }
   }
 
@@ -374,7 +384,7 @@ final class Dispatcher {
     RoutedPlan plan = task.ledger.plan;
     List<BatchRange> ranges = new ArrayList<>(task.ranges.size());
     for (RecordRange range : task.ranges) {
-      range.resolve(cluster.getPoisonReasons(plan.getTableId(), range.batch().partition()), ranges);
+      range.resolve(poison.getPoisonReasons(task.ledger, range.batch().partition()), ranges);
     }
     Attempt attempt = new Attempt(task, task.isHedge);
     task.runningAttemptCount++;

@@ -62,9 +62,10 @@ final class ExecutorSelector {
                 || executor.isRunning(task)
                 || executor.getReadyNanos(nowNanos) < task.minExecutorAgeNanos);
     // Workers are often killed in groups, and a second loss would make the records suspects.
-    if (task.failureCount == 1
-        && !task.isIsolated
-        && candidates.stream().anyMatch(executor -> executor.isResident)) {
+    if ((task.failureCount == 1
+            && !task.isIsolated
+            && candidates.stream().anyMatch(executor -> executor.isResident))
+        || (task.prefersResident && hasReadyResident(plan))) {
       candidates.removeIf(executor -> !executor.isResident);
     }
     long taskNanos = task.estimateNanos();
@@ -98,6 +99,11 @@ final class ExecutorSelector {
       best.lastTaskSequence = ++taskSequence;
     }
     return best;
+  }
+
+  private boolean hasReadyResident(RoutedPlan plan) {
+    return pool.getExecutors().stream()
+        .anyMatch(executor -> executor.isResident && executor.isReady(plan));
   }
 
   private List<RemoteExecutor> listCandidates(RoutedPlan plan, boolean isRepeated) {

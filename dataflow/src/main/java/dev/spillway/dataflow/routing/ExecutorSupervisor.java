@@ -135,13 +135,23 @@ final class ExecutorSupervisor {
     // A resident executor measures each new plan, for the scaler and the first tasks.
     boolean isWarm =
         executor.isResident ? executor.hasRunTask() && plan.isMeasured() : !executor.isCold();
-    if (!plan.isWarmUpSafe() || plan.isSlow() || isWarm || isNeededNow) {
+    if (!plan.isWarmUpSafe()
+        || plan.isSlow()
+        || isWarm
+        || isNeededNow
+        || (executor.isResident && canDelayOtherTable(plan))) {
       return 0;
     }
     return config.warmUpMillis()
         * (plans.getPlans().stream().anyMatch(plans::isInUse)
             ? 1
             : Math.ceilDiv(IDLE_WARM_UP_FACTOR, plans.getPlans().size()));
+  }
+
+  /** A UDF can take any time for synthetic arguments. */
+  private boolean canDelayOtherTable(RoutedPlan plan) {
+    return plan.plan.callsUdf()
+        && plans.getPlans().stream().anyMatch(other -> other.getTableId() != plan.getTableId());
   }
 
   private void evict(RemoteExecutor executor, @Nullable String taskFailureReason) {
@@ -172,9 +182,11 @@ final class ExecutorSupervisor {
     long nowNanos = clock.getMonotonicNanos();
     switch (message) {
       case TaskCompleted result -> dispatcher.validateResult(executor, result);
-      case TaskStarted(long taskId) -> {
+      case TaskStarted(long taskId, int viewId, int callId) -> {
         Attempt attempt = executor.getCurrentAttempt(taskId);
         attempt.isStarted = attempt.isIsolated;
+        attempt.viewId = viewId;
+        attempt.callId = callId;
       }
       case TaskRunning(long taskId, boolean isCallSlow) -> {
         Attempt attempt = executor.getCurrentAttempt(taskId);

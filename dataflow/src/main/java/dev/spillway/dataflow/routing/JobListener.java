@@ -1,7 +1,6 @@
 package dev.spillway.dataflow.routing;
 
 import java.nio.ByteBuffer;
-import java.util.List;
 
 /** Receives the output of a {@link Job} on the main loop. */
 public interface JobListener {
@@ -22,24 +21,14 @@ public interface JobListener {
    */
   default void onExecutorLost() {}
 
-  /**
-   * Returns whether the partials are only measured. A poison record is then left out, without a
-   * mark.
-   */
+  /** Returns whether the partials are only measured. Poison marks then apply to this job only. */
   default boolean isDryRun() {
     return false;
   }
 
-  /** Returns the views whose code can end an executor. A poison mark applies to them first. */
-  default List<Integer> listSuspectViewIds() {
-    return List.of();
-  }
-
   /**
-   * Returns whether the suspect views have different calls. Such a job gets no poison mark, because
-   * its lost executors cause it to be replaced by one job per set of calls.
+   * Called when the state of one record exceeds an executor's limit. Unless the listener cancels
+   * the job, the views with the most state get a poison mark.
    */
-  default boolean isSeparable() {
-    return false;
-  }
+  default void onOversizedRecord() {}
 }

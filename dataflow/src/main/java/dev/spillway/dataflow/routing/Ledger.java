@@ -7,7 +7,10 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 
 /**
@@ -31,6 +34,9 @@ final class Ledger {
 
   /** Open tasks whose input is in memory and that wait for an executor. */
   final Deque<Task> queuedTasks = new ArrayDeque<>();
+
+  /** A dry run's records have no offsets in the log, so its poison marks stay here. */
+  final NavigableMap<Long, Map<Integer, String>> dryRunPoisonReasons = new TreeMap<>();
 
   int loadingTaskCount;
   long lastLoadNanos;

@@ -3,10 +3,16 @@ package dev.spillway.dataflow.routing;
 import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
 import static dev.spillway.dataflow.routing.Nanos.SECOND;
 
+import dev.spillway.engine.TaskExecutor;
 import dev.spillway.log.state.Command;
+import dev.spillway.worker.protocol.ExitCodes;
+import dev.spillway.worker.protocol.ResidentControl;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -16,12 +22,12 @@ import org.slf4j.LoggerFactory;
  * Finds the records that crash or hang executors.
  *
  * <p>A failed task is split until one record remains. That record is marked as poison after it has
- * failed alone on three executors that each reported the cause, or on six that vanished just after
- * confirming its start. A killed or paused executor reports nothing, and any success ends the
- * suspicion. The record is skipped only once the mark is visible in the replicated state.
+ * ended three executors in the same view. The evidence is an executor's own report, or an exit code
+ * that its own code caused. An executor that is killed, paused or cut off is no evidence, however
+ * often that happens. The record is skipped only once the mark is visible in the replicated state.
  *
- * <p>The mark applies to the job's suspect views. A record that still ends executors then gets a
- * second mark, for all views.
+ * <p>The mark applies to that view, and to the others that make the same UDF call with the same
+ * arguments. It applies to all views only if the work that they share has failed.
  */
 final class PoisonIsolator {
   private static final Logger LOG = LoggerFactory.getLogger(PoisonIsolator.class);
@@ -29,22 +35,31 @@ final class PoisonIsolator {
   /** Every round of splitting costs an executor, so a wide split is cheaper than bisection. */
   private static final int PIECE_COUNT = 64;
 
-  private static final int REPORTED_FAILURE_WEIGHT = 2;
-  private static final int POISON_WEIGHT = 6;
+  private static final int REQUIRED_EVIDENCE_COUNT = 3;
+  private static final long EXIT_CODE_TIMEOUT_NANOS = SECOND;
   private static final int CALL_TIMEOUT_MILLIS = 2_000;
   private static final int MIN_AGE_MILLIS = 200;
   private static final int MAX_REASON_LENGTH = 300;
 
   private final ClusterView cluster;
+  private final ResidentControl residents;
   private final RouterMetrics metrics;
   private final Consumer<Task> taskQueue;
   private final List<PendingMark> pendingMarks = new ArrayList<>();
+  private final List<PendingExit> pendingExits = new ArrayList<>();
   private long lastProposalNanos;
 
   private record PendingMark(Task task, Command.Condemn mark) {}
 
+  private record PendingExit(Attempt attempt, long workerId, long closeNanos) {}
+
   /** Creates an isolator that passes each task to run again to {@code taskQueue}. */
-  PoisonIsolator(ClusterView cluster, RouterMetrics metrics, Consumer<Task> taskQueue) {
+  PoisonIsolator(
+      ClusterView cluster,
+      ResidentControl residents,
+      RouterMetrics metrics,
+      Consumer<Task> taskQueue) {
+    this.residents = residents;
     this.cluster = cluster;
     this.metrics = metrics;
     this.taskQueue = taskQueue;
@@ -62,12 +77,20 @@ final class PoisonIsolator {
         Integer.MAX_VALUE);
   }
 
+  /** Returns the marks that apply to a partition in the job of {@code ledger}, by offset. */
+  NavigableMap<Long, Map<Integer, String>> getPoisonReasons(Ledger ledger, int partition) {
+    return ledger.listener.isDryRun()
+        ? ledger.dryRunPoisonReasons
+        : cluster.getPoisonReasons(ledger.plan.getTableId(), partition);
+  }
+
   /**
    * Handles an attempt of an open task that was running when its executor ended.
    *
    * @param reason the executor's report, or null if it vanished
    */
-  void handleFailure(Attempt attempt, @Nullable String reason, long nowNanos) {
+  void handleFailure(
+      RemoteExecutor executor, Attempt attempt, @Nullable String reason, long nowNanos) {
     Task task = attempt.task;
     task.failureCount++;
     task.reportedFailureCount += reason == null ? 0 : 1;
@@ -81,9 +104,54 @@ final class PoisonIsolator {
         piece.isIsolated = true;
         taskQueue.accept(piece);
       }
-    } else {
-      task.isIsolated = true;
+      return;
+    }
+    task.isIsolated = true;
+    if (reason == null) {
+      // An executor must first outlive a delay that differs each time. Otherwise exits that recur
+      // at a fixed time after each start would look like a reproduction.
+      long jitterMillis = Math.floorMod(task.id + 137L * task.failureCount, MIN_AGE_MILLIS);
+      task.minExecutorAgeNanos = (MIN_AGE_MILLIS + jitterMillis) * MILLISECOND;
+      task.prefersResident |= !executor.isResident;
+    }
+    if (attempt.isStarted && reason != null) {
       addEvidence(attempt, reason, nowNanos);
+    } else if (attempt.isStarted && executor.isResident) {
+      pendingExits.add(new PendingExit(attempt, executor.workerId, nowNanos));
+    } else {
+      taskQueue.accept(task);
+    }
+  }
+
+  /** Handles a task of one record whose state, mostly that of {@code viewIds}, is too large. */
+  void handleOversizedRecord(Task task, List<Integer> viewIds, long nowNanos) {
+    task.ledger.listener.onOversizedRecord();
+    if (task.isOpen()) {
+      String reason =
+          "the window state of the record exceeds %d bytes"
+              .formatted(TaskExecutor.MAX_RECORD_PARTIAL_BYTES);
+      markRecord(task, viewIds, reason, nowNanos);
+    }
+  }
+
+  /** Releases the tasks that wait for the exit code of their last executor. */
+  void checkPendingExits(long nowNanos) {
+    for (var iterator = pendingExits.iterator(); iterator.hasNext(); ) {
+      PendingExit exit = iterator.next();
+      OptionalInt exitCode = residents.findExitCode(exit.workerId());
+      if (exitCode.isEmpty() && nowNanos - exit.closeNanos() < EXIT_CODE_TIMEOUT_NANOS) {
+        continue;
+      }
+      iterator.remove();
+      if (exit.attempt().task.isOpen()
+          && exitCode.stream().anyMatch(ExitCodes::isCausedByEvaluation)) {
+        addEvidence(
+            exit.attempt(),
+            "the executor ended without a report, with exit code " + exitCode.getAsInt(),
+            nowNanos);
+      } else {
+        taskQueue.accept(exit.attempt().task);
+      }
     }
   }
 
@@ -93,8 +161,6 @@ final class PoisonIsolator {
       PendingMark pending = iterator.next();
       if (!pending.task().isOpen() || isCommitted(pending.mark())) {
         iterator.remove();
-        pending.task().isMarked = true;
-        pending.task().evidenceWeight = 0;
         taskQueue.accept(pending.task());
       }
     }
@@ -104,37 +170,38 @@ final class PoisonIsolator {
     }
   }
 
-  private void addEvidence(Attempt attempt, @Nullable String reason, long nowNanos) {
+  private void addEvidence(Attempt attempt, String reason, long nowNanos) {
     Task task = attempt.task;
-    boolean wasMarked = task.evidenceWeight >= POISON_WEIGHT;
-    if (attempt.isStarted && !task.ledger.listener.isSeparable()) {
-      task.evidenceWeight += reason == null ? 1 : REPORTED_FAILURE_WEIGHT;
-    }
-    if (reason == null) {
-      // An executor must first outlive a delay that differs each time. Otherwise kills that recur
-      // at a fixed time after each start would look like a reproduction.
-      long jitterMillis = Math.floorMod(task.id + 137L * task.failureCount, MIN_AGE_MILLIS);
-      task.minExecutorAgeNanos = (MIN_AGE_MILLIS + jitterMillis) * MILLISECOND;
-    }
-    if (wasMarked || task.evidenceWeight < POISON_WEIGHT) {
+    if (task.evidenceCountByViewId.merge(attempt.viewId, 1, Integer::sum)
+        < REQUIRED_EVIDENCE_COUNT) {
       taskQueue.accept(task);
       return;
     }
-    if (task.ledger.listener.isDryRun()) {
-      task.ledger.cover(task);
-      return;
-    }
+    task.evidenceCountByViewId.remove(attempt.viewId);
+    int outputId = attempt.viewId == 0 ? -task.ledger.plan.getTableId() : attempt.viewId;
+    markRecord(
+        task,
+        attempt.callId == 0 ? List.of(outputId) : List.of(outputId, attempt.callId),
+        reason,
+        nowNanos);
+  }
+
+  private void markRecord(Task task, List<Integer> markedIds, String reason, long nowNanos) {
     RecordRange record = task.ranges.getFirst();
-    String cause = reason == null ? "the executor ended without a report" : reason;
-    int tableId = task.ledger.plan.getTableId();
-    List<Integer> viewIds = task.ledger.listener.listSuspectViewIds();
     Command.Condemn mark =
         new Command.Condemn(
-            tableId,
+            task.ledger.plan.getTableId(),
             record.batch().partition(),
             record.getFirstOffset(),
-            cause.substring(0, Math.min(cause.length(), MAX_REASON_LENGTH)),
-            task.isMarked || viewIds.isEmpty() ? List.of(-tableId) : viewIds);
+            reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH)),
+            markedIds);
+    if (task.ledger.listener.isDryRun()) {
+      Map<Integer, String> reasons =
+          task.ledger.dryRunPoisonReasons.computeIfAbsent(mark.offset(), _ -> new HashMap<>());
+      markedIds.forEach(id -> reasons.put(id, mark.reason()));
+      taskQueue.accept(task);
+      return;
+    }
     LOG.warn(
         "The record at partition {}, offset {} of table {} ended {} executors and is dead-lettered",
         mark.partition(),

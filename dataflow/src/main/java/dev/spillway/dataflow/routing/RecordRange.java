@@ -2,6 +2,7 @@ package dev.spillway.dataflow.routing;
 
 import dev.spillway.engine.BatchRange;
 import dev.spillway.log.state.InputBatch;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -32,20 +33,23 @@ record RecordRange(ChunkContent chunk, InputBatch batch, int firstRecord, int re
 
   /** Appends this range to {@code output}, with each poison record as a range of its own. */
   void resolve(NavigableMap<Long, Map<Integer, String>> poisonReasons, List<BatchRange> output) {
+    // The ranges share one buffer, so that the batch is sent and decompressed once.
+    ByteBuffer bytes = chunk.slice(batch.byteOffset(), batch.length());
     int startRecord = firstRecord;
     if (!poisonReasons.isEmpty()) {
       for (Map.Entry<Long, Map<Integer, String>> mark :
           poisonReasons.subMap(getFirstOffset(), getFirstOffset() + recordCount).entrySet()) {
         int poisonRecord = (int) (mark.getKey() - batch.baseOffset());
-        addRange(startRecord, poisonRecord, null, output);
-        addRange(poisonRecord, poisonRecord + 1, mark.getValue(), output);
+        addRange(bytes, startRecord, poisonRecord, null, output);
+        addRange(bytes, poisonRecord, poisonRecord + 1, mark.getValue(), output);
         startRecord = poisonRecord + 1;
       }
     }
-    addRange(startRecord, firstRecord + recordCount, null, output);
+    addRange(bytes, startRecord, firstRecord + recordCount, null, output);
   }
 
   private void addRange(
+      ByteBuffer bytes,
       int startRecord,
       int endRecord,
       @Nullable Map<Integer, String> poisonReasons,
@@ -53,7 +57,7 @@ record RecordRange(ChunkContent chunk, InputBatch batch, int firstRecord, int re
     if (startRecord < endRecord) {
       output.add(
           new BatchRange(
-              chunk.slice(batch.byteOffset(), batch.length()),
+              bytes,
               batch.partition(),
               batch.baseOffset(),
               chunk.getArrivalMillis(),

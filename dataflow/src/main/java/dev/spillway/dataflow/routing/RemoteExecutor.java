@@ -207,10 +207,13 @@ final class RemoteExecutor {
 
   /** Returns whether even the executor's watchdog should have answered by now. */
   boolean isUnresponsive(long nowNanos) {
+    // A record that fills the heap also stops the watchdog, and must get the time for its report.
+    int failureCount = attempts.isEmpty() ? 0 : attempts.getFirst().task.failureCount;
+    long timeoutNanos = EVICTION_NANOS << Math.clamp(failureCount - 2L, 0, 4);
     // A resident executor may be starved.
     return isLoadingPlan()
         ? getBusyNanos(nowNanos) > PLAN_EVICTION_NANOS
-        : getOverrunNanos(nowNanos) > (isResident ? 2 : 1) * EVICTION_NANOS;
+        : getOverrunNanos(nowNanos) > (isResident ? 2 : 1) * timeoutNanos;
   }
 
   /** Returns whether only the end of its process can free the executor from a cancelled job. */

@@ -117,6 +117,13 @@ final class RoutedPlan {
     recordCount = MAX_SAMPLE_NANOS / abortedNanosPerStep;
   }
 
+  /** Lets completed tasks correct the cost of an aborted one, which one slow record can cause. */
+  void recordDivisibleCost(long costNanos, long taskRecordCount) {
+    abortedNanosPerStep =
+        Math.clamp(
+            (double) costNanos / taskRecordCount, abortedNanosPerStep / 2, abortedNanosPerStep);
+  }
+
   double getNanosPerRecord() {
     return (cpuNanos + warmUpWeightNanos)
         / (recordCount + warmUpWeightNanos / warmUpNanosPerRecord);

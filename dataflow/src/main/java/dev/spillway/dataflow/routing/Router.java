@@ -87,7 +87,7 @@ public final class Router implements JobRunner {
     this.residents = residents;
     lastTickNanos = clock.getMonotonicNanos();
     metrics = new RouterMetrics(registry);
-    dispatcher = new Dispatcher(cluster, clock, mainLoop, pool, metrics);
+    dispatcher = new Dispatcher(cluster, clock, mainLoop, pool, residents, metrics);
     launches = new Launches(metrics);
     fleet = new WorkerFleet(config, cluster, pool, launches, metrics, lastTickNanos);
     supervisor =

@@ -1,6 +1,8 @@
 package dev.spillway.dataflow.routing;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Record ranges of one job that are computed together, by any number of attempts. */
 final class Task {
@@ -26,11 +28,11 @@ final class Task {
   /** Those of them whose executor reported a hang, an exit or a crash. */
   int reportedFailureCount;
 
-  /** Evidence that this task's only record is poison. */
-  int evidenceWeight;
+  /** By view id, the executors that are known to have been ended by this task's only record. */
+  final Map<Integer, Integer> evidenceCountByViewId = new HashMap<>();
 
-  /** Whether a poison mark that this task caused has committed. */
-  boolean isMarked;
+  /** Whether a worker vanished with it. Only a resident executor's exit code shows the cause. */
+  boolean prefersResident;
 
   /** How long an executor must have been ready before it gets this task. */
   long minExecutorAgeNanos;

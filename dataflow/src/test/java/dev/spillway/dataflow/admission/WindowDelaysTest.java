@@ -39,6 +39,15 @@ class WindowDelaysTest {
     assertThat(delays.isRecovering(1)).isTrue();
   }
 
+  @Test
+  void repeatedOutagesDoNotRestartAWait() {
+    run(0, 3_000);
+    run(5_000, 7_000);
+    run(9_000, 11_000);
+
+    assertThat(delays.computeDelayMillis(1)).isEqualTo(6_000);
+  }
+
   private void run(long startMillis, long endMillis) {
     for (long timeMillis = startMillis; timeMillis <= endMillis; timeMillis += 50) {
       delays.update(OLDEST_ENDS, Map.of(), timeMillis, true);

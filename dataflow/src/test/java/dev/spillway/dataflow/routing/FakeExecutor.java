@@ -9,6 +9,7 @@ import dev.spillway.transport.ConnectionListener;
 import dev.spillway.transport.WorkerIdentity;
 import dev.spillway.worker.WorkerLease;
 import dev.spillway.worker.protocol.ExecutorRole;
+import dev.spillway.worker.protocol.ExitCodes;
 import dev.spillway.worker.protocol.MessageParts;
 import dev.spillway.worker.protocol.RouterMessage;
 import dev.spillway.worker.protocol.RouterMessage.LoadPlan;
@@ -18,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +29,8 @@ final class FakeExecutor implements Connection {
   enum Poison {
     EXIT,
     HANG,
-    SILENT_CRASH
+    SILENT_CRASH,
+    OVERSIZED
   }
 
   private static final long ABORT_NANOS = 400 * MILLISECOND;
@@ -68,6 +71,10 @@ final class FakeExecutor implements Connection {
     return runningTask != null && otherPlanIds.contains(runningTask.planId());
   }
 
+  boolean isRunningTask() {
+    return runningTask != null;
+  }
+
   void requestLeaseForStalledRouter() {
     lease.request(new LeaseConnection(false));
     startNextMessage();
@@ -80,7 +87,9 @@ final class FakeExecutor implements Connection {
 
   @Override
   public void send(ByteBuffer... parts) {
-    inbox.add(RouterMessage.decode(MessageParts.concatenate(parts)));
+    ByteBuffer message = MessageParts.concatenate(parts);
+    fixture.largestMessageBytes = Math.max(fixture.largestMessageBytes, message.remaining());
+    inbox.add(RouterMessage.decode(message));
     isRetired |= inbox.getLast() instanceof RouterMessage.Retire;
     if (inbox.getLast() instanceof RouterMessage.RequestLease && !isPaused) {
       lease.request(thisRouter);
@@ -93,6 +102,7 @@ final class FakeExecutor implements Connection {
   public void close() {
     if (isAlive) {
       isAlive = false;
+      fixture.exitCodesByWorkerId.putIfAbsent(workerId, ExitCodes.KILLED);
       fixture.time.schedule(MILLISECOND / 2, router::onClose);
       fixture.removeExecutor(this);
     }
@@ -133,7 +143,7 @@ final class FakeExecutor implements Connection {
     fixture.attemptCount++;
     runningTask = task;
     if (task.isIsolated()) {
-      reply(new WorkerMessage.TaskStarted(task.taskId()));
+      reply(new WorkerMessage.TaskStarted(task.taskId(), fixture.poisonViewId, 0));
     }
     long recordCount = task.ranges().stream().mapToLong(BatchRange::recordCount).sum();
     WireWriter partial = new WireWriter().writeVarLong(recordCount + recordCountError);
@@ -154,7 +164,16 @@ final class FakeExecutor implements Connection {
     }
     boolean isAborted = recordCount > 1 && (recordCount - 1) * callNanos > ABORT_NANOS;
     long stepCount = isAborted ? ABORT_NANOS / callNanos + 1 : recordCount;
-    long cpuNanos = stepCount * callNanos;
+    BatchRange firstRange = task.ranges().getFirst();
+    long rereadNanos =
+        firstRange.recordCount() < firstRange.declaredCount() ? fixture.rereadNanos : 0;
+    long cpuNanos = rereadNanos + stepCount * callNanos;
+    if (fixture.firstRecordNanos > 0 && firstRange.baseOffset() + firstRange.firstRecord() == 0) {
+      isAborted = recordCount > 1;
+      stepCount = 1;
+      callNanos = fixture.firstRecordNanos;
+      cpuNanos = rereadNanos + callNanos;
+    }
     scheduleProgress(task, callNanos > 2 * REPORT_NANOS, 2 * REPORT_NANOS);
     fixture.longestTaskNanos = Math.max(fixture.longestTaskNanos, cpuNanos);
     fixture.workerCpuNanos += isResident ? 0 : cpuNanos;
@@ -166,6 +185,8 @@ final class FakeExecutor implements Connection {
             cpuNanos,
             0,
             isAborted ? stepCount : 0,
+            rereadNanos,
+            List.of(),
             isAborted ? ByteBuffer.allocate(0) : partial.toBuffer()));
   }
 
@@ -186,12 +207,20 @@ final class FakeExecutor implements Connection {
     fixture.failedTaskCount++;
     scheduleProgress(task, true, 2 * REPORT_NANOS);
     switch (poison) {
+      case OVERSIZED ->
+          replyAfter(
+              0,
+              new WorkerMessage.TaskCompleted(
+                  task.taskId(), 0, 0, 0, 0, List.of(7), ByteBuffer.allocate(0)));
       case EXIT -> replyAfter(0, new WorkerMessage.TaskFailed(task.taskId(), "exit"));
       case HANG ->
           replyAfter(
               (task.timeoutMillis() + 300) * MILLISECOND,
               new WorkerMessage.TaskFailed(task.taskId(), "hang"));
-      case SILENT_CRASH -> close();
+      case SILENT_CRASH -> {
+        fixture.exitCodesByWorkerId.put(workerId, 134);
+        close();
+      }
     }
   }
 

@@ -38,13 +38,14 @@ class PoisonTest {
   }
 
   @Test
-  void aDryRunLeavesOutAPoisonRecordWithoutAPoisonMark() {
+  void aDryRunMeasuresAPoisonRecordWithoutCommittingAMark() {
     fixture.poisonByOffset.put(5L, FakeExecutor.Poison.EXIT);
     fixture.isDryRun = true;
     fixture.submitJob(100);
     fixture.time.runFor(20_000);
 
     assertThat(fixture.delaysMillis).hasSize(1);
+    fixture.assertExactCoverage();
     assertThat(fixture.cluster.proposedPoisonMarks).isEmpty();
   }
 
@@ -78,5 +79,51 @@ class PoisonTest {
     fixture.submitJob(100);
     fixture.assertExactCoverage();
     assertThat(fixture.deadLetterOffsets.isEmpty()).isTrue();
+  }
+
+  @Test
+  void neverMarksARecordWhoseExecutorsAreKilledWhileTheyRunIt() {
+    fixture.nanosPerRecord = Nanos.SECOND;
+    fixture.submitJob(1);
+
+    int killCount = 0;
+    for (int round = 0; round < 200; round++) {
+      fixture.time.runFor(300);
+      for (FakeExecutor executor : fixture.getExecutors()) {
+        if (executor.isRunningTask()) {
+          executor.close();
+          killCount++;
+        }
+      }
+    }
+
+    fixture.assertExactCoverage();
+    assertThat(fixture.cluster.proposedPoisonMarks).isEmpty();
+    assertThat(killCount).isGreaterThan(50);
+  }
+
+  @ParameterizedTest
+  @EnumSource(FakeExecutor.Poison.class)
+  void marksOnlyTheViewAtFault(FakeExecutor.Poison poison) {
+    fixture.poisonByOffset.put(5L, poison);
+    fixture.poisonViewId = 7;
+
+    fixture.submitJob(100);
+
+    fixture.assertExactCoverage();
+    assertThat(fixture.cluster.poisonReasons.get(5L)).containsOnlyKeys(7);
+  }
+
+  @Test
+  void aTaskCarriesABatchOnceHoweverManyMarksItHas() {
+    for (long offset = 1; offset < 100; offset += 2) {
+      fixture.cluster.poisonReasons.put(offset, Map.of(7, "exit"));
+    }
+
+    fixture.submitJob(RouterFixture.MAX_BATCH_BYTES);
+
+    fixture.assertExactCoverage();
+    assertThat(fixture.deadLetterOffsets.cardinality()).isEqualTo(50);
+    assertThat(fixture.largestMessageBytes).isLessThan(2 * RouterFixture.MAX_BATCH_BYTES);
   }
 }

@@ -14,7 +14,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalInt;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.LongToDoubleFunction;
@@ -40,6 +42,7 @@ final class RouterFixture implements ResidentControl {
   final Random random;
   final Router router;
   final NavigableMap<Long, FakeExecutor.Poison> poisonByOffset = new TreeMap<>();
+  final Map<Long, Integer> exitCodesByWorkerId = new TreeMap<>();
   final BitSet coveredOffsets = new BitSet();
   final BitSet deadLetterOffsets = new BitSet();
 
@@ -55,6 +58,15 @@ final class RouterFixture implements ResidentControl {
 
   boolean isWarmUpFatal;
   boolean isDryRun;
+  int poisonViewId;
+
+  /** The cost of decompressing a batch for a part of its records. */
+  long rereadNanos;
+
+  /** If above 0, the duration of the UDF call for the record at offset 0. */
+  long firstRecordNanos;
+
+  int largestMessageBytes;
   long residentCpuNanos;
   int attemptCount;
   int failedTaskCount;
@@ -107,6 +119,12 @@ final class RouterFixture implements ResidentControl {
   public void kill(long workerId) {}
 
   @Override
+  public OptionalInt findExitCode(long workerId) {
+    Integer exitCode = exitCodesByWorkerId.get(workerId);
+    return exitCode == null ? OptionalInt.empty() : OptionalInt.of(exitCode);
+  }
+
+  @Override
   public void setSpareEnabled(boolean isEnabled) {
     targetResidentCount = configuredResidentCount + (isEnabled ? 1 : 0);
     startMissingResident();
@@ -149,7 +167,7 @@ final class RouterFixture implements ResidentControl {
     return openJob(FakeCluster.PLAN, endMillis);
   }
 
-  private Job openJob(TablePlan plan, long endMillis) {
+  Job openJob(TablePlan plan, long endMillis) {
     openJobCount++;
     boolean isJobDryRun = isDryRun;
     return router.openJob(

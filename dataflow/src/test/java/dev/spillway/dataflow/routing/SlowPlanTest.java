@@ -7,7 +7,13 @@ import static dev.spillway.dataflow.routing.RouterFixture.NORMAL_RATE;
 import static dev.spillway.dataflow.routing.RouterFixture.PEAK_RATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.FunctionDefinition;
+import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.engine.plan.ViewDefinition;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -85,5 +91,45 @@ class SlowPlanTest {
     assertThat(node.router.getNanosPerRecord(OTHER_PLAN)).isBetween(170_000.0, 190_000.0);
     assertThat(node.router.getStatus().backlogMillisByTableId().get(2)).isGreaterThan(10_000);
     assertThat(node.delaysMillis.subList(7, 14)).allMatch(delay -> delay < 200);
+  }
+
+  @Test
+  void oneSlowRecordDoesNotMakeATaskOfEachRecordOfItsBatch() {
+    RouterFixture largeBatch = new RouterFixture(RouterFixture.CONFIG.withMaxWorkers(0), 1);
+    largeBatch.nanosPerRecord = 1_000;
+    largeBatch.firstRecordNanos = 700 * Nanos.MILLISECOND;
+    largeBatch.rereadNanos = 60 * Nanos.MILLISECOND;
+
+    largeBatch.submitJob(RouterFixture.MAX_BATCH_BYTES);
+
+    largeBatch.assertExactCoverage();
+    assertThat(largeBatch.attemptCount).isLessThan(500);
+  }
+
+  @Test
+  void residentExecutorsCallNoUdfWithSyntheticArgumentsBesideAnotherTable() {
+    var function = new FunctionDefinition("is_open", "Shops", "isOpen", List.of());
+    var filter = new Expression.UdfCall(DataType.BOOLEAN, function, List.of());
+    var view =
+        new ViewDefinition(
+            3,
+            "open",
+            "",
+            2,
+            1_000,
+            Optional.empty(),
+            filter,
+            List.of(),
+            List.of(),
+            Expression.Literal.TRUE,
+            Optional.empty(),
+            List.of());
+    RouterFixture twoTables = new RouterFixture(RouterFixture.CONFIG, 1);
+    twoTables.isWarmUpFatal = true;
+
+    twoTables.openJob(new TablePlan(FakeCluster.OTHER_PLAN.table(), List.of(view)), 0);
+    twoTables.time.runFor(2_000);
+
+    assertThat(twoTables.exitCodesByWorkerId).isEmpty();
   }
 }

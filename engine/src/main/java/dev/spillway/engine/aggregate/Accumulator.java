@@ -43,6 +43,11 @@ interface Accumulator {
     return 0;
   }
 
+  /** Returns at least the length of the longest value, if they have no fixed width. */
+  default int getMaxValueBytes() {
+    return 0;
+  }
+
   void write(WireWriter writer, int[] groups);
 
   /** Reads one state for each of {@code groups} and merges it into that group. */
@@ -50,6 +55,11 @@ interface Accumulator {
 
   /** Reads {@code groupCount} states of {@code type}, and throws unless they can be merged. */
   void validate(WireReader reader, int groupCount, DataType type);
+
+  /** Reads valid states, and adds the JSON length of each one's string to {@code textBytes}. */
+  default void measureText(WireReader reader, long[] textBytes, DataType type) {
+    validate(reader, textBytes.length, type);
+  }
 
   /** Sets the group's result; throws {@code DataException} if it is outside the type's range. */
   void load(int group, ValueVector result, int row);

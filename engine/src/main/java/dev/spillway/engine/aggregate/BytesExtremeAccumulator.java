@@ -20,6 +20,7 @@ final class BytesExtremeAccumulator implements Accumulator {
   private final ByteArena scratch = new ByteArena(64);
   private byte[][] extremes = new byte[0][];
   private long valueBytes;
+  private int maxValueBytes;
 
   BytesExtremeAccumulator(boolean isMaximum) {
     direction = isMaximum ? 1 : -1;
@@ -88,6 +89,18 @@ final class BytesExtremeAccumulator implements Accumulator {
   }
 
   @Override
+  public int getMaxValueBytes() {
+    return maxValueBytes;
+  }
+
+  @Override
+  public void measureText(WireReader reader, long[] textBytes, DataType type) {
+    for (int index = 0; index < textBytes.length; index++) {
+      textBytes[index] += KeyValidator.countTextBytes(reader.readBuffer());
+    }
+  }
+
+  @Override
   public void load(int group, ValueVector result, int row) {
     if (extremes[group].length == 0) {
       result.setNull(row);
@@ -96,6 +109,7 @@ final class BytesExtremeAccumulator implements Accumulator {
     scratch.setSize(0);
     scratch.append(extremes[group]);
     KeyEncoding.decode(scratch.getArray(), 0, result, row);
+    scratch.clearAndTrim();
   }
 
   private void addScratchValue(int group) {
@@ -105,7 +119,9 @@ final class BytesExtremeAccumulator implements Accumulator {
             scratch.getArray(), 0, scratch.getSize(), current, 0, current.length);
     if (current.length == 0 || Integer.signum(comparison) == direction) {
       extremes[group] = scratch.toArray();
+      maxValueBytes = Math.max(maxValueBytes, scratch.getSize());
       valueBytes += scratch.getSize() - current.length;
     }
+    scratch.clearAndTrim();
   }
 }

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 
 /**
  * The index for string, wide decimal and composite keys, which it stores in {@link KeyEncoding}.
@@ -35,6 +36,7 @@ final class BytesKeyIndex implements KeyIndex {
   private long[] addresses = new long[INITIAL_CAPACITY];
 
   private int size;
+  private int maxKeyBytes;
 
   /** Keeps the compiler from removing the loads that only fill the cache. */
   @SuppressWarnings("UnusedVariable")
@@ -76,6 +78,7 @@ final class BytesKeyIndex implements KeyIndex {
       groupByRow[row] = findOrAdd(offset, end - offset, computeSlotHash(offset, end - offset));
       offset = end;
     }
+    probeBytes.clearAndTrim();
   }
 
   /** Writes all lengths, then all bytes. */
@@ -120,6 +123,7 @@ final class BytesKeyIndex implements KeyIndex {
       position += byteCount;
       start += count;
     }
+    probeBytes.clearAndTrim();
   }
 
   /** Replaces the lengths of the {@code count} keys in {@link #probeBytes} with their groups. */
@@ -139,15 +143,33 @@ final class BytesKeyIndex implements KeyIndex {
   }
 
   @Override
+  public int getMaxKeyBytes() {
+    return maxKeyBytes;
+  }
+
+  @Override
   public void validate(WireReader reader, int groupCount, List<DataType> types) {
+    KeyValidator validator = new KeyValidator(types);
+    readKeys(reader, groupCount, (key, _) -> validator.validate(key));
+  }
+
+  @Override
+  public void measureText(WireReader reader, long[] textBytes, List<DataType> types) {
+    readKeys(
+        reader,
+        textBytes.length,
+        (key, index) -> textBytes[index] += KeyValidator.countTextBytes(key));
+  }
+
+  private static void readKeys(
+      WireReader reader, int groupCount, ObjIntConsumer<ByteBuffer> consumer) {
     int[] lengths = new int[groupCount];
     for (int index = 0; index < groupCount; index++) {
       lengths[index] = reader.readVarInt();
     }
     WireReader encodedKeys = new WireReader(reader.readBuffer());
-    KeyValidator validator = new KeyValidator(types);
-    for (int length : lengths) {
-      validator.validate(encodedKeys.readRaw(length));
+    for (int index = 0; index < groupCount; index++) {
+      consumer.accept(encodedKeys.readRaw(lengths[index]), index);
     }
   }
 
@@ -288,6 +310,7 @@ final class BytesKeyIndex implements KeyIndex {
   }
 
   private int appendKey(int offset, int length) {
+    maxKeyBytes = Math.max(maxKeyBytes, length);
     addresses[size++] = pages.addKey(probeBytes.getArray(), offset, length);
     if (size == addresses.length) {
       grow();

@@ -68,10 +68,6 @@ public final class GroupTable implements OutputState {
     return byteCount;
   }
 
-  public static int readGroupCount(ByteBuffer encoded) {
-    return new WireReader(encoded).readVarInt();
-  }
-
   public int getGroupCount() {
     return keys.getSize();
   }
@@ -88,6 +84,19 @@ public final class GroupTable implements OutputState {
       byteCount += accumulator.getMemoryBytes();
     }
     return byteCount;
+  }
+
+  /** Returns at least the length of the strings of any one group. */
+  public long getMaxGroupBytes() {
+    long byteCount = keys.getMaxKeyBytes();
+    for (Accumulator accumulator : accumulators) {
+      byteCount += accumulator.getMaxValueBytes();
+    }
+    return byteCount;
+  }
+
+  long getKeyMemoryBytes() {
+    return keys.getMemoryBytes();
   }
 
   /** Sets {@code groupByRow} for each selected row, creating the groups that are new. */
@@ -150,6 +159,16 @@ public final class GroupTable implements OutputState {
 
   void validateKeys(WireReader reader, int groupCount) {
     keys.validate(reader, groupCount, keyTypes);
+  }
+
+  void measureKeys(WireReader reader, long[] textBytes) {
+    keys.measureText(reader, textBytes, keyTypes);
+  }
+
+  void measureValues(WireReader reader, long[] textBytes) {
+    for (int index = 0; index < accumulators.length; index++) {
+      accumulators[index].measureText(reader, textBytes, aggregates.get(index).type());
+    }
   }
 
   void validateValues(WireReader reader, int groupCount) {

@@ -41,6 +41,11 @@ public interface KeyIndex {
     return 0;
   }
 
+  /** Returns the length of the longest key, if they have no fixed width. */
+  default int getMaxKeyBytes() {
+    return 0;
+  }
+
   void write(WireWriter writer, int[] groups);
 
   /** Reads {@code groups.length} keys, adds those that are new, and fills {@code groups}. */
@@ -48,6 +53,11 @@ public interface KeyIndex {
 
   /** Reads {@code groupCount} keys of {@code types}, and throws unless they can be merged. */
   void validate(WireReader reader, int groupCount, List<DataType> types);
+
+  /** Reads valid keys, and adds the JSON length of each one's strings to {@code textBytes}. */
+  default void measureText(WireReader reader, long[] textBytes, List<DataType> types) {
+    validate(reader, textBytes.length, types);
+  }
 
   /** Loads the keys of {@code count} groups from index {@code start} into rows from 0. */
   void load(int[] groups, int start, int count, ValueVector[] keys);

@@ -30,6 +30,15 @@ final class KeyValidator {
     }
   }
 
+  /** Returns at least the length of the strings of {@code key} as JSON text. */
+  static long countTextBytes(ByteBuffer key) {
+    long byteCount = 0;
+    for (int position = key.position(); position < key.limit(); position++) {
+      byteCount += JsonOutput.countEscapedBytes((byte) (key.get(position) - 1));
+    }
+    return byteCount;
+  }
+
   /** Throws {@link FormatException} unless {@code key} is exactly one value of each type. */
   void validate(ByteBuffer key) {
     int length = key.remaining();
@@ -53,7 +62,10 @@ final class KeyValidator {
   }
 
   /** Returns the position after the value. */
-  private int validateValue(byte[] bytes, int start, ValueVector value) {
+  private static int validateValue(byte[] bytes, int start, ValueVector value) {
+    if (value.type.kind() == TypeKind.STRING) {
+      return validateString(bytes, start);
+    }
     int end;
     try {
       end = KeyEncoding.decode(bytes, start, value, 0);
@@ -63,11 +75,18 @@ final class KeyValidator {
     if (!value.isAbsent(0)) {
       long raw = value.values[0];
       validateSortable(value.type, KeyEncoding.toSortable(value.type, raw));
-      if (value.type.kind() == TypeKind.STRING
-          && !JsonOutput.isUtf8(
-              decoded.getArray(), ByteArena.getOffset(raw), ByteArena.getLength(raw))) {
-        throw new FormatException("a key is not valid UTF-8");
-      }
+    }
+    return end;
+  }
+
+  /** Decodes in place, because a second copy of a long key could exhaust the heap. */
+  private static int validateString(byte[] bytes, int start) {
+    int end = KeyEncoding.skip(bytes, start);
+    for (int position = start + 1; position < end - 1; position++) {
+      bytes[position]--;
+    }
+    if (!JsonOutput.isUtf8(bytes, start + 1, Math.max(0, end - start - 2))) {
+      throw new FormatException("a key is not valid UTF-8");
     }
     return end;
   }

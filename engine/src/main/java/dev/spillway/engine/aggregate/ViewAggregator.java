@@ -130,11 +130,11 @@ public final class ViewAggregator implements RecordAggregator {
     if (!canShareKeys) {
       failures.removeFailedRows(passingRows);
     }
-    int keyedRowCount = passingRows.count;
+
     int[] groups = tables.addKeys(viewIndex, keyVectors, passingRows, groupByRow);
     GroupTable table = tables.getTable(viewIndex);
     failures.removeFailedRows(passingRows);
-    table.trackGroups(passingRows, groups, passingRows.count < keyedRowCount);
+    table.trackGroups(passingRows, groups, canShareKeys && !failures.isEmpty());
     for (int index = 0; index < aggregateRows.length; index++) {
       failures.removeFailedRows(aggregateRows[index]);
       table.addValues(index, aggregateArguments[index].getResult(), aggregateRows[index], groups);

@@ -23,10 +23,13 @@ public final class DecompressedSize {
   private static final int MAX_IDLE_ARENA_BYTES = 1 << 20;
 
   // The highest compression ratios that the formats can express.
-  private static final int MAX_SNAPPY_RATIO = 22;
+
   private static final int MAX_LZ4_RATIO = 255;
   private static final int MAX_GZIP_RATIO = 1032;
   private static final int MAX_ZSTD_RATIO = 32_768;
+
+  /** The two identification bytes and the compression method, in little-endian order. */
+  private static final int GZIP_MAGIC = 0x088B1F;
 
   private static final int ZSTD_MAGIC = 0xFD2FB528;
   private static final int ZSTD_BLOCK_HEADER_BYTES = 3;
@@ -43,7 +46,9 @@ public final class DecompressedSize {
    */
   public long computeUpperBound(ByteBuffer batch, long formatBound) {
     int length = batch.remaining() - BatchFormat.HEADER_BYTES;
-    if (length <= 0 || formatBound <= (long) ACCEPTED_RATIO * length) {
+    if (length <= 0
+        || readCodec(batch) == BatchFormat.CODEC_SNAPPY
+        || formatBound <= (long) ACCEPTED_RATIO * length) {
       return formatBound;
     }
     ByteBuffer payload = slicePayload(batch);
@@ -70,8 +75,8 @@ public final class DecompressedSize {
   }
 
   /**
-   * Returns whether the codec's headers allow {@code batch} to exceed {@link #MAX_BYTES}. Of gzip
-   * it reads the last trailer, since Kafka clients write one member.
+   * Returns whether the codec's headers allow {@code batch} to exceed {@link #MAX_BYTES}. A gzip
+   * trailer covers only its own member.
    */
   public static boolean mayExceedLimit(ByteBuffer batch) {
     if (readFormatBound(batch) < MAX_BYTES) {
@@ -82,8 +87,8 @@ public final class DecompressedSize {
       case BatchFormat.CODEC_GZIP ->
           // The trailer has the size modulo 2^32.
           (long) MAX_GZIP_RATIO * payload.limit() >= 1L << Integer.SIZE
-              || Integer.toUnsignedLong(payload.getInt(payload.limit() - Integer.BYTES))
-                  > MAX_BYTES;
+              || Integer.toUnsignedLong(payload.getInt(payload.limit() - Integer.BYTES)) > MAX_BYTES
+              || mayHaveSecondGzipMember(payload);
       case BatchFormat.CODEC_LZ4 -> Lz4Frames.sumBlocks(payload) > MAX_BYTES;
       default -> true;
     };
@@ -107,11 +112,30 @@ public final class DecompressedSize {
     long length = payload.remaining();
     return switch (codec) {
       case BatchFormat.CODEC_GZIP -> MAX_GZIP_RATIO * length;
-      case BatchFormat.CODEC_SNAPPY -> MAX_SNAPPY_RATIO * length;
+      case BatchFormat.CODEC_SNAPPY -> readSnappySize(payload);
       case BatchFormat.CODEC_LZ4 -> MAX_LZ4_RATIO * length;
       case BatchFormat.CODEC_ZSTD -> sumZstdBlocks(payload.slice().order(ByteOrder.LITTLE_ENDIAN));
       default -> length;
     };
+  }
+
+  private static long readSnappySize(ByteBuffer payload) {
+    try {
+      return SnappyStream.readDeclaredSize(payload.slice());
+    } catch (DataException e) {
+      // No record of a corrupt batch is read.
+      return 0;
+    }
+  }
+
+  /** Compressed data can contain a member's first bytes too, which only costs a measurement. */
+  private static boolean mayHaveSecondGzipMember(ByteBuffer payload) {
+    for (int position = 1; position + Integer.BYTES <= payload.limit(); position++) {
+      if ((payload.getInt(position) & 0xFFFFFF) == GZIP_MAGIC) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Reads the first frame (RFC 8878), and assumes the highest ratio for whatever follows it. */

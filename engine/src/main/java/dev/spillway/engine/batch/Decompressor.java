@@ -10,7 +10,6 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.util.zip.GZIPInputStream;
 
 /** Appends the decompressed records of a batch to an arena. Codec libraries load on first use. */
 final class Decompressor {
@@ -59,7 +58,7 @@ final class Decompressor {
     int start = output.getSize();
     int offset = input.arrayOffset() + input.position();
     var source = new ByteArrayInputStream(input.array(), offset, input.remaining());
-    try (InputStream stream = new GZIPInputStream(source, 8192)) {
+    try (InputStream stream = new IterativeGzipInputStream(source)) {
       while (true) {
         byte[] array = output.reserve(MIN_RESERVED_BYTES);
         int byteCount = stream.read(array, output.getSize(), MIN_RESERVED_BYTES);

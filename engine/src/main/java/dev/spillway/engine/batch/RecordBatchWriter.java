@@ -2,9 +2,13 @@ package dev.spillway.engine.batch;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import dev.spillway.codec.BatchFormat;
 import dev.spillway.codec.FormatException;
 import dev.spillway.engine.vector.ByteArena;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -12,6 +16,9 @@ import java.util.Arrays;
 public final class RecordBatchWriter {
   /** A batch ends with the record that takes it past this uncompressed size. */
   private static final int TARGET_BATCH_BYTES = 128 << 10;
+
+  /** A longer record is compressed from its source, because two more copies might not fit. */
+  private static final int MAX_COPIED_RECORD_BYTES = 2 << 20;
 
   private static final int MAX_RECORD_OVERHEAD = 24;
   private static final ByteArena NO_KEY = new ByteArena(0);
@@ -46,7 +53,8 @@ public final class RecordBatchWriter {
   public void appendRecord(ByteArena key, ByteArena value) {
     int keyLength = key.getSize();
     int length = value.getSize();
-    byte[] bytes = records.reserve(keyLength + length + MAX_RECORD_OVERHEAD);
+    boolean isCopied = keyLength + length <= MAX_COPIED_RECORD_BYTES;
+    byte[] bytes = records.reserve((isCopied ? keyLength + length : 0) + MAX_RECORD_OVERHEAD);
     int bodyLength =
         3
             + getVarIntSize(pendingCount)
@@ -62,9 +70,14 @@ public final class RecordBatchWriter {
       bytes[position++] = 1; // key length -1
     } else {
       position = writeVarInt(bytes, position, keyLength);
-      System.arraycopy(key.getArray(), 0, bytes, position, keyLength);
-      position += keyLength;
     }
+    if (!isCopied) {
+      records.setSize(position);
+      flushWithLongRecord(key, value);
+      return;
+    }
+    System.arraycopy(key.getArray(), 0, bytes, position, keyLength);
+    position += keyLength;
     position = writeVarInt(bytes, position, length);
     System.arraycopy(value.getArray(), 0, bytes, position, length);
     bytes[position + length] = 0; // header count
@@ -124,6 +137,10 @@ public final class RecordBatchWriter {
     return flushedCount + pendingCount;
   }
 
+  public long getMemoryBytes() {
+    return (long) records.getArray().length + batches.getArray().length;
+  }
+
   public boolean isFull() {
     return batches.getSize() >= targetBytes;
   }
@@ -146,6 +163,44 @@ public final class RecordBatchWriter {
         ZSTD_CONTEXT
             .get()
             .compressByteArray(bytes, payload, capacity, records.getArray(), 0, records.getSize());
+    finishBatch(payloadLength);
+  }
+
+  /** Ends the batch with a record of which {@link #records} has the part before the key. */
+  private void flushWithLongRecord(ByteArena key, ByteArena value) {
+    int start = batches.getSize();
+    batches.append(new byte[BatchFormat.HEADER_BYTES]);
+    OutputStream payload =
+        new OutputStream() {
+          @Override
+          public void write(int nextByte) {
+            batches.appendByte(nextByte);
+          }
+
+          @Override
+          public void write(byte[] source, int offset, int length) {
+            batches.append(source, offset, length);
+          }
+        };
+    try (var stream = new ZstdOutputStreamNoFinalizer(payload, COMPRESSION_LEVEL)) {
+      stream.write(records.getArray(), 0, records.getSize());
+      stream.write(key.getArray(), 0, key.getSize());
+      stream.write(records.getArray(), 0, writeVarInt(records.getArray(), 0, value.getSize()));
+      stream.write(value.getArray(), 0, value.getSize());
+      stream.write(0); // header count
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    int payloadLength = batches.getSize() - start - BatchFormat.HEADER_BYTES;
+    batches.setSize(start);
+    finishBatch(payloadLength);
+  }
+
+  /** Writes the header before a payload that follows the complete batches. */
+  private void finishBatch(int payloadLength) {
+    byte[] bytes = batches.getArray();
+    int start = batches.getSize();
+    int payload = start + BatchFormat.HEADER_BYTES;
     // The leader epoch, producer id, producer epoch and base sequence stay at -1.
     Arrays.fill(bytes, start, payload, (byte) -1);
     ByteBuffer batch = ByteBuffer.wrap(bytes, start, payload - start + payloadLength).slice();

@@ -5,6 +5,7 @@ import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.LengthBound;
 import dev.spillway.engine.plan.ScalarFunction;
+import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.plan.UdfLoader;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.Selection;
@@ -68,6 +69,14 @@ public final class ExpressionCompiler {
   /** Discards cached results. Call it whenever the input vectors change. */
   public void startBatch() {
     batchNumber++;
+  }
+
+  /** Truncates the arena to {@code size}. The cached strings beyond it are computed again. */
+  public void releaseStrings(int size) {
+    arena.setSize(size);
+    for (CachingEvaluator call : calls.values()) {
+      call.invalidateStrings(size);
+    }
   }
 
   /** As {@link #compile}, for a value that is kept in memory: it obeys its {@link LengthBound}. */
@@ -134,7 +143,9 @@ public final class ExpressionCompiler {
     ValueVector result = createVector(expression.type());
     if (expression instanceof Expression.UdfCall call) {
       Evaluator[] arguments = compileArguments(call, call.arguments().size(), demand);
-      var udf = new UdfInvoker(call.function(), udfs, CallEvaluator.getResults(arguments), result);
+      var udf =
+          new UdfInvoker(
+              call.function(), udfs, CallEvaluator.getResults(arguments), result, progress);
       return new CallEvaluator(arguments, result, trackProgress(udf, result), false);
     }
     Expression.Call call = (Expression.Call) expression;
@@ -213,6 +224,18 @@ public final class ExpressionCompiler {
 
     CachingEvaluator(Evaluator delegate) {
       this.delegate = delegate;
+    }
+
+    void invalidateStrings(int arenaSize) {
+      ValueVector result = getResult();
+      if (result.type.kind() != TypeKind.STRING && !result.type.kind().isJsonText()) {
+        return;
+      }
+      for (int row = 0; row < batchNumberByRow.length; row++) {
+        if (!result.isAbsent(row) && ByteArena.getOffset(result.values[row]) >= arenaSize) {
+          batchNumberByRow[row] = 0;
+        }
+      }
     }
 
     void enableCache() {

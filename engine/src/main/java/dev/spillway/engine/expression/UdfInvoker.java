@@ -1,5 +1,6 @@
 package dev.spillway.engine.expression;
 
+import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.UdfLoader;
 import dev.spillway.engine.vector.DataException;
@@ -8,6 +9,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.time.Instant;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,9 +26,15 @@ final class UdfInvoker implements RowFunction {
   private final ValueVector[] arguments;
   private final @Nullable Object[] argumentValues;
   private final ValueVector result;
+  private final EvaluationProgress progress;
 
   UdfInvoker(
-      FunctionDefinition function, UdfLoader udfs, ValueVector[] arguments, ValueVector result) {
+      FunctionDefinition function,
+      UdfLoader udfs,
+      ValueVector[] arguments,
+      ValueVector result,
+      EvaluationProgress progress) {
+    this.progress = progress;
     this.function = function;
     this.udfs = udfs;
     this.arguments = arguments;
@@ -73,7 +81,21 @@ final class UdfInvoker implements RowFunction {
     result.setObject(row, value);
   }
 
+  /** Hashes the function and its arguments to an id below those of all outputs. */
+  private int computeCallId() {
+    WireWriter writer = new WireWriter().writeString(name);
+    for (Object value : argumentValues) {
+      writer.writeBoolean(value == null).writeString(String.valueOf(value));
+    }
+    CRC32C checksum = new CRC32C();
+    checksum.update(writer.toBuffer());
+    return Integer.MIN_VALUE + (int) (checksum.getValue() >>> 2);
+  }
+
   private @Nullable Object invokeMethod() {
+    if (progress.needsCallIds()) {
+      progress.startCall(computeCallId());
+    }
     udfs.prepareCall(classLoader);
     try {
       return method.invoke(null, argumentValues);
@@ -86,6 +108,8 @@ final class UdfInvoker implements RowFunction {
       throw new DataException("function " + name + " threw " + cause);
     } catch (IllegalAccessException e) {
       throw new IllegalStateException("function " + name + " is not public", e);
+    } finally {
+      progress.reportStage(EvaluationProgress.NO_CALL);
     }
   }
 

@@ -112,6 +112,23 @@ public final class JsonOutput {
     output.appendByte('"');
   }
 
+  /** Returns the bytes that {@link #appendString} writes for a slice of {@code arena}. */
+  public static long countStringBytes(ByteArena arena, long slice) {
+    long byteCount = 2;
+    for (int index = 0; index < ByteArena.getLength(slice); index++) {
+      byteCount += countEscapedBytes(arena.getArray()[ByteArena.getOffset(slice) + index]);
+    }
+    return byteCount;
+  }
+
+  /** Returns the length of one UTF-8 byte inside a string. */
+  public static int countEscapedBytes(byte character) {
+    if (character >= 0 && character < ' ') {
+      return 6;
+    }
+    return character == '"' || character == '\\' ? 2 : 1;
+  }
+
   private static void appendEscape(ByteArena output, byte character) {
     output.appendByte('\\');
     if (character < ' ') {

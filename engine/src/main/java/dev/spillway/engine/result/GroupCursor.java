@@ -20,6 +20,7 @@ final class GroupCursor {
   private static final UdfLoader NO_UDFS = _ -> ClassLoader.getPlatformClassLoader();
 
   final int capacity;
+  final int maxRowBytes;
   final ExpressionCompiler compiler;
   final ValueVector[] keys;
   final ValueVector rowNumbers;
@@ -34,11 +35,14 @@ final class GroupCursor {
   private final long windowEnd;
   private int literalBytes = -1;
 
-  GroupCursor(ViewDefinition view, GroupTable table, long windowStart, long windowEnd) {
+  GroupCursor(
+      ViewDefinition view, GroupTable table, long windowStart, long windowEnd, int maxRowBytes) {
+    this.maxRowBytes = maxRowBytes;
     this.table = table;
     this.windowStart = windowStart;
     this.windowEnd = windowEnd;
-    double groupBytes = (double) table.getMemoryBytes() / Math.max(1, table.getGroupCount());
+    // An average would not do, because the largest groups can be adjacent.
+    double groupBytes = 1.0 + table.getMaxGroupBytes();
     double rowBytes =
         groupBytes + LengthBound.sumComputedBytes(view.listGroupExpressions(), groupBytes, true);
     capacity =
@@ -60,19 +64,34 @@ final class GroupCursor {
    * expression must be compiled before the first call.
    */
   int load(int[] groups, int start) {
-    int count = loadWithoutKeys(groups, start);
-    table.loadKeys(groups, start, count, keys);
-    return count;
+    return loadRows(groups, start, true);
   }
 
   /** As {@link #load}, for expressions that read no group key. */
   int loadWithoutKeys(int[] groups, int start) {
+    return loadRows(groups, start, false);
+  }
+
+  /** Drops the loaded rows, and frees the memory of large ones. */
+  void releaseRows() {
     if (literalBytes < 0) {
       literalBytes = arena.getSize();
     }
     arena.setSize(literalBytes);
+    if (arena.getFreeBytes() > 2 * MAX_BATCH_BYTES) {
+      arena.shrink(literalBytes);
+    }
+  }
+
+  private int loadRows(int[] groups, int start, boolean includesKeys) {
+    releaseRows();
+    arena.setMaxSize(Integer.MAX_VALUE);
     int count = Math.min(capacity, groups.length - start);
     table.loadResults(groups, start, count, aggregates);
+    if (includesKeys) {
+      table.loadKeys(groups, start, count, keys);
+    }
+    arena.setMaxSize(maxRowBytes);
     rows.selectAll(count);
     compiler.startBatch();
     return count;

@@ -5,6 +5,7 @@ import dev.spillway.engine.expression.Evaluator;
 import dev.spillway.engine.json.JsonOutput;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.NamedExpression;
+import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.RowFailures;
@@ -20,6 +21,9 @@ import java.util.stream.Collectors;
  * record's key is an object with {@link ViewDefinition#listKeyOutputs}, copied from the row.
  */
 final class RowEncoder implements RowSource {
+  /** Even thousands of such columns add little to the limit of a row. */
+  private static final int MAX_UNCHECKED_BYTES = 1 << 10;
+
   private final GroupCursor cursor;
   private final List<OutputColumn> columns = new ArrayList<>();
 
@@ -82,7 +86,7 @@ final class RowEncoder implements RowSource {
       for (OutputColumn column : columns) {
         int memberStart = text.getSize() + column.keyStart;
         text.append(column.prefix);
-        JsonOutput.appendValue(text, column.values, row);
+        appendColumn(column, row);
         if (column.keyStart >= 0) {
           key.appendByte(key.getSize() == 0 ? '{' : ',');
           key.append(text.getArray(), memberStart, text.getSize() - memberStart);
@@ -99,8 +103,29 @@ final class RowEncoder implements RowSource {
       }
       text.appendByte('}');
       writer.appendRecord(key, text);
+      text.clearAndTrim();
+      key.clearAndTrim();
     }
     return writtenCount == evaluatedCount;
+  }
+
+  private void appendColumn(OutputColumn column, int row) {
+    ValueVector values = column.values;
+    if (values.type.kind() == TypeKind.STRING
+        && !values.isAbsent(row)
+        && ByteArena.getLength(values.values[row]) > MAX_UNCHECKED_BYTES) {
+      long byteCount = JsonOutput.countStringBytes(values.arena, values.values[row]);
+      if (text.getSize() + byteCount > cursor.maxRowBytes) {
+        failures.add(
+            row,
+            "%s: the row exceeds the limit of %d bytes"
+                .formatted(column.label, cursor.maxRowBytes));
+        JsonOutput.appendSyntax(text, "null");
+        return;
+      }
+      text.reserve((int) byteCount);
+    }
+    JsonOutput.appendValue(text, values, row);
   }
 
   private static final class OutputColumn {

@@ -51,12 +51,13 @@ public final class ViewFinalizer {
    */
   public record Candidates(ByteBuffer groups, long unlistedOmissionCount) {}
 
-  public ViewFinalizer(ViewDefinition view, GroupTable table, long windowStart, long windowEnd) {
+  public ViewFinalizer(
+      ViewDefinition view, GroupTable table, long windowStart, long windowEnd, int maxRowBytes) {
     this.view = view;
     this.table = table;
     this.windowStart = windowStart;
     this.windowEnd = windowEnd;
-    cursor = new GroupCursor(view, table, windowStart, windowEnd);
+    cursor = new GroupCursor(view, table, windowStart, windowEnd, maxRowBytes);
     having = cursor.compiler.compileCondition(view.having());
     failures = new RowFailures(cursor.capacity);
   }
@@ -133,6 +134,11 @@ public final class ViewFinalizer {
       while (encoder.writeRows(writer)) {
         if (evaluatedGroupCount == groups.length) {
           return writeOmissions(writer, unlistedOmissionCount);
+        }
+        if (writer.isFull() && cursor.capacity == 1 && view.topK().isEmpty()) {
+          // Many results can wait between two chunks, so none may hold a large row.
+          cursor.releaseRows();
+          return false;
         }
         int count = cursor.load(groups, evaluatedGroupCount);
         filter.run();

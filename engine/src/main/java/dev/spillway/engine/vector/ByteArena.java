@@ -13,9 +13,14 @@ public final class ByteArena {
   public static final int PADDING = 40;
 
   private static final int MAX_CAPACITY = Integer.MAX_VALUE - 16;
+  private static final int MAX_IDLE_CAPACITY = 512 << 10;
+
+  /** A larger array grows by an eighth, because doubling it would take too much of a small heap. */
+  private static final int MAX_DOUBLED_CAPACITY = 16 << 20;
 
   private byte[] array;
   private int size;
+  private int maxSize = Integer.MAX_VALUE;
 
   public ByteArena(int initialCapacity) {
     array = new byte[initialCapacity + PADDING];
@@ -58,6 +63,19 @@ public final class ByteArena {
       grow(byteCount);
     }
     return array;
+  }
+
+  /** Makes any growth of the array for more than {@code maxSize} bytes a {@link DataException}. */
+  public void setMaxSize(int maxSize) {
+    this.maxSize = maxSize;
+  }
+
+  /** Empties the arena, and releases an array that only an unusually long value needed. */
+  public void clearAndTrim() {
+    size = 0;
+    if (array.length > MAX_IDLE_CAPACITY) {
+      shrink(0);
+    }
   }
 
   /** Releases the array if it exceeds {@code maxCapacity}, which must be at least the size. */
@@ -120,9 +138,14 @@ public final class ByteArena {
 
   private void grow(int byteCount) {
     long required = (long) size + byteCount + PADDING;
+    if (required - PADDING > maxSize && maxSize < MAX_CAPACITY) {
+      throw new DataException("the strings of the row exceed the limit of " + maxSize + " bytes");
+    }
     if (required > MAX_CAPACITY) {
       throw new IllegalStateException("buffer of " + required + " bytes exceeds 2 GiB");
     }
-    array = Arrays.copyOf(array, Math.clamp(2L * array.length, (int) required, MAX_CAPACITY));
+    long capacity = required <= MAX_DOUBLED_CAPACITY ? 2L * array.length : required + required / 8;
+    capacity = Math.min(capacity, (long) maxSize + PADDING);
+    array = Arrays.copyOf(array, Math.clamp(capacity, (int) required, MAX_CAPACITY));
   }
 }

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.spillway.codec.BatchFormat;
 import dev.spillway.engine.vector.ByteArena;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.zip.GZIPOutputStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
@@ -150,6 +152,32 @@ class RecordBatchTest {
       }
     }
     assertThat(index).isEqualTo(30_000).isEqualTo(writer.getRecordCount());
+  }
+
+  @Test
+  void readsAnyNumberOfEmptyGzipMembers() throws IOException {
+    reader.read(createGzipBatch(new byte[0], 100_000), 9, 8, 1);
+
+    assertThat(arena.getString(reader.getValue(0))).isEqualTo(getExpectedValue(8));
+  }
+
+  @Test
+  void theLastGzipTrailerDoesNotHideTheSizeOfEarlierMembers() throws IOException {
+    assertThat(DecompressedSize.mayExceedLimit(createGzipBatch(new byte[1 << 20], 100))).isTrue();
+  }
+
+  /** Returns {@code memberCount} members with {@code content}, and then one with nine records. */
+  private static ByteBuffer createGzipBatch(byte[] content, int memberCount) throws IOException {
+    var member = new ByteArrayOutputStream();
+    try (var output = new GZIPOutputStream(member)) {
+      output.write(content);
+    }
+    var payload = new ByteArrayOutputStream();
+    for (int count = 0; count < memberCount; count++) {
+      member.writeTo(payload);
+    }
+    payload.write(getPayload(encodeBatch("gzip", 9)));
+    return BatchFuzzTarget.createBatch(BatchFormat.CODEC_GZIP, payload.toByteArray());
   }
 
   private static String getExpectedValue(int index) {

@@ -47,8 +47,12 @@ public sealed interface Command {
   /** Lets a node join under the id of a removed one. Rejected if the id was not removed. */
   record Readmit(int nodeId) implements Command {}
 
-  /** Sequences the batches of a durable chunk. */
-  record CommitInput(ChunkDescriptor chunk, List<BatchDescriptor> batches) implements Command {}
+  /**
+   * Sequences the batches of a durable chunk, which were admitted under {@code catalogVersion}. A
+   * batch is refused if its table's plan has changed since.
+   */
+  record CommitInput(ChunkDescriptor chunk, List<BatchDescriptor> batches, long catalogVersion)
+      implements Command {}
 
   /**
    * Stages the next chunk of a result, unless its group has a result. The last chunk commits all of

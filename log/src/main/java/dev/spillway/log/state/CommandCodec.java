@@ -32,9 +32,12 @@ final class CommandCodec {
           writer.writeByte(45).writeVarInt(incarnation).writeVarInt(step);
       case Command.Drain(int nodeId) -> writer.writeByte(5).writeVarInt(nodeId);
       case Command.Remove(int nodeId) -> writer.writeByte(6).writeVarInt(nodeId);
-      case Command.CommitInput(ChunkDescriptor chunk, List<BatchDescriptor> batches) -> {
+      case Command.CommitInput(
+              ChunkDescriptor chunk,
+              List<BatchDescriptor> batches,
+              long catalogVersion) -> {
         chunk.writeTo(writer.writeByte(7));
-        writer.writeList(batches, BatchDescriptor::writeTo);
+        writer.writeList(batches, BatchDescriptor::writeTo).writeVarLong(catalogVersion);
       }
       case Command.CommitResult(ResultHeader header, Optional<ChunkDescriptor> chunk) -> {
         header.writeTo(writer.writeByte(8));
@@ -113,7 +116,9 @@ final class CommandCodec {
       case 6 -> new Command.Remove(reader.readVarInt());
       case 7 ->
           new Command.CommitInput(
-              ChunkDescriptor.readFrom(reader), reader.readList(BatchDescriptor::readFrom));
+              ChunkDescriptor.readFrom(reader),
+              reader.readList(BatchDescriptor::readFrom),
+              reader.getVersion() < 5 ? Long.MAX_VALUE : reader.readVarLong());
       case 8 ->
           new Command.CommitResult(
               ResultHeader.readFrom(reader), reader.readOptional(ChunkDescriptor::readFrom));

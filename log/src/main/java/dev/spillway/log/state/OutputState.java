@@ -12,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The window progress of one view, or of one table's dead letters. */
 final class OutputState {
@@ -78,6 +79,10 @@ final class OutputState {
   Version getVersion(long timeMillis) {
     return Objects.requireNonNullElse(versions.floorEntry(timeMillis), versions.firstEntry())
         .getValue();
+  }
+
+  Stream<Long> streamSwitchTimes() {
+    return versions.keySet().stream();
   }
 
   Collection<Version> getVersions() {

@@ -339,8 +339,12 @@ public final class SequencerState {
     }
     catalogSwitch.apply();
     catalogVersion++;
+    Catalog previous = catalog;
     catalog = next;
     windows.applyCatalog(catalog, settings, timeMillis, listener);
+    if (entryVersion >= 5) {
+      InputPlans.recordChanges(this, previous);
+    }
     return true;
   }
 
@@ -364,8 +368,11 @@ public final class SequencerState {
     boolean isStale = command.chunk().hasStaleReplica(getMembership());
     int byteOffset = 0;
     for (BatchDescriptor batch : command.batches()) {
+      boolean isOutdated = InputPlans.hasChanged(this, batch.tableId(), command.catalogVersion());
       AppendResult outcome =
-          sequence(isStale ? batch.toRefused() : batch, ProposalId.getIncarnation(chunkId));
+          sequence(
+              isStale || isOutdated ? batch.toRefused() : batch,
+              ProposalId.getIncarnation(chunkId));
       outcomes.add(outcome);
       if (outcome.status() == Status.COMMITTED) {
         batchesByTable

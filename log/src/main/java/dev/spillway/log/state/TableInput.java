@@ -20,10 +20,22 @@ final class TableInput {
   private final NavigableMap<Long, TableDefinition> replacedDefinitions = new TreeMap<>();
 
   private long lastSliceEnd;
+  private long planVersion;
   private @Nullable Slice openSlice;
 
   TableInput(int partitionCount) {
     endOffsets = new long[partitionCount];
+  }
+
+  /**
+   * Returns the catalog version that last changed the table, or added or changed one of its views.
+   */
+  long getPlanVersion() {
+    return planVersion;
+  }
+
+  void setPlanVersion(long planVersion) {
+    this.planVersion = planVersion;
   }
 
   boolean hasPartition(int partition) {
@@ -80,6 +92,7 @@ final class TableInput {
     for (int count = reader.getVersion() == 3 ? 0 : reader.readCount(); count > 0; count--) {
       input.replacedDefinitions.put(reader.readVarLong(), TablePlan.readFrom(reader).table());
     }
+    input.planVersion = reader.getVersion() < 5 ? 0 : reader.readVarLong();
     return input;
   }
 
@@ -90,5 +103,6 @@ final class TableInput {
     replacedDefinitions.forEach(
         (endMillis, table) ->
             new TablePlan(table, List.of()).writeTo(writer.writeVarLong(endMillis)));
+    writer.writeVarLong(planVersion);
   }
 }

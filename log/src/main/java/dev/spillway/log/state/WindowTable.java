@@ -114,6 +114,13 @@ public final class WindowTable {
         slices.stream().flatMap(slice -> slice.plan().views().stream()));
   }
 
+  /** Returns the times at which a view of a table starts, or switches to another version. */
+  Stream<Long> streamSwitchTimes(int tableId) {
+    return outputs.values().stream()
+        .filter(output -> output.readsTable(tableId))
+        .flatMap(OutputState::streamSwitchTimes);
+  }
+
   /** Returns the first time after {@code timeMillis} at which a window ends. */
   public long getNextBoundary(long timeMillis) {
     long boundary = Long.MAX_VALUE;
@@ -247,7 +254,7 @@ public final class WindowTable {
     listener.onInputCommitted(slice, slice.add(chunk), chunk);
   }
 
-  private Slice createSlice(
+  Slice createSlice(
       int tableId, TableInput input, Catalog catalog, long nowMillis, boolean isVersion3) {
     long start = input.getLastSliceEnd();
     long end = Long.MAX_VALUE;

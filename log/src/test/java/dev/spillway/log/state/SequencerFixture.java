@@ -90,13 +90,19 @@ final class SequencerFixture {
   }
 
   AppendResult append(BatchDescriptor batch) {
+    return append(batch, state.getCatalogVersion());
+  }
+
+  AppendResult append(BatchDescriptor batch, long catalogVersion) {
     long id = allocateId(ProposalKind.INPUT);
     apply(
         List.of(
             Proposal.create(
                 id,
                 new Command.CommitInput(
-                    new ChunkDescriptor(id, 100, 0, List.of(0), incarnation), List.of(batch)))));
+                    new ChunkDescriptor(id, 100, 0, List.of(0), incarnation),
+                    List.of(batch),
+                    catalogVersion))));
     return outcomes.getLast();
   }
 

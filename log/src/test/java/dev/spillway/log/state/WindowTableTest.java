@@ -101,7 +101,9 @@ class WindowTableTest {
             Proposal.create(
                 chunkId,
                 new Command.CommitInput(
-                    new ChunkDescriptor(chunkId, 1, 0, List.of(0), 1), List.of(batch)))));
+                    new ChunkDescriptor(chunkId, 1, 0, List.of(0), 1),
+                    List.of(batch),
+                    Long.MAX_VALUE))));
     assertThat(sequencer.state.isGarbage(chunkId)).isTrue();
     assertThat(sequencer.state.getEventCount()).isZero();
   }

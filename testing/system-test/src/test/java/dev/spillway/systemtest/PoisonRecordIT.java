@@ -31,6 +31,12 @@ class PoisonRecordIT {
       CREATE VIEW other_udf AS SELECT window_start, COUNT(*) AS event_count
       FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival), INTERVAL '1' SECOND))
       WHERE is_present(command) GROUP BY window_start, window_end;
+      CREATE VIEW same_call AS SELECT window_start, COUNT(*) FILTER (WHERE perform(command)) AS event_count
+      FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival), INTERVAL '1' SECOND))
+      GROUP BY window_start, window_end;
+      CREATE VIEW guarded AS SELECT window_start, COUNT(*) AS event_count
+      FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival), INTERVAL '1' SECOND))
+      WHERE command <> 'none' OR perform(command) GROUP BY window_start, window_end;
       CREATE VIEW no_udf AS SELECT window_start, COUNT(*) AS event_count
       FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival), INTERVAL '1' SECOND))
       GROUP BY window_start, window_end;
@@ -67,13 +73,18 @@ class PoisonRecordIT {
     long arrivalMillis = sendEvents(command, goodRecords + poisonRecord + "\n" + goodRecords);
 
     assertWindow("totals", arrivalMillis, 1);
+    assertWindow("same_call", arrivalMillis, 1);
+    assertWindow("guarded", arrivalMillis, 0);
     assertWindow("other_udf", arrivalMillis, 0);
     assertWindow("no_udf", arrivalMillis, 0);
     List<JsonNode> deadLetters = awaitDeadLetters(arrivalMillis);
-    assertThat(deadLetters).hasSize(1);
-    assertThat(deadLetters.getFirst().path("view").asText()).isEqualTo("totals");
-    assertThat(deadLetters.getFirst().path("payload").asText()).isEqualTo(poisonRecord);
-    assertThat(deadLetters.getFirst().path("reason").asText()).contains(expectedReason);
+    assertThat(deadLetters)
+        .map(row -> row.path("view").asText())
+        .containsExactlyInAnyOrder("totals", "same_call");
+    for (JsonNode row : deadLetters) {
+      assertThat(row.path("payload").asText()).isEqualTo(poisonRecord);
+      assertThat(row.path("reason").asText()).contains(expectedReason);
+    }
     assertThat(cluster.getNode(1).getProcess().pid()).isEqualTo(nodePid);
   }
 
@@ -116,7 +127,7 @@ class PoisonRecordIT {
                     .valueStream()
                     .filter(row -> getArrivalMillis(row) == arrivalMillis)
                     .toList(),
-            rows -> !rows.isEmpty());
+            rows -> rows.size() >= 2);
   }
 
   private static long getArrivalMillis(JsonNode object) {

@@ -7,9 +7,12 @@ import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import org.xerial.snappy.OSInfo;
+import org.xerial.snappy.SnappyLoader;
 
 /** Unpacks the resources that a worker's JVM needs as files. */
 final class BundledFiles {
@@ -30,6 +33,20 @@ final class BundledFiles {
     return resource == null
         ? Optional.empty()
         : Optional.of(unpack(resource, directory.resolve(fileName)));
+  }
+
+  /** As {@link #unpackZstdLibrary}, for Snappy. Returns the JVM options that select the file. */
+  static List<String> unpackSnappyLibrary(Path directory) throws IOException {
+    URL resource =
+        OSInfo.class.getResource(
+            "native/" + OSInfo.getNativeLibFolderPathForCurrentOS() + "/libsnappyjava.so");
+    if (resource == null) {
+      return List.of();
+    }
+    String fileName = "libsnappyjava-" + SnappyLoader.getVersion() + ".so";
+    unpack(resource, directory.resolve(fileName));
+    return List.of(
+        "-Dorg.xerial.snappy.lib.path=" + directory, "-Dorg.xerial.snappy.lib.name=" + fileName);
   }
 
   static Path unpackCompilerDirectives(Path directory) throws IOException {

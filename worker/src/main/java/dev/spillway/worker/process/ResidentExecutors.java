@@ -4,8 +4,11 @@ import dev.spillway.transport.Address;
 import dev.spillway.worker.protocol.ResidentControl;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
+import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
@@ -22,11 +25,15 @@ public final class ResidentExecutors implements ResidentControl, AutoCloseable {
 
   private static final long SPAWN_RETRY_DELAY_MILLIS = 2_000;
 
+  private static final int MAX_EXIT_CODE_COUNT = 256;
+
   private final WorkerCommand command;
   private final Address node;
   private final List<Thread> supervisors = new ArrayList<>();
   private @Nullable Thread spareSupervisor;
   private final Map<Long, Process> processesByWorkerId = new ConcurrentHashMap<>();
+
+  private final SequencedMap<Long, Integer> exitCodesByWorkerId = new LinkedHashMap<>();
 
   /** Random, so that the credential of another node's resident executor names none of these. */
   private final long baseWorkerId = ThreadLocalRandom.current().nextLong(1L << 30) * 1_000_000;
@@ -71,6 +78,19 @@ public final class ResidentExecutors implements ResidentControl, AutoCloseable {
   }
 
   @Override
+  public synchronized OptionalInt findExitCode(long workerId) {
+    Integer exitCode = exitCodesByWorkerId.get(workerId);
+    return exitCode == null ? OptionalInt.empty() : OptionalInt.of(exitCode);
+  }
+
+  private synchronized void recordExitCode(long workerId, int exitCode) {
+    exitCodesByWorkerId.put(workerId, exitCode);
+    if (exitCodesByWorkerId.size() > MAX_EXIT_CODE_COUNT) {
+      exitCodesByWorkerId.pollFirstEntry();
+    }
+  }
+
+  @Override
   public void close() {
     setSpareEnabled(false);
     supervisors.forEach(Thread::interrupt);
@@ -98,7 +118,9 @@ public final class ResidentExecutors implements ResidentControl, AutoCloseable {
     Process process = command.startResident(workerId, node);
     processesByWorkerId.put(workerId, process);
     try {
-      return process.waitFor();
+      int exitCode = process.waitFor();
+      recordExitCode(workerId, exitCode);
+      return exitCode;
     } finally {
       process.destroyForcibly();
       processesByWorkerId.remove(workerId);

@@ -79,6 +79,7 @@ public final class WorkerCommand {
     javaOptions.add("-D" + JarCache.DIRECTORY_PROPERTY + "=" + jarCache.directory());
     BundledFiles.unpackZstdLibrary(directory)
         .ifPresent(library -> javaOptions.add("-DZstdNativePath=" + library));
+    javaOptions.addAll(BundledFiles.unpackSnappyLibrary(directory));
     String extraOptions = System.getenv().getOrDefault(JAVA_OPTIONS_VARIABLE, "").strip();
     if (!extraOptions.isEmpty()) {
       javaOptions.addAll(List.of(extraOptions.split("\\s+", -1)));

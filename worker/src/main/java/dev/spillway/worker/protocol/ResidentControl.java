@@ -1,5 +1,7 @@
 package dev.spillway.worker.protocol;
 
+import java.util.OptionalInt;
+
 /** What a router asks of the parent of its resident executors. No method may block. */
 public interface ResidentControl {
   /** Kills the executor with {@code workerId}, if it is running. A new one replaces it. */
@@ -7,4 +9,7 @@ public interface ResidentControl {
 
   /** Starts or stops one executor beyond the configured count. Idempotent. */
   void setSpareEnabled(boolean isEnabled);
+
+  /** Returns the exit code of the executor with {@code workerId}, if it has recently ended. */
+  OptionalInt findExitCode(long workerId);
 }

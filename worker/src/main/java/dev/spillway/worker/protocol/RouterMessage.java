@@ -65,24 +65,33 @@ public sealed interface RouterMessage {
       implements RouterMessage {
     private static final int TAG = 3;
 
-    /** The batches follow the header as parts of their own, so the router does not copy them. */
+    /**
+     * The batches follow the header as parts of their own, so the router does not copy them. A
+     * range that continues the previous one shares its batch.
+     */
     @Override
     public ByteBuffer[] encode() {
-      ByteBuffer[] parts = new ByteBuffer[1 + ranges.size()];
+      List<ByteBuffer> parts = new ArrayList<>(1 + ranges.size());
       WireWriter header = new WireWriter(32 + 24 * ranges.size()).writeByte(TAG);
       header.writeVarLong(taskId).writeVarInt(planId).writeVarInt(timeoutMillis);
       header.writeBoolean(isIsolated).writeVarInt(ranges.size());
       WireWriter descriptors = new WireWriter(24 * ranges.size());
       for (int index = 0; index < ranges.size(); index++) {
-        writeDescriptor(ranges.get(index), descriptors);
-        parts[1 + index] = ranges.get(index).batch().slice();
+        BatchRange range = ranges.get(index);
+        boolean isContinuation = index > 0 && range.isContinuationOf(ranges.get(index - 1));
+        descriptors.writeBoolean(isContinuation);
+        if (!isContinuation) {
+          descriptors.writeVarInt(range.batch().remaining());
+          parts.add(range.batch().slice());
+        }
+        writeDescriptor(range, descriptors);
       }
-      parts[0] = header.writeBytes(descriptors.toBuffer()).toBuffer();
-      return parts;
+      parts.addFirst(header.writeBytes(descriptors.toBuffer()).toBuffer());
+      return parts.toArray(new ByteBuffer[0]);
     }
 
     private static void writeDescriptor(BatchRange range, WireWriter writer) {
-      writer.writeVarInt(range.batch().remaining()).writeVarInt(range.partition());
+      writer.writeVarInt(range.partition());
       writer.writeVarLong(range.baseOffset()).writeVarLong(range.arrivalMillis());
       writer.writeVarInt(range.declaredCount());
       writer.writeVarInt(range.firstRecord()).writeVarInt(range.recordCount());
@@ -96,10 +105,10 @@ public sealed interface RouterMessage {
       }
     }
 
-    private static BatchRange readRange(WireReader descriptors, WireReader batches) {
+    private static BatchRange readRange(WireReader descriptors, ByteBuffer batch) {
       try {
         return new BatchRange(
-            batches.readRaw(descriptors.readVarInt()),
+            batch,
             descriptors.readVarInt(),
             descriptors.readVarLong(),
             descriptors.readVarLong(),
@@ -129,7 +138,11 @@ public sealed interface RouterMessage {
       WireReader descriptors = new WireReader(reader.readBuffer());
       List<BatchRange> ranges = new ArrayList<>(rangeCount);
       for (int index = 0; index < rangeCount; index++) {
-        ranges.add(readRange(descriptors, reader));
+        ByteBuffer batch =
+            descriptors.readBoolean() && index > 0
+                ? ranges.getLast().batch()
+                : reader.readRaw(descriptors.readVarInt());
+        ranges.add(readRange(descriptors, batch));
       }
       return new RunTask(taskId, planId, timeoutMillis, isIsolated, ranges);
     }

@@ -4,11 +4,12 @@ import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /** A message from an executor to its router. */
 public sealed interface WorkerMessage {
   /** The version of this protocol in both directions. {@link Hello} carries it. */
-  int VERSION = 2;
+  int VERSION = 3;
 
   /** Returns the parts whose concatenation is the message. */
   ByteBuffer[] encode();
@@ -24,13 +25,16 @@ public sealed interface WorkerMessage {
       case PlanReady.TAG -> new PlanReady(reader.readVarInt(), reader.readVarLong());
       case PlanFailed.TAG ->
           new PlanFailed(reader.readVarInt(), reader.readBoolean(), reader.readString());
-      case TaskStarted.TAG -> new TaskStarted(reader.readVarLong());
+      case TaskStarted.TAG ->
+          new TaskStarted(reader.readVarLong(), reader.readVarInt(), reader.readInt());
       case TaskCompleted.TAG ->
           new TaskCompleted(
               reader.readVarLong(),
               reader.readVarLong(),
               reader.readVarLong(),
               reader.readVarLong(),
+              reader.readVarLong(),
+              reader.readList(WireReader::readVarInt),
               reader.readRaw(reader.remaining()));
       case TaskFailed.TAG -> new TaskFailed(reader.readVarLong(), reader.readString());
       case TaskRunning.TAG -> new TaskRunning(reader.readVarLong(), reader.readBoolean());
@@ -80,13 +84,21 @@ public sealed interface WorkerMessage {
     }
   }
 
-  /** Confirms that the executor was alive immediately before it ran an isolated task. */
-  record TaskStarted(long taskId) implements WorkerMessage {
+  /**
+   * Confirms that the executor was alive immediately before it ran an isolated task. If that has
+   * one record, the message is repeated before each view and UDF call. An id of 0 stands for none.
+   */
+  record TaskStarted(long taskId, int viewId, int callId) implements WorkerMessage {
     private static final int TAG = 4;
 
     @Override
     public ByteBuffer[] encode() {
-      return MessageParts.of(new WireWriter().writeByte(TAG).writeVarLong(taskId));
+      return MessageParts.of(
+          new WireWriter()
+              .writeByte(TAG)
+              .writeVarLong(taskId)
+              .writeVarInt(viewId)
+              .writeInt(callId));
     }
   }
 
@@ -97,9 +109,17 @@ public sealed interface WorkerMessage {
    * @param costNanos the task's CPU time plus {@code waitNanos}
    * @param waitNanos the time for which UDFs slept or were blocked
    * @param abortedStepCount the steps done before the task was aborted for its duration, or 0
+   * @param rereadNanos the part of {@code costNanos} that each smaller task would repeat
+   * @param oversizedViewIds the views with the most state, if the task was too large
    */
   record TaskCompleted(
-      long taskId, long costNanos, long waitNanos, long abortedStepCount, ByteBuffer partial)
+      long taskId,
+      long costNanos,
+      long waitNanos,
+      long abortedStepCount,
+      long rereadNanos,
+      List<Integer> oversizedViewIds,
+      ByteBuffer partial)
       implements WorkerMessage {
     private static final int TAG = 5;
 
@@ -107,7 +127,8 @@ public sealed interface WorkerMessage {
     public ByteBuffer[] encode() {
       WireWriter header = new WireWriter().writeByte(TAG);
       header.writeVarLong(taskId).writeVarLong(costNanos);
-      header.writeVarLong(waitNanos).writeVarLong(abortedStepCount);
+      header.writeVarLong(waitNanos).writeVarLong(abortedStepCount).writeVarLong(rereadNanos);
+      header.writeList(oversizedViewIds, (viewId, writer) -> writer.writeVarInt(viewId));
       return new ByteBuffer[] {header.toBuffer(), partial.slice()};
     }
   }

@@ -1,23 +1,23 @@
 package dev.spillway.server.http.ingest;
 
+import dev.spillway.engine.batch.IterativeGzipInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 
 /**
  * Fails unless the members cover the whole input. The JDK takes a bad header for the end. Shared by
  * the endpoint and {@code spillway produce}.
  */
-public final class StrictGzipInputStream extends GZIPInputStream {
-  private static final int BUFFER_BYTES = 8192;
+public final class StrictGzipInputStream extends IterativeGzipInputStream {
+
   private static final int TRAILER_BYTES = 8;
 
   /** The bytes of the input up to the last one that the inflater has received. */
   private long fedBytes;
 
   public StrictGzipInputStream(InputStream input) throws IOException {
-    super(new CountingInputStream(input), BUFFER_BYTES);
+    super(new CountingInputStream(input));
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.spillway.server.kafka.produce;
 
 import dev.spillway.codec.BatchFormat;
 import dev.spillway.engine.batch.DecompressedSize;
+import dev.spillway.engine.batch.IterativeGzipInputStream;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.state.ProducerKey;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.apache.kafka.common.utils.internals.ByteBufferInputStream;
 
 /** The header of a record batch from a producer. The records are not parsed here. */
 final class ProducedBatch {
@@ -106,9 +108,11 @@ final class ProducedBatch {
     int codec = bytes.getShort(BatchFormat.ATTRIBUTES) & BatchFormat.CODEC_MASK;
     ByteBuffer payload = bytes.duplicate().position(BatchFormat.HEADER_BYTES);
     try (InputStream records =
-        Compression.of(CompressionType.forId(codec))
-            .build()
-            .wrapForInput(payload, RecordBatch.MAGIC_VALUE_V2, BufferSupplier.NO_CACHING)) {
+        codec == BatchFormat.CODEC_GZIP
+            ? new IterativeGzipInputStream(new ByteBufferInputStream(payload))
+            : Compression.of(CompressionType.forId(codec))
+                .build()
+                .wrapForInput(payload, RecordBatch.MAGIC_VALUE_V2, BufferSupplier.NO_CACHING)) {
       records.skipNBytes(DecompressedSize.MAX_BYTES + 1L);
     } catch (IOException | KafkaException _) {
       // It ends within the limit, or it is corrupt and becomes a dead letter.

@@ -1,8 +1,10 @@
 package dev.spillway.simulator.cluster;
 
 import dev.spillway.simulator.environment.SimulatedProcess;
+import dev.spillway.worker.protocol.ExitCodes;
 import dev.spillway.worker.protocol.ResidentControl;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 
@@ -50,5 +52,12 @@ final class SimulatedResidents implements ResidentControl {
         kill(lastWorkerId);
       }
     }
+  }
+
+  @Override
+  public OptionalInt findExitCode(long workerId) {
+    return processesByWorkerId.containsKey(workerId)
+        ? OptionalInt.empty()
+        : OptionalInt.of(ExitCodes.KILLED);
   }
 }

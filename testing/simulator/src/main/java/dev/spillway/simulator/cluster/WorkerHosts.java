@@ -136,24 +136,36 @@ final class WorkerHosts {
       private final ExecutorRole role;
       private final WorkerSession session;
       private final Map<Integer, Double> costShareByPlanId = new HashMap<>();
+      private boolean isRunningTask;
 
       RouterLink(Connection router, ExecutorRole role) {
         this.router = router;
         this.role = role;
         UdfLoader udfs = _ -> WorkerHosts.class.getClassLoader();
-        // The session reads the CPU clock before and after each task.
+
         session =
             new WorkerSession(
                 new Hello(workerId, role),
                 udfs,
                 Runnable::run,
-                () -> cpuNanos += taskNanos,
+                this::readCpuNanos,
                 () -> 0,
                 router);
         session.start();
         if (role != ExecutorRole.BORROWED) {
           lease.setOwner(router);
         }
+      }
+
+      /**
+       * A task costs its time once, after the first reading. Each round of a warm-up has one
+       * reading.
+       */
+      private long readCpuNanos() {
+        long nanos = cpuNanos;
+        cpuNanos += taskNanos;
+        taskNanos = isRunningTask ? 0 : taskNanos;
+        return nanos;
       }
 
       @Override
@@ -187,6 +199,7 @@ final class WorkerHosts {
             busyUntilNanos - nowNanos,
             () -> {
               taskNanos = durationNanos;
+              isRunningTask = message instanceof RouterMessage.RunTask;
               session.onMessage(bytes);
               pendingMessageCount--;
               reassignLease();

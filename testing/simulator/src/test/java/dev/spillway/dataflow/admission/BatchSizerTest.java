@@ -3,11 +3,20 @@ package dev.spillway.dataflow.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.dataflow.DataflowConfig;
+import dev.spillway.dataflow.routing.Job;
+import dev.spillway.dataflow.routing.JobListener;
+import dev.spillway.dataflow.routing.JobRunner;
+import dev.spillway.dataflow.routing.RouterStatus;
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.log.ProducerBatch;
+import dev.spillway.log.state.InputChunk;
 import dev.spillway.log.state.ProducerKey;
 import dev.spillway.sql.SqlPlanner;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -37,7 +46,9 @@ class BatchSizerTest {
             ByteBuffer.allocate(40_000));
     BatchSizer sizer =
         new BatchSizer(
-            DataflowConfig.DEFAULT.withMaxMemoryBytes(1 << 30).getAdmissionLimits(), null);
+            DataflowConfig.DEFAULT.withMaxMemoryBytes(1 << 30).getAdmissionLimits(),
+            null,
+            _ -> List.of(catalog.getTablePlan(catalog.tables().getFirst())));
 
     assertThat(
             sizer
@@ -45,12 +56,90 @@ class BatchSizerTest {
                     batch,
                     new BatchSizer.Cluster(catalog, nodeCount, keyGroupCount, 0, Long.MAX_VALUE))
                 .resultNow()
+                .state()
                 .totalBytes())
         .isEqualTo(
             expectedFactor
                 * sizer
                     .computeSize(batch, new BatchSizer.Cluster(catalog, 1, 1, 0, Long.MAX_VALUE))
                     .resultNow()
+                    .state()
                     .totalBytes());
+  }
+
+  @Test
+  void aDryRunIsCancelledOnceItsViewTakesNoMoreInput() {
+    String script =
+        """
+        CREATE TABLE events (name STRING, arrival AS PROCTIME());
+        CREATE VIEW padded AS SELECT MAX(RPAD(name, 1000000, '.')) AS last_name
+        FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival), INTERVAL '1' SECOND))
+        GROUP BY window_start;
+        """;
+    Catalog catalog = new SqlPlanner(getClass().getClassLoader()).apply(Catalog.EMPTY, script);
+    TablePlan oldPlan = catalog.getTablePlan(catalog.tables().getFirst());
+    var plans = new ArrayList<>(List.of(oldPlan, new TablePlan(oldPlan.table(), List.of())));
+    StalledRunner runner = new StalledRunner();
+    BatchSizer sizer =
+        new BatchSizer(DataflowConfig.DEFAULT.getAdmissionLimits(), runner, _ -> plans);
+    ProducerBatch batch =
+        new ProducerBatch(
+            oldPlan.table().id(),
+            0,
+            ProducerKey.ANONYMOUS,
+            10_000,
+            0,
+            ByteBuffer.allocate(400_000));
+    var cluster = new BatchSizer.Cluster(catalog, 1, 1, 0, Long.MAX_VALUE);
+    var measurement = sizer.computeSize(batch, cluster);
+    assertThat(measurement).isNotDone();
+
+    plans.remove(oldPlan);
+    sizer.refreshPlans(catalog, 1_000);
+
+    assertThat(runner.isCancelled).isTrue();
+    assertThat(measurement).isDone();
+    assertThat(sizer.computeSize(batch, cluster)).isDone();
+  }
+
+  private static final class StalledRunner implements JobRunner, Job {
+    boolean isCancelled;
+
+    @Override
+    public Job openJob(TablePlan plan, long endMillis, JobListener listener) {
+      return this;
+    }
+
+    @Override
+    public RouterStatus getStatus() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public double getNanosPerRecord(TablePlan plan) {
+      return 0;
+    }
+
+    @Override
+    public boolean isSlow(TablePlan plan) {
+      return false;
+    }
+
+    @Override
+    public void addChunk(InputChunk chunk) {}
+
+    @Override
+    public void addUnstoredChunk(InputChunk chunk, ByteBuffer content) {}
+
+    @Override
+    public void flush() {}
+
+    @Override
+    public void close() {}
+
+    @Override
+    public void cancel() {
+      isCancelled = true;
+    }
   }
 }

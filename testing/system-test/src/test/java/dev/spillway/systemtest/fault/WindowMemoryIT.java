@@ -135,6 +135,25 @@ class WindowMemoryIT {
   }
 
   @Test
+  void aReplacedViewJudgesBatchesUntilItsWindowEnds() throws Exception {
+    String script = SCRIPT.formatted(60, "LEFT(create_key(id), 20000)", "");
+    startCluster(script, BATCH_BYTES);
+    run.awaitValue(
+        "enough of a window", () -> Instant.now().getEpochSecond() % 60, second -> second < 35);
+    assertThat(postDocuments("first", 1).statusCode()).isEqualTo(200);
+
+    run.getCluster()
+        .executeSql(
+            0,
+            script
+                .substring(script.indexOf("CREATE VIEW"))
+                .replace("CREATE", "CREATE OR REPLACE")
+                .replace("20000", "1"));
+
+    assertThat(postDocuments(20_000).statusCode()).isEqualTo(413);
+  }
+
+  @Test
   void aBatchIsAdmittedIfOnlyItsWorstCaseIsTooLarge() throws Exception {
     startCluster(SCRIPT.formatted(1, "LEFT(REPLACE(content, 'a', 'b'), 20000)", ""), BATCH_BYTES);
 
@@ -205,13 +224,17 @@ class WindowMemoryIT {
   }
 
   private HttpResponse<String> postDocuments(int recordCount) throws Exception {
+    return postDocuments("test", recordCount);
+  }
+
+  private HttpResponse<String> postDocuments(String producerId, int recordCount) throws Exception {
     String body =
         IntStream.range(0, recordCount).mapToObj(id -> "{\"id\":" + id + "}\n").collect(joining());
     return run.getCluster()
         .sendWithRetries(
             run.getCluster()
                 .createRequest(0, "/v1/tables/documents/events")
-                .header("Producer-Id", "test")
+                .header("Producer-Id", producerId)
                 .header("Producer-Sequence", "0")
                 .POST(HttpRequest.BodyPublishers.ofString(body)));
   }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.github.luben.zstd.ZstdOutputStream;
 import dev.spillway.codec.BatchFormat;
 import dev.spillway.systemtest.FrameSocket;
 import dev.spillway.systemtest.LocalCluster;
@@ -30,9 +31,12 @@ import org.apache.kafka.common.requests.RequestHeader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A batch with a valid header and invalid content is acknowledged, then dead-lettered whole. */
+/**
+ * A batch with a valid header and invalid content is rejected, or acknowledged and dead-lettered
+ * whole.
+ */
 class KafkaPoisonBatchIT {
-  private static final int BOMB_MEBIBYTES = 2048;
+  private static final int BOMB_MEBIBYTES = 4096;
 
   /** Retriable errors that do not depend on a batch's content, unlike CORRUPT_MESSAGE. */
   private static final Set<Errors> TRANSIENT_ERRORS =
@@ -43,27 +47,26 @@ class KafkaPoisonBatchIT {
   private int nextSequence;
 
   @Test
-  void bombAndFalseCountsBecomeDeadLettersAndTheirNeighborsAreCounted() throws Exception {
+  void bombsAreRejectedFalseCountsBecomeDeadLettersAndTheirNeighborsAreCounted() throws Exception {
     try (LocalCluster cluster = EventTable.defineCluster(directory).start();
         var node = FrameSocket.connect(cluster.getKafkaPort(0))) {
       var init = new InitProducerIdRequestData().setTransactionalId(null);
       var header = new RequestHeader(ApiKeys.INIT_PRODUCER_ID, (short) 1, "test", 0);
       producerId = ((InitProducerIdResponseData) node.exchange(header, init)).producerId();
-      ByteBuffer bomb = replaceRecords(createBatch("{}"), compressZeros());
-      bomb.putShort(BatchFormat.ATTRIBUTES, (short) BatchFormat.CODEC_GZIP);
       String excluded = createEvent("poison", 99);
 
       sendBatch(node, createBatch(createEvent("poison", 0)), 1);
-      sendBatch(node, bomb.putInt(BatchFormat.BASE_SEQUENCE, nextSequence), 3);
+      assertBombRejected(node, BatchFormat.CODEC_GZIP, compressZeros());
+      assertBombRejected(node, BatchFormat.CODEC_ZSTD, compressZerosWithZstd());
       sendBatch(node, createBatch(excluded, excluded), 1_000_000);
       sendBatch(node, createBatch(excluded, excluded, excluded), 2);
       sendBatch(node, replaceRecords(createBatch(excluded), "not zstd".getBytes(UTF_8)), 4);
       sendBatch(node, createBatch(createEvent("poison", 1)), 1);
 
       EventTable.assertCountedOnce(cluster, "poison", 2);
-      assertThat(EventTable.readRows(cluster, "dead_letters", rows -> rows.size() >= 4))
+      assertThat(EventTable.readRows(cluster, "dead_letters", rows -> rows.size() >= 3))
           .map(row -> row.path("record_count").asInt())
-          .containsExactly(3, 1_000_000, 2, 4);
+          .containsExactly(1_000_000, 2, 4);
       List<JsonNode> receipts = EventTable.readReceipts(cluster);
       assertThat(sumMember(receipts, "acknowledged_count")).isEqualTo(nextSequence);
       assertThat(sumMember(receipts, "dead_letter_count")).isEqualTo(nextSequence - 2);
@@ -89,7 +92,7 @@ class KafkaPoisonBatchIT {
         .flip();
   }
 
-  /** Many gzip members, whose total size no header states, so that the node cannot refuse them. */
+  /** Many gzip members, whose total size no header states. */
   private static byte[] compressZeros() throws IOException {
     var member = new ByteArrayOutputStream();
     try (var output = new GZIPOutputStream(member)) {
@@ -102,7 +105,32 @@ class KafkaPoisonBatchIT {
     return compressed.toByteArray();
   }
 
-  private void sendBatch(FrameSocket node, ByteBuffer batch, int declaredCount) throws IOException {
+  private static byte[] compressZerosWithZstd() throws IOException {
+    var compressed = new ByteArrayOutputStream();
+    try (var output = new ZstdOutputStream(compressed, 1)) {
+      byte[] zeros = new byte[1 << 20];
+      for (int count = 0; count < BOMB_MEBIBYTES; count++) {
+        output.write(zeros);
+      }
+    }
+    return compressed.toByteArray();
+  }
+
+  private void assertBombRejected(FrameSocket node, int codec, byte[] records) {
+    ByteBuffer bomb = replaceRecords(createBatch("{}"), records);
+    bomb.putShort(BatchFormat.ATTRIBUTES, (short) codec);
+    assertThat(Errors.forCode(awaitOutcome(node, bomb, 3).errorCode()))
+        .isEqualTo(Errors.MESSAGE_TOO_LARGE);
+  }
+
+  private void sendBatch(FrameSocket node, ByteBuffer batch, int declaredCount) {
+    var response = awaitOutcome(node, batch, declaredCount);
+    assertThat(response.baseOffset()).as(response.toString()).isEqualTo(nextSequence);
+    nextSequence += declaredCount;
+  }
+
+  private static ProduceResponseData.PartitionProduceResponse awaitOutcome(
+      FrameSocket node, ByteBuffer batch, int declaredCount) {
     batch.putInt(BatchFormat.LENGTH, batch.limit() - BatchFormat.LEADER_EPOCH);
     batch.putInt(BatchFormat.RECORD_COUNT, declaredCount);
     batch.putInt(BatchFormat.LAST_OFFSET_DELTA, declaredCount - 1);
@@ -130,7 +158,6 @@ class KafkaPoisonBatchIT {
                         .partitionResponses()
                         .getFirst(),
                 response -> !TRANSIENT_ERRORS.contains(Errors.forCode(response.errorCode())));
-    assertThat(outcome.baseOffset()).as(outcome.toString()).isEqualTo(nextSequence);
-    nextSequence += declaredCount;
+    return outcome;
   }
 }
