@@ -62,6 +62,10 @@ final class EventSender {
     throwIfFailed();
     byte[] line = new byte[event.remaining()];
     event.get(line);
+    if (pendingCount == 0 && (line.length < 2 || line[0] != '{' || line[1] == 0)) {
+      // The node refuses a body whose first two bytes look like UTF-16 or compressed data.
+      pendingLines.writeBytes(new byte[] {' ', ' '});
+    }
     pendingLines.writeBytes(line);
     pendingLines.write('\n');
     if (++pendingCount == 1) {

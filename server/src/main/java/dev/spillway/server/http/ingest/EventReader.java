@@ -45,7 +45,7 @@ public interface EventReader {
   static EventReader detectFormat(InputStream input) throws IOException {
     LineReader lines = new LineReader(input);
     if (!JsonValueReader.isRequiredFor(lines)) {
-      return lines;
+      return lines.allowIndentedObjects();
     }
     return new JsonValueReader(lines.getRemainingInput(), lines.getLineNumber());
   }

@@ -79,6 +79,16 @@ final class JsonValueReader implements EventReader {
     }
   }
 
+  /** Returns the byte count of the object that starts {@code input}, or -1 if it is invalid. */
+  static int measureObject(InputStream input) throws IOException {
+    try (JsonParser object = Json.FACTORY.createParser(input)) {
+      object.nextToken();
+      return (int) object.skipChildren().currentLocation().getByteOffset();
+    } catch (JsonProcessingException malformed) {
+      return -1;
+    }
+  }
+
   private static int getDepthChange(JsonToken token) {
     return (token.isStructStart() ? 1 : 0) - (token.isStructEnd() ? 1 : 0);
   }

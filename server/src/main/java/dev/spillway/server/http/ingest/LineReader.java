@@ -19,6 +19,10 @@ final class LineReader implements EventReader {
   private static final int MIN_BUFFER_BYTES = 512;
   private static final int STREAMING_BUFFER_BYTES = 64 * 1024;
   private static final int MAX_PEEK_BYTES = STREAMING_BUFFER_BYTES;
+
+  /** Each failure can scan a whole event's length, so this bounds the time for malformed input. */
+  private static final int MAX_JOIN_FAILURES = 20;
+
   private static final byte[] BYTE_ORDER_MARK = HexFormat.of().parseHex("efbbbf");
 
   /** UTF-16 and UTF-32 byte order marks, and the gzip and zstd magic numbers. */
@@ -32,6 +36,12 @@ final class LineReader implements EventReader {
   private long lineNumber = 1;
   private boolean isAtEndOfEvent;
   private boolean isVerbatim = true;
+
+  /** How many more searches for the end of an indented object may fail. */
+  private int remainingJoinFailures;
+
+  /** The line ends inside the last event. */
+  private int joinedLineCount;
 
   LineReader(InputStream input) throws IOException {
     this.input = input;
@@ -49,8 +59,10 @@ final class LineReader implements EventReader {
 
   @Override
   public @Nullable ByteBuffer readEvent() throws IOException {
+    lineNumber += joinedLineCount;
+    joinedLineCount = 0;
     skipWhitespace();
-    int length = findLineLength(MAX_EVENT_BYTES);
+    int length = joinIndentedObject(findLineLength(MAX_EVENT_BYTES));
     if (length > MAX_EVENT_BYTES) {
       throw new SizeLimitException(
           "line " + lineNumber + " exceeds the limit of " + MAX_EVENT_BYTES + " bytes per event");
@@ -70,6 +82,33 @@ final class LineReader implements EventReader {
   @Override
   public boolean isVerbatim() {
     return isVerbatim;
+  }
+
+  /** Makes a valid object that spans lines one event, so that no object in it counts as one. */
+  LineReader allowIndentedObjects() {
+    remainingJoinFailures = MAX_JOIN_FAILURES;
+    return this;
+  }
+
+  /** Returns the length of the next event, after replacing any line ends in it with spaces. */
+  private int joinIndentedObject(int lineLength) throws IOException {
+    if (remainingJoinFailures == 0
+        || lineLength == 0
+        || buffer[position] != '{'
+        || buffer[wrapTrimmed(lineLength).limit() - 1] == '}') {
+      return lineLength;
+    }
+    int length = JsonValueReader.measureObject(openLookahead());
+    if (length <= lineLength) {
+      remainingJoinFailures--;
+      return lineLength;
+    }
+    for (int index = position; index < position + length; index++) {
+      joinedLineCount += buffer[index] == '\n' ? 1 : 0;
+      buffer[index] = isWhitespace(buffer[index]) ? (byte) ' ' : buffer[index];
+    }
+    isVerbatim = false;
+    return length;
   }
 
   /** Returns the next non-blank line, or a long prefix of it, without consuming it. */

@@ -153,6 +153,8 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
         receiving.body().append(content.content());
         if (content instanceof LastHttpContent) {
           dispatchRequest(context, receiving);
+        } else {
+          scheduleClose(context, server.limits.idleTimeout());
         }
       }
     } catch (ApiException e) {

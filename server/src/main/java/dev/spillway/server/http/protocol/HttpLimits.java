@@ -10,7 +10,8 @@ import java.time.Duration;
  * @param maxBufferedBodyBytes the request bodies of all connections, until each is answered
  * @param maxConnectionBytes the headers, unprocessed input and unsent responses of authenticated
  *     connections, and separately those of the others
- * @param idleTimeout the wait for a request's headers, for its body, or for a client to read
+ * @param idleTimeout the wait for a request's headers, for more of its body, or for a client to
+ *     read
  */
 public record HttpLimits(
     int maxConnections,

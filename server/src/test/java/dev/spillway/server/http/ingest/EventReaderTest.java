@@ -116,4 +116,12 @@ class EventReaderTest {
     assertThat(readAll(openReader(event + "{}"))).containsExactly(event, "{}");
     assertThat(readAll(openReader(event + "\nbad"))).containsExactly(event, "bad");
   }
+
+  @Test
+  void indentedObjectAmongLinesIsOneEvent() throws IOException {
+    EventReader reader = openReader("{}\n{bad\n{\"a\":[\n{\"a\":7}\n]}\nbad");
+    assertThat(readAll(reader)).containsExactly("{}", "{bad", "{\"a\":[ {\"a\":7} ]}", "bad");
+    assertThat(reader.getLineNumber()).isEqualTo(6);
+    assertThat(reader.isVerbatim()).isFalse();
+  }
 }

@@ -131,6 +131,20 @@ class ClientCommandsIT {
   }
 
   @Test
+  void produceContinuesAfterALineOfNulBytes() throws IOException {
+    try (ClientProcess produce = start("produce", "orders")) {
+      produce.writeInput(Orders.formatEvent("rotated", 1));
+      await()
+          .atMost(LocalCluster.TIMEOUT)
+          .until(() -> Orders.awaitTotals(cluster, 1).containsKey("rotated"));
+      // This line starts a request. It reads as a Schema Registry header, so it adds no dead
+      // letter.
+      produce.writeInput("\0".repeat(5) + Orders.formatEvent("rotated", 1));
+      assertThat(produce.awaitResult().output()).startsWith("2 events acknowledged");
+    }
+  }
+
+  @Test
   void failuresHaveOneLineAndAnExitCode() throws IOException {
     Files.writeString(
         directory.resolve("utf16.ndjson"), Orders.formatEvent("a", 1), StandardCharsets.UTF_16);
