@@ -32,7 +32,7 @@ groups:
       - alert: SpillwayRefusingInput
         expr: >-
           max by (job, table, cause) (spillway_cluster_table_refusing) > 0
-          or sum by (job) (rate(spillway_http_responses_total{status="429"}[1m])) > 0
+          or sum by (job) (rate(spillway_http_responses_total{route="/v1/tables/{name}/events",status="429"}[1m])) > 0
         for: 15s
         labels: {severity: critical}
         annotations:
