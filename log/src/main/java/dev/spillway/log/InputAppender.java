@@ -102,6 +102,7 @@ final class InputAppender {
   private final Map<Long, PendingChunk> pendingChunks = new LinkedHashMap<>();
   private Admission admission = (_, _) -> Decision.ADMITTED;
 
+  private Optional<String> indexRefusalReason = Optional.empty();
   private long pendingBytes;
   private int pendingBatchCount;
   private long lastSealNanos;
@@ -135,6 +136,10 @@ final class InputAppender {
 
   void recordEntryTime(long timeMillis) {
     timer.recordEntry(timeMillis);
+  }
+
+  void setIndexRefusalReason(Optional<String> reason) {
+    indexRefusalReason = reason;
   }
 
   void setAdmission(Admission admission) {
@@ -278,7 +283,7 @@ final class InputAppender {
               "too many large batches of this table are waiting to be measured"));
     }
     return hasDiskSpace
-        ? Optional.empty()
+        ? indexRefusalReason.map(reason -> Refusal.forOneNode(tableId, Cause.MEMORY, reason))
         : Optional.of(Refusal.forOneNode(tableId, Cause.DISK, DISKS_FULL_REASON));
   }
 

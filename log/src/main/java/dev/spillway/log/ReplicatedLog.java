@@ -223,6 +223,11 @@ public final class ReplicatedLog {
     follower.addListener(listener);
   }
 
+  /** Refuses all input while {@code reason} is present, because the result index is too large. */
+  public void setIndexRefusalReason(Optional<String> reason) {
+    appender.setIndexRefusalReason(reason);
+  }
+
   public void setAdmission(Admission admission) {
     appender.setAdmission(admission);
   }

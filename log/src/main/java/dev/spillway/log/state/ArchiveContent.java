@@ -3,6 +3,7 @@ package dev.spillway.log.state;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,8 @@ import java.util.Map;
  */
 public record ArchiveContent(
     List<PublishedWindows> entries, Map<Long, ByteBuffer> contentByChunkId) {
+  public static final ArchiveContent EMPTY = new ArchiveContent(List.of(), Map.of());
+
   private static final int FORMAT_VERSION = 1;
 
   /** The result shares the bytes of {@code chunk}. */
@@ -28,8 +31,25 @@ public record ArchiveContent(
     return new ArchiveContent(entries, contentByChunkId);
   }
 
+  /**
+   * Returns this content followed by {@code next}. If {@code isView}, consecutive windows without
+   * input become one entry.
+   */
+  public ArchiveContent appendContent(ArchiveContent next, boolean isView) {
+    List<PublishedWindows> allEntries = new ArrayList<>(entries);
+    for (PublishedWindows entry : next.entries) {
+      boolean isMerged = isView && !allEntries.isEmpty() && allEntries.getLast().canMerge(entry);
+      allEntries.add(isMerged ? allEntries.removeLast().mergeWith(entry) : entry);
+    }
+    Map<Long, ByteBuffer> allContents = new HashMap<>(contentByChunkId);
+    allContents.putAll(next.contentByChunkId);
+    return new ArchiveContent(allEntries, allContents);
+  }
+
   public ByteBuffer encode() {
-    WireWriter writer = new WireWriter(2 * ResultHistory.ARCHIVE_BYTES).writeByte(FORMAT_VERSION);
+    int contentBytes = contentByChunkId.values().stream().mapToInt(ByteBuffer::remaining).sum();
+    int indexBytes = 64 * (entries.size() + contentByChunkId.size());
+    WireWriter writer = new WireWriter(contentBytes + indexBytes).writeByte(FORMAT_VERSION);
     writer.writeList(entries, PublishedWindows::writeTo).writeVarInt(contentByChunkId.size());
     contentByChunkId.forEach(
         (chunkId, content) -> writer.writeVarLong(chunkId).writeBytes(content));

@@ -121,6 +121,12 @@ public sealed interface Command {
       int streamId, int historyId, long firstEntryKey, int entryCount, ChunkDescriptor chunk)
       implements Command {}
 
+  /**
+   * As {@code archive}, whose chunk also replaces the history's last archive. Rejected unless that
+   * has {@code previousChunkId}.
+   */
+  record ExtendArchive(long previousChunkId, ArchiveResults archive) implements Command {}
+
   /** Changes the retention limits of the {@link ClusterSettings} that are present. */
   record SetRetention(Optional<Long> millis, Optional<Long> bytes) implements Command {}
 

@@ -82,6 +82,8 @@ final class CommandCodec {
             .writeTo(
                 writer.writeVarLong(archive.firstEntryKey()).writeVarInt(archive.entryCount()));
       }
+      case Command.ExtendArchive(long previousChunkId, Command.ArchiveResults archive) ->
+          write(archive, writer.writeByte(71).writeVarLong(previousChunkId));
       case Command.SetRetention(Optional<Long> millis, Optional<Long> bytes) ->
           writer
               .writeByte(21)
@@ -168,6 +170,8 @@ final class CommandCodec {
               reader.readVarLong(),
               reader.readVarInt(),
               ChunkDescriptor.readFrom(reader));
+      case 71 ->
+          new Command.ExtendArchive(reader.readVarLong(), (Command.ArchiveResults) read(reader));
       case 21 ->
           new Command.SetRetention(
               reader.readOptional(WireReader::readVarLong),

@@ -76,6 +76,33 @@ public record PublishedWindows(
     return isReceipts ? receiptOffset + windowCount : parts.get(partition).getEndOffset();
   }
 
+  /** Returns whether this and {@code next}, of the same view, are one run without input. */
+  boolean canMerge(PublishedWindows next) {
+    return isEmpty()
+        && next.isEmpty()
+        && next.startMillis == getEndMillis()
+        && next.windowMillis == windowMillis;
+  }
+
+  private boolean isEmpty() {
+    return acknowledgedCount == 0 && deadLetterCount == 0 && getRowCount() == 0;
+  }
+
+  /** The result is not valid in the receipts, where other views' windows lie between the two. */
+  PublishedWindows mergeWith(PublishedWindows next) {
+    return new PublishedWindows(
+        outputId,
+        outputName,
+        startMillis,
+        windowMillis,
+        windowCount + next.windowCount,
+        0,
+        0,
+        parts,
+        receiptOffset,
+        next.publishedMillis);
+  }
+
   List<Long> listChunkIds() {
     return listChunks().stream().map(Chunk::chunkId).toList();
   }

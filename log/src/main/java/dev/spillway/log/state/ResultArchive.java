@@ -3,6 +3,7 @@ package dev.spillway.log.state;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Stands in the index for consecutive old windows, whose entries are in a chunk.
@@ -22,6 +23,18 @@ public record ResultArchive(
     List<Long> baseOffsets,
     List<Long> endOffsets,
     long publishedMillis) {
+
+  /** Returns this archive with the windows of {@code previous} before its own. */
+  ResultArchive prependArchive(ResultArchive previous) {
+    return new ResultArchive(
+        chunkId,
+        Stream.concat(previous.linkedChunkIds.stream(), linkedChunkIds.stream()).toList(),
+        previous.startMillis,
+        Math.max(previous.endMillis, endMillis),
+        previous.baseOffsets,
+        endOffsets,
+        publishedMillis);
+  }
 
   static ResultArchive readFrom(WireReader reader) {
     return new ResultArchive(

@@ -27,6 +27,14 @@ public final class ResultHistory {
   /** An entry counts with this size, in addition to its rows. */
   private static final int ENTRY_BYTES = 64;
 
+  // Estimates for a voter, which has two copies of the state, and the index of its chunk store.
+  private static final long ENTRY_HEAP_BYTES = 300;
+  private static final long PARTITION_HEAP_BYTES = 120;
+  private static final long CHUNK_HEAP_BYTES = 600;
+
+  /** An early archive ends once it frees this much heap. */
+  private static final long EARLY_ARCHIVE_HEAP_BYTES = 4 << 20;
+
   private final ChunkTable chunks;
   private final boolean isReceipts;
   private final SortedQueue<ResultArchive> archives = new SortedQueue<>();
@@ -39,6 +47,8 @@ public final class ResultHistory {
   private long archivableItemCount;
 
   private long archivableBytes;
+  private long entryHeapBytes;
+  private long archiveHeapBytes;
 
   /** The receipts list the entries of all views, but do not retain their rows. */
   ResultHistory(ChunkTable chunks, boolean isReceipts) {
@@ -145,6 +155,44 @@ public final class ResultHistory {
     return List.of();
   }
 
+  /** As {@link #listArchivableEntries}, but the entries need not fill an archive. */
+  List<PublishedWindows> listOldestEntries(long timeMillis) {
+    List<PublishedWindows> selected = new ArrayList<>();
+    long heapBytes = 0;
+    long copiedBytes = 0;
+    for (PublishedWindows entry : getEntries()) {
+      if (entry.publishedMillis() >= timeMillis
+          || heapBytes >= EARLY_ARCHIVE_HEAP_BYTES
+          || copiedBytes >= ARCHIVE_BYTES) {
+        break;
+      }
+      selected.add(entry);
+      heapBytes += estimateHeapBytes(entry);
+      copiedBytes += sumLengths(listCopiedChunkIds(entry));
+    }
+    return selected;
+  }
+
+  long getEntryHeapBytes() {
+    return entryHeapBytes;
+  }
+
+  long getArchiveHeapBytes() {
+    return archiveHeapBytes;
+  }
+
+  private long estimateHeapBytes(PublishedWindows entry) {
+    return estimateHeapBytes(entry.parts().size(), listChunkIds(entry).size());
+  }
+
+  private static long estimateHeapBytes(ResultArchive archive) {
+    return estimateHeapBytes(archive.baseOffsets().size(), 1 + archive.linkedChunkIds().size());
+  }
+
+  private static long estimateHeapBytes(int partitionCount, int chunkCount) {
+    return ENTRY_HEAP_BYTES + partitionCount * PARTITION_HEAP_BYTES + chunkCount * CHUNK_HEAP_BYTES;
+  }
+
   private static boolean fillsArchive(long itemCount, long copiedBytes) {
     return itemCount >= ARCHIVE_ITEM_COUNT || copiedBytes >= ARCHIVE_BYTES;
   }
@@ -197,6 +245,21 @@ public final class ResultHistory {
     return true;
   }
 
+  boolean extendArchive(Command.ExtendArchive command, int partitionCount) {
+    if (getArchives().isEmpty()
+        || getArchives().getLast().chunkId() != command.previousChunkId()
+        || !archiveEntries(command.archive(), partitionCount)) {
+      return false;
+    }
+    ResultArchive added = archives.removeLast();
+    ResultArchive previous = archives.removeLast();
+    updateCounts(added, -1);
+    updateCounts(previous, -1);
+    chunks.release(previous.chunkId());
+    addArchive(added.prependArchive(previous));
+    return true;
+  }
+
   /** Deletes the oldest archive or entry, and returns the offset past it in partition 0. */
   long deleteFirst() {
     if (archives.peekFirst() == null) {
@@ -205,7 +268,7 @@ public final class ResultHistory {
       return entry.getEndOffset(isReceipts, 0);
     }
     ResultArchive archive = archives.removeFirst();
-    byteCount -= computeByteCount(archive);
+    updateCounts(archive, -1);
     chunks.release(archive.chunkId());
     archive.linkedChunkIds().forEach(chunks::release);
     return archive.endOffsets().getFirst();
@@ -235,11 +298,17 @@ public final class ResultHistory {
     byteCount += sign * (ENTRY_BYTES + sumLengths(listChunkIds(entry)));
     archivableItemCount += sign * (1L + copiedIds.size());
     archivableBytes += sign * sumLengths(copiedIds);
+    entryHeapBytes += sign * estimateHeapBytes(entry);
+  }
+
+  private void updateCounts(ResultArchive archive, int sign) {
+    byteCount += sign * computeByteCount(archive);
+    archiveHeapBytes += sign * estimateHeapBytes(archive);
   }
 
   private void addArchive(ResultArchive archive) {
     archives.add(archive);
-    byteCount += computeByteCount(archive);
+    updateCounts(archive, 1);
   }
 
   private long computeByteCount(ResultArchive archive) {

@@ -165,6 +165,15 @@ public final class ResultIndex {
     budget.setDiskBytes(nodeId, byteCount);
   }
 
+  boolean extendArchive(Command.ExtendArchive command) {
+    ResultStream stream = streams.get(command.archive().streamId());
+    if (stream == null) {
+      return false;
+    }
+    ResultHistory history = stream.getHistories().get(command.archive().historyId());
+    return history != null && history.extendArchive(command, stream.getPartitionCount());
+  }
+
   boolean archiveEntries(Command.ArchiveResults command) {
     ResultStream stream = streams.get(command.streamId());
     if (stream == null) {

@@ -245,6 +245,9 @@ public final class SequencerState {
         yield true;
       }
       case Command.Barrier() -> true;
+      case Command.ExtendArchive command ->
+          !command.archive().chunk().hasStaleReplica(getMembership())
+              && results.extendArchive(command);
       case Command.ArchiveResults command ->
           !command.chunk().hasStaleReplica(getMembership()) && results.archiveEntries(command);
       case Command.SetRetention command -> {

@@ -41,6 +41,10 @@ final class SortedQueue<T> {
     elements.add(element);
   }
 
+  T removeLast() {
+    return elements.removeLast();
+  }
+
   T removeFirst() {
     T first = elements.get(removedCount);
     if (++removedCount > elements.size() / 8) {

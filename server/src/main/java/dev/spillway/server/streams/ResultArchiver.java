@@ -1,23 +1,22 @@
 package dev.spillway.server.streams;
 
 import dev.spillway.log.ReplicatedLog;
-import dev.spillway.log.state.ArchiveContent;
-import dev.spillway.log.state.Command;
+import dev.spillway.log.state.ArchivePlanner;
+import dev.spillway.log.state.ArchivePlanner.Plan;
 import dev.spillway.log.state.Member;
-import dev.spillway.log.state.PublishedWindows;
 import dev.spillway.log.state.ResultHistory;
-import dev.spillway.log.state.ResultStream;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.transport.Scheduler;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,18 +27,24 @@ import org.slf4j.LoggerFactory;
 public final class ResultArchiver {
   private static final Logger LOG = LoggerFactory.getLogger(ResultArchiver.class);
 
-  /** At most one archive starts in each interval, which bounds the traffic. */
   private static final long INTERVAL_MILLIS = 100;
 
-  /** Subscribers that keep up never read an archive. */
-  private static final long MIN_AGE_MILLIS = 30_000;
+  /** The archives in progress may copy this much, which bounds their memory and traffic. */
+  private static final long MAX_ACTIVE_BYTES = 4 << 20;
+
+  private static final int MAX_ACTIVE_COUNT = 64;
+
+  /** An archive that takes longer may wait for a lost chunk, so it no longer limits the others. */
+  private static final long STALL_TIMEOUT_MILLIS = 10_000;
 
   private static final int MAX_CONCURRENT_READS = 16;
+
+  private record ActiveArchive(long startMillis, long byteCount) {}
 
   private final ReplicatedLog log;
   private final Scheduler mainLoop;
   private final Counter archives;
-  private final Set<ResultHistory> activeHistories = new HashSet<>();
+  private final Map<ResultHistory, ActiveArchive> activeByHistory = new HashMap<>();
 
   public ResultArchiver(ReplicatedLog log, Scheduler mainLoop, PrometheusRegistry registry) {
     this.log = log;
@@ -53,49 +58,55 @@ public final class ResultArchiver {
   }
 
   public void start() {
-    mainLoop.repeat(INTERVAL_MILLIS, this::startNextArchive);
+    mainLoop.repeat(INTERVAL_MILLIS, this::startArchives);
   }
 
-  private void startNextArchive() {
+  private void startArchives() {
     SequencerState state = log.getState();
-    List<Member> members = state.getMembership().getActiveMembers();
+    ArchivePlanner planner = new ArchivePlanner(state, Runtime.getRuntime().maxMemory());
+    log.setIndexRefusalReason(planner.findRefusalReason());
+    List<Member> members =
+        state.getMembership().getResponsiveMembers().stream().filter(Member::isActive).toList();
     if (!log.isServing() || members.isEmpty()) {
       return;
     }
-    for (ResultStream stream : state.getResults().getStreams()) {
-      for (Map.Entry<Integer, ResultHistory> history : stream.getHistories().entrySet()) {
-        int historyId = history.getKey();
-        if (members.get(Math.floorMod(historyId, members.size())).nodeId() != log.getNodeId()) {
-          continue;
-        }
-        List<PublishedWindows> entries =
-            history.getValue().listArchivableEntries(state.getTimeMillis() - MIN_AGE_MILLIS);
-        if (!entries.isEmpty() && activeHistories.add(history.getValue())) {
-          writeArchive(stream.getId(), historyId, history.getValue(), entries);
-          return;
-        }
+    LongSummaryStatistics active =
+        activeByHistory.values().stream()
+            .filter(archive -> state.getTimeMillis() - archive.startMillis < STALL_TIMEOUT_MILLIS)
+            .mapToLong(ActiveArchive::byteCount)
+            .summaryStatistics();
+    BiPredicate<Integer, ResultHistory> isEligible =
+        (historyId, history) ->
+            members.get(Math.floorMod(historyId, members.size())).nodeId() == log.getNodeId()
+                && !activeByHistory.containsKey(history);
+    long activeBytes = active.getSum();
+    for (Plan plan :
+        planner.planArchives(isEligible, Math.max(0, MAX_ACTIVE_COUNT - active.getCount()))) {
+      if (activeBytes < MAX_ACTIVE_BYTES) {
+        activeBytes += startArchive(state, plan);
       }
     }
   }
 
-  private void writeArchive(
-      int streamId, int historyId, ResultHistory history, List<PublishedWindows> entries) {
-    long firstEntryKey = history.getKey(entries.getFirst());
+  /** Returns the size of the chunks that the archive copies. */
+  private long startArchive(SequencerState state, Plan plan) {
+    ResultHistory history = plan.history();
     List<Long> chunkIds =
-        entries.stream().flatMap(entry -> history.listCopiedChunkIds(entry).stream()).toList();
+        Stream.concat(
+                plan.extendedChunkId().stream(),
+                plan.entries().stream()
+                    .flatMap(entry -> history.listCopiedChunkIds(entry).stream()))
+            .toList();
+    long byteCount = chunkIds.stream().mapToLong(state.getChunks()::getLength).sum();
+    activeByHistory.put(history, new ActiveArchive(state.getTimeMillis(), byteCount));
     Map<Long, ByteBuffer> contentByChunkId = new HashMap<>();
     var _ =
         readChunks(chunkIds, contentByChunkId)
             .thenCompose(
-                _ ->
-                    log.commitChunk(
-                        new ArchiveContent(entries, contentByChunkId).encode(),
-                        chunk ->
-                            new Command.ArchiveResults(
-                                streamId, historyId, firstEntryKey, entries.size(), chunk)))
+                _ -> log.commitChunk(plan.encodeContent(contentByChunkId), plan::createCommand))
             .whenComplete(
                 (isAccepted, failure) -> {
-                  activeHistories.remove(history);
+                  activeByHistory.remove(history);
                   if (failure != null) {
                     LOG.info(
                         "Archiving windows of {} will be retried: {}",
@@ -105,6 +116,7 @@ public final class ResultArchiver {
                     archives.inc();
                   }
                 });
+    return byteCount;
   }
 
   private CompletableFuture<Void> readChunks(
