@@ -187,7 +187,7 @@ public final class SequencerState {
     } else {
       windows.discardLostDeadLetters(this::isChunkLost);
     }
-    windows.publishWindows(timeMillis, listener);
+    windows.publishWindows(timeMillis, isReplayingVersion3(), listener);
     if (entryVersion > 4) {
       results.updateBudget(settings, getMembership());
     }

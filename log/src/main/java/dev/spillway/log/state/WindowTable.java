@@ -353,9 +353,10 @@ public final class WindowTable {
     openSlices.removeIf(Slice::isClosed);
   }
 
-  void publishWindows(long nowMillis, StateListener listener) {
-    for (OutputState view : outputs.tailMap(0).values()) {
-      publishWindows(view, nowMillis, listener);
+  void publishWindows(long nowMillis, boolean isVersion3, StateListener listener) {
+    // Version 3 published dead letters first, and its retention deletes in publication order.
+    for (OutputState output : (isVersion3 ? outputs : outputs.tailMap(0)).values()) {
+      publishWindows(output, nowMillis, listener);
     }
     for (OutputState deadLetters : outputs.headMap(0).values()) {
       publishWindows(deadLetters, nowMillis, listener);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -177,6 +178,49 @@ class RetentionTest {
     sequencer.applyAsLeader(new Command.SetDiskSize(0, 3000));
 
     assertThat(sequencer.getPublished(2)).hasSize(31);
+  }
+
+  /** The order decides which of the two the size limit of version 3 deletes first. */
+  @Test
+  void version3EntryPublishesDeadLettersBeforeViews() {
+    SequencerFixture sequencer = new SequencerFixture(SequencerFixture.createView(2, 1000));
+    SequencerState state = sequencer.state;
+    long startMillis = sequencer.timeMillis;
+    int tableId = SequencerFixture.TABLE_ID;
+    var input =
+        InputChunk.create(++lastChunkId, startMillis, List.of(new InputBatch(0, 100, 0, 0, 1)));
+    state.getWindows().addInput(tableId, input, state.getCatalog(), true, StateListener.NONE);
+    for (PendingWindow window : List.copyOf(state.getWindows().listIncompleteWindows())) {
+      for (int group = 0; group < window.getResultGroupCount(); group++) {
+        var header =
+            new ResultHeader(
+                window.outputId(),
+                startMillis,
+                0,
+                group,
+                0,
+                true,
+                1,
+                window.getRecordCount(group),
+                0,
+                0,
+                0);
+        var result = new Command.CommitResult(header, Optional.of(createChunk(10)));
+        state.getWindows().addResultChunk(result, state.getNodes(), startMillis + 1000);
+      }
+    }
+    List<Integer> streamIds = new ArrayList<>();
+
+    state.apply(
+        new SequencerEntry(3, startMillis + 1000, List.of()),
+        new StateListener() {
+          @Override
+          public void onPublished(int streamId, PublishedWindows windows) {
+            streamIds.add(streamId);
+          }
+        });
+
+    assertThat(streamIds).containsExactly(ResultIndex.DEAD_LETTERS, 2, ResultIndex.WINDOW_RECEIPTS);
   }
 
   private static SequencerFixture createSequencerWithDisks(int nodeCount) {
