@@ -34,9 +34,6 @@ final class RaftFileStore implements RaftStore {
   private static final String FILE_PREFIX = "raft-";
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftFileStore.class);
 
-  /** A sync that does not grow the file needs no file system journal commit. */
-  private static final int MAX_PREALLOCATION_BYTES = 256 << 10;
-
   private final Disk disk;
   private final SnapshotFiles snapshotFiles;
   private final RaftImage image;
@@ -157,10 +154,10 @@ final class RaftFileStore implements RaftStore {
         DiskRecord.create(RaftFileReader.createKey(type, syncedBytes), List.of(writer.toBuffer()));
     getFile().write(position, record.bytes());
     position += record.getSize();
-    if (position + DiskRecord.HEADER_BYTES > allocatedBytes) {
-      int extraBytes = (int) Math.min(position, MAX_PREALLOCATION_BYTES);
-      getFile().write(position, ByteBuffer.allocate(extraBytes));
-      allocatedBytes = position + extraBytes;
+    long fileBytes = RaftFileReader.computeFileBytes(allocatedBytes, position);
+    if (fileBytes > allocatedBytes) {
+      getFile().write(position, ByteBuffer.allocate((int) (fileBytes - position)));
+      allocatedBytes = fileBytes;
     }
   }
 

@@ -45,6 +45,19 @@ class RaftFileStoreTest {
   }
 
   @Test
+  void aFileThatIsCutWithinItsSyncedSizeIsDamaged() throws IOException {
+    Disk disk = new SimulatedDisk(random).mount(process, "raft");
+    writeEntries(disk, SYNCED_ENTRY_COUNT);
+    String name = disk.listFiles().getFirst();
+    ByteBuffer start = disk.open(name).read(0, 600);
+
+    disk.delete(name);
+    disk.open(name).write(0, start);
+
+    assertThat(loadLastIndex(disk)).isEmpty();
+  }
+
+  @Test
   void unsyncedEntriesThatAreTornInAnyOrderAreNoDamage() throws IOException {
     for (int round = 0; round < 500; round++) {
       SimulatedDisk device = new SimulatedDisk(random);
