@@ -53,9 +53,10 @@ final class RaftFileReader {
   /** Holds one record at a time in memory. */
   static Content readFile(Disk disk, String name) throws IOException {
     try (DiskFile file = disk.open(name)) {
-      Optional<DiskRecord> record = DiskRecord.read(file, 0);
+      StoredEntryLoader loader = new StoredEntryLoader();
+Optional<DiskRecord> record = DiskRecord.read(file, 0);
       Optional<RaftImage> image =
-          record.isEmpty() ? Optional.empty() : readCheckpoint(disk, record.get());
+          record.isEmpty() ? Optional.empty() : readCheckpoint(disk, record.get(), loader);
       long position = 0;
       long syncedBytes = 0;
       NavigableMap<Long, Long> fileBytesByPosition = new TreeMap<>(Map.of(0L, 0L));
@@ -65,7 +66,7 @@ final class RaftFileReader {
         fileBytesByPosition.put(
             position, computeFileBytes(fileBytesByPosition.lastEntry().getValue(), position));
         record = DiskRecord.read(file, position).filter(next -> getType(next) != SYNC_MARKER);
-        record.ifPresent(change -> replay(change, image.get()));
+        record.ifPresent(change -> replay(change, image.get(), loader));
       }
       boolean isTruncated =
           file.getSize() < fileBytesByPosition.getOrDefault(syncedBytes, 0L)
@@ -89,22 +90,22 @@ final class RaftFileReader {
     return false;
   }
 
-  private static Optional<RaftImage> readCheckpoint(Disk disk, DiskRecord checkpoint)
+  private static Optional<RaftImage> readCheckpoint(Disk disk, DiskRecord checkpoint, StoredEntryLoader loader)
       throws IOException {
     WireReader reader = new WireReader(checkpoint.getContent());
     Optional<String> baseName = reader.readOptional(WireReader::readString);
     if (baseName.isEmpty()) {
-      return Optional.of(RaftImage.readWithoutBase(Optional.empty(), reader));
+      return Optional.of(RaftImage.readWithoutBase(Optional.empty(), reader, loader::appendEntry));
     }
     return SnapshotFiles.read(disk, baseName.get())
-        .map(base -> RaftImage.readWithoutBase(Optional.of(base), reader));
+        .map(base -> RaftImage.readWithoutBase(Optional.of(base), reader, loader::appendEntry));
   }
 
-  private static void replay(DiskRecord record, RaftImage image) {
+  private static void replay(DiskRecord record, RaftImage image, StoredEntryLoader loader) {
     WireReader reader = new WireReader(record.getContent());
     switch (getType(record)) {
       case ROLE -> image.readRole(reader);
-      case ENTRIES -> reader.readList(RaftLogCodec::readEntry).forEach(image::append);
+      case ENTRIES -> reader.readList(RaftLogCodec::readEntry).forEach(entry -> loader.appendEntry(image, entry));
       case TRUNCATION -> image.truncateFrom(reader.readVarLong());
       default -> throw new FormatException("unknown Raft file record " + getType(record));
     }

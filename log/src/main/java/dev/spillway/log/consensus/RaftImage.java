@@ -1,5 +1,6 @@
 package dev.spillway.log.consensus;
 
+import java.util.function.BiConsumer;
 import static dev.spillway.log.consensus.RaftLogCodec.MODELS;
 
 import dev.spillway.codec.FormatException;
@@ -210,14 +211,14 @@ final class RaftImage {
   }
 
   static RaftImage readFrom(WireReader reader) {
-    return readWithoutBase(reader.readOptional(WireReader::readBuffer), reader);
+    return readWithoutBase(reader.readOptional(WireReader::readBuffer), reader, RaftImage::append);
   }
 
-  static RaftImage readWithoutBase(Optional<ByteBuffer> snapshotBase, WireReader reader) {
+  static RaftImage readWithoutBase(Optional<ByteBuffer> snapshotBase, WireReader reader, BiConsumer<RaftImage, LogEntry> appender) {
     RaftImage image = new RaftImage(VoterId.readFrom(reader));
     image.readRole(reader);
     image.snapshot = snapshotBase.map(base -> RaftLogCodec.readSnapshotWithoutBase(base, reader));
-    reader.readList(RaftLogCodec::readEntry).forEach(image::append);
+    reader.readList(RaftLogCodec::readEntry).forEach(entry -> appender.accept(image, entry));
     return image;
   }
 
