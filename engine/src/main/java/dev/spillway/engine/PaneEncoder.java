@@ -19,7 +19,7 @@ final class PaneEncoder implements ResultEncoder.Content {
   public ResultEncoder.Piece encodeNext(int targetBytes) {
     int remainingCount = table.getGroupCount() - nextGroup;
     if (remainingCount == 0) {
-      return new ResultEncoder.Piece(ByteBuffer.allocate(0), 0, true);
+      return new ResultEncoder.Piece(ByteBuffer.allocate(0), 0, true, 0);
     }
     long averageBytes = Math.ceilDiv(table.getMemoryBytes(), table.getGroupCount());
     int groupCount = Math.clamp(targetBytes / Math.max(1, averageBytes), 1, remainingCount);
@@ -31,7 +31,7 @@ final class PaneEncoder implements ResultEncoder.Content {
     }
     nextGroup += groupCount;
     ByteBuffer bytes = new EncodedState(viewId, 0, 0, 0, 0, groups).encode();
-    return new ResultEncoder.Piece(bytes, groupCount, groupCount == remainingCount);
+    return new ResultEncoder.Piece(bytes, groupCount, groupCount == remainingCount, 0);
   }
 
   private ByteBuffer encodeGroups(int groupCount) {

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
  * @param deadLetterCount how many of them this view did not count; for the dead-letter output, the
  *     sum of {@code record_count} over the whole result
  * @param deadLetterDigest identifies the records that failed in this view only; 0 if none did
+ * @param partition that of all its rows, if the result is split by a {@code Partitioning}
  */
 public record ResultChunk(
     int index,
@@ -20,4 +21,5 @@ public record ResultChunk(
     int rowCount,
     long recordCount,
     long deadLetterCount,
-    long deadLetterDigest) {}
+    long deadLetterDigest,
+    int partition) {}

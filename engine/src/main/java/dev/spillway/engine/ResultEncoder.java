@@ -17,7 +17,7 @@ public final class ResultEncoder {
     Piece encodeNext(int targetBytes);
   }
 
-  record Piece(ByteBuffer bytes, int rowCount, boolean isLast) {}
+  record Piece(ByteBuffer bytes, int rowCount, boolean isLast, int partition) {}
 
   ResultEncoder(Content content, long recordCount, long deadLetterCount, long deadLetterDigest) {
     this.content = content;
@@ -31,7 +31,7 @@ public final class ResultEncoder {
     return targetBytes -> {
       RecordBatchWriter writer = new RecordBatchWriter(timestampMillis, targetBytes);
       boolean isLast = rows.writeRows(writer);
-      return new Piece(writer.finish(), writer.getRecordCount(), isLast);
+      return new Piece(writer.finish(), writer.getRecordCount(), isLast, rows.getPartition());
     };
   }
 
@@ -45,7 +45,8 @@ public final class ResultEncoder {
         piece.rowCount,
         recordCount,
         deadLetterCount,
-        deadLetterDigest);
+        deadLetterDigest,
+        piece.partition);
   }
 
   /** Returns all rows as one chunk. Only for results that are known to be small. */

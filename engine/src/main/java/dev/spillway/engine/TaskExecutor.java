@@ -11,6 +11,7 @@ import dev.spillway.engine.json.JsonDecoder;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.LengthBound;
+import dev.spillway.engine.plan.PlanSize;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.UdfLoader;
 import dev.spillway.engine.plan.ViewDefinition;
@@ -36,6 +37,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TaskExecutor {
   private static final int VECTOR_CAPACITY = 512;
+
+  /** A plan with many expressions has shorter vectors, which together hold this many values. */
+  private static final int MAX_VECTOR_VALUE_COUNT = 2 << 20;
+
+  private static final int BYTES_PER_VECTOR_VALUE = 24;
+  private static final int BYTES_PER_EVALUATOR = 300;
   private static final int MAX_PENDING_TEXT_BYTES = 256 << 10;
   private static final int MAX_IDLE_ARENA_BYTES = 4 << 20;
   private static final int MAX_COMPUTED_BYTES = 8 << 20;
@@ -60,6 +67,8 @@ public final class TaskExecutor {
   private final ExpressionCompiler compiler;
   private final RecordAggregator[] views;
   private final int literalBytes;
+  private final long vectorCount;
+  private final int vectorCapacity;
   private final int maxRowCount;
   private final boolean callsUdf;
 
@@ -91,21 +100,38 @@ public final class TaskExecutor {
     callsUdf = plan.callsUdf();
     decoder = new JsonDecoder(arena, callsUdf ? null : compilerThread);
     decoder.declareColumns(plan.table().columns());
-    compiler = new ExpressionCompiler(arena, VECTOR_CAPACITY, udfs, this::bindInput);
+    vectorCount = countVectors(plan);
+    vectorCapacity = Math.clamp(MAX_VECTOR_VALUE_COUNT / vectorCount, 1, VECTOR_CAPACITY);
+    compiler = new ExpressionCompiler(arena, vectorCapacity, udfs, this::bindInput);
     double rowBytes = 1;
     for (ViewDefinition view : plan.views()) {
       rowBytes += LengthBound.sumComputedBytes(view.listRecordExpressions(), 0, false);
     }
-    maxRowCount = (int) Math.clamp(MAX_COMPUTED_BYTES / rowBytes, 1, VECTOR_CAPACITY);
+    maxRowCount = (int) Math.clamp(MAX_COMPUTED_BYTES / rowBytes, 1, vectorCapacity);
     views = new RecordAggregator[plan.views().size()];
     for (int index = 0; index < views.length; index++) {
       ViewDefinition view = plan.views().get(index);
       views[index] =
           view.unnest().isPresent()
               ? new UnnestAggregator(view, compiler, textByRow, maxRowCount)
-              : new ViewAggregator(view, compiler, VECTOR_CAPACITY);
+              : new ViewAggregator(view, compiler, vectorCapacity);
     }
     literalBytes = arena.getSize();
+  }
+
+  private static long countVectors(TablePlan plan) {
+    long count = 1;
+    for (ViewDefinition view : plan.views()) {
+      count += PlanSize.countVectors(view.listRecordExpressions());
+    }
+    return count;
+  }
+
+  /** Estimates the memory that this executor holds between tasks, without its plan. */
+  public long estimateIdleBytes() {
+    return vectorCount * vectorCapacity * BYTES_PER_VECTOR_VALUE
+        + (vectorCount + plan.table().columns().size()) * BYTES_PER_EVALUATOR
+        + arena.getArray().length;
   }
 
   /** Returns the partial of {@code ranges}, for {@link Combiner#add}. */
@@ -324,7 +350,7 @@ public final class TaskExecutor {
 
   private ValueVector bindInput(Expression reference) {
     if (reference instanceof Expression.ColumnReference column) {
-      return decoder.bindColumn(plan.table().columns().get(column.index()), VECTOR_CAPACITY);
+      return decoder.bindColumn(plan.table().columns().get(column.index()), vectorCapacity);
     }
     if (reference != Expression.Variable.ARRIVAL_TIME) {
       throw new IllegalArgumentException(reference + " is not valid in a record expression");

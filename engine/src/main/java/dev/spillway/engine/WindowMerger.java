@@ -6,6 +6,7 @@ import dev.spillway.engine.aggregate.GroupTable;
 import dev.spillway.engine.aggregate.OutputState;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.result.Partitioning;
 import dev.spillway.engine.result.RowBound;
 import dev.spillway.engine.result.RowSource;
 import dev.spillway.engine.result.ViewFinalizer;
@@ -133,8 +134,13 @@ public final class WindowMerger {
 
   /** Ends the merge. The rows are the same however the records were split and merged. */
   public ResultEncoder finish(long windowStart, long windowEnd) {
+    return finish(windowStart, windowEnd, Partitioning.NONE);
+  }
+
+  public ResultEncoder finish(long windowStart, long windowEnd, Partitioning partitioning) {
     return createEncoder(
-        ResultEncoder.createBatchContent(openRows(windowStart, windowEnd), windowEnd - 1));
+        ResultEncoder.createBatchContent(
+            openRows(windowStart, windowEnd, partitioning), windowEnd - 1));
   }
 
   /** Ends the merge of a pane, whose groups stay unfinalized. */
@@ -146,14 +152,14 @@ public final class WindowMerger {
     return new ResultEncoder(content, recordCount, deadLetterCount, deadLetterDigest);
   }
 
-  private RowSource openRows(long windowStart, long windowEnd) {
+  private RowSource openRows(long windowStart, long windowEnd, Partitioning partitioning) {
     if (view == null) {
       return ((DeadLetterBlocks) state).openRows();
     }
     return state.getKeyCount() == 0
         ? _ -> true
         : new ViewFinalizer(view, (GroupTable) state, windowStart, windowEnd, maxRowBytes)
-            .openRows(omittedGroupCount);
+            .openRows(omittedGroupCount, partitioning);
   }
 
   private EncodedState readState(ByteBuffer encoded) {

@@ -21,8 +21,13 @@ import org.apache.flink.sql.parser.ddl.view.SqlCreateView;
 record ViewCompiler(UserFunctions userFunctions) {
   /** Returns whether the queries differ at most in white space, comments and keyword case. */
   static boolean hasSameQuery(ViewDefinition left, ViewDefinition right) {
-    return left.sql().equals(right.sql())
-        || parseView(left).getQuery().equalsDeep(parseView(right).getQuery(), Litmus.IGNORE);
+    try {
+      return left.sql().equals(right.sql())
+          || parseView(left).getQuery().equalsDeep(parseView(right).getQuery(), Litmus.IGNORE);
+    } catch (StackOverflowError e) {
+      // Calcite compares a long chain of operators recursively. The new text is always correct.
+      return false;
+    }
   }
 
   ViewDefinition recompileView(ViewDefinition view, Catalog catalog) {

@@ -12,18 +12,24 @@ import dev.spillway.engine.Combiner;
 import dev.spillway.engine.PartialValidator;
 import dev.spillway.engine.Partials;
 import dev.spillway.engine.ResultChunk;
+import dev.spillway.engine.ResultEncoder;
 import dev.spillway.engine.TaskExecutor;
 import dev.spillway.engine.WindowMerger;
 import dev.spillway.engine.plan.Distribution;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.result.Partitioning;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -111,6 +117,34 @@ final class LocalPipeline {
       rankers.add(ranker);
     }
     return finish(rankers, windowEnd);
+  }
+
+  /**
+   * Returns the rows of a view by partition, from mergers that each hold one of {@code
+   * keyGroupCount}.
+   */
+  Map<Integer, Set<String>> finishPartitions(
+      int viewIndex, int keyGroupCount, Partitioning partitioning) {
+    Map<Integer, Set<String>> rowsByPartition = new HashMap<>();
+    List<WindowMerger> mergers = merge(plan.views().get(viewIndex).id(), keyGroupCount);
+    for (WindowMerger merger : mergers) {
+      ResultEncoder encoder = merger.finish(WINDOW_START, WINDOW_START + 1000, partitioning);
+      ResultChunk chunk;
+      do {
+        chunk = encoder.encodeChunk(1);
+        assertThat(chunk.rowCount()).isPositive();
+        int partition =
+            partitioning.equals(Partitioning.NONE) ? mergers.indexOf(merger) : chunk.partition();
+        Set<String> rows = rowsByPartition.computeIfAbsent(partition, _ -> new HashSet<>());
+        MemoryRecords.readableRecords(chunk.batches().slice())
+            .records()
+            .forEach(
+                row ->
+                    assertThat(rows.add(StandardCharsets.UTF_8.decode(row.value()).toString()))
+                        .isTrue());
+      } while (!chunk.isLast());
+    }
+    return rowsByPartition;
   }
 
   Result finishDeadLetters() {

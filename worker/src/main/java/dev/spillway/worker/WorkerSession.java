@@ -5,6 +5,7 @@ import dev.spillway.engine.BatchRange;
 import dev.spillway.engine.SyntheticInput;
 import dev.spillway.engine.TaskExecutor;
 import dev.spillway.engine.expression.EvaluationProgress;
+import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.UdfLoader;
 import dev.spillway.transport.Connection;
 import dev.spillway.transport.ConnectionListener;
@@ -23,9 +24,7 @@ import dev.spillway.worker.protocol.WorkerMessage.TaskFailed;
 import dev.spillway.worker.protocol.WorkerMessage.TaskRunning;
 import dev.spillway.worker.protocol.WorkerMessage.TaskStarted;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -50,7 +49,7 @@ public final class WorkerSession implements ConnectionListener {
   private final LongSupplier cpuNanos;
   private final LongSupplier waitNanos;
   private final Connection router;
-  private final Map<Integer, TaskExecutor> executorsByPlanId = new HashMap<>();
+  private final CompiledPlans plans = new CompiledPlans(this::compilePlan);
   private volatile @Nullable Evaluation evaluation;
   private boolean isFinished;
   private boolean isClosed;
@@ -122,7 +121,7 @@ public final class WorkerSession implements ConnectionListener {
   }
 
   boolean hasPlan() {
-    return !executorsByPlanId.isEmpty();
+    return !plans.isEmpty();
   }
 
   void handleMessage(RouterMessage message) {
@@ -136,7 +135,7 @@ public final class WorkerSession implements ConnectionListener {
     } else if (message instanceof LoadPlan request) {
       loadPlan(request);
     } else if (message instanceof DropPlan request) {
-      executorsByPlanId.remove(request.planId());
+      plans.removePlan(request.planId());
     } else if (message instanceof Retire) {
       finish();
     }
@@ -145,7 +144,7 @@ public final class WorkerSession implements ConnectionListener {
   @Override
   public void onClose() {
     isClosed = true;
-    executorsByPlanId.clear();
+    plans.removeAllPlans();
   }
 
   /** Returns the running evaluation, if any. Thread-safe. */
@@ -203,12 +202,16 @@ public final class WorkerSession implements ConnectionListener {
     return cpuNanos.getAsLong() + waitNanos.getAsLong();
   }
 
+  private TaskExecutor compilePlan(TablePlan plan) {
+    boolean isResident = hello.role() == ExecutorRole.RESIDENT;
+    return new TaskExecutor(plan, udfs, isResident ? compilerThread : null);
+  }
+
   private void loadPlan(LoadPlan request) {
     setEvaluation(new Evaluation(request, new EvaluationProgress()));
-    boolean isResident = hello.role() == ExecutorRole.RESIDENT;
     TaskExecutor executor;
     try {
-      executor = new TaskExecutor(request.plan(), udfs, isResident ? compilerThread : null);
+      executor = compilePlan(request.plan());
     } catch (RuntimeException | LinkageError e) {
       setEvaluation(null);
       send(new PlanFailed(request.planId(), false, e.toString()));
@@ -222,7 +225,7 @@ public final class WorkerSession implements ConnectionListener {
       return;
     }
     setEvaluation(null);
-    executorsByPlanId.put(request.planId(), executor);
+    plans.addPlan(request.planId(), request.plan(), executor);
     send(new PlanReady(request.planId(), cpuNanosPerRecord));
   }
 
@@ -246,7 +249,7 @@ public final class WorkerSession implements ConnectionListener {
   }
 
   private void runTask(RunTask task) {
-    TaskExecutor executor = executorsByPlanId.get(task.planId());
+    TaskExecutor executor = plans.findExecutor(task.planId());
     if (executor == null) {
       throw new FormatException("task " + task.taskId() + " uses unknown plan " + task.planId());
     }

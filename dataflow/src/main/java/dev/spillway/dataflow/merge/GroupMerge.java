@@ -74,7 +74,7 @@ final class GroupMerge {
 
     @Override
     public void onPaneChunk(ByteBuffer chunk) {
-      table.add(chunk, false);
+      table.addPane(chunk);
       finishIfCovered();
     }
   }
@@ -278,7 +278,9 @@ final class GroupMerge {
     }
     isFinished = true;
     if (target.endsInResult()) {
-      dependencies.resultSender.send(table.finish(this::endMergeStep));
+      int partitionCount =
+          context.getState().getWindows().getPartitionCounts().getOrDefault(window.outputId(), 1);
+      dependencies.resultSender.send(table.finish(partitionCount, this::endMergeStep));
     } else {
       table.selectCandidates(this::sendCandidates);
     }

@@ -1,5 +1,6 @@
 package dev.spillway.dataflow.merge;
 
+import dev.spillway.codec.FormatException;
 import dev.spillway.dataflow.admission.TableSize;
 import dev.spillway.dataflow.exchange.MergeTarget;
 import dev.spillway.dataflow.runtime.ComputeQueue;
@@ -11,16 +12,22 @@ import dev.spillway.engine.WindowMerger;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.result.Partitioning;
 import dev.spillway.log.state.PendingWindow;
 import dev.spillway.transport.Scheduler;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The table of one merge, and the work on it, which runs in order on one compute thread. */
 final class MergeTable {
+  private static final Logger LOG = LoggerFactory.getLogger(MergeTable.class);
+
   /** Encoding a row costs about ten times as much as ranking it. */
   private static final int MAX_INLINE_RESULT_BYTES = ComputeQueue.MAX_INLINE_TABLE_BYTES / 32;
 
@@ -50,6 +57,28 @@ final class MergeTable {
     work.submitRows(rows, isUrgent, this::merge);
   }
 
+  /**
+   * Release 0.2.0 could store a pane of another version of the view. It would end the node at every
+   * start, so only this merge stops.
+   */
+  void addPane(ByteBuffer chunk) {
+    work.submitRows(
+        chunk,
+        false,
+        rows -> {
+          try {
+            merge(rows);
+          } catch (FormatException e) {
+            LOG.error(
+                "View {} cannot continue and must be dropped: a pane of its window at {} does not match its definition ({})",
+                window.getName(),
+                Instant.ofEpochMilli(window.startMillis()),
+                e.getMessage());
+            work.abandonWork();
+          }
+        });
+  }
+
   void addCounts(long recordCount, long deadLetterCount) {
     work.execute(() -> getOrCreateMerger().addCounts(recordCount, deadLetterCount));
   }
@@ -63,14 +92,15 @@ final class MergeTable {
   }
 
   /** Ends the merge in rows or a pane. {@code onEncoded} runs before the last chunk is sent. */
-  ResultSender.Result finish(Runnable onEncoded) {
+  ResultSender.Result finish(int partitionCount, Runnable onEncoded) {
+    Partitioning partitioning = new Partitioning(window.getPartitionKeys(), partitionCount);
     long expectedCount = window.getRecordCount(target.group());
     return new ResultSender.Result(
         target,
         window.endMillis(),
         work,
         getMaxInlineFinishBytes(),
-        chunkBytes -> encodeChunk(expectedCount, chunkBytes),
+        chunkBytes -> encodeChunk(expectedCount, partitioning, chunkBytes),
         onEncoded);
   }
 
@@ -106,13 +136,13 @@ final class MergeTable {
     return merger;
   }
 
-  private ResultChunk encodeChunk(long expectedCount, int chunkBytes) {
+  private ResultChunk encodeChunk(long expectedCount, Partitioning partitioning, int chunkBytes) {
     if (resultEncoder == null) {
       WindowMerger table = takeMerger(expectedCount);
       resultEncoder =
           window.isPane() && findView().isPresent()
               ? table.finishPane()
-              : table.finish(window.startMillis(), window.endMillis());
+              : table.finish(window.startMillis(), window.endMillis(), partitioning);
     }
     ResultChunk chunk = resultEncoder.encodeChunk(chunkBytes);
     if (chunk.isLast()) {

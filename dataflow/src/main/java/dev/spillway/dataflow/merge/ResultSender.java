@@ -110,7 +110,8 @@ final class ResultSender {
             chunk.recordCount(),
             chunk.deadLetterCount(),
             chunk.deadLetterDigest(),
-            target.generation());
+            target.generation(),
+            chunk.partition());
     int byteCount = chunk.batches().remaining();
     var _ =
         context

@@ -66,6 +66,8 @@ public final class ComputeQueue {
     private final Supplier<TableSize> tableSize;
     private final AtomicInteger queuedCount = new AtomicInteger();
 
+    private volatile boolean isAbandoned;
+
     private Sequence(Scheduler thread, Supplier<TableSize> tableSize) {
       this.thread = thread;
       this.tableSize = tableSize;
@@ -78,7 +80,9 @@ public final class ComputeQueue {
       runInOrder(
           isUrgent && byteCount <= MAX_INLINE_ROW_BYTES ? MAX_INLINE_TABLE_BYTES : 0,
           () -> {
-            consumer.accept(rows);
+            if (!isAbandoned) {
+              consumer.accept(rows);
+            }
             queuedBytes.addAndGet(-byteCount);
           });
     }
@@ -92,9 +96,16 @@ public final class ComputeQueue {
       runInOrder(
           maxInlineBytes,
           () -> {
-            T result = work.get();
-            mainLoop.execute(() -> runUnlessClosed(() -> callback.accept(result)));
+            if (!isAbandoned) {
+              T result = work.get();
+              mainLoop.execute(() -> runUnlessClosed(() -> callback.accept(result)));
+            }
           });
+    }
+
+    /** Skips the work and the callbacks of all submissions that have not run yet. */
+    public void abandonWork() {
+      isAbandoned = true;
     }
 
     public void execute(Runnable work) {

@@ -195,6 +195,20 @@ final class BytesKeyIndex implements KeyIndex {
     return computeHash(group, false);
   }
 
+  @Override
+  public long computePartitionHash(int group, List<Integer> keyIndexes) {
+    byte[] bytes = getKeyPage(group);
+    long hash = 0;
+    for (int keyIndex : keyIndexes) {
+      int position = getKeyOffset(group);
+      for (int skippedCount = 0; skippedCount < keyIndex; skippedCount++) {
+        position = KeyEncoding.skip(bytes, position);
+      }
+      hash = Bytes.computeHash(bytes, position, KeyEncoding.skip(bytes, position) - position, hash);
+    }
+    return hash;
+  }
+
   private long computeHash(int group, boolean includesAllKeys) {
     byte[] bytes = getKeyPage(group);
     long hash = 0;

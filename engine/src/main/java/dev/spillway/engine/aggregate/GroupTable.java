@@ -213,6 +213,10 @@ public final class GroupTable implements OutputState {
         : reduceHash(keys.computeDistributionHash(group), resultGroupCount);
   }
 
+  public int computePartition(int group, List<Integer> keyIndexes, int partitionCount) {
+    return reduceHash(keys.computePartitionHash(group, keyIndexes), partitionCount);
+  }
+
   private static int reduceHash(long hash, int bucketCount) {
     return (int) (((hash >>> 32) * bucketCount) >>> 32);
   }

@@ -70,6 +70,11 @@ public interface KeyIndex {
     return computeKeyHash(group);
   }
 
+  /** As {@link #computeDistributionHash}, for the keys at {@code keyIndexes} in that order. */
+  default long computePartitionHash(int group, List<Integer> keyIndexes) {
+    return computeKeyHash(group);
+  }
+
   /** Compares two groups by key, with NULL lowest. */
   int compareGroups(int left, int right);
 

@@ -13,6 +13,7 @@ import dev.spillway.engine.vector.ValueVector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 
 /**
@@ -20,7 +21,7 @@ import java.util.stream.Collectors;
  * null, and the row then has an extra member {@code _error} with the column and the cause. The
  * record's key is an object with {@link ViewDefinition#listKeyOutputs}, copied from the row.
  */
-final class RowEncoder implements RowSource {
+final class RowEncoder {
   /** Even thousands of such columns add little to the limit of a row. */
   private static final int MAX_UNCHECKED_BYTES = 1 << 10;
 
@@ -77,9 +78,14 @@ final class RowEncoder implements RowSource {
     }
   }
 
-  @Override
-  public boolean writeRows(RecordBatchWriter writer) {
-    while (writtenCount < evaluatedCount && !writer.isFull()) {
+  /**
+   * Appends rows until {@code writer} is full or {@code canAppend} fails. Returns true if none
+   * remains.
+   */
+  boolean writeRows(RecordBatchWriter writer, IntPredicate canAppend) {
+    while (writtenCount < evaluatedCount
+        && !writer.isFull()
+        && canAppend.test(cursor.rows.rows[writtenCount])) {
       int row = cursor.rows.rows[writtenCount++];
       text.setSize(0);
       key.setSize(0);

@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -33,6 +34,13 @@ public final class ViewFinalizer {
   private final Evaluator having;
   private final RowFailures failures;
   private int evaluatedGroupCount;
+  private Partitioning partitioning = Partitioning.NONE;
+
+  /** The index of the group in the cursor's first row. */
+  private int loadedStart;
+
+  /** The partition of the rows in the current writer. */
+  private int writtenPartition;
 
   /** One per result group. */
   private Omissions[] omissions = {new Omissions()};
@@ -87,25 +95,55 @@ public final class ViewFinalizer {
   /**
    * {@code unlistedOmissionCount} is the sum over the candidates that were merged into the table.
    */
-  public RowSource openRows(long unlistedOmissionCount) {
+  public RowSource openRows(long unlistedOmissionCount, Partitioning rowPartitioning) {
+    partitioning = rowPartitioning;
     RowEncoder encoder = new RowEncoder(view, cursor);
     if (view.topK().isEmpty()) {
       int[] groups = applyHaving();
       table.sortGroups(groups);
+      sortByPartition(groups);
       return createRowSource(encoder, groups, () -> {}, unlistedOmissionCount);
     }
     Evaluator rankFilter = cursor.compiler.compileCondition(view.topK().get().filter());
     TopKSelector.Ranking ranking = rankGroups(view.topK().get());
+    IntUnaryOperator getRankingIndex = sortByPartition(ranking.groups);
     Runnable filter =
         () -> {
           int count = cursor.rows.count;
           for (int row = 0; row < count; row++) {
-            cursor.rowNumbers.setRaw(row, ranking.rowNumbers[evaluatedGroupCount + row]);
+            cursor.rowNumbers.setRaw(
+                row, ranking.rowNumbers[getRankingIndex.applyAsInt(evaluatedGroupCount + row)]);
           }
           filterRows(rankFilter, "WHERE");
           recordOmissions(ranking.groups, evaluatedGroupCount, count);
         };
     return createRowSource(encoder, ranking.groups, filter, unlistedOmissionCount);
+  }
+
+  /** Sorts stably and in place, and returns the previous index of each new one. */
+  private IntUnaryOperator sortByPartition(int[] groups) {
+    if (!partitioning.splitsRows()) {
+      return index -> index;
+    }
+    int[] unsorted = groups.clone();
+    long[] order = new long[groups.length];
+    Arrays.setAll(order, index -> (long) computePartition(groups[index]) << Integer.SIZE | index);
+    Arrays.sort(order);
+    Arrays.setAll(groups, index -> unsorted[(int) order[index]]);
+    return index -> (int) order[index];
+  }
+
+  private int computePartition(int group) {
+    return table.computePartition(group, partitioning.keyIndexes(), partitioning.partitionCount());
+  }
+
+  /** The first row of {@code writer} sets the partition of all its rows. */
+  private boolean canAppendGroup(RecordBatchWriter writer, int group) {
+    int partition = computePartition(group);
+    if (writer.getRecordCount() == 0) {
+      writtenPartition = partition;
+    }
+    return partition == writtenPartition;
   }
 
   /** Returns the groups that pass HAVING. It reads the table in memory order. */
@@ -130,22 +168,39 @@ public final class ViewFinalizer {
   /** {@code filter} narrows the cursor's rows after each load of {@code groups}. */
   private RowSource createRowSource(
       RowEncoder encoder, int[] groups, Runnable filter, long unlistedOmissionCount) {
-    return writer -> {
-      while (encoder.writeRows(writer)) {
-        if (evaluatedGroupCount == groups.length) {
-          return writeOmissions(writer, unlistedOmissionCount);
-        }
-        if (writer.isFull() && cursor.capacity == 1 && view.topK().isEmpty()) {
-          // Many results can wait between two chunks, so none may hold a large row.
-          cursor.releaseRows();
+    RowSource rows =
+        writer -> {
+          while (encoder.writeRows(
+              writer,
+              row ->
+                  !partitioning.splitsRows()
+                      || canAppendGroup(writer, groups[loadedStart + row]))) {
+            if (evaluatedGroupCount == groups.length) {
+              return writeOmissions(writer, unlistedOmissionCount);
+            }
+            if (writer.isFull() && cursor.capacity == 1 && view.topK().isEmpty()) {
+              // Many results can wait between two chunks, so none may hold a large row.
+              cursor.releaseRows();
+              return false;
+            }
+            int count = cursor.load(groups, evaluatedGroupCount);
+            loadedStart = evaluatedGroupCount;
+            filter.run();
+            encoder.evaluateRows();
+            evaluatedGroupCount += count;
+          }
           return false;
-        }
-        int count = cursor.load(groups, evaluatedGroupCount);
-        filter.run();
-        encoder.evaluateRows();
-        evaluatedGroupCount += count;
+        };
+    return new RowSource() {
+      @Override
+      public boolean writeRows(RecordBatchWriter writer) {
+        return rows.writeRows(writer);
       }
-      return false;
+
+      @Override
+      public int getPartition() {
+        return writtenPartition;
+      }
     };
   }
 

@@ -70,6 +70,7 @@ final class EntryAppender {
     clusterClock = new ClusterClock(replica.getState().getTimeMillis(), termStartNanos);
     earliestAppendNanos = termStartNanos;
     lastAppendNanos = earliestAppendNanos - MAX_IDLE_NANOS;
+    replica.getState().getWindows().listVersionRepairs().forEach(this::add);
   }
 
   /** Queues a proposal. {@link #appendIfDue} must follow. */

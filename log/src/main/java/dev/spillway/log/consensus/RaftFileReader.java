@@ -54,7 +54,7 @@ final class RaftFileReader {
   static Content readFile(Disk disk, String name) throws IOException {
     try (DiskFile file = disk.open(name)) {
       StoredEntryLoader loader = new StoredEntryLoader();
-Optional<DiskRecord> record = DiskRecord.read(file, 0);
+      Optional<DiskRecord> record = DiskRecord.read(file, 0);
       Optional<RaftImage> image =
           record.isEmpty() ? Optional.empty() : readCheckpoint(disk, record.get(), loader);
       long position = 0;
@@ -90,8 +90,8 @@ Optional<DiskRecord> record = DiskRecord.read(file, 0);
     return false;
   }
 
-  private static Optional<RaftImage> readCheckpoint(Disk disk, DiskRecord checkpoint, StoredEntryLoader loader)
-      throws IOException {
+  private static Optional<RaftImage> readCheckpoint(
+      Disk disk, DiskRecord checkpoint, StoredEntryLoader loader) throws IOException {
     WireReader reader = new WireReader(checkpoint.getContent());
     Optional<String> baseName = reader.readOptional(WireReader::readString);
     if (baseName.isEmpty()) {
@@ -105,7 +105,10 @@ Optional<DiskRecord> record = DiskRecord.read(file, 0);
     WireReader reader = new WireReader(record.getContent());
     switch (getType(record)) {
       case ROLE -> image.readRole(reader);
-      case ENTRIES -> reader.readList(RaftLogCodec::readEntry).forEach(entry -> loader.appendEntry(image, entry));
+      case ENTRIES ->
+          reader
+              .readList(RaftLogCodec::readEntry)
+              .forEach(entry -> loader.appendEntry(image, entry));
       case TRUNCATION -> image.truncateFrom(reader.readVarLong());
       default -> throw new FormatException("unknown Raft file record " + getType(record));
     }

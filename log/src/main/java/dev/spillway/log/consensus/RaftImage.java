@@ -1,6 +1,5 @@
 package dev.spillway.log.consensus;
 
-import java.util.function.BiConsumer;
 import static dev.spillway.log.consensus.RaftLogCodec.MODELS;
 
 import dev.spillway.codec.FormatException;
@@ -18,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 
 /** The persistent Raft state of one {@link VoterId}, in memory. */
 final class RaftImage {
@@ -214,7 +214,10 @@ final class RaftImage {
     return readWithoutBase(reader.readOptional(WireReader::readBuffer), reader, RaftImage::append);
   }
 
-  static RaftImage readWithoutBase(Optional<ByteBuffer> snapshotBase, WireReader reader, BiConsumer<RaftImage, LogEntry> appender) {
+  static RaftImage readWithoutBase(
+      Optional<ByteBuffer> snapshotBase,
+      WireReader reader,
+      BiConsumer<RaftImage, LogEntry> appender) {
     RaftImage image = new RaftImage(VoterId.readFrom(reader));
     image.readRole(reader);
     image.snapshot = snapshotBase.map(base -> RaftLogCodec.readSnapshotWithoutBase(base, reader));

@@ -25,7 +25,12 @@ final class StoredEntryLoader {
       operation = loadOperation(image, encoded);
     }
     image.append(
-        RaftLogCodec.MODELS.createLogEntryBuilder().setIndex(entry.getIndex()).setTerm(entry.getTerm()).setOperation(operation).build());
+        RaftLogCodec.MODELS
+            .createLogEntryBuilder()
+            .setIndex(entry.getIndex())
+            .setTerm(entry.getTerm())
+            .setOperation(operation)
+            .build());
     statePosition = image.getLastPosition();
   }
 

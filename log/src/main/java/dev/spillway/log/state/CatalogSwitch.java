@@ -102,14 +102,53 @@ final class CatalogSwitch {
     }
   }
 
+  /**
+   * Moves the scheduled column switch of a table to the first time that its views allow, which is
+   * earlier once a view has been dropped. The views that wait for the switch then start earlier
+   * too.
+   */
+  void advanceColumnSwitch(int tableId, List<OutputState> views) {
+    TableInput table = Objects.requireNonNull(tables.get(tableId));
+    long scheduledMillis = table.getColumnSwitchMillis();
+    List<ViewChange> changes = new ArrayList<>();
+    List<OutputState> waitingViews = new ArrayList<>();
+    for (OutputState output : views) {
+      if (output.getVersions().stream().anyMatch(version -> version.tableId() != tableId)) {
+        return;
+      } else if (output.getNextWindowStart() >= scheduledMillis) {
+        waitingViews.add(output);
+      } else {
+        ViewDefinition view = output.getLatestVersion().getValue().view().orElseThrow();
+        changes.add(
+            new ViewChange(
+                output, view, Math.max(getFirstFreeMillis(output), table.getLastSliceEnd())));
+      }
+    }
+    long switchMillis =
+        Math.max(table.getLastSliceEnd(), findSwitchMillis(changes).orElse(Long.MAX_VALUE));
+    if (switchMillis < scheduledMillis) {
+      switchTogether(changes);
+      table.advanceColumnSwitch(switchMillis);
+      waitingViews.forEach(output -> output.advanceStart(switchMillis, nowMillis));
+    }
+  }
+
   /** Returns the time of the switch. */
   private long switchTogether(List<ViewChange> changes) {
     long switchMillis = findSwitchMillis(changes).orElseThrow();
     for (ViewChange change : changes) {
-      change.output.switchVersion(
-          entryVersion > 4 ? switchMillis : change.earliestMillis,
-          switchMillis,
-          OutputState.Version.forView(change.view, settings));
+      OutputState output = change.output;
+      if (entryVersion > 4) {
+        output.switchVersion(
+            switchMillis,
+            switchMillis,
+            output.getVersion(switchMillis - 1).createSuccessor(change.view, settings));
+      } else {
+        output.switchVersion(
+            change.earliestMillis,
+            switchMillis,
+            OutputState.Version.forView(change.view, settings));
+      }
     }
     return switchMillis;
   }
@@ -148,18 +187,19 @@ final class CatalogSwitch {
   }
 
   private ViewChange createChange(OutputState output, ViewDefinition view, long minMillis) {
-    long earliestMillis = Math.max(output.getNextWindowStart(), output.getWindowStart(nowMillis));
-    earliestMillis = Math.max(earliestMillis, getEarliestSwitch(view.tableId()));
+    long earliestMillis = Math.max(getFirstFreeMillis(output), getEarliestSwitch(view.tableId()));
     for (OutputState.Version version : output.getVersions()) {
       earliestMillis = Math.max(earliestMillis, getEarliestSwitch(version.tableId()));
     }
-    if (entryVersion > 4) {
-      // The table that filled a window may have been dropped.
-      for (PendingWindow window : output.getPendingWindows().values()) {
-        earliestMillis = Math.max(earliestMillis, window.endMillis());
-      }
-    }
     return new ViewChange(output, view, Math.max(earliestMillis, minMillis));
+  }
+
+  /** Returns the start of the first window that has not ended, after all that have input. */
+  private long getFirstFreeMillis(OutputState output) {
+    long startMillis = Math.max(output.getNextWindowStart(), output.getWindowStart(nowMillis));
+    return entryVersion > 4 && !output.getPendingWindows().isEmpty()
+        ? Math.max(startMillis, output.getPendingWindows().lastEntry().getValue().endMillis())
+        : startMillis;
   }
 
   private long getEarliestSwitch(int tableId) {

@@ -1,6 +1,7 @@
 package dev.spillway.log.state;
 
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.ViewDefinition;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -102,6 +103,16 @@ public sealed interface Command {
    * Membership#getEpoch} is still {@code epoch}, so a former writer overrides nothing.
    */
   record PutValuesInEpoch(int epoch, Map<String, String> values) implements Command {}
+
+  /** As {@link PutValues}, for the few entries that a start needs. It is never rejected. */
+  record PutSystemValues(Map<String, String> values) implements Command {}
+
+  /**
+   * Returns a window to {@code view}, from which an entry of version 4 switched it although it had
+   * input. It keeps only its input before {@code inputEndMillis}, which is that of the old table.
+   */
+  record RestoreWindowVersion(ViewDefinition view, long startMillis, long inputEndMillis)
+      implements Command {}
 
   /** Appends a chunk to the jar with {@code hash}. Rejected unless it is the jar's next one. */
   record StoreJarChunk(String hash, int chunkIndex, int chunkCount, ChunkDescriptor chunk)

@@ -4,6 +4,8 @@ import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.PlanEncoding;
+import dev.spillway.engine.plan.ViewDefinition;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -74,6 +76,12 @@ final class CommandCodec {
           KeyValueStore.writeEntries(values, writer.writeByte(60).writeVarInt(epoch));
       case Command.SetHeapSize(int nodeId, long byteCount) ->
           writer.writeByte(62).writeVarInt(nodeId).writeVarLong(byteCount);
+      case Command.PutSystemValues(Map<String, String> values) ->
+          KeyValueStore.writeEntries(values, writer.writeByte(82));
+      case Command.RestoreWindowVersion(ViewDefinition view, long start, long inputEnd) -> {
+        view.writeTo(writer.writeByte(83).writeByte(PlanEncoding.VERSION));
+        writer.writeVarLong(start).writeVarLong(inputEnd);
+      }
       case Command.Barrier() -> writer.writeByte(13);
       case Command.ArchiveResults archive -> {
         writer.writeByte(20).writeVarInt(archive.streamId()).writeVarInt(archive.historyId());
@@ -135,6 +143,12 @@ final class CommandCodec {
       case 81 ->
           new Command.ApplyAtRevision(
               reader.readString(), reader.readVarLong(), reader.readList(CommandCodec::read));
+      case 82 -> new Command.PutSystemValues(KeyValueStore.readEntries(reader));
+      case 83 ->
+          new Command.RestoreWindowVersion(
+              PlanEncoding.readVersioned(reader, ViewDefinition::readFrom),
+              reader.readVarLong(),
+              reader.readVarLong());
       case 11 -> {
         // Up to entry version 3, a mark applied to all views.
         int tableId = reader.readVarInt();

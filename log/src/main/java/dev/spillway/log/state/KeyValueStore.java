@@ -25,10 +25,6 @@ public final class KeyValueStore {
     return matches;
   }
 
-  public boolean hasCapacityFor(Map<String, String> values) {
-    return countCharactersWith(values) <= MAX_CHARACTERS;
-  }
-
   private long countCharactersWith(Map<String, String> values) {
     long newCount = characterCount;
     for (Map.Entry<String, String> entry : values.entrySet()) {
@@ -40,12 +36,16 @@ public final class KeyValueStore {
 
   boolean putAll(Map<String, String> values) {
     long newCount = countCharactersWith(values);
-    if (newCount > MAX_CHARACTERS) {
+    if (newCount > Math.max(MAX_CHARACTERS, characterCount)) {
       return false;
     }
-    characterCount = newCount;
-    values.forEach((key, value) -> entries.compute(key, (_, _) -> value.isEmpty() ? null : value));
+    putWithoutLimit(values);
     return true;
+  }
+
+  void putWithoutLimit(Map<String, String> values) {
+    characterCount = countCharactersWith(values);
+    values.forEach((key, value) -> entries.compute(key, (_, _) -> value.isEmpty() ? null : value));
   }
 
   private static long getSize(String key, String value) {

@@ -7,6 +7,7 @@ import dev.spillway.engine.plan.PlanEncoding;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -30,19 +31,60 @@ final class OutputState {
   private final NavigableMap<Long, PendingWindow> pendingWindows = new TreeMap<>();
   private long nextWindowStart;
 
-  /** One definition of an output. Dead letters have a single one, without a {@code view}. */
-  record Version(int tableId, long windowMillis, int groupCount, Optional<ViewDefinition> view) {
+  /**
+   * One definition of an output. Dead letters have a single one, without a {@code view}.
+   *
+   * @param partitionKeys see {@link PendingWindow#getPartitionKeys}
+   */
+  record Version(
+      int tableId,
+      long windowMillis,
+      int groupCount,
+      Optional<ViewDefinition> view,
+      List<Integer> partitionKeys) {
     static Version forView(ViewDefinition view, ClusterSettings settings) {
       return new Version(
           view.tableId(),
           view.windowMillis(),
           settings.getResultGroupCount(view),
-          Optional.of(view));
+          Optional.of(view),
+          List.of());
     }
 
     static Version forDeadLetters(TableDefinition table, ClusterSettings settings) {
       return new Version(
-          table.id(), DEAD_LETTER_WINDOW_MILLIS, settings.keyGroupCount(), Optional.empty());
+          table.id(),
+          DEAD_LETTER_WINDOW_MILLIS,
+          settings.keyGroupCount(),
+          Optional.empty(),
+          List.of());
+    }
+
+    /** Returns the version of {@code next}, in which an unchanged key keeps its partition. */
+    Version createSuccessor(ViewDefinition next, ClusterSettings settings) {
+      ViewDefinition current = view.orElseThrow();
+      List<Integer> currentKeys =
+          partitionKeys.isEmpty() && groupCount > 1
+              ? PartitionKeys.listDefaultKeys(current)
+              : partitionKeys;
+      List<Integer> keys = PartitionKeys.translateKeys(currentKeys, current, next);
+      int nextGroupCount = settings.getResultGroupCount(next);
+      boolean isDefault = nextGroupCount > 1 && keys.equals(PartitionKeys.listDefaultKeys(next));
+      return new Version(
+          next.tableId(),
+          next.windowMillis(),
+          nextGroupCount,
+          Optional.of(next),
+          isDefault ? List.of() : keys);
+    }
+
+    /**
+     * Returns the first window that has not ended and does not start before {@code earliestMillis}.
+     */
+    long getFirstWindowStart(long earliestMillis, long nowMillis) {
+      return windowMillis
+          * Math.max(
+              Math.floorDiv(nowMillis, windowMillis), Math.ceilDiv(earliestMillis, windowMillis));
     }
 
     private static Version readFrom(WireReader reader) {
@@ -50,13 +92,14 @@ final class OutputState {
           reader.readVarInt(),
           reader.readVarLong(),
           reader.readVarInt(),
-          PlanEncoding.readVersioned(
-              reader, input -> input.readOptional(ViewDefinition::readFrom)));
+          PlanEncoding.readVersioned(reader, input -> input.readOptional(ViewDefinition::readFrom)),
+          reader.getVersion() > 4 ? reader.readList(WireReader::readVarInt) : List.of());
     }
 
     private void writeTo(WireWriter writer) {
       writer.writeVarInt(tableId).writeVarLong(windowMillis).writeVarInt(groupCount);
       writer.writeByte(PlanEncoding.VERSION).writeOptional(view, ViewDefinition::writeTo);
+      writer.writeList(partitionKeys, (index, output) -> output.writeVarInt(index));
     }
   }
 
@@ -113,6 +156,23 @@ final class OutputState {
     versions.put(startMillis, version);
   }
 
+  /** Gives the one window at {@code startMillis} another version of the same length. */
+  void insertVersion(long startMillis, Version version) {
+    versions.putIfAbsent(startMillis + version.windowMillis, getVersion(startMillis));
+    versions.put(startMillis, version);
+  }
+
+  /** Starts a view that has had no window yet with its latest version, if that is earlier. */
+  void advanceStart(long earliestMillis, long nowMillis) {
+    Version latest = getLatestVersion().getValue();
+    long startMillis = latest.getFirstWindowStart(earliestMillis, nowMillis);
+    if (startMillis < nextWindowStart) {
+      versions.clear();
+      versions.put(startMillis, latest);
+      nextWindowStart = startMillis;
+    }
+  }
+
   /** Returns the length of the first window that is not published. */
   long getWindowMillis() {
     return getVersion(nextWindowStart).windowMillis;
@@ -166,7 +226,11 @@ final class OutputState {
     if (reader.getVersion() == 3) {
       Version version =
           new Version(
-              reader.readVarInt(), reader.readVarLong(), reader.readVarInt(), catalog.findView(id));
+              reader.readVarInt(),
+              reader.readVarLong(),
+              reader.readVarInt(),
+              catalog.findView(id),
+              List.of());
       output = new OutputState(id, name, version, reader.readVarLong());
     } else {
       int versionCount = reader.readCount();

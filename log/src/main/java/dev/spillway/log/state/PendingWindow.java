@@ -31,7 +31,7 @@ import java.util.stream.Stream;
 public final class PendingWindow {
   static final long PANE_MILLIS = 1000;
 
-  private final Definition definition;
+  private Definition definition;
   private final long startMillis;
   private final long endMillis;
   private final List<Slice> slices = new ArrayList<>();
@@ -40,6 +40,9 @@ public final class PendingWindow {
 
   /** For a table's dead letters, those of its views in the same second. */
   private final List<Command.CommitResult> viewDeadLetters = new ArrayList<>();
+
+  /** The end of its last slice of its own table. No snapshot holds it. */
+  private long ownInputEndMillis;
 
   private long releasedRecordCount;
   private int generation;
@@ -109,6 +112,14 @@ public final class PendingWindow {
   /** Returns whether the key groups produce top-k candidates instead of results. */
   public boolean isRanked() {
     return !isPane() && view().filter(view -> view.getDistribution().isRanked()).isPresent();
+  }
+
+  /**
+   * Returns the indexes of the group keys whose hash selects a row's partition, as in the view's
+   * earlier versions. It is empty if the partition is the row's result group.
+   */
+  public List<Integer> getPartitionKeys() {
+    return definition.version.partitionKeys();
   }
 
   /** Returns the slices that are not in one of its panes, in time order. */
@@ -262,6 +273,35 @@ public final class PendingWindow {
   void addSlice(Slice slice) {
     slices.add(slice);
     slice.retain(this);
+    if (slice.tableId() == tableId()) {
+      ownInputEndMillis = slice.endMillis();
+    }
+  }
+
+  long getOwnInputEndMillis() {
+    return streamParts().mapToLong(part -> part.ownInputEndMillis).max().orElseThrow();
+  }
+
+  List<Slice> removeSlicesOfOtherTables(int tableId) {
+    List<Slice> removed = slices.stream().filter(slice -> slice.tableId() != tableId).toList();
+    slices.removeAll(removed);
+    return removed;
+  }
+
+  List<Command.CommitResult> removeResults() {
+    isComplete = false;
+    return Stream.concat(
+            results.removeCommitted(0).stream(), results.removeStaged(_ -> false).stream())
+        .toList();
+  }
+
+  /** See {@link Command.RestoreWindowVersion}. */
+  void restoreVersion(OutputState.Version version, long inputEndMillis) {
+    panes.removeIf(pane -> pane.startMillis >= inputEndMillis);
+    Definition restored =
+        new Definition(
+            outputId(), definition.name, version, startMillis, definition.clusterKeyGroupCount);
+    streamParts().forEach(part -> part.definition = restored);
   }
 
   /** Removes and returns its slices, whose records it goes on counting. */

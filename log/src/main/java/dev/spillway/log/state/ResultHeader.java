@@ -12,6 +12,7 @@ import dev.spillway.codec.WireWriter;
  * @param recordCount the input records that the result covers, dead letters included
  * @param deadLetterDigest identifies the records outside panes that failed in this view only
  * @param generation see {@link PendingWindow#getGeneration}
+ * @param partition that of the rows, if the window has {@link PendingWindow#getPartitionKeys}
  */
 public record ResultHeader(
     int outputId,
@@ -24,7 +25,34 @@ public record ResultHeader(
     long recordCount,
     long deadLetterCount,
     long deadLetterDigest,
-    int generation) {
+    int generation,
+    int partition) {
+  public ResultHeader(
+      int outputId,
+      long windowStartMillis,
+      long paneEndMillis,
+      int group,
+      int chunkIndex,
+      boolean isLastChunk,
+      int rowCount,
+      long recordCount,
+      long deadLetterCount,
+      long deadLetterDigest,
+      int generation) {
+    this(
+        outputId,
+        windowStartMillis,
+        paneEndMillis,
+        group,
+        chunkIndex,
+        isLastChunk,
+        rowCount,
+        recordCount,
+        deadLetterCount,
+        deadLetterDigest,
+        generation,
+        0);
+  }
 
   /**
    * Returns the header of this chunk as a result of its own, after results that cover its input.
@@ -57,13 +85,14 @@ public record ResultHeader(
         reader.readVarLong(),
         reader.readVarLong(),
         isVersion3 ? 0 : reader.readVarLong(),
-        isVersion3 ? 0 : reader.readVarInt());
+        isVersion3 ? 0 : reader.readVarInt(),
+        reader.getVersion() > 4 ? reader.readVarInt() : 0);
   }
 
   void writeTo(WireWriter writer) {
     writer.writeVarInt(outputId).writeVarLong(windowStartMillis).writeVarLong(paneEndMillis);
     writer.writeVarInt(group).writeVarInt(chunkIndex).writeBoolean(isLastChunk);
     writer.writeVarInt(rowCount).writeVarLong(recordCount).writeVarLong(deadLetterCount);
-    writer.writeVarLong(deadLetterDigest).writeVarInt(generation);
+    writer.writeVarLong(deadLetterDigest).writeVarInt(generation).writeVarInt(partition);
   }
 }

@@ -7,10 +7,12 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 
 /** Assigns offsets to published results, finds them again, and deletes them by age and size. */
 public final class ResultIndex {
@@ -73,10 +75,20 @@ public final class ResultIndex {
     int streamId = isView ? output.getId() : DEAD_LETTERS;
     ResultStream stream = getStream(streamId);
     List<PublishedWindows.Part> parts = new ArrayList<>();
-    // A replacement can have more result groups than its view has partitions.
-    if (isView && results.size() <= stream.getPartitionCount()) {
+    if (stream.getPartitionCount() > 1
+        && !output.getVersion(output.getNextWindowStart()).partitionKeys().isEmpty()) {
+      Map<Integer, List<Command.CommitResult>> chunksByPartition =
+          results.stream()
+              .flatMap(List::stream)
+              .collect(Collectors.groupingBy(chunk -> chunk.header().partition()));
+      for (int partition = 0; partition < stream.getPartitionCount(); partition++) {
+        parts.add(
+            assignOffsets(stream, partition, chunksByPartition.getOrDefault(partition, List.of())));
+      }
+    } else if (isView && results.size() <= stream.getPartitionCount()) {
       results.forEach(result -> parts.add(assignOffsets(stream, parts.size(), result)));
     } else {
+      // A replacement can have more result groups than its view has partitions.
       parts.add(assignOffsets(stream, 0, results.stream().flatMap(List::stream).toList()));
     }
     long acknowledgedCount = 0;

@@ -244,6 +244,11 @@ public final class SequencerState {
         deduplication.getMemory().setHeapBytes(nodeId, byteCount);
         yield true;
       }
+      case Command.PutSystemValues command -> {
+        values.putWithoutLimit(command.values());
+        yield true;
+      }
+      case Command.RestoreWindowVersion command -> windows.restoreVersion(command, settings);
       case Command.Barrier() -> true;
       case Command.ExtendArchive command ->
           !command.archive().chunk().hasStaleReplica(getMembership())
@@ -336,15 +341,15 @@ public final class SequencerState {
     Catalog next = command.change().applyTo(catalog);
     CatalogSwitch catalogSwitch = planSwitch(next);
     if (!next.functions().stream().allMatch(jars::containsJarsOf)
-        || catalogSwitch.findRefusalReason().isPresent()
-        || !values.putAll(command.values())) {
+        || catalogSwitch.findRefusalReason().isPresent()) {
       return false;
     }
+    values.putWithoutLimit(command.values());
     catalogSwitch.apply();
     catalogVersion++;
     Catalog previous = catalog;
     catalog = next;
-    windows.applyCatalog(catalog, settings, timeMillis, listener);
+    windows.applyCatalog(catalog, settings, timeMillis, entryVersion, listener);
     if (entryVersion >= 5) {
       InputPlans.recordChanges(this, previous);
     }
@@ -476,7 +481,7 @@ public final class SequencerState {
     state.windows.restore(reader, state.catalog, state.settings, state.timeMillis);
     state.deduplication.restore(reader);
     state.poisonedRecords.restore(reader);
-    state.values.putAll(KeyValueStore.readEntries(reader));
+    state.values.putWithoutLimit(KeyValueStore.readEntries(reader));
     if (reader.getVersion() > 4) {
       state.isRetentionLowered = reader.readBoolean();
       for (int count = reader.readCount(); count > 0; count--) {

@@ -70,6 +70,14 @@ final class TableInput {
     replacedDefinitions.putIfAbsent(endMillis, definition);
   }
 
+  /** Lets the slices from {@code startMillis} use the table's latest definition. */
+  void advanceColumnSwitch(long startMillis) {
+    TableDefinition replaced =
+        replacedDefinitions.tailMap(startMillis, true).firstEntry().getValue();
+    replacedDefinitions.tailMap(startMillis).clear();
+    replacedDefinitions.put(startMillis, replaced);
+  }
+
   Optional<TableDefinition> findReplacedDefinition(long timeMillis) {
     return Optional.ofNullable(replacedDefinitions.higherEntry(timeMillis))
         .map(Map.Entry::getValue);

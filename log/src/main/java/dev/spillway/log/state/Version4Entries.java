@@ -20,17 +20,21 @@ public final class Version4Entries {
   public static ByteBuffer shrinkEntry(ByteBuffer encoded, SequencerState state) {
     SequencerEntry entry = SequencerEntry.decode(encoded);
     List<Proposal> proposals =
-        entry.proposals().stream().map(proposal -> shrinkProposal(proposal, entry.version(), state)).toList();
+        entry.proposals().stream()
+            .map(proposal -> shrinkProposal(proposal, entry.version(), state))
+            .toList();
     return new SequencerEntry(entry.version(), entry.timeMillis(), proposals).encode();
   }
 
   private static Proposal shrinkProposal(Proposal proposal, int version, SequencerState state) {
     // An update of an older version is rejected whatever it holds.
-    if (new WireReader(proposal.command()).readWithVersion(version, CommandCodec::read) instanceof Command.UpdateCatalog update
+    if (new WireReader(proposal.command()).readWithVersion(version, CommandCodec::read)
+            instanceof Command.UpdateCatalog update
         && update.expectedVersion() <= state.getCatalogVersion()) {
       Catalog base = state.getCatalog();
       CatalogChange change = CatalogChange.between(base, update.change().applyTo(base));
-      return Proposal.create(proposal.id(), new Command.UpdateCatalog(update.expectedVersion(), change, Map.of()));
+      return Proposal.create(
+          proposal.id(), new Command.UpdateCatalog(update.expectedVersion(), change, Map.of()));
     }
     return proposal;
   }

@@ -35,6 +35,7 @@ public final class WindowTable {
   private final ResultIndex results;
   private final NavigableMap<Integer, TableInput> tables = new TreeMap<>();
   private final NavigableMap<Integer, OutputState> outputs = new TreeMap<>();
+  private final DroppedOffsets droppedOffsets = new DroppedOffsets();
   private final Set<Slice> slices = new LinkedHashSet<>();
   private final List<Slice> openSlices = new ArrayList<>();
   private Map<Integer, Integer> partitionCounts = Map.of();
@@ -145,7 +146,11 @@ public final class WindowTable {
 
   /** Starts the outputs that {@code catalog} adds, and stops those that it drops. */
   void applyCatalog(
-      Catalog catalog, ClusterSettings settings, long nowMillis, StateListener listener) {
+      Catalog catalog,
+      ClusterSettings settings,
+      long nowMillis,
+      int entryVersion,
+      StateListener listener) {
     keyGroupCount = settings.keyGroupCount();
     for (TableDefinition table : catalog.tables()) {
       if (tables.putIfAbsent(table.id(), new TableInput(settings.partitionCount())) == null) {
@@ -161,16 +166,82 @@ public final class WindowTable {
         OutputState.Version version = OutputState.Version.forView(view, settings);
         addOutput(view.id(), view.name(), version, nowMillis);
         results.createStream(view.id(), version.groupCount());
+        droppedOffsets.continueStream(view.name(), results.findStream(view.id()).orElseThrow());
       }
     }
     tables.keySet().retainAll(catalog.tables().stream().map(TableDefinition::id).toList());
     List<Integer> viewIds = catalog.views().stream().map(ViewDefinition::id).toList();
     for (OutputState output : List.copyOf(outputs.tailMap(1).values())) {
       if (!viewIds.contains(output.getId())) {
+        if (entryVersion > 4) {
+          droppedOffsets.addStream(
+              output.getName(), results.findStream(output.getId()).orElseThrow());
+        }
         dropView(output, listener);
       }
     }
     updatePartitionCounts();
+    if (entryVersion > 4) {
+      advanceColumnSwitches(
+          planSwitch(Catalog.EMPTY, Catalog.EMPTY, settings, nowMillis, entryVersion), nowMillis);
+    }
+  }
+
+  private void advanceColumnSwitches(CatalogSwitch scheduler, long nowMillis) {
+    tables.forEach(
+        (tableId, table) -> {
+          if (table.getColumnSwitchMillis() > nowMillis) {
+            scheduler.advanceColumnSwitch(
+                tableId,
+                outputs.tailMap(1).values().stream()
+                    .filter(view -> view.readsTable(tableId))
+                    .toList());
+          }
+        });
+  }
+
+  /**
+   * Returns the repairs of the windows that an entry of version 4 gave a second version. Only a
+   * state that has applied that entry knows the first one, so the leader sends it to all in a
+   * command.
+   */
+  public List<Command> listVersionRepairs() {
+    List<Command> repairs = new ArrayList<>();
+    for (OutputState output : outputs.tailMap(1).values()) {
+      for (PendingWindow window : output.getPendingWindows().values()) {
+        OutputState.Version scheduled = output.getVersion(window.startMillis());
+        if (scheduled.tableId() != window.tableId()) {
+          repairs.add(
+              new Command.RestoreWindowVersion(
+                  window.view().orElseThrow(),
+                  window.startMillis(),
+                  window.getOwnInputEndMillis()));
+        }
+      }
+    }
+    return repairs;
+  }
+
+  boolean restoreVersion(Command.RestoreWindowVersion command, ClusterSettings settings) {
+    ViewDefinition view = command.view();
+    PendingWindow window = findPendingWindow(view.id(), command.startMillis(), 0).orElse(null);
+    OutputState output = outputs.get(view.id());
+    if (window == null
+        || output == null
+        || output.getVersion(command.startMillis()).windowMillis() != view.windowMillis()) {
+      return false;
+    }
+    OutputState.Version version = OutputState.Version.forView(view, settings);
+    output.insertVersion(command.startMillis(), version);
+    for (PendingWindow part : window.streamParts().toList()) {
+      boolean isForeign = part.isPane() && part.startMillis() >= command.inputEndMillis();
+      if (isForeign || !part.isPane() || !part.isComplete()) {
+        releaseChunks(part.removeResults());
+      }
+      releaseSlices(part, part.removeSlicesOfOtherTables(view.tableId()));
+    }
+    window.restoreVersion(version, command.inputEndMillis());
+    return true;
   }
 
   private void updatePartitionCounts() {
@@ -183,12 +254,11 @@ public final class WindowTable {
 
   /** The first window is the earliest that has not ended and that no existing slice overlaps. */
   private void addOutput(int id, String name, OutputState.Version version, long nowMillis) {
-    long windowMillis = version.windowMillis();
     long earliestStart =
         Objects.requireNonNull(tables.get(version.tableId())).getEarliestSwitchMillis();
-    long firstWindow =
-        Math.max(Math.floorDiv(nowMillis, windowMillis), Math.ceilDiv(earliestStart, windowMillis));
-    outputs.put(id, new OutputState(id, name, version, firstWindow * windowMillis));
+    outputs.put(
+        id,
+        new OutputState(id, name, version, version.getFirstWindowStart(earliestStart, nowMillis)));
   }
 
   private void dropView(OutputState output, StateListener listener) {
@@ -396,7 +466,11 @@ public final class WindowTable {
   }
 
   private void releaseSlices(PendingWindow window) {
-    for (Slice slice : window.removeSlices()) {
+    releaseSlices(window, window.removeSlices());
+  }
+
+  private void releaseSlices(PendingWindow window, List<Slice> removed) {
+    for (Slice slice : removed) {
       if (slice.release(window)) {
         slices.remove(slice);
         slice.listChunks().forEach(chunk -> chunks.release(chunk.chunkId()));
@@ -407,6 +481,7 @@ public final class WindowTable {
   void restore(WireReader reader, Catalog catalog, ClusterSettings settings, long nowMillis) {
     keyGroupCount = settings.keyGroupCount();
     boolean isVersion3 = reader.getVersion() == 3;
+    droppedOffsets.restore(reader);
     for (int count = reader.readCount(); count > 0; count--) {
       tables.put(reader.readVarInt(), TableInput.readFrom(reader));
     }
@@ -440,6 +515,7 @@ public final class WindowTable {
   }
 
   void writeTo(WireWriter writer) {
+    droppedOffsets.writeTo(writer);
     writer.writeVarInt(tables.size());
     tables.forEach((tableId, table) -> table.writeTo(writer.writeVarInt(tableId)));
     writer.writeList(outputs.values(), OutputState::writeTo);

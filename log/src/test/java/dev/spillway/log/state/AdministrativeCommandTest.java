@@ -52,6 +52,18 @@ class AdministrativeCommandTest {
     assertThat(sequencer.state.getValues().getByPrefix("")).containsOnlyKeys("accepted");
   }
 
+  @Test
+  void fullStoreTakesSystemValuesAndDeletions() {
+    sequencer.applyAsLeader(
+        new Command.PutValues(Map.of("a", "x".repeat((16 << 20) - 3), "b", "x")));
+
+    sequencer.applyAsLeader(new Command.PutSystemValues(Map.of("system", "x")));
+    sequencer.applyAsLeader(new Command.PutValues(Map.of("c", "x")));
+    sequencer.applyAsLeader(new Command.PutValues(Map.of("b", "")));
+
+    assertThat(sequencer.state.getValues().getByPrefix("").keySet()).containsExactly("a", "system");
+  }
+
   private Command createRetentionChange(long millis) {
     return new Command.ApplyAtRevision(
         "retention",

@@ -11,6 +11,7 @@ import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.TableDefinition;
+import dev.spillway.engine.plan.TopK;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.util.ArrayList;
 import java.util.List;
@@ -141,6 +142,97 @@ class CatalogSwitchTest {
         });
 
     assertThat(reports).containsExactly(new DiscardedWindows(VIEW_ID, START, 2, 12));
+  }
+
+  @Test
+  void unchangedKeysKeepTheirPartitionsUnderATopK() {
+    ViewDefinition keyed = defineView(4, TABLE_ID, 1_000, "", true);
+    sequencer.setViews(keyed);
+    sequencer.advanceTo(START + 1_000);
+    Expression always = Expression.Literal.TRUE;
+    TopK topK = new TopK(List.of(), List.of(), 10, always);
+    sequencer.setViews(
+        new ViewDefinition(
+            4,
+            keyed.name(),
+            "",
+            TABLE_ID,
+            1_000,
+            Optional.empty(),
+            always,
+            keyed.groupKeys(),
+            List.of(),
+            always,
+            Optional.of(topK),
+            List.of()));
+    sequencer.append(ANONYMOUS, 7, 0);
+    sequencer.advanceTo(START + 2_000);
+
+    assertThat(windows.findPendingWindow(4, START + 1_000, 0).orElseThrow().getPartitionKeys())
+        .containsExactly(0);
+    sequencer.commitChunk(new ResultHeader(4, START + 1_000, 0, 0, 0, false, 3, 7, 0, 0, 0, 0), 0);
+    sequencer.commitChunk(new ResultHeader(4, START + 1_000, 0, 0, 1, true, 4, 7, 0, 0, 0, 1), 0);
+
+    assertThat(sequencer.getPublished(4).getLast().parts())
+        .extracting(PublishedWindows.Part::getRowCount)
+        .containsExactly(3L, 4L);
+  }
+
+  @Test
+  void columnChangeDoesNotWaitForADroppedView() {
+    setTable(defineTable(TABLE_ID, "old"));
+    sequencer.setViews(createView(VIEW_ID, 1_000), createView(4, 59_000));
+    sequencer.append(ANONYMOUS, 1, 0);
+    setTable(defineTable(TABLE_ID, "new"));
+
+    sequencer.setViews(createView(VIEW_ID, 1_000), createView(5, 1_000));
+
+    assertThat(windows.findDefinitionStart(VIEW_ID)).contains(START + 1_000);
+    assertThat(windows.findDefinitionStart(5)).contains(START + 1_000);
+  }
+
+  @Test
+  void viewContinuesTheOffsetsOfADroppedOneWithItsName() {
+    sequencer.append(ANONYMOUS, 5, 0);
+    sequencer.advanceTo(START + 1_000);
+    sequencer.commitResult(VIEW_ID, START, 3, 5);
+    sequencer.setViews();
+
+    sequencer.setViews(createView(VIEW_ID, 1_000).withIdentity(4, ""), createView(5, 1_000));
+
+    ResultIndex results = sequencer.state.getResults();
+    assertThat(results.findStream(4).orElseThrow().getStartOffset(0)).isEqualTo(3);
+    assertThat(results.findStream(5).orElseThrow().getStartOffset(0)).isZero();
+  }
+
+  @Test
+  void leaderRepairsAWindowThatEntryVersion4SwitchedAfterItsInput() {
+    ViewDefinition original = createView(VIEW_ID, 20_000);
+    sequencer.setViews(original);
+    sequencer.append(ANONYMOUS, 10, 0);
+    sequencer.advanceTo(START + 2_000);
+    sequencer.entryVersion = 4;
+    for (String sql : List.of("moved", "replaced")) {
+      Catalog catalog =
+          new Catalog(
+              99,
+              List.of(defineTable(OTHER_TABLE_ID, "a")),
+              List.of(defineView(VIEW_ID, OTHER_TABLE_ID, 20_000, sql, false)),
+              List.of());
+      sequencer.applyAsLeader(
+          new Command.UpdateCatalog(sequencer.state.getCatalogVersion(), catalog));
+    }
+    sequencer.entryVersion = SequencerEntry.VERSION;
+    sequencer.append(new BatchDescriptor(OTHER_TABLE_ID, 0, ANONYMOUS, 5, 0, 100));
+    PendingWindow window = windows.findPendingWindow(VIEW_ID, START, 0).orElseThrow();
+    assertThat(window.getRecordCount(0)).isEqualTo(15);
+
+    windows.listVersionRepairs().forEach(sequencer::applyAsLeader);
+
+    assertThat(window.view()).contains(original);
+    assertThat(window.getRecordCount(0)).isEqualTo(10);
+    assertThat(windows.findDefinitionStart(VIEW_ID)).contains(START + 20_000);
+    assertThat(windows.listVersionRepairs()).isEmpty();
   }
 
   static LongStream listSeeds() {

@@ -252,7 +252,10 @@ class RetentionTest {
             outputId,
             _ ->
                 new OutputState(
-                    outputId, "output", new OutputState.Version(1, 1000, 1, Optional.empty()), 0));
+                    outputId,
+                    "output",
+                    new OutputState.Version(1, 1000, 1, Optional.empty(), List.of()),
+                    0));
     ChunkDescriptor chunk = createChunk(byteCount);
     chunks.add(chunk, 1);
     var header =

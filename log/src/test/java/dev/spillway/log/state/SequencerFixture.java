@@ -22,6 +22,7 @@ final class SequencerFixture {
   final SequencerState state = new SequencerState();
   final List<AppendResult> outcomes = new ArrayList<>();
   long timeMillis = 1_000_000;
+  int entryVersion = SequencerEntry.VERSION;
   private final long[] counters = new long[ProposalKind.COUNT];
   private int incarnation = 1;
 
@@ -132,7 +133,7 @@ final class SequencerFixture {
 
   void apply(List<Proposal> proposals) {
     SequencerEntry entry =
-        SequencerEntry.decode(new SequencerEntry(timeMillis, proposals).encode());
+        SequencerEntry.decode(new SequencerEntry(entryVersion, timeMillis, proposals).encode());
     SequencerState restored = SequencerState.decodeSnapshot(state.encodeSnapshot());
     restored.apply(entry, StateListener.NONE);
     state.apply(

@@ -196,12 +196,7 @@ final class CatalogService implements LogListener {
     RequestOrder.checkDisjointChanges(base.knownCatalog, base.catalog, edited);
     budget.checkChange(base.catalog, edited);
     Optional<String> refusalReason =
-        log.read(
-                state ->
-                    state.getValues().hasCapacityFor(edit.values)
-                        ? state.findCatalogRefusalReason(edited)
-                        : Optional.of("the key-value store is full"))
-            .join();
+        log.read(state -> state.findCatalogRefusalReason(edited)).join();
     if (refusalReason.isPresent()) {
       throw new SqlException(refusalReason.get());
     }

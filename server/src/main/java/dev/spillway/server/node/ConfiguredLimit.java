@@ -36,9 +36,14 @@ record ConfiguredLimit(String settingKey, int nodeId, Optional<Long> value, long
             .toList();
     boolean isEdited = previousText != null && !previousText.equals(text);
     boolean isAbandoned = !otherTexts.contains(clusterText);
+    // A new node deletes no results that the settings of the others keep.
+    boolean isFirstApplied =
+        previousText == null
+            && value
+                .filter(limit -> isAbandoned || (currentLimit > 0 && limit > currentLimit))
+                .isPresent();
     boolean isApplied =
-        !text.equals(clusterText)
-            && (value.isPresent() ? isEdited || isAbandoned : isEdited && isAbandoned);
+        !text.equals(clusterText) && (isEdited ? value.isPresent() || isAbandoned : isFirstApplied);
 
     Map<String, String> values = new HashMap<>();
     if (!text.equals(previousText)) {

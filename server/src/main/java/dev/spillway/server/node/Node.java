@@ -149,7 +149,10 @@ public final class Node implements AutoCloseable {
     scripts.apply(nodeId, access, catalogs);
     catalogs.pinFunctions();
     service.setUnreadyReason(Optional.of("the resident executor is starting"));
-    waitUntil(() -> access.read(_ -> router.getStatus().readyResidentCount() > 0).join());
+    waitUntil(
+        () ->
+            access.isRemoved()
+                || access.read(_ -> router.getStatus().readyResidentCount() > 0).join());
     service.setUnreadyReason(Optional.of("the merge is warming up"));
     waitUntil(() -> access.read(_ -> dataflow.isWarmedUp()).join());
     service.setUnreadyReason(Optional.empty());

@@ -39,12 +39,13 @@ final class StartupSettings {
     long diskBytes = Files.getFileStore(config.dataDirectory()).getTotalSpace();
     while (!access.isRemoved()) {
       try {
-        access.submit(new Command.SetDiskSize(config.log().nodeId(), diskBytes)).join();
         access
             .submit(
                 new Command.SetHeapSize(config.log().nodeId(), Runtime.getRuntime().maxMemory()))
             .join();
         applyClusterSettings();
+        // Size limits apply from the first disk size, so the configured ones come first.
+        access.submit(new Command.SetDiskSize(config.log().nodeId(), diskBytes)).join();
         return;
       } catch (CompletionException e) {
         if (!(e.getCause() instanceof UnavailableException)) {
@@ -106,18 +107,14 @@ final class StartupSettings {
                                 .toList())))
             .join();
     Optional<Long> newLimit = planned.change.limit();
-    Command write = new Command.PutValues(planned.change.values());
+    Command write = new Command.PutSystemValues(planned.change.values());
     if (newLimit.isPresent()) {
       List<Command> commands = List.of(write, createCommand.apply(newLimit));
-      if (access
+      access
           .submitAtRevision(
               new Command.ApplyAtRevision(LogRetentionService.SUBJECT, planned.revision, commands))
-          .join()) {
-        LOG.info("Applied {} = {} to the cluster", setting.key(), newLimit.get());
-      } else {
-        LOG.error(
-            "Cannot apply {}: the key-value store is full; use POST /v1/retention", setting.key());
-      }
+          .join();
+      LOG.info("Applied {} = {} to the cluster", setting.key(), newLimit.get());
     } else if (!planned.change.values().isEmpty()) {
       access.submit(write).join();
     }

@@ -37,7 +37,7 @@ final class StoredPlans {
               .join();
           LOG.info("Corrected the plans that an earlier release stored");
         }
-        var _ = log.submit(new Command.PutValues(Map.of(MARKER_KEY, "applied"))).join();
+        var _ = log.submit(new Command.PutSystemValues(Map.of(MARKER_KEY, "applied"))).join();
         return;
       } catch (CompletionException e) {
         if (e.getCause() instanceof SqlException refusal) {

@@ -98,7 +98,8 @@ class ReplaceViewIT {
       String script = formatView("OR REPLACE", 1, "60", "");
       Instant effectiveTime = getTime(cluster.executeSql(0, script), "effective_time");
 
-      assertThat(getTime(cluster.executeSql(0, script), "effective_time")).isAfterOrEqualTo(effectiveTime);
+      assertThat(getTime(cluster.executeSql(0, script), "effective_time"))
+          .isAfterOrEqualTo(effectiveTime);
     }
   }
 

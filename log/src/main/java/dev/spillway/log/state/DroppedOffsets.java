@@ -1,0 +1,59 @@
+package dev.spillway.log.state;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+
+/**
+ * The end offsets of dropped views, by name. A Kafka consumer knows a topic only by its name, so it
+ * would apply its old position to a new view whose offsets started at 0, and skip rows.
+ */
+final class DroppedOffsets {
+  private static final int MAX_NAME_COUNT = 4_096;
+
+  private final SequencedMap<String, List<Long>> offsetsByName = new LinkedHashMap<>();
+
+  void addStream(String name, ResultStream stream) {
+    List<Long> offsets = new ArrayList<>();
+    for (int partition = 0; partition < stream.getPartitionCount(); partition++) {
+      offsets.add(stream.getEndOffset(partition));
+    }
+    // An earlier view of that name may have had more partitions.
+    offsets.addAll(getOffsets(name).stream().skip(offsets.size()).toList());
+    offsetsByName.putLast(name, offsets);
+    if (offsetsByName.size() > MAX_NAME_COUNT) {
+      offsetsByName.pollFirstEntry();
+    }
+  }
+
+  void continueStream(String name, ResultStream stream) {
+    List<Long> offsets = getOffsets(name);
+    for (int partition = 0;
+        partition < Math.min(offsets.size(), stream.getPartitionCount());
+        partition++) {
+      stream.assignOffsets(partition, offsets.get(partition));
+    }
+  }
+
+  private List<Long> getOffsets(String name) {
+    return offsetsByName.getOrDefault(name, List.of());
+  }
+
+  void restore(WireReader reader) {
+    for (int count = reader.getVersion() > 4 ? reader.readCount() : 0; count > 0; count--) {
+      offsetsByName.put(reader.readString(), reader.readList(WireReader::readVarLong));
+    }
+  }
+
+  void writeTo(WireWriter writer) {
+    writer.writeVarInt(offsetsByName.size());
+    offsetsByName.forEach(
+        (name, offsets) ->
+            writer
+                .writeString(name)
+                .writeList(offsets, (offset, output) -> output.writeVarLong(offset)));
+  }
+}

@@ -1,0 +1,41 @@
+package dev.spillway.log.state;
+
+import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.NamedExpression;
+import dev.spillway.engine.plan.ViewDefinition;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+
+/** The indexes of the group keys whose hash, in their order, selects the partition of a row. */
+final class PartitionKeys {
+  private PartitionKeys() {}
+
+  /** Returns the keys for which a row's partition is its result group. */
+  static List<Integer> listDefaultKeys(ViewDefinition view) {
+    return view.getDistributionKeys().stream().sorted().toList();
+  }
+
+  /** Returns the indexes of {@code keys} in {@code next}, or none if its rows have other keys. */
+  static List<Integer> translateKeys(
+      List<Integer> keys, ViewDefinition current, ViewDefinition next) {
+    List<String> currentNames = listKeyNames(current);
+    List<String> nextNames = listKeyNames(next);
+    if (Set.copyOf(currentNames).equals(Set.copyOf(nextNames))) {
+      return keys.stream().map(index -> nextNames.indexOf(currentNames.get(index))).toList();
+    }
+    return current.groupKeys().equals(next.groupKeys()) ? keys : List.of();
+  }
+
+  /** A key that is no output is named by its index. */
+  private static List<String> listKeyNames(ViewDefinition view) {
+    String[] names = new String[view.groupKeys().size()];
+    Arrays.setAll(names, index -> "key " + index);
+    for (NamedExpression output : view.outputs().reversed()) {
+      if (output.expression() instanceof Expression.GroupKeyReference key) {
+        names[key.index()] = "output " + output.name();
+      }
+    }
+    return List.of(names);
+  }
+}
