@@ -5,6 +5,7 @@ import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.consensus.ClusterNetwork;
 import dev.spillway.log.consensus.Consensus;
 import dev.spillway.log.consensus.PeerDirectory;
+import dev.spillway.log.consensus.StoredState;
 import dev.spillway.log.consensus.VoterStatus;
 import dev.spillway.log.relay.RelayNetwork;
 import dev.spillway.log.replication.ChunkFetcher;
@@ -26,6 +27,7 @@ import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.UnavailableData;
 import dev.spillway.log.storage.ChunkStore;
 import dev.spillway.log.storage.DiskRecord;
+import dev.spillway.transport.Disk;
 import dev.spillway.transport.PeerChannel;
 import dev.spillway.transport.PeerNetwork;
 import dev.spillway.transport.Scheduler;
@@ -134,6 +136,11 @@ public final class ReplicatedLog {
     mainLoop.repeat(config.timing().getTickMillis(), this::tick);
     mainLoop.repeat(REPAIR_INTERVAL_MILLIS, this::stepRepair);
     mainLoop.repeat(RelayNetwork.BEACON_INTERVAL_MILLIS, this::exchangeBeacons);
+  }
+
+  /** Reads a stopped node's disk. See {@link StoredState#readState}. */
+  public static Optional<SequencerState> readStoredState(Disk consensusDisk) throws IOException {
+    return StoredState.readState(consensusDisk);
   }
 
   /** Returns the network for all messages between nodes, which excludes other clusters. */

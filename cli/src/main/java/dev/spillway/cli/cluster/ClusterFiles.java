@@ -54,6 +54,16 @@ final class ClusterFiles {
     }
   }
 
+  /**
+   * Returns seeds that include every node with a directory. The first seeds may have been drained,
+   * and would otherwise create a second cluster if they start before the others.
+   */
+  static String formatCurrentSeeds(ClusterLayout layout) {
+    int count =
+        findNodeIds(layout.root()).stream().map(id -> id + 1).reduce(layout.seedCount(), Math::max);
+    return ClusterLayout.formatAddresses(layout.ports().internalPort(), count);
+  }
+
   /** Writes and returns the configuration that all children read: the user's, and the layout. */
   static Configuration writeConfiguration(ClusterLayout layout, Configuration configuration)
       throws IOException {

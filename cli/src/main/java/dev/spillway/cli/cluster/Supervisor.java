@@ -37,6 +37,7 @@ final class Supervisor implements Provisioner, AutoCloseable {
   private final ClusterLayout layout;
   private final Configuration configuration;
   private final PrintStream output;
+  private final String seeds;
   private final NodeClient client;
   private final ChildProcess launcher;
   private final NavigableMap<Integer, ChildProcess> nodes = new TreeMap<>();
@@ -53,6 +54,7 @@ final class Supervisor implements Provisioner, AutoCloseable {
     this.layout = layout;
     this.configuration = configuration;
     this.output = output;
+    seeds = ClusterFiles.formatCurrentSeeds(layout);
     client = new NodeClient(layout, configuration);
     launcher =
         new ChildProcess(
@@ -145,6 +147,7 @@ final class Supervisor implements Provisioner, AutoCloseable {
     List<String> arguments =
         new ArrayList<>(
             List.of(command, ParentWatch.OPTION, "--config", layout.getConfigFile().toString()));
+    arguments.add("--set=" + Settings.CLUSTER_SEEDS.key() + "=" + seeds);
     settings.forEach((key, value) -> arguments.add("--set=" + key + "=" + value));
     return installation.createProcess(arguments);
   }

@@ -3,6 +3,7 @@ package dev.spillway.cli.node;
 import dev.spillway.server.config.Configuration;
 import dev.spillway.server.config.NodeConfig;
 import dev.spillway.server.config.Settings;
+import dev.spillway.server.node.CatalogCopy;
 import dev.spillway.server.node.ClassArchive;
 import dev.spillway.server.node.Node;
 import dev.spillway.server.node.StartupScripts;
@@ -96,7 +97,12 @@ public final class NodeCommand implements Callable<Integer> {
             .load();
     NodeConfig config = NodeConfig.read(configuration, isRecoveryForced);
     if (isCheckOnly) {
-      StartupScripts.checkScripts(config);
+      if (CatalogCopy.isCatalogKnown(config.dataDirectory())) {
+        StartupScripts.checkScripts(config);
+      } else {
+        System.out.println(
+            "sql.files are not checked, because node.data-dir has no catalog; check them on a voter");
+      }
       System.out.println("the configuration is valid");
       return ExitCode.OK;
     }

@@ -270,7 +270,7 @@ public final class Consensus implements PeerListener {
       stopReplica();
       reloadImage();
     }
-    if (replica == null) {
+    if (replica == null && !identities.isSuperseded()) {
       comparison.accept(senderId, reply).ifPresent(this::leaveRecovery);
     }
   }

@@ -127,6 +127,15 @@ final class IdentityManager implements ClusterDiscovery.Participant {
     return true;
   }
 
+  /**
+   * Returns whether the node must not resume its branch, because it is about to join a successor.
+   */
+  boolean isSuperseded() {
+    return !network.isBound()
+        && network.getIdentity().equals(selector.getInitialIdentity())
+        && discovery.getContacts().stream().anyMatch(selector::isSuccessor);
+  }
+
   /** Keeps the identity of a creation that was interrupted, because other seeds may have it. */
   void createIdentity() {
     hasPeers |= config.seeds().size() > 1;
@@ -139,6 +148,7 @@ final class IdentityManager implements ClusterDiscovery.Participant {
   Optional<RaftImage> startRecoveryIfDue() {
     boolean isStarted =
         !network.isBound()
+            && !isSuperseded()
             && recovery.isDue(
                 network.getIdentity(), discovery.getContacts(), discovery.getListeningMillis())
             && network.getIdentity().equals(selector.getInitialIdentity())

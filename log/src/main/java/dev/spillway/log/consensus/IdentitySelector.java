@@ -76,6 +76,16 @@ final class IdentitySelector {
         .max(Comparator.comparingInt(identity -> identity.ancestors().size()));
   }
 
+  /** Returns whether {@code contact} has replaced this disk's branch, and the disk may follow. */
+  boolean isSuccessor(Contact contact) {
+    // A log with later entries belongs to a cluster that has continued beside its successor.
+    return contact
+        .getIdentity()
+        .findAncestor(getInitialIdentity())
+        .filter(own -> lastEntryMillis <= own.endMillis())
+        .isPresent();
+  }
+
   private boolean canJoin(Contact contact, long listeningMillis) {
     ClusterIdentity other = contact.getIdentity();
     if (!contact.announcement().isJoinable() || other.clusterId() != stored.clusterId()) {
@@ -84,15 +94,9 @@ final class IdentitySelector {
     if (!isBranchKnown) {
       return isConfiguredCluster(contact);
     }
-    // A log with later entries belongs to a cluster that has continued beside its successor.
-    boolean isSuccessor =
-        other
-            .findAncestor(getInitialIdentity())
-            .filter(own -> lastEntryMillis <= own.endMillis())
-            .isPresent();
     // This node has kept its address in a cluster whose seeds have all moved.
     boolean hasMoved = haveSeedsChanged && other.equals(stored.deriveCopy(seedsHash));
-    return listeningMillis >= OWN_BRANCH_TIMEOUT_MILLIS && (isSuccessor || hasMoved);
+    return listeningMillis >= OWN_BRANCH_TIMEOUT_MILLIS && (isSuccessor(contact) || hasMoved);
   }
 
   private Optional<ClusterIdentity> selectForEmptyDisk(

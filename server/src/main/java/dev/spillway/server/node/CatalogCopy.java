@@ -5,6 +5,7 @@ import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.state.SequencerState;
+import dev.spillway.transport.FileDisk;
 import dev.spillway.transport.Scheduler;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * Keeps a copy of the catalog in the data directory, so that {@code node --check} can plan the SQL
  * files as the next start would, without a connection to the cluster.
  */
-final class CatalogCopy {
+public final class CatalogCopy {
   private static final Logger LOG = LoggerFactory.getLogger(CatalogCopy.class);
   private static final String FILE_NAME = "catalog";
   private static final int VERSION = 1;
@@ -29,6 +31,10 @@ final class CatalogCopy {
   /** {@code scriptKeys} are those of the SQL files that the cluster has applied. */
   record Content(Catalog catalog, List<String> scriptKeys) {
     static final Content EMPTY = new Content(Catalog.EMPTY, List.of());
+
+    static Content of(SequencerState state) {
+      return new Content(state.getCatalog(), StartupScripts.listAppliedKeys(state));
+    }
   }
 
   private final ReplicatedLog log;
@@ -42,10 +48,25 @@ final class CatalogCopy {
     this.writerThread = writerThread;
   }
 
+  /**
+   * Returns false for a member without a copy or a Raft log, such as a non-voter of release 0.1.0.
+   */
+  public static boolean isCatalogKnown(Path dataDirectory) throws IOException {
+    return Files.exists(dataDirectory.resolve(FILE_NAME)) || readRaftLog(dataDirectory).isPresent();
+  }
+
+  private static Optional<Content> readRaftLog(Path dataDirectory) throws IOException {
+    Path raftDirectory = dataDirectory.resolve(Node.RAFT_DIRECTORY);
+    return Files.isDirectory(raftDirectory)
+        ? ReplicatedLog.readStoredState(new FileDisk(raftDirectory)).map(Content::of)
+        : Optional.of(Content.EMPTY);
+  }
+
   static Content read(Path dataDirectory) throws IOException {
     Path file = dataDirectory.resolve(FILE_NAME);
     if (!Files.exists(file)) {
-      return Content.EMPTY;
+      // Release 0.1.0 wrote no copy.
+      return readRaftLog(dataDirectory).orElse(Content.EMPTY);
     }
     WireReader reader = new WireReader(Files.readAllBytes(file));
     reader.readVersion("catalog copy", VERSION);
@@ -57,8 +78,7 @@ final class CatalogCopy {
   }
 
   private void writeIfChanged() {
-    SequencerState state = log.getState();
-    Content content = new Content(state.getCatalog(), StartupScripts.listAppliedKeys(state));
+    Content content = Content.of(log.getState());
     if (log.isServing() && !content.equals(written)) {
       written = content;
       writerThread.execute(() -> write(content));

@@ -51,6 +51,8 @@ import org.slf4j.LoggerFactory;
  * Assembles a node from its configuration, and takes it apart in reverse order. One per process.
  */
 public final class Node implements AutoCloseable {
+  static final String RAFT_DIRECTORY = "raft";
+
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration HAND_OVER_TIMEOUT = Duration.ofSeconds(2);
@@ -235,7 +237,7 @@ public final class Node implements AutoCloseable {
         startThread("result-writer"),
         startThread("chunk-reader"),
         startThread("snapshot-writer"),
-        new FileDisk(directory.resolve("raft")),
+        new FileDisk(directory.resolve(RAFT_DIRECTORY)),
         new FileDisk(directory.resolve("chunks")),
         registry);
   }

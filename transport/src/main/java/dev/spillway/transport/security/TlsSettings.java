@@ -7,12 +7,17 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.InvalidKeyException;
 import java.security.KeyFactory;
 import java.security.KeyStore;
 import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.Signature;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
+import java.security.interfaces.ECKey;
+import java.security.interfaces.RSAKey;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 import java.util.regex.Matcher;
@@ -36,7 +41,9 @@ public record TlsSettings(Path certificateFile, Path keyFile, Path caFile) {
       Certificate[] chain = readCertificates(certificateFile);
       KeyStore store = createKeyStore();
       char[] password = new char[0];
-      store.setKeyEntry("server", readKey(chain[0].getPublicKey().getAlgorithm()), password, chain);
+      PrivateKey key = readKey(chain[0].getPublicKey().getAlgorithm());
+      checkKeyPair(key, chain[0].getPublicKey());
+      store.setKeyEntry("server", key, password, chain);
       KeyManagerFactory keys =
           KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
       keys.init(store, password);
@@ -71,6 +78,26 @@ public record TlsSettings(Path certificateFile, Path keyFile, Path caFile) {
     parameters.setProtocols(new String[] {"TLSv1.3"});
     parameters.setEndpointIdentificationAlgorithm("HTTPS");
     return parameters;
+  }
+
+  private void checkKeyPair(PrivateKey key, PublicKey certified) throws GeneralSecurityException {
+    boolean isPair;
+    if (key instanceof RSAKey own && certified instanceof RSAKey expected) {
+      isPair = own.getModulus().equals(expected.getModulus());
+    } else {
+      Signature signature =
+          Signature.getInstance(key instanceof ECKey ? "SHA256withECDSA" : key.getAlgorithm());
+      signature.initSign(key);
+      signature.update(certified.getEncoded());
+      byte[] proof = signature.sign();
+      signature.initVerify(certified);
+      signature.update(certified.getEncoded());
+      isPair = signature.verify(proof);
+    }
+    if (!isPair) {
+      throw new InvalidKeyException(
+          "it does not match the first certificate in " + certificateFile);
+    }
   }
 
   private PrivateKey readKey(String algorithm) throws IOException, GeneralSecurityException {

@@ -213,6 +213,15 @@ class NettyTransportTest {
   }
 
   @Test
+  void refusesTheKeyOfAnotherCertificate() throws Exception {
+    String oldKey = Files.readString(createTlsSettings(HOST).keyFile());
+    TlsSettings rotated = createTlsSettings(HOST);
+    Files.writeString(rotated.keyFile(), oldKey);
+
+    assertThatThrownBy(rotated::createServerContext).hasMessageContaining("does not match");
+  }
+
+  @Test
   void refusesACertificateForAnotherHost() throws Exception {
     tls = createTlsSettings("127.0.0.2");
     TestNode node = new TestNode(0, findFreeAddress());

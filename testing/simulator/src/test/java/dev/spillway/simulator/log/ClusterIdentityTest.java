@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Empty, foreign and restored disks, wrong seeds, and nodes that move. */
 class ClusterIdentityTest {
@@ -53,12 +54,42 @@ class ClusterIdentityTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A2: an empty only seed cannot know of nodes that are all down",
+      withExceptions = AssertionError.class)
+  void emptyOnlySeedCreatesNoClusterWhileTheOtherNodesAreDown() {
+    assertEmptySeedWaits(false);
+  }
+
+  @Test
+  void emptySeedCreatesNoClusterIfItsSeedsNameAnAddedNode() {
+    assertEmptySeedWaits(true);
+  }
+
+  private static void assertEmptySeedWaits(boolean areSeedsExtended) {
+    LogCluster cluster = new LogCluster(1, 2);
+    addNodes(cluster, 1, 2);
+    cluster.cutAllPower();
+    cluster.disks.remove(0);
+    if (areSeedsExtended) {
+      cluster.seeds.put(1, cluster.getAddress(1));
+    }
+    cluster.runForMillis(1_000);
+
+    cluster.start(0);
+    cluster.runForMillis(10_000);
+
+    assertThat(cluster.logs.get(0).isServing()).isFalse();
+  }
+
+  @Test
   void secondClusterOfTheOnlySeedStopsServingWhenTheFirstReturns() {
     LogCluster cluster = new LogCluster(1, 2);
     addNodes(cluster, 1, 2);
     String firstName = getClusterName(cluster);
     cluster.cutAllPower();
     cluster.disks.remove(0);
+    cluster.runForMillis(1_000);
     cluster.start(0);
     cluster.runForMillis(10_000);
 

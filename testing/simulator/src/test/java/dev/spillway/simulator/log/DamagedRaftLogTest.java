@@ -21,6 +21,16 @@ class DamagedRaftLogTest {
   }
 
   @Test
+  void onlyNodeCanBeForcedToContinueFromTheIntactPrefix() {
+    LogCluster cluster = createDamagedCluster(1);
+
+    cluster.start(0, true);
+    cluster.waitUntilReady();
+
+    assertThat(cluster.getAnyLog().getState().getCatalogVersion()).isOne();
+  }
+
+  @Test
   void otherVotersReplaceTheLog() {
     LogCluster cluster = createDamagedCluster(3);
 

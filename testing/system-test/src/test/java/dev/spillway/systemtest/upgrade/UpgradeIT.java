@@ -5,11 +5,14 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.spillway.systemtest.ClientProcess;
+import dev.spillway.systemtest.CommandProcess;
 import dev.spillway.systemtest.LocalCluster;
+import dev.spillway.systemtest.UdfJar;
 import dev.spillway.systemtest.upgrade.Recording.Acknowledgement;
 import dev.spillway.systemtest.upgrade.Recording.Protocol;
 import dev.spillway.systemtest.upgrade.Recording.Row;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -17,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,11 +43,7 @@ class UpgradeIT {
   @ParameterizedTest
   @ValueSource(strings = {"0.1.0", "0.2.0"})
   void opensTheDataOfARelease(String release) throws Exception {
-    ClientProcess.run(
-        directory,
-        List.of(
-            "tar", "-xzf", OrderClient.getArchive(release).toString(), "-C", directory.toString()),
-        List.of());
+    extractArchive(release);
     Recording recording =
         OrderClient.JSON.readValue(
             directory.resolve(OrderClient.RECORDING_FILE).toFile(), Recording.class);
@@ -71,6 +71,35 @@ class UpgradeIT {
       assertRecording(client, recording);
       assertTotals(client, "per_second", 1_000, acknowledgements);
     }
+  }
+
+  @Test
+  void checkPlansSqlFilesAgainstTheCatalogOfTheFirstRelease() throws Exception {
+    extractArchive("0.1.0");
+
+    CommandProcess.Result valid = checkSql("ALTER TABLE orders ADD coupon STRING");
+    CommandProcess.Result invalid = checkSql("ALTER TABLE absent ADD coupon STRING");
+
+    assertThat(valid.exitCode()).as(valid.output()).isZero();
+    assertThat(invalid.exitCode()).as(invalid.output()).isEqualTo(2);
+  }
+
+  private CommandProcess.Result checkSql(String script) throws IOException {
+    return CommandProcess.run(
+        directory,
+        "node",
+        "--check",
+        "--data-dir=" + directory.resolve("cluster/node-0"),
+        "--udf-jar=" + UdfJar.write(directory, OrderFunctions.class),
+        "--sql=" + Files.writeString(directory.resolve("script.sql"), script));
+  }
+
+  private void extractArchive(String release) throws Exception {
+    ClientProcess.run(
+        directory,
+        List.of(
+            "tar", "-xzf", OrderClient.getArchive(release).toString(), "-C", directory.toString()),
+        List.of());
   }
 
   /** Ignores the offsets, because the order of a window's rows is not defined. */
