@@ -3,6 +3,8 @@ package dev.spillway.sql;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 
 /**
@@ -12,6 +14,10 @@ import java.util.function.Supplier;
 final class PlanningBudget {
   private static final Duration MAX_CPU_TIME = Duration.ofSeconds(10);
   private static final int MAX_NODE_COUNT = 10 * SizeLimit.MAX_NODE_COUNT;
+
+  /** With the default size, a long chain of operators fits only in some states of the JIT. */
+  private static final long STACK_BYTES = 4 << 20;
+
   private static final ScopedValue<PlanningBudget> CURRENT = ScopedValue.newInstance();
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
@@ -20,8 +26,20 @@ final class PlanningBudget {
 
   private PlanningBudget() {}
 
-  /** Runs {@code planning}, to which the other methods then apply. */
+  /** Runs {@code planning} on a thread of its own, to which the other methods then apply. */
   static <T> T run(Supplier<T> planning) {
+    Thread.Builder builder = Thread.ofPlatform().name("sql-planning").stackSize(STACK_BYTES);
+    try {
+      return CompletableFuture.supplyAsync(() -> runWithBudget(planning), builder::start).join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof Error error) {
+        throw error;
+      }
+      throw e.getCause() instanceof RuntimeException failure ? failure : e;
+    }
+  }
+
+  private static <T> T runWithBudget(Supplier<T> planning) {
     try {
       return ScopedValue.where(CURRENT, new PlanningBudget()).call(planning::get);
     } catch (StackOverflowError e) {
