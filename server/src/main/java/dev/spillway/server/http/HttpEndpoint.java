@@ -2,6 +2,7 @@ package dev.spillway.server.http;
 
 import dev.spillway.server.api.ClientSecurity;
 import dev.spillway.server.api.NodeService;
+import dev.spillway.server.api.StallDetector;
 import dev.spillway.server.http.protocol.AccessControl;
 import dev.spillway.server.http.protocol.HttpConnection;
 import dev.spillway.server.http.protocol.RouteMatcher;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A node's HTTP listener: ingest, results, DDL, status, metrics and the dashboard. */
@@ -42,6 +44,16 @@ public final class HttpEndpoint implements AutoCloseable {
   public static HttpEndpoint start(
       HttpSettings settings, NodeService node, ClientSecurity security, PrometheusRegistry registry)
       throws IOException {
+    return start(settings, node, security, registry, System::nanoTime);
+  }
+
+  static HttpEndpoint start(
+      HttpSettings settings,
+      NodeService node,
+      ClientSecurity security,
+      PrometheusRegistry registry,
+      LongSupplier nanoClock)
+      throws IOException {
     InetSocketAddress address = settings.bindAddress();
     HttpThreads threads = new HttpThreads(settings.threadCount());
     try {
@@ -59,6 +71,7 @@ public final class HttpEndpoint implements AutoCloseable {
               .childOption(ChannelOption.TCP_NODELAY, true)
               .childHandler(createInitializer(settings.tls(), context));
       EventLoops.limitUnsentBytes(bootstrap, MAX_UNSENT_SOCKET_BYTES);
+      StallDetector.watchListener(bootstrap, nanoClock);
       Channel listener =
           EventLoops.bind(bootstrap, new Address(address.getHostString(), address.getPort()));
       return new HttpEndpoint(threads, context, listener);

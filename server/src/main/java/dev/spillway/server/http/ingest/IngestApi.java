@@ -5,6 +5,7 @@ import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.ProducerKey;
 import dev.spillway.server.api.NodeService;
+import dev.spillway.server.api.StallDetector;
 import dev.spillway.server.http.cluster.CatalogLookup;
 import dev.spillway.server.http.protocol.ApiException;
 import dev.spillway.server.http.protocol.Json;
@@ -59,6 +60,9 @@ public final class IngestApi {
 
   private CompletableFuture<Response> appendBatch(
       Request request, TableDefinition table, ProducerKey key, EventBatch events) {
+    if (StallDetector.isOutdated(request.getCreationNanos())) {
+      throw ApiException.forOutdatedRequest();
+    }
     int eventCount = events.eventCount();
     ProducerBatch batch =
         new ProducerBatch(table.id(), PARTITION, key, eventCount, events.digest(), events.batch());

@@ -40,6 +40,11 @@ public final class ApiException extends RuntimeException {
     return new ApiException(503, "unavailable", message);
   }
 
+  public static ApiException forOutdatedRequest() {
+    return forUnavailableNode(
+        "the node was paused, so the request may be outdated; this attempt was not applied");
+  }
+
   /** Maps any failure to a response. An unexpected one is logged and not shown to the client. */
   public static ApiException from(Throwable failure) {
     return switch (unwrap(failure)) {

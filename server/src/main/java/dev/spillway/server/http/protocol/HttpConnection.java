@@ -1,6 +1,7 @@
 package dev.spillway.server.http.protocol;
 
 import dev.spillway.server.api.ClientSecurity.User;
+import dev.spillway.server.api.StallDetector;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -66,6 +67,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private @Nullable Future<?> closeTimer;
   private String routePath = UNMATCHED_ROUTE;
   private long requestStartNanos;
+  private long lastReadNanos;
 
   private HttpConnection(ServerContext server, Channel channel, @Nullable SslContext tls) {
     this.server = server;
@@ -100,6 +102,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
+    lastReadNanos = System.nanoTime();
     if (state != State.RESPONDING) {
       processMessage(context, (HttpObject) message);
       return;
@@ -201,6 +204,12 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void dispatchRequest(ChannelHandlerContext context, Exchange exchange) {
+    // A pipelined request can also have waited in the queue.
+    boolean isStale =
+        StallDetector.isStale(context.channel()) || StallDetector.isOutdated(lastReadNanos);
+    if (isStale && !exchange.match().route().method().equals(HttpMethod.GET)) {
+      throw ApiException.forOutdatedRequest();
+    }
     receiving = null;
     state = State.RESPONDING;
     cancelClose();
@@ -253,7 +262,10 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     boolean isChunkable = head.protocolVersion().equals(HttpVersion.HTTP_1_1);
-    boolean keepAlive = HttpUtil.isKeepAlive(head) && (isChunkable || !isStreamed);
+    boolean keepAlive =
+        HttpUtil.isKeepAlive(head)
+            && (isChunkable || !isStreamed)
+            && !StallDetector.isStale(context.channel());
     Future<?> sent;
     if (isStreamed) {
       sent =

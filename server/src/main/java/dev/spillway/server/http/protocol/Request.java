@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class Request {
   private static final long MAX_EPOCH_MILLIS = 253_402_300_800_000L;
 
+  private final long creationNanos = System.nanoTime();
   private final User user;
   private final String pathParameter;
   private final Map<String, List<String>> query;
@@ -37,6 +38,10 @@ public final class Request {
     this.query = query;
     this.headers = headers;
     this.body = body;
+  }
+
+  public long getCreationNanos() {
+    return creationNanos;
   }
 
   public User getUser() {
