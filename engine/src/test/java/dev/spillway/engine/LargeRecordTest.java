@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One record's partial, dead letters and result rows have bounds, whatever the views are. */
 class LargeRecordTest {
@@ -42,6 +43,19 @@ class LargeRecordTest {
         .hasSize(99)
         .allMatch(row -> row.contains("'payload_length':" + event.length()));
     assertThat(rows.stream().filter(row -> row.contains(image))).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W16: a dead letter keeps only 16 MiB of its record",
+      withExceptions = AssertionError.class)
+  void aDeadLetterKeepsAllOfARecordAbove16Mib() {
+    int length = 20 * MEBIBYTE;
+
+    List<String> rows =
+        new Pipeline(createWidePlan(0), "x".repeat(length)).getRows(Plans.DEAD_LETTERS);
+
+    assertThat(rows.getFirst().length()).isGreaterThan(length);
   }
 
   @Test

@@ -126,4 +126,16 @@ class PoisonTest {
     assertThat(fixture.deadLetterOffsets.cardinality()).isEqualTo(50);
     assertThat(fixture.largestMessageBytes).isLessThan(2 * RouterFixture.MAX_BATCH_BYTES);
   }
+
+  @Test
+  void aRecordThatCrashesWorkersInABurstIsMarkedByResidentExecutors() {
+    fixture.enterBurst();
+    int offset = fixture.coveredOffsets.length() + RouterFixture.PEAK_RATE;
+    fixture.poisonByOffset.put((long) offset, FakeExecutor.Poison.SILENT_CRASH);
+
+    fixture.runLoad(RouterFixture.PEAK_RATE, 10_000);
+
+    assertThat(fixture.deadLetterOffsets.stream()).containsExactly(offset);
+    fixture.assertExactCoverage();
+  }
 }
