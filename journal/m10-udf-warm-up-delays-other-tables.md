@@ -11,6 +11,8 @@ initializers do not count against any timeout.
 
 **Test.** `SlowPlanTest.residentExecutorsCallNoUdfWithSyntheticArgumentsBesideAnotherTable`, `WorkerProcessTest.doesNotBlameARecordForASlowStaticInitializer`.
 
+On real processes the other table was then at most 0.7 s late.
+
 **Cost.** With several tables, a UDF's first real tasks run cold.
 
 **Other options and limits.** The first version skipped the warm-up only while another table had input. A table with one event a second often has none, and was

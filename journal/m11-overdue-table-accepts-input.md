@@ -10,3 +10,6 @@ behind.
 **Test.** `WindowDelaysTest.repeatedOutagesDoNotRestartAWait`.
 
 **Cost.** A series of outages can now end in a refusal. A restarted node still counts the wait from its start.
+
+**The 733,307 events.** That promise check was not repeated, so they remain unexplained. A smaller run read until every window was published: three nodes on four cores, an overloaded UDF view,
+`limits.max-delay-ms=4000`, 15 pauses and 3 kills of all nodes, and 362 changes of a view in 150 s. All 38,400 HTTP and 57,039 Kafka events were counted once, 3 s after the load at the latest.

@@ -10,4 +10,6 @@ half.
 
 **Test.** `SlowPlanTest.oneSlowRecordDoesNotMakeATaskOfEachRecordOfItsBatch`.
 
+On real processes the window was published after 11 s and 174 tasks.
+
 **Cost.** Input that mixes slow and fast records has more aborted tasks.
