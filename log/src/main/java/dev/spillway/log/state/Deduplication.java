@@ -51,7 +51,7 @@ public final class Deduplication {
   }
 
   AppendResult sequence(
-      BatchDescriptor batch, int incarnation, long nextOffset, long nowMillis, boolean isVersion3) {
+      BatchDescriptor batch, int incarnation, long nextOffset, long nowMillis, int entryVersion) {
     ProducerTable table =
         switch (batch.key().kind()) {
           case ANONYMOUS -> null;
@@ -61,7 +61,7 @@ public final class Deduplication {
         };
     return table == null
         ? ProducerTable.admit(batch, nextOffset, nowMillis)
-        : table.sequence(batch, incarnation, nextOffset, nowMillis, isVersion3);
+        : table.sequence(batch, incarnation, nextOffset, nowMillis, entryVersion);
   }
 
   void expire(long nowMillis, IntPredicate isDefinedTable, int entryVersion) {

@@ -100,7 +100,8 @@ final class ProducerHistory {
    *
    * @param isPossiblyExpired whether an earlier history of the producer may have been removed
    */
-  @Nullable AppendResult judge(BatchDescriptor batch, long nowMillis, boolean isPossiblyExpired) {
+  @Nullable AppendResult judge(
+      BatchDescriptor batch, long nowMillis, boolean isPossiblyExpired, int entryVersion) {
     lastUsedMillis = nowMillis;
     ProducerKey key = batch.key();
     long[] batches = ring;
@@ -123,7 +124,7 @@ final class ProducerHistory {
           : judgeGap(key, expected, nowMillis, isPossiblyExpired);
     }
     gapCount = 0;
-    return key.epoch() > epoch || !isEpochConfirmed ? judgeRenumbered(batch) : null;
+    return key.epoch() > epoch || !isEpochConfirmed ? judgeRenumbered(batch, entryVersion) : null;
   }
 
   /** Judges a batch that starts at the same sequence as the remembered one in {@code slot}. */
@@ -171,15 +172,20 @@ final class ProducerHistory {
   }
 
   /** A client that bumps its epoch resends its unacknowledged batches, which may be stored. */
-  private @Nullable AppendResult judgeRenumbered(BatchDescriptor batch) {
+  private @Nullable AppendResult judgeRenumbered(BatchDescriptor batch, int entryVersion) {
+    long[] batches = ring;
     int slot = findSlot(DIGEST, batch.digest());
-    if (slot < 0 || (int) (ring[slot + KEY] >>> 32) == batch.key().epoch()) {
+    if (slot < 0 && entryVersion > 4) {
+      batches = earlierBatches;
+      slot = findSlot(batches, batches.length, DIGEST, batch.digest());
+    }
+    if (slot < 0 || (int) (batches[slot + KEY] >>> 32) == batch.key().epoch()) {
       return null;
     }
-    ring[slot + KEY] = pack(batch.key());
+    batches[slot + KEY] = pack(batch.key());
     advance(batch);
     isEpochConfirmed = false;
-    return acknowledge(ring, slot);
+    return acknowledge(batches, slot);
   }
 
   /**

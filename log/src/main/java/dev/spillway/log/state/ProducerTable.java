@@ -52,7 +52,8 @@ final class ProducerTable {
    * nextOffset} if it is new and not refused.
    */
   AppendResult sequence(
-      BatchDescriptor batch, int incarnation, long nextOffset, long nowMillis, boolean isVersion3) {
+      BatchDescriptor batch, int incarnation, long nextOffset, long nowMillis, int entryVersion) {
+    boolean isVersion3 = entryVersion == 3;
     boolean isKafka = kind == ProducerKey.Kind.KAFKA;
     Key key = new Key(batch.key().producerId(), isKafka ? batch.partition() : 0);
     boolean isPossiblyExpired = isKafka && key.producerId() <= highestExpiredId;
@@ -68,7 +69,8 @@ final class ProducerTable {
       }
       history = addHistory(batch.tableId(), key);
     }
-    AppendResult outcome = history.judge(batch, nowMillis, isPossiblyExpired && !isVersion3);
+    AppendResult outcome =
+        history.judge(batch, nowMillis, isPossiblyExpired && !isVersion3, entryVersion);
     if (outcome != null) {
       return outcome;
     }

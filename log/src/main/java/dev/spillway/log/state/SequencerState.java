@@ -423,11 +423,7 @@ public final class SequencerState {
     }
     AppendResult outcome =
         deduplication.sequence(
-            batch,
-            incarnation,
-            table.getEndOffset(batch.partition()),
-            timeMillis,
-            isReplayingVersion3());
+            batch, incarnation, table.getEndOffset(batch.partition()), timeMillis, entryVersion);
     if (outcome.status() == Status.COMMITTED) {
       table.advance(batch.partition(), batch.recordCount());
     }

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DeduplicationTest {
   private final SequencerFixture sequencer = new SequencerFixture();
@@ -85,6 +86,52 @@ class DeduplicationTest {
         .isEqualTo(new AppendResult(Status.DUPLICATE, 0, first.arrivalMillis(), ""));
     assertThat(sequencer.append(forKafka(1, 0, 49), 1, 49).baseOffset()).isEqualTo(49);
     assertThat(sequencer.state.getEventCount()).isEqualTo(100);
+  }
+
+  @Test
+  void recognizesARenumberedBatchOfAPreviousNodeBehindManyNewerOnes() {
+    for (int sequence = 0; sequence < 30; sequence++) {
+      if (sequence == 2) {
+        sequencer.changeNode();
+      }
+      sequencer.append(forKafka(1, 0, sequence), 1, 100 + sequence);
+    }
+
+    assertThat(sequencer.append(forKafka(1, 1, 0), 1, 101).baseOffset()).isEqualTo(1);
+    assertThat(sequencer.append(forKafka(1, 1, 0), 1, 101).baseOffset()).isEqualTo(1);
+    assertThat(sequencer.append(forKafka(1, 1, 1), 1, 200).baseOffset()).isEqualTo(30);
+  }
+
+  /** The client gives up on the first of three stored events, and sends the others as one batch. */
+  @Test
+  @ExpectedToFail(
+      value = "W10: regrouped and renumbered events count twice",
+      withExceptions = AssertionError.class)
+  void countsEventsOnceThatAreRegroupedAndRenumbered() {
+    sequencer.append(describeBatch(forKafka(1, 0, 0), "a", "b", "c"));
+    sequencer.append(describeBatch(forKafka(1, 1, 0), "b", "c"));
+
+    assertThat(sequencer.state.getEventCount()).isEqualTo(3);
+  }
+
+  /**
+   * The first event is acknowledged, and the client gives up on the second, which is not stored.
+   */
+  @Test
+  @ExpectedToFail(
+      value = "W10: a new batch is taken for a renumbered one",
+      withExceptions = AssertionError.class)
+  void countsANewBatchThatEqualsOneOfThePreviousEpoch() {
+    sequencer.append(describeBatch(forKafka(1, 0, 0), "a"));
+    sequencer.append(describeBatch(forKafka(1, 1, 0), "a"));
+
+    assertThat(sequencer.state.getEventCount()).isEqualTo(2);
+  }
+
+  /** All events have the same create time. */
+  private static BatchDescriptor describeBatch(ProducerKey key, String... values) {
+    return new BatchDescriptor(
+        SequencerFixture.TABLE_ID, 0, key, values.length, List.of(values).hashCode(), 100);
   }
 
   @Test

@@ -102,6 +102,6 @@ class ProducerTableTest {
     var batch =
         new BatchDescriptor(
             tableId, 0, ProducerKey.forKafka(producerId, 0, sequence), 1, sequence, 100);
-    return producers.sequence(batch, 1, 0, nowMillis, isVersion3);
+    return producers.sequence(batch, 1, 0, nowMillis, isVersion3 ? 3 : 5);
   }
 }

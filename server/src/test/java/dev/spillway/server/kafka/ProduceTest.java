@@ -24,6 +24,9 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -177,6 +180,7 @@ class ProduceTest {
     "kgo, 1, DUPLICATE_SEQUENCE_NUMBER",
     "sarama, 0, DUPLICATE_SEQUENCE_NUMBER",
     "sarama, 1, OUT_OF_ORDER_SEQUENCE_NUMBER",
+    "platformatic-kafka, 0, OUT_OF_ORDER_SEQUENCE_NUMBER",
     ", 0, OUT_OF_ORDER_SEQUENCE_NUMBER"
   })
   void uncomparedRetryIsSuccessOnlyIfItsSequencesIdentifyRecords(
@@ -190,6 +194,48 @@ class ProduceTest {
       assertThat(Errors.forCode(client.receiveProduce().getFirst().errorCode()))
           .isEqualTo(expected);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"sarama, DUPLICATE_SEQUENCE_NUMBER, 2", "other, OUT_OF_ORDER_SEQUENCE_NUMBER, 1"})
+  void removesStoredSequencesOnlyForAClientThatKeepsThem(
+      String software, Errors expected, int appendCount) throws Exception {
+    cluster.sequencer =
+        batch ->
+            completedFuture(
+                batch.recordCount() == 2
+                    ? new AppendResult(Status.OVERLAP, -1, -1, "overlap", 1, 0)
+                    : FakeCluster.commitAt(1));
+    try (var client = new RawClient(cluster.getPort(0)).negotiateVersions(software)) {
+      client.send(createProduce(createPair(1, 1, "a", "b")), 9);
+      assertThat(Errors.forCode(client.receiveProduce().getFirst().errorCode()))
+          .isEqualTo(expected);
+    }
+    assertThat(cluster.appends).hasSize(appendCount);
+  }
+
+  /** kafkajs negotiates with ApiVersions 2, and only with its seed. */
+  @Test
+  void olderClientGetsOneStableLeaderThatIsNotItsSeed() throws Exception {
+    cluster.startNode(1);
+    try (var seed = new RawClient(cluster.getPort(0));
+        var leader = new RawClient(cluster.getPort(1));
+        var modern = new RawClient(cluster.getPort(0)).negotiateVersions()) {
+      seed.send(new ApiVersionsRequestData(), 2);
+      seed.receive();
+      assertThat(listLeaderIds(seed)).containsExactly(1, 1);
+      assertThat(listLeaderIds(leader)).containsExactly(1, 1);
+      assertThat(listLeaderIds(modern)).containsExactly(0, 1);
+
+      cluster.setLive(1, false);
+      assertThat(listLeaderIds(seed)).containsExactly(0, 0);
+    }
+  }
+
+  private static List<Integer> listLeaderIds(RawClient client) throws IOException {
+    client.send(new MetadataRequestData().setTopics(null), 6);
+    return ((MetadataResponseData) client.receive())
+        .topics().find(TABLE).partitions().stream().map(partition -> partition.leaderId()).toList();
   }
 
   @ParameterizedTest

@@ -3,12 +3,14 @@ package dev.spillway.server.kafka.metadata;
 import dev.spillway.log.state.Member;
 import dev.spillway.server.api.ClientSecurity.User;
 import dev.spillway.server.kafka.wire.ApiHandler;
+import dev.spillway.server.kafka.wire.ClientSession;
 import dev.spillway.server.kafka.wire.Request;
 import dev.spillway.transport.Address;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -50,29 +52,34 @@ public final class MetadataHandler implements ApiHandler {
     }
     List<MetadataRequestTopic> requested = request.parseBody(MetadataRequestData::new).topics();
     short version = request.getVersion();
-    User user = request.getSession().getUser();
+    ClientSession session = request.getSession();
     if (requested == null || (version == 0 && requested.isEmpty())) {
       metadata.topics().values().stream()
-          .filter(topic -> user.canDescribe(topic.name()))
-          .forEach(t -> response.topics().add(describeTopic(metadata, t)));
+          .filter(topic -> session.getUser().canDescribe(topic.name()))
+          .forEach(t -> response.topics().add(describeTopic(metadata, session, t)));
     } else {
+      Request.checkEntryCount(requested.size());
       requested.stream()
           .distinct()
           .forEach(
-              entry -> response.topics().add(describeRequested(metadata, user, entry, version)));
+              entry -> response.topics().add(describeRequested(metadata, session, entry, version)));
     }
     return CompletableFuture.completedFuture(response);
   }
 
   private static MetadataResponseTopic describeRequested(
-      ClusterMetadata metadata, User user, MetadataRequestTopic requested, short version) {
+      ClusterMetadata metadata,
+      ClientSession session,
+      MetadataRequestTopic requested,
+      short version) {
+    User user = session.getUser();
     boolean byId = requested.name() == null || requested.name().isEmpty();
     for (Topic topic : metadata.topics().values()) {
       if ((byId
               ? metadata.getTopicId(topic).equals(requested.topicId())
               : topic.name().equals(requested.name()))
           && user.canDescribe(topic.name())) {
-        return describeTopic(metadata, topic);
+        return describeTopic(metadata, session, topic);
       }
     }
     Errors error =
@@ -88,11 +95,17 @@ public final class MetadataHandler implements ApiHandler {
         .setTopicId(requested.topicId());
   }
 
-  private static MetadataResponseTopic describeTopic(ClusterMetadata metadata, Topic topic) {
+  private static MetadataResponseTopic describeTopic(
+      ClusterMetadata metadata, ClientSession session, Topic topic) {
+    Member soleLeader =
+        topic.kind() == Topic.Kind.STREAM || session.isModernClient()
+            ? null
+            : selectSoleLeader(metadata, session, topic);
     var description =
         new MetadataResponseTopic().setName(topic.name()).setTopicId(metadata.getTopicId(topic));
     for (int partition = 0; partition < topic.partitionCount(); partition++) {
-      int leaderId = metadata.getLeader(topic, partition).nodeId();
+      int leaderId =
+          (soleLeader == null ? metadata.getLeader(topic, partition) : soleLeader).nodeId();
       List<Integer> replicaIds = metadata.listReplicaIds(topic, partition);
       description
           .partitions()
@@ -105,5 +118,26 @@ public final class MetadataHandler implements ApiHandler {
                   .setIsrNodes(replicaIds));
     }
     return description;
+  }
+
+  /**
+   * kafkajs retries a send only on the nodes that have not answered it, so it omits a partition
+   * that has moved to one that has. With one leader, a send is one request. The node that such a
+   * client negotiates with names another one, because it asks only connected nodes for metadata.
+   * See journal/w11-kafkajs-send-across-partitions.md.
+   */
+  private static Member selectSoleLeader(
+      ClusterMetadata metadata, ClientSession session, Topic table) {
+    List<Member> leaders =
+        IntStream.range(0, table.partitionCount())
+            .mapToObj(metadata::getTableLeader)
+            .distinct()
+            .toList();
+    List<Member> preferred =
+        leaders.stream()
+            .filter(leader -> metadata.isLocal(leader) != session.hasNegotiatedVersions())
+            .toList();
+    List<Member> candidates = preferred.isEmpty() ? leaders : preferred;
+    return candidates.get(Math.floorMod(session.hashCode(), candidates.size()));
   }
 }

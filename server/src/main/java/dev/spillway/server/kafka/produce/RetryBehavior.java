@@ -14,7 +14,7 @@ enum RetryBehavior {
   /** Each record keeps its sequence, but may get another batch and create time, as in sarama. */
   SAME_SEQUENCES,
 
-  /** A sequence may name other records, as after a concurrent send of kafkajs. */
+  /** Any other client. A sequence may name other records, as after a concurrent send of kafkajs. */
   UNKNOWN;
 
   static RetryBehavior identify(ClientSession session, ProducerKey key) {
@@ -26,6 +26,6 @@ enum RetryBehavior {
       return SAME_BYTES;
     }
     // After an epoch bump, sarama sends queued records with their old sequences and the new epoch.
-    return session.isModernClient() && key.epoch() == 0 ? SAME_SEQUENCES : UNKNOWN;
+    return name.equals("sarama") && key.epoch() == 0 ? SAME_SEQUENCES : UNKNOWN;
   }
 }

@@ -1,6 +1,7 @@
 package dev.spillway.server.kafka.wire;
 
 import dev.spillway.server.api.ClientSecurity.User;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.util.Attribute;
@@ -17,6 +18,7 @@ public final class ClientSession {
   private @Nullable User user;
   private @Nullable Function<byte[], Optional<byte[]>> saslTokenHandler;
   private boolean modernClient;
+  private boolean hasNegotiatedVersions;
   private String softwareName = "";
 
   ClientSession(Channel channel, ConnectionSet connections, @Nullable User anonymousUser) {
@@ -62,6 +64,12 @@ public final class ClientSession {
 
   public void setModernClient(boolean modernClient) {
     this.modernClient = modernClient;
+    hasNegotiatedVersions = true;
+  }
+
+  /** Returns whether this connection has had ApiVersions. kafkajs sends it only to its seed. */
+  public boolean hasNegotiatedVersions() {
+    return hasNegotiatedVersions;
   }
 
   public boolean isJavaClient() {
@@ -87,6 +95,11 @@ public final class ClientSession {
 
   public void releaseResponseBytes(int reservedBytes) {
     connections.addResponseBytes(-reservedBytes);
+  }
+
+  /** Runs {@code task} once the responses that are written so far have left the node's memory. */
+  public void runAfterSending(Runnable task) {
+    var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> task.run());
   }
 
   public String getHost() {

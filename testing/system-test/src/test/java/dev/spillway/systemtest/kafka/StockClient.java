@@ -3,8 +3,10 @@ package dev.spillway.systemtest.kafka;
 import dev.spillway.systemtest.ClientProcess;
 import dev.spillway.systemtest.CommandProcess;
 import java.io.File;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -57,13 +59,25 @@ enum StockClient {
       case JAVA_3 -> createJavaCommand("target/kafka-3/*" + File.pathSeparator + libraries);
       case KCAT -> List.of("kcat");
       case KAFKAJS -> {
-        if (!Files.isDirectory(EXAMPLES.resolve("node_modules/kafkajs"))) {
-          ClientProcess.run(
-              Path.of("target"), List.of("npm", "ci", "--prefix", EXAMPLES.toString()), List.of());
-        }
+        installKafkaJs();
         yield List.of("node", EXAMPLES.resolve("kafkajs-client.mjs").toString());
       }
     };
+  }
+
+  /** Returns the directory of the module. Tests in other JVMs may call it at the same time. */
+  static Path installKafkaJs() throws Exception {
+    Path module = EXAMPLES.resolve("node_modules/kafkajs").toAbsolutePath();
+    try (FileChannel lockFile =
+            FileChannel.open(
+                Path.of("target/npm.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        var _ = lockFile.lock()) {
+      if (!Files.isDirectory(module)) {
+        ClientProcess.run(
+            Path.of("target"), List.of("npm", "ci", "--prefix", EXAMPLES.toString()), List.of());
+      }
+    }
+    return module;
   }
 
   private static List<String> createJavaCommand(String classPath) {
