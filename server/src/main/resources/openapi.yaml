@@ -80,7 +80,8 @@ paths:
       description: >-
         One event per window, whole and in order, empty windows included; its data is a Window. An event
         of type `error` carries an Error and ends the stream. The system streams `dead_letters` and
-        `window_receipts` send Rows instead, and accept only `from`.
+        `window_receipts` send Rows instead, and accept only `from`. With `Accept: text/event-stream`, the
+        errors 429 and 503 are such an event too, under status 200.
       x-right: read
       parameters:
         - $ref: "#/components/parameters/name"
@@ -93,6 +94,7 @@ paths:
           description: ISO-8601, epoch milliseconds or `earliest`. By default, the next window.
           schema: {type: string}
         - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/keyJson"
         - $ref: "#/components/parameters/orderBy"
         - $ref: "#/components/parameters/rowLimit"
       responses:
@@ -113,6 +115,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/name"
         - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/keyJson"
         - $ref: "#/components/parameters/orderBy"
         - $ref: "#/components/parameters/rowLimit"
       responses:
@@ -133,6 +136,7 @@ paths:
         - {name: to, in: query, description: Exclusive; ISO-8601 or epoch milliseconds., schema: {type: string}}
         - {name: max_windows, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
         - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/keyJson"
         - $ref: "#/components/parameters/orderBy"
         - $ref: "#/components/parameters/rowLimit"
       responses:
@@ -363,11 +367,20 @@ components:
       in: query
       description: >-
         Parameters of the form `key.COLUMN=VALUE`. A row must have one of the given values in each
-        given column. `null` matches NULL.
+        given column. VALUE matches all that it can be read as: `42` a number and a string, `null` NULL
+        and a string.
       style: form
       explode: true
       schema: {type: object, additionalProperties: {type: string}}
       example: {key.product_id: "42"}
+    keyJson:
+      name: key_json.
+      in: query
+      description: As `key.`, but VALUE is a JSON scalar and matches only that value.
+      style: form
+      explode: true
+      schema: {type: object, additionalProperties: {type: string}}
+      example: {key_json.country: '"DE"'}
     orderBy:
       name: order_by
       in: query

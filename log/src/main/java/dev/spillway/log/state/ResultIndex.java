@@ -204,7 +204,8 @@ public final class ResultIndex {
     long deadLetterBytes = computeFairBytes(totalBytes, true, ResultHistory::getByteCount);
     for (ResultStream stream : streams.values()) {
       long maxBytes = stream.getId() == DEAD_LETTERS ? deadLetterBytes : viewBytes;
-      stream.deleteWhile(
+      stream.expireWhile(
+          nowMillis,
           history -> {
             long publishedMillis = history.findFirstPublishedMillis().orElseThrow();
             return expiryMillis - publishedMillis > settings.retentionMillis()

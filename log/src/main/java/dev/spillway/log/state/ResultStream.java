@@ -2,6 +2,7 @@ package dev.spillway.log.state;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.log.state.DeletedRows.Deletion;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -20,6 +21,7 @@ public final class ResultStream {
   private final int streamId;
   private final long[] endOffsets;
   private final NavigableMap<Integer, ResultHistory> histories = new TreeMap<>();
+  private final DeletedRows deletedRows = new DeletedRows();
 
   /** The offset past the latest deleted row of partition 0. */
   private long deletedEndOffset;
@@ -100,6 +102,55 @@ public final class ResultStream {
         isReceipts ? streamId : outputId, _ -> new ResultHistory(chunks, isReceipts));
   }
 
+  /** Only a system stream records its deletions. */
+  public DeletedRows getDeletedRows() {
+    return deletedRows;
+  }
+
+  /** As {@link #deleteWhile}, for retention. */
+  void expireWhile(long nowMillis, Predicate<ResultHistory> condition) {
+    if (streamId > 0) {
+      deleteWhile(condition);
+      return;
+    }
+    recordEarlierDeletions(nowMillis);
+    deleteWhile(
+        history -> {
+          boolean isExpired = condition.test(history);
+          if (isExpired) {
+            deletedRows.addDeletion(
+                streamId == ResultIndex.DEAD_LETTERS ? history.getName() : DeletedRows.ANY_SOURCE,
+                describeNextDeletion(history, nowMillis));
+          }
+          return isExpired;
+        });
+  }
+
+  private Deletion describeNextDeletion(ResultHistory history, long nowMillis) {
+    if (history.getArchives().isEmpty()) {
+      PublishedWindows entry = history.getEntries().getFirst();
+      return new Deletion(
+          entry.getEndOffset(streamId == ResultIndex.WINDOW_RECEIPTS, 0),
+          entry.getEndMillis(),
+          nowMillis);
+    }
+    ResultArchive archive = history.getArchives().getFirst();
+    return new Deletion(archive.endOffsets().getFirst(), archive.endMillis(), nowMillis);
+  }
+
+  /** Earlier releases kept only an offset. Those windows ended before later ones were published. */
+  private void recordEarlierDeletions(long nowMillis) {
+    long endOffset = Math.max(deletedEndOffset, getStartOffset(0));
+    if (endOffset > deletedRows.getEndOffset()) {
+      long endMillis =
+          histories.values().stream()
+              .flatMap(history -> history.findPublishedMillis(0, endOffset).stream())
+              .reduce(nowMillis, Math::min);
+      deletedRows.addDeletion(
+          DeletedRows.ANY_SOURCE, new Deletion(endOffset, endMillis, nowMillis));
+    }
+  }
+
   /** Deletes from the start of each history while it meets {@code condition}. */
   void deleteWhile(Predicate<ResultHistory> condition) {
     for (ResultHistory history : histories.values()) {
@@ -125,6 +176,9 @@ public final class ResultStream {
         stream.getOrCreateHistory(reader.readVarInt()).restore(reader);
       }
     }
+    if (reader.getVersion() > 4 && stream.streamId < 0) {
+      stream.deletedRows.restore(reader);
+    }
     return stream;
   }
 
@@ -133,5 +187,8 @@ public final class ResultStream {
     Arrays.stream(endOffsets).forEach(writer::writeVarLong);
     writer.writeVarLong(deletedEndOffset).writeVarInt(histories.size());
     histories.forEach((historyId, history) -> history.writeTo(writer.writeVarInt(historyId)));
+    if (streamId < 0) {
+      deletedRows.writeTo(writer);
+    }
   }
 }

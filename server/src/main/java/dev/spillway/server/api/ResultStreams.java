@@ -1,5 +1,6 @@
 package dev.spillway.server.api;
 
+import dev.spillway.log.state.DeletedRows.Deletion;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
@@ -14,7 +15,8 @@ import java.util.function.Predicate;
  * <p>A stream id is a view's id, {@link #DEAD_LETTERS} or {@link #WINDOW_RECEIPTS}; the last two
  * have one partition. A future fails with {@link java.util.NoSuchElementException} if the stream,
  * partition or window does not exist. Another node may be a few milliseconds ahead of this one, so
- * an offset or window past the end is not an error: wait for it.
+ * an offset or window past the end is not an error: wait for it. A read of rows that no node
+ * delivers fails with {@link dev.spillway.log.UnavailableException}.
  */
 public interface ResultStreams {
   int DEAD_LETTERS = -1;
@@ -48,7 +50,23 @@ public interface ResultStreams {
   /** Consecutive windows, empty ones included. */
   record WindowPage(WindowRange range, List<Window> windows) {}
 
+  /** What a system stream retains, and has deleted, at the cluster's time {@code timeMillis}. */
+  record Retention(OffsetRange range, List<Deletion> deletions, long timeMillis) {}
+
+  /** The number of rows below {@code endOffset}. */
+  record RowCount(long count, long endOffset) {}
+
   CompletableFuture<OffsetRange> getOffsetRange(int streamId, int partition);
+
+  /** Describes a system stream. {@code isReadable} is as for {@link #fetch}. */
+  CompletableFuture<Retention> getRetention(int streamId, Predicate<String> isReadable);
+
+  /**
+   * Counts up to {@code maxCount} retained and readable rows of a system stream, in a prefix of
+   * {@code range} that is not empty.
+   */
+  CompletableFuture<RowCount> countRows(
+      int streamId, OffsetRange range, long maxCount, Predicate<String> isReadable);
 
   /** Returns the first row whose timestamp is at least {@code timestampMillis}. */
   CompletableFuture<Optional<TimedOffset>> findOffset(
@@ -60,6 +78,8 @@ public interface ResultStreams {
    *
    * @param maxWindowRows if the view's window at {@code offset} has more rows, none is read
    * @param isReadable selects rows by the name of their view, or for dead letters of their table
+   * @param admission gets the stored batches, and returns whether they may be copied. If not, the
+   *     result has none
    */
   CompletableFuture<FetchResult> fetch(
       int streamId,
@@ -67,7 +87,8 @@ public interface ResultStreams {
       long offset,
       int maxBytes,
       long maxWindowRows,
-      Predicate<String> isReadable);
+      Predicate<String> isReadable,
+      Predicate<List<ByteBuffer>> admission);
 
   /** Returns up to {@code limit} retained windows that end after {@code fromMillis}. */
   CompletableFuture<WindowPage> listWindows(int viewId, long fromMillis, int limit);

@@ -15,6 +15,8 @@ import dev.spillway.server.http.cluster.MetricsApi;
 import dev.spillway.server.http.cluster.RetentionApi;
 import dev.spillway.server.http.cluster.StatusApi;
 import dev.spillway.server.http.ingest.IngestApi;
+import dev.spillway.server.http.protocol.ApiException;
+import dev.spillway.server.http.protocol.Quota;
 import dev.spillway.server.http.protocol.Request;
 import dev.spillway.server.http.protocol.Response;
 import dev.spillway.server.http.protocol.Route;
@@ -40,11 +42,13 @@ final class RouteTable {
   private final ConsumerGroupApi consumerGroups;
   private final ActivityHistory activity;
   private final MetricsApi metrics;
+  private final Quota startingReads;
 
   RouteTable(
       HttpSettings settings, NodeService node, HttpThreads threads, PrometheusRegistry registry) {
     this.node = node;
     this.threads = threads;
+    startingReads = new Quota(settings.limits().maxStreamedResponses());
     WindowCache cache =
         new WindowCache(
             node.getResults(),
@@ -92,39 +96,42 @@ final class RouteTable {
         forGet(
                 "/v1/views/{name}/stream",
                 READ,
-                runBlocking(results::openStream),
+                runRead(results::openStream),
                 "from",
                 "key.",
+                "key_json.",
                 "order_by",
                 "limit")
             .allowLimitedRight(),
         forGet(
                 "/v1/views/{name}/windows/latest",
                 READ,
-                runBlocking(results::getLatestWindow),
+                runRead(results::getLatestWindow),
                 "key.",
+                "key_json.",
                 "order_by",
                 "limit")
             .allowLimitedRight(),
         forGet(
                 "/v1/views/{name}/windows",
                 READ,
-                runBlocking(results::getWindows),
+                runRead(results::getWindows),
                 "from",
                 "to",
                 "max_windows",
                 "key.",
+                "key_json.",
                 "order_by",
                 "limit")
             .allowLimitedRight(),
         forGet(
                 "/v1/dead-letters",
                 READ,
-                runBlocking(results::getRecentDeadLetters),
+                runRead(results::getRecentDeadLetters),
                 "limit",
                 "max_payload_length")
             .allowLimitedRight(),
-        forGet("/v1/receipts", READ, runBlocking(results::getRecentReceipts), "limit")
+        forGet("/v1/receipts", READ, runRead(results::getRecentReceipts), "limit")
             .allowLimitedRight(),
         forGet(
                 "/v1/catalog",
@@ -149,6 +156,21 @@ final class RouteTable {
             "/assets/{name}",
             null,
             runBlocking(request -> StaticFiles.getAsset(request.getPathParameter()))));
+  }
+
+  /** A read holds a list of windows before its response counts as streamed. */
+  private Route.Handler runRead(Function<Request, Response> handler) {
+    return runBlocking(
+        request -> {
+          if (!startingReads.tryAcquire(1)) {
+            throw ApiException.forOverload("too many reads of results are starting on this node");
+          }
+          try {
+            return handler.apply(request);
+          } finally {
+            startingReads.release(1);
+          }
+        });
   }
 
   private Route.Handler runBlocking(Function<Request, Response> handler) {

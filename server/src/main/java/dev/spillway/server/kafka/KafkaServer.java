@@ -1,5 +1,7 @@
 package dev.spillway.server.kafka;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.spillway.server.api.ClientSecurity;
 import dev.spillway.server.api.NodeService;
 import dev.spillway.server.kafka.fetch.FetchHandler;
@@ -16,6 +18,7 @@ import dev.spillway.server.kafka.produce.ProduceHandler;
 import dev.spillway.server.kafka.produce.ProducerThrottle;
 import dev.spillway.server.kafka.sasl.SaslHandler;
 import dev.spillway.server.kafka.wire.ApiDispatcher;
+import dev.spillway.server.kafka.wire.ConcurrencyLimiter;
 import dev.spillway.server.kafka.wire.ConnectionInitializer;
 import dev.spillway.server.kafka.wire.ConnectionLimits;
 import dev.spillway.transport.Address;
@@ -68,7 +71,7 @@ public final class KafkaServer implements AutoCloseable {
     coordinator = new GroupCoordinator(node, cache, eventLoops.next());
     lagMetrics = new GroupLagMetrics(node, cache, eventLoops.next(), registry);
     var dispatcher = new ApiDispatcher();
-    addDataRoutes(dispatcher, node, cache, throttle, registry);
+    addDataRoutes(dispatcher, node, cache, throttle, limits, registry);
     addGroupRoutes(dispatcher, coordinator, cache);
     var sasl = new SaslHandler(security, tls != null);
     dispatcher.addImmediateRoute(ApiKeys.SASL_HANDSHAKE, 1, sasl::selectMechanism);
@@ -123,16 +126,24 @@ public final class KafkaServer implements AutoCloseable {
       NodeService node,
       MetadataCache cache,
       ProducerThrottle throttle,
+      ConnectionLimits limits,
       PrometheusRegistry registry) {
     var produce = new ProduceHandler(node, cache, throttle, registry);
     var topics = new TopicAdminHandler(cache);
     dispatcher.addRoute(ApiKeys.PRODUCE, 11, produce::produce);
     dispatcher.addImmediateRoute(ApiKeys.INIT_PRODUCER_ID, 5, produce::initProducerId);
-    dispatcher.addRoute(ApiKeys.FETCH, 12, new FetchHandler(node, cache));
-    dispatcher.addRoute(ApiKeys.LIST_OFFSETS, 6, new ListOffsetsHandler(node.getResults(), cache));
-    dispatcher.addRoute(ApiKeys.METADATA, 12, new MetadataHandler(cache));
+    dispatcher.addRoute(
+        ApiKeys.FETCH, 12, new FetchHandler(node, cache, limits.maxResponseBytes()));
+    dispatcher.addRoute(
+        ApiKeys.LIST_OFFSETS,
+        6,
+        new ConcurrencyLimiter(new ListOffsetsHandler(node.getResults(), cache)));
+    dispatcher.addRoute(ApiKeys.METADATA, 12, new ConcurrencyLimiter(new MetadataHandler(cache)));
     dispatcher.addImmediateRoute(ApiKeys.CREATE_TOPICS, 7, topics::createTopics);
-    dispatcher.addImmediateRoute(ApiKeys.DESCRIBE_CONFIGS, 4, topics::describeConfigs);
+    dispatcher.addRoute(
+        ApiKeys.DESCRIBE_CONFIGS,
+        4,
+        new ConcurrencyLimiter(request -> completedFuture(topics.describeConfigs(request))));
   }
 
   /** FindCoordinator and OffsetFetch stop below the versions that batch several groups. */
@@ -147,9 +158,9 @@ public final class KafkaServer implements AutoCloseable {
     dispatcher.addRoute(ApiKeys.HEARTBEAT, 4, membership::renewSession);
     dispatcher.addRoute(ApiKeys.LEAVE_GROUP, 5, membership::leaveGroup);
     dispatcher.addRoute(ApiKeys.OFFSET_COMMIT, 8, offsets::commitOffsets);
-    dispatcher.addRoute(ApiKeys.OFFSET_FETCH, 7, offsets::fetchOffsets);
-    dispatcher.addRoute(ApiKeys.LIST_GROUPS, 5, admin::listGroups);
-    dispatcher.addRoute(ApiKeys.DESCRIBE_GROUPS, 5, admin::describeGroups);
+    dispatcher.addRoute(ApiKeys.OFFSET_FETCH, 7, new ConcurrencyLimiter(offsets::fetchOffsets));
+    dispatcher.addRoute(ApiKeys.LIST_GROUPS, 5, new ConcurrencyLimiter(admin::listGroups));
+    dispatcher.addRoute(ApiKeys.DESCRIBE_GROUPS, 5, new ConcurrencyLimiter(admin::describeGroups));
     dispatcher.addRoute(ApiKeys.DELETE_GROUPS, 2, admin::deleteGroups);
   }
 }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Reads a bounded range of record batches from consecutive result chunks. Main loop only. */
@@ -15,19 +16,27 @@ final class ChunkReader {
   private static final int MAX_CHUNK_COUNT = 64;
 
   private final ReplicatedLog log;
+  private final ChunkSource source;
 
-  ChunkReader(ReplicatedLog log) {
+  ChunkReader(ReplicatedLog log, ChunkSource source) {
     this.log = log;
+    this.source = source;
   }
 
   /**
    * Returns the first batch with a row at or after {@code offset}, and later ones within {@code
-   * maxBytes}.
+   * maxBytes}. Returns none if {@code admission} rejects them.
    *
    * @param archived the content of the chunks that only an archive still has
+   * @param isPrefixAllowed whether the batches end before a later chunk that cannot be read
    */
   CompletableFuture<ByteBuffer> readBatches(
-      Stream<Chunk> candidates, Map<Long, ByteBuffer> archived, long offset, int maxBytes) {
+      Stream<Chunk> candidates,
+      Map<Long, ByteBuffer> archived,
+      long offset,
+      int maxBytes,
+      boolean isPrefixAllowed,
+      Predicate<List<ByteBuffer>> admission) {
     List<Chunk> chunks =
         selectChunks(
             candidates
@@ -42,20 +51,31 @@ final class ChunkReader {
                 chunk ->
                     archived.containsKey(chunk.chunkId())
                         ? CompletableFuture.completedFuture(archived.get(chunk.chunkId()))
-                        : log.readChunk(chunk.chunkId()))
+                        : source.readChunk(chunk.chunkId()))
             .toList();
     return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
-        .thenApply(
-            _ -> {
+        .handle(
+            (_, _) -> {
+              long readCount =
+                  reads.stream()
+                      .takeWhile(read -> !isPrefixAllowed || !read.isCompletedExceptionally())
+                      .count();
               List<ByteBuffer> contents =
-                  new ArrayList<>(reads.stream().map(CompletableFuture::join).toList());
+                  new ArrayList<>(
+                      reads.stream()
+                          .limit(Math.max(1, readCount))
+                          .map(CompletableFuture::join)
+                          .toList());
               ByteBuffer first =
                   StoredBatches.skipTo(
                       contents.getFirst(), offset - chunks.getFirst().baseOffset());
               contents.set(0, StoredBatches.limitTo(first, maxBytes));
+              if (!admission.test(contents)) {
+                return ByteBuffer.allocate(0);
+              }
               StoredBatches batches =
                   new StoredBatches(contents.stream().mapToInt(ByteBuffer::remaining).sum());
-              for (int index = 0; index < chunks.size(); index++) {
+              for (int index = 0; index < contents.size(); index++) {
                 batches.add(contents.get(index), chunks.get(index).baseOffset());
               }
               return batches.toBuffer();

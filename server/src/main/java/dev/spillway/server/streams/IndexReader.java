@@ -1,6 +1,5 @@
 package dev.spillway.server.streams;
 
-import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.state.ArchiveContent;
 import dev.spillway.log.state.PublishedWindows;
 import dev.spillway.log.state.ResultArchive;
@@ -21,10 +20,10 @@ import java.util.function.Predicate;
  * java.util.NoSuchElementException} if its archive is deleted first. Main loop only.
  */
 final class IndexReader {
-  private final ReplicatedLog log;
+  private final ChunkSource source;
 
-  IndexReader(ReplicatedLog log) {
-    this.log = log;
+  IndexReader(ChunkSource source) {
+    this.source = source;
   }
 
   /** Returns a view's entries that end after {@code timeMillis}, up to the end of an archive. */
@@ -90,7 +89,8 @@ final class IndexReader {
       return CompletableFuture.completedFuture(
           new ArchiveContent(List.copyOf(history.getEntriesFrom(isUnread)), Map.of()));
     }
-    return log.readChunk(archives.getFirst().chunkId())
+    return source
+        .readChunk(archives.getFirst().chunkId())
         .thenApply(ArchiveContent::decode)
         .thenApply(
             content ->

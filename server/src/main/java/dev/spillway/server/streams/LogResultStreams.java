@@ -10,6 +10,7 @@ import dev.spillway.log.state.ResultArchive;
 import dev.spillway.log.state.ResultHistory;
 import dev.spillway.log.state.ResultStream;
 import dev.spillway.server.api.ResultStreams;
+import dev.spillway.transport.Scheduler;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.nio.ByteBuffer;
@@ -34,12 +35,13 @@ public final class LogResultStreams implements ResultStreams {
   private final ChunkReader reader;
   private final Counter expiredReads;
 
-  public LogResultStreams(ReplicatedLog log, Executor mainLoop, PrometheusRegistry registry) {
+  public LogResultStreams(ReplicatedLog log, Scheduler mainLoop, PrometheusRegistry registry) {
     this.log = log;
     this.mainLoop = mainLoop;
     ReceiptEncoder.loadClasses();
-    index = new IndexReader(log);
-    reader = new ChunkReader(log);
+    ChunkSource source = new ChunkSource(log::readChunk, mainLoop);
+    index = new IndexReader(source);
+    reader = new ChunkReader(log, source);
     expiredReads =
         Counter.builder()
             .name("spillway_expired_reads_total")
@@ -51,6 +53,44 @@ public final class LogResultStreams implements ResultStreams {
   @Override
   public CompletableFuture<OffsetRange> getOffsetRange(int streamId, int partition) {
     return CompletableFuture.supplyAsync(() -> getRange(streamId, partition), mainLoop);
+  }
+
+  @Override
+  public CompletableFuture<Retention> getRetention(int streamId, Predicate<String> isReadable) {
+    return CompletableFuture.supplyAsync(
+        () ->
+            new Retention(
+                getRange(streamId, 0),
+                getStream(streamId, 0).getDeletedRows().listDeletions(isReadable),
+                log.getState().getTimeMillis()),
+        mainLoop);
+  }
+
+  @Override
+  public CompletableFuture<RowCount> countRows(
+      int streamId, OffsetRange range, long maxCount, Predicate<String> isReadable) {
+    return read(
+        streamId,
+        0,
+        stream ->
+            index
+                .readFromOffset(stream, 0, range.startOffset(), isReadable)
+                .thenApply(
+                    page -> countPageRows(page, streamId == WINDOW_RECEIPTS, range, maxCount)));
+  }
+
+  private static RowCount countPageRows(
+      IndexPage page, boolean isReceipts, OffsetRange range, long maxCount) {
+    long count = 0;
+    for (PublishedWindows entry : page.entries()) {
+      long start = Math.max(range.startOffset(), entry.getBaseOffset(isReceipts, 0));
+      long end = Math.min(range.endOffset(), entry.getEndOffset(isReceipts, 0));
+      if (end - start >= maxCount - count) {
+        return new RowCount(maxCount, start + maxCount - count);
+      }
+      count += Math.max(0, end - start);
+    }
+    return new RowCount(count, Math.min(range.endOffset(), page.endOffset()));
   }
 
   @Override
@@ -121,7 +161,8 @@ public final class LogResultStreams implements ResultStreams {
       long offset,
       int maxBytes,
       long maxWindowRows,
-      Predicate<String> isReadable) {
+      Predicate<String> isReadable,
+      Predicate<List<ByteBuffer>> admission) {
     return read(
         streamId,
         partition,
@@ -141,7 +182,7 @@ public final class LogResultStreams implements ResultStreams {
                   page ->
                       streamId > 0 && getFirstRowCount(page) > maxWindowRows
                           ? CompletableFuture.completedFuture(ByteBuffer.allocate(0))
-                          : readBatches(page, streamId, partition, offset, maxBytes))
+                          : readBatches(page, streamId, partition, offset, maxBytes, admission))
               .thenApply(
                   batches -> {
                     log.getStages().record(Stage.FETCH, System.nanoTime() - startNanos);
@@ -155,17 +196,23 @@ public final class LogResultStreams implements ResultStreams {
   }
 
   private CompletableFuture<ByteBuffer> readBatches(
-      IndexPage page, int streamId, int partition, long offset, int maxBytes) {
+      IndexPage page,
+      int streamId,
+      int partition,
+      long offset,
+      int maxBytes,
+      Predicate<List<ByteBuffer>> admission) {
     if (page.entries().isEmpty()) {
       return CompletableFuture.completedFuture(StoredBatches.createGap(offset, page.endOffset()));
     }
     if (streamId == WINDOW_RECEIPTS) {
+      ByteBuffer batch = ReceiptEncoder.encode(page.entries(), offset, maxBytes);
       return CompletableFuture.completedFuture(
-          ReceiptEncoder.encode(page.entries(), offset, maxBytes));
+          admission.test(List.of(batch)) ? batch : ByteBuffer.allocate(0));
     }
     Stream<Chunk> chunks =
         page.entries().stream().flatMap(entry -> entry.parts().get(partition).chunks().stream());
-    return reader.readBatches(chunks, page.contentByChunkId(), offset, maxBytes);
+    return reader.readBatches(chunks, page.contentByChunkId(), offset, maxBytes, true, admission);
   }
 
   @Override
@@ -233,7 +280,7 @@ public final class LogResultStreams implements ResultStreams {
     // An empty selection would fail with the exception that means a deleted chunk.
     Objects.checkIndex(firstRow, rowCount);
     return reader
-        .readBatches(chunks.stream(), page.contentByChunkId(), firstRow, maxBytes)
+        .readBatches(chunks.stream(), page.contentByChunkId(), firstRow, maxBytes, false, _ -> true)
         .thenApply(Optional::of);
   }
 

@@ -84,6 +84,16 @@ abstract class EndpointFixture {
     endpoint = HttpEndpoint.start(settings, node, security, new PrometheusRegistry());
   }
 
+  /** Gives the view {@code sales} the select list {@code outputs}. */
+  void replaceView(String outputs) {
+    node.executeSql(
+            "CREATE OR REPLACE VIEW sales AS SELECT "
+                + outputs
+                + " FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(t), INTERVAL '1' SECOND))"
+                + " GROUP BY window_start, window_end, product, country")
+        .join();
+  }
+
   HttpRequest.Builder createRequest(String path, String... headers) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + endpoint.getPort() + path));

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 
 class EventStreamTest extends EndpointFixture {
   private static final String PATH = "/v1/views/sales/stream";
+  private static final String DEAD_LETTERS = "/v1/views/dead_letters/stream";
   private static final String RAW_REQUEST = "GET " + PATH + " HTTP/1.0\r\n\r\n";
 
   private static final class Subscriber {
@@ -221,5 +222,79 @@ class EventStreamTest extends EndpointFixture {
     assertThat(resumed.readEvent().findValuesAsText("offset")).containsExactly("1");
     node.results.publishDeadLetter("{\"offset\":2}");
     assertThat(resumed.readEvent().findValuesAsText("offset")).containsExactly("2");
+  }
+
+  @Test
+  void filterFollowsAChangeOfTypeAndEndsTheStreamWithoutItsColumn() throws Exception {
+    Subscriber subscriber = subscribe(PATH + "?key.product=42");
+    replaceView("CAST(product AS STRING) AS product");
+    node.results.publishWindow(List.of("{\"product\":\"42\"}", "{\"product\":\"43\"}"));
+    assertThat(subscriber.readEvent().findValuesAsText("product")).containsExactly("42");
+
+    replaceView("country");
+    node.results.publishWindow(List.of("{\"country\":\"US\"}"));
+    assertThat(subscriber.readFinalError()).isEqualTo("invalid_request");
+  }
+
+  @Test
+  void eventSourceGetsRetriableErrorsAsEventsAndKeepsItsPosition() throws Exception {
+    restartEndpoint(
+        SETTINGS.withLimits(new HttpLimits(10, 1, 1 << 20, 1 << 20, Duration.ofMinutes(1))),
+        TokenSecurity.OPEN);
+    String id = subscribe(PATH).lastEventId;
+    String[] headers = {"Accept", "text/event-stream", "Last-Event-ID", id};
+    assertThat(subscribe(PATH, headers).readFinalError()).isEqualTo("overloaded");
+    assertError(sendGet(PATH + "?limit=x", headers), 400, "invalid_request", "limit");
+
+    node.isServing = false;
+    HttpResponse<String> response = sendGet(PATH, headers);
+    assertThat(response.statusCode()).isEqualTo(200);
+    assertThat(response.headers().firstValue("Content-Type")).contains("text/event-stream");
+    assertThat(response.body()).contains("id: " + id + "\nevent: error\n", "unavailable");
+    assertError(sendGet(PATH), 503, "unavailable", "another node");
+  }
+
+  @Test
+  void eventSourcePastTheConnectionLimitGetsAnEvent() throws Exception {
+    restartEndpoint(SETTINGS.withMaxConnections(1), TokenSecurity.OPEN);
+    try (Socket socket = sendRaw(RAW_REQUEST)) {
+      assertThat(new Subscriber(socket.getInputStream()).lastEventId).isNotEmpty();
+      assertThat(subscribe(PATH, "Accept", "text/event-stream").readFinalError())
+          .isEqualTo("unavailable");
+    }
+  }
+
+  @Test
+  void systemStreamSkipsOnlyRowsThatWereDeletedBeforeItOpened() throws Exception {
+    String idBeforeDeletion = subscribe(DEAD_LETTERS).lastEventId;
+    Subscriber overtaken = subscribe(DEAD_LETTERS);
+    synchronized (node.results) {
+      IntStream.range(0, 7).forEach(i -> node.results.publishDeadLetter("{\"offset\":" + i + "}"));
+      node.results.deleteSystemRows(3, 6, 5_000);
+    }
+
+    assertError(sendGet(DEAD_LETTERS + "?from=4999"), 410, "expired", "1970-01-01T00:00:05Z");
+    assertError(sendGet(DEAD_LETTERS, "Last-Event-ID", idBeforeDeletion), 410, "expired", "and 6");
+    assertThat(overtaken.readFinalError()).isEqualTo("expired");
+    assertThat(subscribe(DEAD_LETTERS + "?from=5000").lastEventId).isEqualTo("-1:7");
+
+    Subscriber later = subscribe(DEAD_LETTERS + "?from=earliest");
+    assertThat(later.readEvent().findValuesAsText("offset")).containsExactly("0", "1", "2");
+    Subscriber resumed = subscribe(DEAD_LETTERS, "Last-Event-ID", later.lastEventId);
+    assertThat(resumed.readEvent().findValuesAsText("offset")).containsExactly("6");
+  }
+
+  @Test
+  void subscribersShareOneCopyOfALargeDeadLetter() throws Exception {
+    List<Subscriber> subscribers = new ArrayList<>();
+    for (int i = 0; i < 10; i++) {
+      subscribers.add(subscribe(DEAD_LETTERS));
+    }
+    node.results.publishDeadLetter("{\"payload\":\"" + "x".repeat(3 << 20) + "\"}");
+    for (Subscriber subscriber : subscribers) {
+      assertThat(subscriber.readEvent().at("/rows/0/payload").asText().length()).isEqualTo(3 << 20);
+    }
+    assertThat(node.results.getReadCount()).isEqualTo(1);
+    assertThat(getMetric("spillway_http_window_cache_bytes")).isGreaterThan(3 << 20);
   }
 }

@@ -3,6 +3,7 @@ package dev.spillway.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.spillway.log.state.DeletedRows.Deletion;
 import dev.spillway.server.api.ResultStreams;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -14,6 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 
@@ -35,6 +38,10 @@ final class FakeResults implements ResultStreams {
   private boolean isDropped;
   private boolean areRowsExpired;
   private int readCount;
+  private long lostEndMillis;
+  private OffsetRange gap = new OffsetRange(0, 0);
+  private final List<Deletion> deletions = new ArrayList<>();
+  private long timeMillis = ORIGIN_MILLIS;
 
   FakeResults(int viewId) {
     this.viewId = viewId;
@@ -62,6 +69,17 @@ final class FakeResults implements ResultStreams {
     areRowsExpired = true;
   }
 
+  /** Deletes system rows whose windows ended by {@code endMillis}. Call it once. */
+  synchronized void deleteSystemRows(long startOffset, long endOffset, long endMillis) {
+    gap = new OffsetRange(startOffset, endOffset);
+    deletions.add(new Deletion(endOffset, endMillis, ++timeMillis));
+  }
+
+  /** Reads of the windows that are published so far never complete. */
+  synchronized void loseRows() {
+    lostEndMillis = range.endMillis();
+  }
+
   synchronized void dropView() {
     isDropped = true;
   }
@@ -84,6 +102,24 @@ final class FakeResults implements ResultStreams {
   }
 
   @Override
+  public synchronized CompletableFuture<Retention> getRetention(
+      int streamId, Predicate<String> isReadable) {
+    return completedFuture(
+        new Retention(new OffsetRange(0, systemRows.size()), List.copyOf(deletions), timeMillis));
+  }
+
+  @Override
+  public synchronized CompletableFuture<RowCount> countRows(
+      int streamId, OffsetRange offsets, long maxCount, Predicate<String> isReadable) {
+    long offset = offsets.startOffset();
+    return completedFuture(new RowCount(isInGap(offset) ? 0 : 1, offset + 1));
+  }
+
+  private boolean isInGap(long offset) {
+    return offset >= gap.startOffset() && offset < gap.endOffset();
+  }
+
+  @Override
   public CompletableFuture<Optional<TimedOffset>> findOffset(
       int streamId, int partition, long millis) {
     return completedFuture(Optional.empty());
@@ -96,7 +132,26 @@ final class FakeResults implements ResultStreams {
       long offset,
       int maxBytes,
       long maxWindowRows,
-      Predicate<String> isReadable) {
+      Predicate<String> isReadable,
+      Predicate<List<ByteBuffer>> admission) {
+    if (isInGap(offset)) {
+      ByteBuffer batch = ByteBuffer.allocate(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
+      DefaultRecordBatch.writeEmptyHeader(
+          batch,
+          (byte) 2,
+          -1,
+          (short) -1,
+          -1,
+          offset,
+          gap.endOffset() - 1,
+          -1,
+          TimestampType.CREATE_TIME,
+          -1,
+          false,
+          false);
+      return completedFuture(new FetchResult(new OffsetRange(0, systemRows.size()), batch.flip()));
+    }
+    readCount += offset < systemRows.size() ? 1 : 0;
     int start = (int) (offset - offset % SYSTEM_BATCH_ROWS);
     List<String> rows =
         offset >= systemRows.size()
@@ -125,6 +180,9 @@ final class FakeResults implements ResultStreams {
   public synchronized CompletableFuture<ByteBuffer> readWindow(
       int id, long startMillis, long firstRow, int maxBytes) {
     readCount++;
+    if (startMillis < lostEndMillis) {
+      return new CompletableFuture<>();
+    }
     if (areRowsExpired || !windows.containsKey(startMillis)) {
       return CompletableFuture.failedFuture(new NoSuchElementException());
     }

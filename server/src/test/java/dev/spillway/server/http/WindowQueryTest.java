@@ -1,8 +1,10 @@
 package dev.spillway.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -48,6 +50,80 @@ class WindowQueryTest extends EndpointFixture {
   void querySelectsRows(String query, int matchedCount, String products) throws Exception {
     node.results.publishWindow(ROWS);
     assertSelection(query, matchedCount, products);
+  }
+
+  /** The rows stand for windows in which the column had other types. */
+  @ParameterizedTest
+  @CsvSource({
+    "key.country=42, 2, 0 1",
+    "key.country=null, 2, 2 3",
+    "key.country=true, 2, 4 5",
+    "key.country=TRUE, 1, 4",
+    "key.country=42.0, 1, 0",
+    "key_json.country=42, 1, 0",
+    "key_json.country=%2242%22, 1, 1",
+    "key_json.country=null, 1, 2",
+    "key_json.country=%22null%22, 1, 3",
+    "key_json.country=true, 1, 4",
+    "key_json.country=%22%22&key.country=42, 3, 0 1 6"
+  })
+  void textMatchesEveryReadingAndJsonOnlyOne(String query, int matchedCount, String products)
+      throws Exception {
+    publishCountries("42", "\"42\"", "null", "\"null\"", "true", "\"true\"", "\"\"");
+    assertSelection(query, matchedCount, products);
+  }
+
+  @Test
+  void timestampsSortByTimeAndStringsByCodePoint() throws Exception {
+    publishCountries(
+        "\"2030-01-01T00:00:00.250Z\"",
+        "\"2030-01-01T00:00:00Z\"",
+        "null",
+        "\"+10000-01-01T00:00:00Z\"");
+    assertSelection("order_by=country", 4, "2 3 0 1");
+    replaceView("product, window_end AS country");
+    assertSelection("order_by=country", 4, "2 1 0 3");
+    assertSelection("order_by=-country&limit=2", 4, "3 0");
+
+    replaceView("product, country");
+    publishCountries("\"😀\"", "\"ｱ\"");
+    assertSelection("order_by=country", 2, "1 0");
+  }
+
+  /** Jackson refuses to read a string of this length. */
+  @Test
+  void largeRowIsSelectedWithoutACopyAndItsValueIsNotParsed() throws Exception {
+    String largeValue = "\"" + "x".repeat(21_000_000) + "\"";
+    publishCountries("\"US\"", largeValue, "\"US\"");
+    assertSelection("key.country=US", 2, "0 2");
+    for (int limit = 1; limit <= 3; limit++) {
+      String body = sendGet(LATEST + "?key.product=1&limit=" + limit).body();
+      assertThat(
+              body.endsWith("[{\"product\":1,\"country\":" + largeValue + "}],\"row_count\":1}\n"))
+          .isTrue();
+    }
+    assertThat(getMetric("spillway_http_window_cache_bytes")).isLessThan(22_000_000);
+    assertError(sendGet(LATEST + "?order_by=country"), 422, "sort_too_large", "country");
+  }
+
+  @Test
+  void readOfLostRowsDelaysNoOtherRead() throws Exception {
+    node.results.publishWindow(ROWS);
+    node.results.loseRows();
+    IntStream.range(0, 5).forEach(_ -> node.results.publishWindow(ROWS));
+    String path = "/v1/views/sales/windows?order_by=product";
+    var lostRead = client.sendAsync(createRequest(path).build(), BodyHandlers.discarding());
+    await().until(() -> node.results.getReadCount() == 1);
+
+    assertThat(getJson(path + "&from=2030-01-01T00:00:01Z").path("windows")).hasSize(5);
+    assertThat(lostRead).isNotDone();
+  }
+
+  private void publishCountries(String... values) {
+    node.results.publishWindow(
+        IntStream.range(0, values.length)
+            .mapToObj(index -> "{\"product\":" + index + ",\"country\":" + values[index] + "}")
+            .toList());
   }
 
   @Test
@@ -116,6 +192,9 @@ class WindowQueryTest extends EndpointFixture {
     assertError(sendGet(LATEST + "?product=1"), 400, "invalid_request", "key.COLUMN");
     assertError(
         sendGet(LATEST + "?key.prodct=1"), 400, "invalid_request", "[product, country, revenue]");
+    for (String json : List.of("US", "", "1+2", "%5B1%5D")) {
+      assertError(sendGet(LATEST + "?key_json.country=" + json), 400, "invalid_request", "JSON");
+    }
     assertError(sendGet(LATEST + "?key.product=abc"), 400, "invalid_request", "BIGINT");
     assertError(
         sendGet("/v1/views/sales/windows?from=yesterday"), 400, "invalid_request", "yesterday");
@@ -147,6 +226,32 @@ class WindowQueryTest extends EndpointFixture {
     }
     assertThat(getJson("/v1/dead-letters?limit=6").findValuesAsText("offset"))
         .containsExactly("2", "3", "4", "5", "6", "7");
+  }
+
+  @Test
+  void recentRowsAreCountedAcrossAGap() throws Exception {
+    for (int offset = 0; offset < 32; offset++) {
+      node.results.publishDeadLetter("{\"offset\":" + offset + "}");
+    }
+    node.results.deleteSystemRows(3, 30, 0);
+    assertThat(getJson("/v1/dead-letters?limit=4").findValuesAsText("offset"))
+        .containsExactly("1", "2", "30", "31");
+    assertThat(getJson("/v1/dead-letters?limit=9").path("rows")).hasSize(5);
+  }
+
+  @Test
+  void payloadsAreCutAfterWholeCodePoints() throws Exception {
+    String row = "{\"payload\":\"a\\\"é😀\\u0001\\ud83d\\ude00\\\\\",\"offset\":1}";
+    node.results.publishDeadLetter("{\"payload\":null}");
+    node.results.publishDeadLetter(row);
+    String payload = JSON.readTree(row).path("payload").asText();
+    for (int length = 0; length <= 7; length++) {
+      JsonNode cut = getJson("/v1/dead-letters?max_payload_length=" + length).at("/rows/1");
+      assertThat(cut.path("payload").asText())
+          .isEqualTo(payload.substring(0, payload.offsetByCodePoints(0, length)));
+      assertThat(cut.path("payload_truncated").asBoolean()).isEqualTo(length < 7);
+      assertThat(cut.path("offset").asInt()).isEqualTo(1);
+    }
   }
 
   @Test

@@ -9,14 +9,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.server.kafka.wire.ConnectionLimits;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -24,6 +29,9 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -161,6 +169,68 @@ class ConnectionTest {
       assertThat(((MetadataResponseData) client.receive()).topics())
           .map(topic -> topic.name())
           .containsExactly("events", "logs", "totals", "dead_letters", "window_receipts");
+    }
+  }
+
+  /** sarama 1.22 sends this version whatever the node advertises. */
+  @Test
+  void storesTheOffsetsOfOffsetCommit1() throws Exception {
+    ByteBuffer request = ByteBuffer.allocate(66).putInt(62);
+    request.putShort(ApiKeys.OFFSET_COMMIT.id).putShort((short) 1).putInt(7).putShort((short) 0);
+    request.putShort((short) 1).put((byte) 'g').putInt(-1).putShort((short) 0);
+    request.putInt(1).putShort((short) 6).put(Utils.utf8(FakeCluster.VIEW));
+    request
+        .putInt(1)
+        .putInt(0)
+        .putLong(42)
+        .putLong(-1)
+        .putShort((short) 5)
+        .put(Utils.utf8("notes"));
+    waitUntil(
+        () -> {
+          try {
+            client.sendBytes(request);
+            ByteBuffer response = client.receiveFrame();
+            return response.getShort(response.limit() - Short.BYTES) == Errors.NONE.code();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+
+    var partition = new TopicPartition(FakeCluster.VIEW, 0);
+    try (var consumer = cluster.createConsumer(Map.of("group.id", "g"))) {
+      client.close();
+      assertThat(consumer.committed(Set.of(partition)))
+          .containsEntry(partition, new OffsetAndMetadata(42, "notes"));
+    }
+  }
+
+  /** Input behind a pending Fetch stays in its socket buffer, of 64 KiB. */
+  @Test
+  void closesAHolderOfUnprocessedInputAtTheMemoryLimit() throws Exception {
+    Duration timeout = Duration.ofMinutes(10);
+    cluster.startNode(
+        1,
+        FakeSecurity.OPEN,
+        null,
+        new ConnectionLimits(100, 1 << 20, 1 << 20, 1_000, timeout, timeout));
+    ByteBuffer fetch =
+        RequestUtils.serialize(
+            new RequestHeader(ApiKeys.FETCH, (short) 11, "test", 0).data(),
+            (short) 1,
+            RawClient.createFetch(0, 30_000),
+            (short) 11);
+    ByteBuffer input = ByteBuffer.allocate(4_000).putInt(fetch.remaining()).put(fetch);
+    try (var first = new RawClient(cluster.getPort(1));
+        var second = new RawClient(cluster.getPort(1))) {
+      first.sendBytes(input);
+      waitUntil(() -> cluster.streams.fetchCount.get() == 1);
+      second.sendBytes(input);
+      waitUntil(() -> cluster.streams.fetchCount.get() == 2);
+      cluster.streams.publishRows(0, 1, "a");
+
+      assertThat(List.of(first.isClosedByServer(), second.isClosedByServer()))
+          .containsExactlyInAnyOrder(true, false);
     }
   }
 

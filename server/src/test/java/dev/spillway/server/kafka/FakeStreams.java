@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.spillway.codec.WireWriter;
+import dev.spillway.log.UnavailableException;
 import dev.spillway.server.api.ResultStreams;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -25,6 +26,12 @@ final class FakeStreams implements ResultStreams {
   private record Batch(int partition, OffsetRange range, long timestampMillis, ByteBuffer bytes) {}
 
   final AtomicInteger fetchCount = new AtomicInteger();
+  final AtomicInteger copyCount = new AtomicInteger();
+  volatile int unavailablePartition = -1;
+
+  /** Fetches of partition 0 complete after this. */
+  volatile CompletableFuture<Void> delivery = completedFuture(null);
+
   private final List<Batch> batches = new ArrayList<>();
   private final List<IntConsumer> listeners = new ArrayList<>();
 
@@ -68,7 +75,11 @@ final class FakeStreams implements ResultStreams {
       long offset,
       int maxBytes,
       long maxWindowRows,
-      Predicate<String> isReadable) {
+      Predicate<String> isReadable,
+      Predicate<List<ByteBuffer>> admission) {
+    if (partition == unavailablePartition) {
+      return CompletableFuture.failedFuture(new UnavailableException("no node has the chunk"));
+    }
     var output = new WireWriter();
     OffsetRange range = getRange(partition);
     for (Batch batch : getBatches(partition)) {
@@ -81,8 +92,27 @@ final class FakeStreams implements ResultStreams {
         output.writeRaw(batch.bytes().duplicate());
       }
     }
+    ByteBuffer rows = output.toBuffer();
+    if (rows.hasRemaining() && !admission.test(List.of(rows))) {
+      rows = ByteBuffer.allocate(0);
+    }
+    copyCount.addAndGet(rows.hasRemaining() ? 1 : 0);
+    FetchResult result = new FetchResult(range, rows);
+    CompletableFuture<FetchResult> delivered =
+        partition == 0 ? delivery.thenApply(_ -> result) : completedFuture(result);
     fetchCount.incrementAndGet();
-    return completedFuture(new FetchResult(range, output.toBuffer()));
+    return delivered;
+  }
+
+  @Override
+  public CompletableFuture<Retention> getRetention(int streamId, Predicate<String> isReadable) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<RowCount> countRows(
+      int streamId, OffsetRange range, long maxCount, Predicate<String> isReadable) {
+    throw new UnsupportedOperationException();
   }
 
   @Override

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.spillway.log.Leadership;
+import dev.spillway.server.kafka.wire.ConnectionLimits;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,10 +17,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -31,6 +35,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class FetchTest {
@@ -129,6 +135,81 @@ class FetchTest {
     PartitionData response = client.receiveFetch();
     assertThat(response.errorCode()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
     assertThat(response.logStartOffset()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W17: a default consumer skips expired rows silently",
+      withExceptions = AssertionError.class)
+  void defaultConsumerLearnsOfDeletedRows() {
+    cluster.streams.deleteOldestBatch();
+    try (var consumer = cluster.createConsumer(Map.of())) {
+      consumer.assign(List.of(PARTITION));
+      consumer.seek(PARTITION, 1);
+      assertThatThrownBy(
+              () ->
+                  waitUntil(
+                      () ->
+                          !consumer.poll(Duration.ofMillis(10)).isEmpty()
+                              || consumer.position(PARTITION) > 1))
+          .isInstanceOf(KafkaException.class);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readersOfALargeRowTakeTurnsAndDelayNoOtherReader(boolean isModernClient) throws Exception {
+    Duration timeout = Duration.ofMinutes(10);
+    cluster.startNode(
+        1,
+        FakeSecurity.OPEN,
+        null,
+        new ConnectionLimits(100, 1 << 20, 1 << 20, 1 << 20, timeout, timeout));
+    byte[] incompressible = new byte[2 << 20];
+    new Random(1).nextBytes(incompressible);
+    cluster.streams.publishRows(0, 2999, Base64.getEncoder().encodeToString(incompressible));
+    cluster.streams.publishRows(1, 2999, "small");
+    cluster.streams.delivery = new CompletableFuture<>();
+    List<RawClient> readers = new ArrayList<>();
+    try (var other = new RawClient(cluster.getPort(1))) {
+      for (int index = 0; index < 5; index++) {
+        var reader = new RawClient(cluster.getPort(1));
+        readers.add(isModernClient ? reader.negotiateVersions() : reader);
+        reader.send(createFetch(3, LONG_WAIT_MILLIS), 11);
+      }
+      waitUntil(() -> cluster.streams.fetchCount.get() == 5);
+      assertThat(cluster.streams.copyCount).hasValue(1);
+
+      FetchRequestData smallFetch = createFetch(0, 0);
+      smallFetch.topics().getFirst().partitions().getFirst().setPartition(1);
+      other.send(smallFetch, 11);
+      assertValues(other.receiveFetch(), "small");
+
+      // No reader reads, so each is disconnected in its turn.
+      cluster.streams.delivery.complete(null);
+      waitUntil(() -> cluster.streams.copyCount.get() == 6);
+    } finally {
+      for (RawClient reader : readers) {
+        reader.close();
+      }
+    }
+  }
+
+  @Test
+  void unavailablePartitionEndsNoPollAndHidesNoOtherPartition() throws Exception {
+    cluster.streams.unavailablePartition = 1;
+    FetchRequestData request = createFetch(3, LONG_WAIT_MILLIS);
+    var topic = request.topics().getFirst();
+    topic.setPartitions(
+        List.of(
+            topic.partitions().getFirst(), new FetchRequestData.FetchPartition().setPartition(1)));
+    client.send(request, 12);
+    waitUntil(() -> cluster.streams.fetchCount.get() == 1);
+    cluster.streams.publishRows(0, 2999, "d");
+
+    var partitions = ((FetchResponseData) client.receive()).responses().getFirst().partitions();
+    assertValues(partitions.getFirst(), "d");
+    assertThat(partitions.getLast().errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
   }
 
   @Test

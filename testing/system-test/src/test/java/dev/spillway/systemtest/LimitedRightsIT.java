@@ -119,6 +119,16 @@ class LimitedRightsIT {
   }
 
   @Test
+  void theLimitOfRecentRowsCountsOnlyReadableOnes() throws Exception {
+    assertOnlyOwnDeadLetters(cluster.send(createRequest("/v1/dead-letters?limit=2")).body());
+    assertThat(cluster.send(createRequest("/v1/dead-letters?limit=1")).body())
+        .contains("bad orders 3")
+        .doesNotContain("bad orders 1");
+    assertThat(cluster.send(createRequest("/v1/receipts?limit=3")).body())
+        .endsWith("],\"row_count\":3}\n");
+  }
+
+  @Test
   void anEventStreamPassesTheDeadLettersOfAnotherTable() throws Exception {
     try (HttpClient http = HttpClient.newHttpClient();
         Stream<String> lines =

@@ -161,7 +161,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
       }
     } catch (ApiException e) {
-      rejectRequest(context, e);
+      rejectRequest(context, message, e);
     } finally {
       ReferenceCountUtil.release(message);
     }
@@ -273,7 +273,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
               .addListener(_ -> server.streamedResponses.release(1));
     } else {
       scheduleClose(context, server.limits.idleTimeout());
-      sent = sendComplete(context.channel(), response, keepAlive);
+      sent = sendComplete(context.channel(), EventStreams.adaptError(head, response), keepAlive);
     }
     sent.addListener(result -> finishResponse(context, keepAlive && result.isSuccess()));
   }
@@ -309,14 +309,17 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     context.channel().config().setAutoRead(queuedMessages.isEmpty());
   }
 
-  private void rejectRequest(ChannelHandlerContext context, ApiException error) {
+  private void rejectRequest(
+      ChannelHandlerContext context, HttpObject message, ApiException error) {
     releaseBody();
     state = State.DISCARDING;
     Response response = error.toResponse();
     server.recordResponse(routePath, response.status, System.nanoTime() - requestStartNanos);
     SocketChannel channel = (SocketChannel) context.channel();
+    Response sent =
+        message instanceof HttpRequest head ? EventStreams.adaptError(head, response) : response;
     var _ =
-        sendComplete(channel, response, false)
+        sendComplete(channel, sent, false)
             .addListener(
                 _ -> {
                   var _ = channel.shutdownOutput();

@@ -11,12 +11,15 @@ import java.util.regex.Pattern;
  * one of the same name.
  *
  * @param position the next window's start in a view, or the next row's offset in a system stream
+ * @param openedMillis the rows past {@code position} that were deleted by this time were not part
+ *     of the subscription, or 0 if there are none
  */
-record EventId(int streamId, long position) {
-  private static final Pattern SYNTAX = Pattern.compile("(-?[0-9]{1,9}):([0-9]{1,18})");
+record EventId(int streamId, long position, long openedMillis) {
+  private static final Pattern SYNTAX =
+      Pattern.compile("(-?[0-9]{1,9}):([0-9]{1,18})(?::([0-9]{1,18}))?");
 
-  /** Returns the position in the request's {@code Last-Event-ID}, if it has one. */
-  static Optional<Long> findResumePosition(Request request, int streamId) {
+  /** Returns the request's {@code Last-Event-ID}, if it has one. */
+  static Optional<EventId> findResumePosition(Request request, int streamId) {
     String header = request.getHeader("Last-Event-ID");
     if (header == null || header.isEmpty()) {
       return Optional.empty();
@@ -34,11 +37,20 @@ record EventId(int streamId, long position) {
               + header
               + "' belongs to another view, or to a dropped one of this name");
     }
-    return Optional.of(Long.parseLong(matcher.group(2)));
+    return Optional.of(
+        new EventId(
+            streamId,
+            Long.parseLong(matcher.group(2)),
+            matcher.group(3) == null ? 0 : Long.parseLong(matcher.group(3))));
   }
 
   /** Returns the event's {@code id} line. */
   String formatField() {
-    return "id: " + streamId + ":" + position + "\n";
+    return "id: "
+        + streamId
+        + ":"
+        + position
+        + (openedMillis == 0 ? "" : ":" + openedMillis)
+        + "\n";
   }
 }

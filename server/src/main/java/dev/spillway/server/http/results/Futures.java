@@ -23,6 +23,14 @@ final class Futures {
     return awaitWithin(future, Long.MAX_VALUE);
   }
 
+  /** Returns whether {@code future} has completed, normally or not, within {@code timeout}. */
+  static boolean waitUntilDone(CompletableFuture<?> future, Duration timeout) {
+    return future
+        .handle((_, _) -> true)
+        .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS)
+        .join();
+  }
+
   private static <T> T awaitWithin(CompletableFuture<T> future, long timeoutNanos) {
     try {
       return future.get(timeoutNanos, TimeUnit.NANOSECONDS);

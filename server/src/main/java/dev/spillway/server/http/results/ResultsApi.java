@@ -5,12 +5,12 @@ import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.server.api.NodeService;
 import dev.spillway.server.api.ResultStreams;
 import dev.spillway.server.api.ResultStreams.OffsetRange;
-import dev.spillway.server.api.ResultStreams.TimedOffset;
 import dev.spillway.server.api.ResultStreams.Window;
 import dev.spillway.server.api.ResultStreams.WindowPage;
 import dev.spillway.server.api.ResultStreams.WindowRange;
 import dev.spillway.server.http.cluster.CatalogLookup;
 import dev.spillway.server.http.protocol.ApiException;
+import dev.spillway.server.http.protocol.EventStreams;
 import dev.spillway.server.http.protocol.Json;
 import dev.spillway.server.http.protocol.Request;
 import dev.spillway.server.http.protocol.Response;
@@ -20,7 +20,6 @@ import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.UnaryOperator;
 
 /** The read operations on views and system streams. Every handler blocks. */
 public final class ResultsApi {
@@ -63,7 +62,7 @@ public final class ResultsApi {
             subscriberCount.decrementAndGet();
           }
         };
-    return Response.ofStream("text/event-stream", writer).withHeader("x-accel-buffering", "no");
+    return Response.ofStream(EventStreams.MEDIA_TYPE, writer).withHeader("x-accel-buffering", "no");
   }
 
   public Response getLatestWindow(Request request) {
@@ -131,47 +130,44 @@ public final class ResultsApi {
   }
 
   public Response getRecentDeadLetters(Request request) {
-    Optional<Integer> maxLength =
-        request.findIntParameter("max_payload_length", 0, Integer.MAX_VALUE);
-    return getRecentRows(
-        request,
-        DEAD_LETTERS,
-        ResultStreams.DEAD_LETTERS,
-        rows ->
-            maxLength
-                .map(length -> DeadLetterPayloads.truncatePayloads(rows, length))
-                .orElse(rows));
+    return getRecentRows(request, DEAD_LETTERS, ResultStreams.DEAD_LETTERS);
   }
 
   public Response getRecentReceipts(Request request) {
-    return getRecentRows(
-        request, WINDOW_RECEIPTS, ResultStreams.WINDOW_RECEIPTS, UnaryOperator.identity());
+    return getRecentRows(request, WINDOW_RECEIPTS, ResultStreams.WINDOW_RECEIPTS);
   }
 
-  private Response getRecentRows(
-      Request request, String name, int streamId, UnaryOperator<RowSet> transform) {
+  private Response getRecentRows(Request request, String name, int streamId) {
     CatalogLookup.checkServing(node.getCluster());
     int limit = request.findIntParameter("limit", 1, MAX_RECENT_ROWS).orElse(DEFAULT_RECENT_ROWS);
-    OffsetRange range = Futures.await(results.getOffsetRange(streamId, 0));
-    long startOffset = Math.max(range.startOffset(), range.endOffset() - limit);
-    RowCursor cursor =
-        new RowCursor(results, request.getUser(), name, streamId, startOffset, range);
+    int maxPayloadLength =
+        request
+            .findIntParameter("max_payload_length", 0, Integer.MAX_VALUE)
+            .orElse(Integer.MAX_VALUE);
+    SystemStream stream = new SystemStream(results, cache, request.getUser(), name, streamId);
+    OffsetRange range = stream.getRetention().range();
     return Response.ofStream(
-        Response.JSON_TYPE, output -> cursor.writeRows(range.endOffset(), transform, output));
+        Response.JSON_TYPE,
+        output -> stream.writeRecentRows(range, limit, maxPayloadLength, output));
   }
 
   private WindowCursor openWindowCursor(Request request) {
     ViewDefinition view = getView(request);
     WindowWriter writer = new WindowWriter(cache, view, RowQuery.parse(request, view));
     WindowRange range = getRange(view);
-    Optional<Long> position = EventId.findResumePosition(request, view.id());
+    Optional<Long> position = EventId.findResumePosition(request, view.id()).map(EventId::position);
     if (position.isEmpty()) {
       position =
           isFromEarliest(request)
               ? Optional.of(range.startMillis())
               : request.findTimeParameter("from");
     }
-    return new WindowCursor(view.id(), writer, position.orElse(range.endMillis()), range);
+    return new WindowCursor(
+        view.id(),
+        writer,
+        previous -> previous.updateDefinition(node.getCluster().catalog(), request),
+        position.orElse(range.endMillis()),
+        range);
   }
 
   private RowCursor openRowCursor(Request request, int streamId) {
@@ -180,24 +176,17 @@ public final class ResultsApi {
       throw ApiException.forInvalidRequest(
           request.getPathParameter() + " accepts only the parameter from");
     }
-    OffsetRange range = Futures.await(results.getOffsetRange(streamId, 0));
-    Optional<Long> position = EventId.findResumePosition(request, streamId);
-    if (position.isEmpty()) {
-      position =
-          isFromEarliest(request)
-              ? Optional.of(range.startOffset())
-              : request
-                  .findTimeParameter("from")
-                  .flatMap(millis -> Futures.await(results.findOffset(streamId, 0, millis)))
-                  .map(TimedOffset::offset);
+    SystemStream stream =
+        new SystemStream(results, cache, request.getUser(), request.getPathParameter(), streamId);
+    Optional<EventId> lastId = EventId.findResumePosition(request, streamId);
+    if (lastId.isPresent()) {
+      return RowCursor.resumeAfter(stream, lastId.get());
     }
-    return new RowCursor(
-        results,
-        request.getUser(),
-        request.getPathParameter(),
-        streamId,
-        position.orElse(range.endOffset()),
-        range);
+    Optional<Long> fromMillis =
+        isFromEarliest(request) ? Optional.empty() : request.findTimeParameter("from");
+    return fromMillis.isPresent()
+        ? RowCursor.openAtTime(stream, fromMillis.get())
+        : RowCursor.openAtOffset(stream, isFromEarliest(request));
   }
 
   private static boolean isFromEarliest(Request request) {

@@ -1,110 +1,129 @@
 package dev.spillway.server.http.results;
 
-import dev.spillway.server.api.ClientSecurity.Right;
-import dev.spillway.server.api.ClientSecurity.User;
-import dev.spillway.server.api.ResultStreams;
-import dev.spillway.server.api.ResultStreams.FetchResult;
+import dev.spillway.log.state.DeletedRows.Deletion;
 import dev.spillway.server.api.ResultStreams.OffsetRange;
+import dev.spillway.server.api.ResultStreams.Retention;
+import dev.spillway.server.api.ResultStreams.TimedOffset;
 import dev.spillway.server.http.protocol.ApiException;
 import dev.spillway.server.http.protocol.BodyOutput;
 import dev.spillway.server.http.protocol.Json;
 import java.io.IOException;
-import java.util.function.UnaryOperator;
 
 /** Follows a system stream, which is addressed by offset: each event holds the next few rows. */
 final class RowCursor implements Subscription.Cursor {
-  private static final int FETCH_BYTES = 8 * 1024;
-
-  /** A stalled subscriber holds the decoded rows: one record batch, unless those are small. */
-  private static final int DECODED_BYTES = 32 * 1024;
-
-  private final ResultStreams results;
-  private final User user;
-  private final String name;
-  private final int streamId;
+  private final SystemStream stream;
   private long nextOffset;
 
-  RowCursor(
-      ResultStreams results,
-      User user,
-      String name,
-      int streamId,
-      long nextOffset,
-      OffsetRange retained) {
-    this.results = results;
-    this.user = user;
-    this.name = name;
-    this.streamId = streamId;
-    this.nextOffset = nextOffset;
-    checkRetained(retained);
+  /** See {@link EventId#openedMillis}. */
+  private long openedMillis;
+
+  private RowCursor(SystemStream stream, long nextOffset, long openedMillis, Retention retention) {
+    this.stream = stream;
+    this.openedMillis = openedMillis;
+    advanceTo(nextOffset, retention);
+    checkRetained(retention.range());
+  }
+
+  static RowCursor openAtOffset(SystemStream stream, boolean isFromEarliest) {
+    Retention retention = stream.getRetention();
+    OffsetRange range = retention.range();
+    return new RowCursor(
+        stream,
+        isFromEarliest ? range.startOffset() : range.endOffset(),
+        retention.timeMillis(),
+        retention);
+  }
+
+  static RowCursor openAtTime(SystemStream stream, long fromMillis) {
+    long endOffset = stream.getRetention().range().endOffset();
+    long offset =
+        Futures.await(stream.results().findOffset(stream.id(), 0, fromMillis))
+            .map(TimedOffset::offset)
+            .orElse(endOffset);
+    // Read after the search, which a deletion may have overtaken.
+    Retention retention = stream.getRetention();
+    long completeMillis =
+        retention.deletions().stream().mapToLong(Deletion::endMillis).max().orElse(0);
+    if (fromMillis < completeMillis) {
+      throw createExpiredError(
+          "rows of %s after %s are not retained; it is complete from %s"
+              .formatted(
+                  stream.name(), Json.formatTime(fromMillis), Json.formatTime(completeMillis)));
+    }
+    return new RowCursor(stream, offset, retention.timeMillis(), retention);
+  }
+
+  static RowCursor resumeAfter(SystemStream stream, EventId id) {
+    Retention retention = stream.getRetention();
+    RowCursor cursor = new RowCursor(stream, id.position(), id.openedMillis(), retention);
+    cursor.checkDeletions(retention);
+    return cursor;
   }
 
   @Override
   public EventId getEventId() {
-    return new EventId(streamId, nextOffset);
-  }
-
-  /** Writes the rows below {@code endOffset}, all of them published, as one JSON object. */
-  void writeRows(long endOffset, UnaryOperator<RowSet> transform, BodyOutput output)
-      throws IOException, InterruptedException {
-    output.write(Json.encodeWithOpenArray(Json.createObject().put("view", name), "rows"));
-    int rowCount = 0;
-    while (nextOffset < endOffset) {
-      RowSet rows = transform.apply(readRows(endOffset));
-      if (rows.getScannedCount() == 0) {
-        throw new IOException(name + " ends before offset " + nextOffset);
-      }
-      output.write(rowCount > 0 && rows.getRowCount() > 0 ? "," : "");
-      output.write(rows.getJson());
-      rowCount += rows.getRowCount();
-    }
-    output.write("],\"row_count\":" + rowCount + "}\n");
-  }
-
-  /** Returns the next rows. There are none in a gap, and at the end of the stream. */
-  private RowSet readRows(long endOffset) {
-    FetchResult fetched =
-        Futures.await(
-            results.fetch(
-                streamId,
-                0,
-                nextOffset,
-                FETCH_BYTES,
-                Long.MAX_VALUE,
-                source -> user.hasRight(Right.READ, source)));
-    checkRetained(fetched.range());
-    RowSet rows = RowSet.decode(fetched.batches(), nextOffset, endOffset, DECODED_BYTES);
-    nextOffset += rows.getScannedCount();
-    return rows;
+    return new EventId(stream.id(), nextOffset, openedMillis);
   }
 
   @Override
   public boolean writeEvents(PublicationFeed.Snapshot snapshot, BodyOutput output)
       throws IOException, InterruptedException {
-    RowSet rows = readRows(Long.MAX_VALUE);
-    if (rows.getScannedCount() == 0) {
+    Retention retention = stream.getRetention();
+    if (nextOffset >= retention.range().endOffset()) {
       return false;
     }
+    SystemStream.Page page =
+        stream.readPage(
+            new OffsetRange(nextOffset, retention.range().endOffset()), Integer.MAX_VALUE);
+    if (page.scannedCount == 0 || page.scannedCount > page.rowCount) {
+      retention = stream.getRetention();
+      checkRetained(retention.range());
+      checkDeletions(retention);
+    }
+    advanceTo(nextOffset + page.scannedCount, retention);
     output.write(getEventId().formatField());
-    if (rows.getRowCount() > 0) {
+    if (page.rowCount > 0) {
       output.write("data: ");
       output.write(
           Json.encodeWithOpenArray(
-              Json.createObject().put("view", name).put("row_count", rows.getRowCount()), "rows"));
-      output.write(rows.getJson());
+              Json.createObject().put("view", stream.name()).put("row_count", page.rowCount),
+              "rows"));
+      page.writeTo(output);
       output.write("]}\n");
     }
     output.write("\n");
-    return true;
+    return page.scannedCount > 0;
+  }
+
+  private void advanceTo(long offset, Retention retention) {
+    nextOffset = offset;
+    // A node that is behind the one that opened the subscription may not know every deletion yet.
+    if (retention.timeMillis() >= openedMillis
+        && retention.deletions().stream().noneMatch(deletion -> deletion.endOffset() > offset)) {
+      openedMillis = 0;
+    }
   }
 
   private void checkRetained(OffsetRange retained) {
     if (nextOffset < retained.startOffset()) {
-      throw new ApiException(
-          410,
-          "expired",
-          "offset %s of %s is not retained; the oldest is %s (use from=earliest)"
-              .formatted(nextOffset, name, retained.startOffset()));
+      throw createExpiredError(
+          "offset %s of %s is not retained; the oldest is %s"
+              .formatted(nextOffset, stream.name(), retained.startOffset()));
     }
+  }
+
+  /** Each table's dead letters expire separately, so rows after the oldest one can be missing. */
+  private void checkDeletions(Retention retention) {
+    for (Deletion deletion : retention.deletions()) {
+      if (deletion.endOffset() > nextOffset && deletion.deletedMillis() > openedMillis) {
+        throw createExpiredError(
+            "rows of %s between offsets %s and %s are no longer retained"
+                .formatted(stream.name(), nextOffset, deletion.endOffset()));
+      }
+    }
+  }
+
+  private static ApiException createExpiredError(String cause) {
+    return new ApiException(410, "expired", cause + " (use from=earliest)");
   }
 }

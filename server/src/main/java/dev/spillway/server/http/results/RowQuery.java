@@ -1,14 +1,16 @@
 package dev.spillway.server.http.results;
 
 import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.server.http.protocol.ApiException;
 import dev.spillway.server.http.protocol.Request;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,17 +19,21 @@ import org.jspecify.annotations.Nullable;
  * @param filters a row must have one of the values in each column, or an error and no value there,
  *     so that a filter hides no failure
  * @param orderColumn null for the stored order
+ * @param isTimeOrder whether {@code orderColumn} is a timestamp
  */
 record RowQuery(
     Map<String, Set<ColumnValue>> filters,
     @Nullable String orderColumn,
+    boolean isTimeOrder,
     boolean isDescending,
     int limit) {
   private static final int NO_LIMIT = Integer.MAX_VALUE;
   private static final String ERROR_MEMBER = "_error";
+  private static final int VALUE_OVERHEAD_BYTES = 128;
 
-  static final RowQuery ALL = new RowQuery(Map.of(), null, false, NO_LIMIT);
+  static final RowQuery ALL = new RowQuery(Map.of(), null, false, false, NO_LIMIT);
   static final String FILTER_PREFIX = "key.";
+  static final String JSON_FILTER_PREFIX = "key_json.";
 
   static RowQuery parse(Request request, ViewDefinition view) {
     Map<String, Set<ColumnValue>> filters = new HashMap<>();
@@ -35,36 +41,51 @@ record RowQuery(
         .getQuery()
         .forEach(
             (parameter, texts) -> {
-              if (parameter.startsWith(FILTER_PREFIX)) {
-                String column = parameter.substring(FILTER_PREFIX.length());
+              boolean isJson = parameter.startsWith(JSON_FILTER_PREFIX);
+              if (isJson || parameter.startsWith(FILTER_PREFIX)) {
+                String column = parameter.substring(parameter.indexOf('.') + 1);
                 DataType type = getColumnType(view, column);
-                filters.put(
-                    column,
-                    texts.stream()
-                        .flatMap(text -> ColumnValue.parse(column, type, text).stream())
-                        .collect(Collectors.toUnmodifiableSet()));
+                Set<ColumnValue> values = filters.computeIfAbsent(column, _ -> new HashSet<>());
+                for (String text : texts) {
+                  values.addAll(
+                      isJson
+                          ? List.of(ColumnValue.parseJson(parameter, text))
+                          : ColumnValue.parse(column, type, text));
+                }
               }
             });
     String orderBy = request.findParameter("order_by").orElse(null);
     boolean isDescending = orderBy != null && orderBy.startsWith("-");
     String orderColumn = orderBy != null && isDescending ? orderBy.substring(1) : orderBy;
-    if (orderColumn != null) {
-      getColumnType(view, orderColumn);
-    }
+    boolean isTimeOrder =
+        orderColumn != null && getColumnType(view, orderColumn).kind() == TypeKind.TIMESTAMP;
     int limit = request.findIntParameter("limit", 0, Integer.MAX_VALUE).orElse(NO_LIMIT);
-    return new RowQuery(Map.copyOf(filters), orderColumn, isDescending, limit);
+    return new RowQuery(Map.copyOf(filters), orderColumn, isTimeOrder, isDescending, limit);
   }
 
   /** Returns the query for the rest of a window, after {@code selectedCount} of its rows. */
   RowQuery reduceLimit(int selectedCount) {
     return limit == NO_LIMIT
         ? this
-        : new RowQuery(filters, orderColumn, isDescending, limit - selectedCount);
+        : new RowQuery(filters, orderColumn, isTimeOrder, isDescending, limit - selectedCount);
   }
 
-  /** Applies the filters and the limit, in the stored order. */
+  long getMemoryBytes() {
+    return filters.values().stream()
+        .flatMap(Set::stream)
+        .map(ColumnValue::text)
+        .mapToLong(
+            text ->
+                VALUE_OVERHEAD_BYTES + (text == null ? 0 : (long) Character.BYTES * text.length()))
+        .sum();
+  }
+
+  /** Applies the filters and the limit, in the stored order. A large row is never copied. */
   RowSet selectRows(RowSet rows) {
     BitSet matches = findMatches(rows);
+    if (rows.isLargeRow() && !matches.isEmpty() && limit > 0) {
+      return rows;
+    }
     return RowSet.copyOf(
         matches.stream().limit(limit).mapToObj(rows::getRow).toList(),
         matches.cardinality(),
@@ -79,7 +100,7 @@ record RowQuery(
           BitSet columnMatches = new BitSet();
           values.forEach(value -> rows.findRows(column, value).forEach(columnMatches::set));
           rows.findRows(column, ColumnValue.NULL)
-              .filter(row -> !rows.readValue(row, ERROR_MEMBER).equals(ColumnValue.NULL))
+              .filter(row -> !rows.readKey(row, ERROR_MEMBER).equals(ColumnValue.NULL))
               .forEach(columnMatches::set);
           matches.and(columnMatches);
         });

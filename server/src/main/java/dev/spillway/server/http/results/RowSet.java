@@ -8,13 +8,12 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
-import org.apache.kafka.common.utils.internals.CloseableIterator;
 
 /** Result rows as the comma-separated elements of a JSON array. Immutable and thread-safe. */
 final class RowSet {
@@ -27,6 +26,15 @@ final class RowSet {
 
   /** The usual size of the batch that takes a decoding past its limit. */
   private static final int LAST_BATCH_BYTES = 128 << 10;
+
+  /** A longer row is decoded alone, into an array of its exact size. */
+  private static final int MAX_COPIED_ROW_BYTES = 1 << 20;
+
+  /** Six bytes for each character of the longest request line. */
+  private static final int MAX_KEY_BYTES = 48 << 10;
+
+  /** Stands for a longer value, and equals no filter. */
+  private static final ColumnValue LONG_KEY = ColumnValue.ofText(" ".repeat(MAX_KEY_BYTES));
 
   private final byte[] json;
   private final int[] rowEnds;
@@ -45,7 +53,8 @@ final class RowSet {
 
   /**
    * Decodes the rows from {@code minOffset} to below {@code endOffset}, and stops after the batch
-   * that reaches {@code maxBytes} of memory. The scanned count includes gaps in the offsets.
+   * that reaches {@code maxBytes} of memory. A {@linkplain #isLargeRow large row} ends the rows
+   * before it. The scanned count includes gaps in the offsets.
    */
   static RowSet decode(ByteBuffer batches, long minOffset, long endOffset, int maxBytes) {
     long nextOffset = minOffset;
@@ -57,12 +66,18 @@ final class RowSet {
                     (long) batches.remaining() * ESTIMATED_COMPRESSION_RATIO));
     try (BufferSupplier buffers = BufferSupplier.create()) {
       for (RecordBatch batch : MemoryRecords.readableRecords(batches.slice()).batches()) {
-        try (CloseableIterator<Record> records = batch.streamingIterator(buffers)) {
-          while (records.hasNext()) {
-            Record record = records.next();
-            if (record.offset() >= minOffset && record.offset() < endOffset) {
-              builder.add(record.value());
+        try (RecordScanner records = new RecordScanner(batch, buffers)) {
+          while (records.advanceRecord() && records.getOffset() < endOffset) {
+            if (records.getOffset() < minOffset) {
+              continue;
             }
+            if (records.getValueLength() > MAX_COPIED_ROW_BYTES) {
+              long precedingCount = records.getOffset() - minOffset;
+              return builder.rowCount > 0
+                  ? builder.build(builder.rowCount, precedingCount)
+                  : readLargeRow(records, precedingCount + 1);
+            }
+            builder.add(ByteBuffer.wrap(records.readValue()));
           }
         }
         nextOffset = Math.clamp(batch.nextOffset(), minOffset, endOffset);
@@ -70,8 +85,17 @@ final class RowSet {
           break;
         }
       }
+    } catch (IOException e) {
+      throw new UncheckedIOException("a stored result batch does not decompress", e);
     }
     return builder.build(builder.rowCount, nextOffset - minOffset);
+  }
+
+  /** One thread at a time, because a row can take a tenth of the heap. */
+  private static synchronized RowSet readLargeRow(RecordScanner records, long scannedCount)
+      throws IOException {
+    byte[] row = records.readValue();
+    return new RowSet(row, new int[] {row.length}, 1, scannedCount);
   }
 
   /** Copies {@code rows}, in that order. */
@@ -84,6 +108,11 @@ final class RowSet {
   /** Returns the shared array, which callers must not modify. */
   byte[] getJson() {
     return json;
+  }
+
+  /** Returns whether this is one row, which is too large to be copied for each reader. */
+  boolean isLargeRow() {
+    return rowEnds.length == 1 && json.length > MAX_COPIED_ROW_BYTES;
   }
 
   int getRowCount() {
@@ -116,28 +145,57 @@ final class RowSet {
     return IntStream.range(searchResult < 0 ? -searchResult - 1 : searchResult, index.length)
         .takeWhile(position -> (int) (index[position] >> Integer.SIZE) == value.hashCode())
         .map(position -> (int) index[position])
-        .filter(row -> readValue(row, column).equals(value));
+        .filter(row -> readKey(row, column).equals(value));
   }
 
-  ColumnValue readValue(int row, String column) {
-    try (JsonParser parser = Json.FACTORY.createParser(json, getStart(row), getLength(row))) {
-      parser.nextToken();
-      for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-        parser.nextToken();
-        if (name.equals(column)) {
-          return ColumnValue.readFrom(parser);
-        }
-        parser.skipChildren();
+  /** Returns a value for comparisons with filters. */
+  ColumnValue readKey(int row, String column) {
+    return readValue(row, column, MAX_KEY_BYTES).orElse(LONG_KEY);
+  }
+
+  /** Returns nothing if the value's text has more than {@code maxBytes}. */
+  Optional<ColumnValue> readValue(int row, String column, long maxBytes) {
+    try (JsonParser parser = createParser(row)) {
+      if (!skipToValue(parser, column)) {
+        return Optional.of(ColumnValue.NULL);
       }
-      return ColumnValue.NULL;
+      return getLength(row) > maxBytes && measureValue(row, column) > maxBytes
+          ? Optional.empty()
+          : Optional.of(ColumnValue.readFrom(parser));
     } catch (IOException e) {
       throw new UncheckedIOException("result row " + row + " is not a JSON object", e);
     }
   }
 
+  private long measureValue(int row, String column) throws IOException {
+    try (JsonParser parser = createParser(row)) {
+      skipToValue(parser, column);
+      long start = parser.currentTokenLocation().getByteOffset();
+      parser.nextToken();
+      return parser.currentTokenLocation().getByteOffset() - start;
+    }
+  }
+
+  JsonParser createParser(int row) throws IOException {
+    return Json.FACTORY.createParser(json, getStart(row), getLength(row));
+  }
+
+  /** Moves a new {@code parser} to the value of {@code column}. Returns false if there is none. */
+  static boolean skipToValue(JsonParser parser, String column) throws IOException {
+    parser.nextToken();
+    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+      parser.nextToken();
+      if (name.equals(column)) {
+        return true;
+      }
+      parser.skipChildren();
+    }
+    return false;
+  }
+
   private long[] buildIndex(String column) {
     long[] index = new long[rowEnds.length];
-    Arrays.setAll(index, row -> createIndexEntry(readValue(row, column), row));
+    Arrays.setAll(index, row -> createIndexEntry(readKey(row, column), row));
     Arrays.sort(index);
     return index;
   }

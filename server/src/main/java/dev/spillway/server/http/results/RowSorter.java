@@ -67,10 +67,13 @@ final class RowSorter {
 
   /** A row that reports omitted groups sorts before the groups, so that a limit cannot hide it. */
   private Candidate readCandidate(RowSet page, int row) {
-    ColumnValue value = page.readValue(row, column);
+    // Parsing a string takes several times its length.
+    ColumnValue stored =
+        page.readValue(row, column, maxBytes / 4).orElseThrow(this::createSizeError);
+    ColumnValue value = query.isTimeOrder() ? stored.convertToTime() : stored;
     boolean isGroup =
         !value.equals(ColumnValue.NULL)
-            || page.readValue(row, "_omitted_group_count").equals(ColumnValue.NULL);
+            || page.readKey(row, "_omitted_group_count").equals(ColumnValue.NULL);
     return new Candidate(isGroup, value, scannedCount + row, page.getRow(row));
   }
 
@@ -84,12 +87,16 @@ final class RowSorter {
     }
     memoryBytes += candidate.getMemoryBytes();
     if (memoryBytes > maxBytes) {
-      throw new ApiException(
-          422,
-          "sort_too_large",
-          "order_by=%s exceeds the limit of %d bytes of sorted rows after %d rows; set a lower limit, or add a key filter"
-              .formatted(column, maxBytes, lastFirst.size()));
+      throw createSizeError();
     }
     lastFirst.add(candidate.copy());
+  }
+
+  private ApiException createSizeError() {
+    return new ApiException(
+        422,
+        "sort_too_large",
+        "order_by=%s exceeds the limit of %d bytes of sorted rows after %d rows; set a lower limit, or add a key filter"
+            .formatted(column, maxBytes, lastFirst.size()));
   }
 }

@@ -4,6 +4,7 @@ import dev.spillway.server.api.ClusterView;
 import dev.spillway.server.api.NodeService;
 import dev.spillway.server.http.protocol.ApiException;
 import dev.spillway.server.http.protocol.BodyOutput;
+import dev.spillway.server.http.protocol.EventStreams;
 import dev.spillway.server.http.protocol.Json;
 import dev.spillway.server.http.protocol.Response;
 import java.io.IOException;
@@ -40,7 +41,7 @@ final class Subscription implements Response.BodyWriter {
   @Override
   public void writeBody(BodyOutput output) throws IOException, InterruptedException {
     // An id without data dispatches no event, but lets a client resume before its first window.
-    output.write("retry: 500\n" + cursor.getEventId().formatField() + "\n");
+    output.write(EventStreams.RETRY_FIELD + cursor.getEventId().formatField() + "\n");
     try {
       followStream(output);
     } catch (NoSuchElementException e) {
@@ -84,8 +85,6 @@ final class Subscription implements Response.BodyWriter {
 
   private static void writeError(BodyOutput output, ApiException error)
       throws IOException, InterruptedException {
-    output.write("event: error\ndata: ");
-    output.write(Json.encode(error.getBody()));
-    output.write("\n\n");
+    output.write(EventStreams.formatError(Json.encode(error.getBody())));
   }
 }

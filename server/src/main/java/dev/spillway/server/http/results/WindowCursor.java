@@ -7,25 +7,34 @@ import dev.spillway.server.http.protocol.ApiException;
 import dev.spillway.server.http.protocol.BodyOutput;
 import dev.spillway.server.http.protocol.Json;
 import java.io.IOException;
+import java.util.function.UnaryOperator;
 
 /** Follows a view: one event per window, empty windows included. */
 final class WindowCursor implements Subscription.Cursor {
   private final int viewId;
-  private final WindowWriter writer;
+  private final UnaryOperator<WindowWriter> writerUpdate;
+  private WindowWriter writer;
 
   /** A time in the next window. */
   private long nextStartMillis;
 
-  WindowCursor(int viewId, WindowWriter writer, long nextStartMillis, WindowRange retained) {
+  /** {@code writerUpdate} runs before each window, and fails if the query is no longer valid. */
+  WindowCursor(
+      int viewId,
+      WindowWriter writer,
+      UnaryOperator<WindowWriter> writerUpdate,
+      long nextStartMillis,
+      WindowRange retained) {
     this.viewId = viewId;
     this.writer = writer;
+    this.writerUpdate = writerUpdate;
     this.nextStartMillis = nextStartMillis;
     checkRetained(retained);
   }
 
   @Override
   public EventId getEventId() {
-    return new EventId(viewId, nextStartMillis);
+    return new EventId(viewId, nextStartMillis, 0);
   }
 
   @Override
@@ -34,6 +43,7 @@ final class WindowCursor implements Subscription.Cursor {
     WindowPage page = snapshot.listWindows(nextStartMillis);
     checkRetained(page.range());
     for (Window window : page.windows()) {
+      writer = writerUpdate.apply(writer);
       WindowWriter.PreparedWindow prepared = writer.prepareWindow(window, page.range());
       nextStartMillis = window.endMillis();
       output.write(getEventId().formatField() + "data: ");

@@ -1,10 +1,12 @@
 package dev.spillway.server.http.results;
 
+import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.server.api.ResultStreams.Window;
 import dev.spillway.server.api.ResultStreams.WindowRange;
 import dev.spillway.server.http.protocol.BodyOutput;
 import dev.spillway.server.http.protocol.Json;
+import dev.spillway.server.http.protocol.Request;
 import java.io.IOException;
 import java.time.Duration;
 
@@ -30,6 +32,16 @@ final class WindowWriter {
     this.query = query;
   }
 
+  /** Returns a writer for the current definition of the view, if it has been replaced. */
+  @SuppressWarnings("ReferenceEquality") // equals would compare whole plans for each window
+  WindowWriter updateDefinition(Catalog catalog, Request request) {
+    return catalog
+        .findView(view.name())
+        .filter(current -> current != view && current.id() == view.id())
+        .map(current -> new WindowWriter(cache, current, RowQuery.parse(request, current)))
+        .orElse(this);
+  }
+
   /** Reads the first page, or sorts, so that most failures come before any byte is sent. */
   PreparedWindow prepareWindow(Window window, WindowRange published) {
     return new PreparedWindow(window, published);
@@ -46,6 +58,9 @@ final class WindowWriter {
 
     /** The bytes of the current page that are written. */
     private int pageOffset;
+
+    /** Whether the current page is one large row, which the query has selected. */
+    private boolean isLargeRowSelected;
 
     private PreparedWindow(Window window, WindowRange published) {
       this.window = window;
@@ -108,6 +123,7 @@ final class WindowWriter {
         needsSeparator = true;
       }
       pageOffset = 0;
+      isLargeRowSelected = false;
       scannedCount += page.getScannedCount();
       matchedCount += page.getMatchedCount();
       remainingQuery = remainingQuery.reduceLimit(page.getRowCount());
@@ -115,8 +131,12 @@ final class WindowWriter {
     }
 
     private RowSet getPage() {
-      WindowCache.Key key = new WindowCache.Key(view.id(), window, scannedCount, remainingQuery);
-      return cache.awaitRows(key, System.nanoTime() - recentUntilNanos < 0);
+      WindowCache.Key key =
+          new WindowCache.Key(
+              view.id(), window, scannedCount, isLargeRowSelected ? RowQuery.ALL : remainingQuery);
+      RowSet page = cache.awaitRows(key, System.nanoTime() - recentUntilNanos < 0);
+      isLargeRowSelected = page.isLargeRow() && query.orderColumn() == null;
+      return page;
     }
   }
 }

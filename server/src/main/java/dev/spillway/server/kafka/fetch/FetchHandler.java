@@ -29,8 +29,10 @@ public final class FetchHandler implements ApiHandler {
   private final ResponseBudget budget = new ResponseBudget(System.nanoTime());
   private final NodeService node;
   private final MetadataCache cache;
+  private final FetchMemory memory;
 
-  public FetchHandler(NodeService node, MetadataCache cache) {
+  public FetchHandler(NodeService node, MetadataCache cache, long maxResponseBytes) {
+    this.memory = new FetchMemory(maxResponseBytes);
     this.node = node;
     this.cache = cache;
     node.getResults().addPublishListener(waiters::notifyWaiters);
@@ -65,7 +67,7 @@ public final class FetchHandler implements ApiHandler {
       }
     }
     CompletableFuture<FetchResponseData> response =
-        new FetchOperation(node, cache, budget, request, body, List.copyOf(reads.values()))
+        new FetchOperation(node, cache, budget, memory, request, body, List.copyOf(reads.values()))
             .start(waiters);
     var _ =
         response.thenAccept(

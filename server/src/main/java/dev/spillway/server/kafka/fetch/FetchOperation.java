@@ -1,12 +1,14 @@
 package dev.spillway.server.kafka.fetch;
 
 import dev.spillway.server.api.NodeService;
+import dev.spillway.server.kafka.fetch.FetchMemory.Reservation;
 import dev.spillway.server.kafka.metadata.ClusterMetadata;
 import dev.spillway.server.kafka.metadata.MetadataCache;
 import dev.spillway.server.kafka.wire.ClientSession;
 import dev.spillway.server.kafka.wire.Request;
 import io.netty.channel.EventLoop;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -29,7 +31,10 @@ final class FetchOperation {
   private final NodeService node;
   private final MetadataCache cache;
   private final ResponseBudget budget;
-  private final FetchRequestData body;
+  private final FetchMemory memory;
+  private final int maxWaitMillis;
+  private final int minBytes;
+  private final int maxBytes;
   private final List<PartitionRead> partitions;
   private final EventLoop eventLoop;
   private final ClientSession session;
@@ -45,13 +50,17 @@ final class FetchOperation {
       NodeService node,
       MetadataCache cache,
       ResponseBudget budget,
+      FetchMemory memory,
       Request request,
       FetchRequestData body,
       List<PartitionRead> partitions) {
     this.node = node;
     this.cache = cache;
     this.budget = budget;
-    this.body = body;
+    this.memory = memory;
+    this.maxWaitMillis = Math.clamp(body.maxWaitMs(), 0, MAX_WAIT_MILLIS);
+    this.minBytes = body.minBytes();
+    this.maxBytes = Math.clamp(body.maxBytes(), 1, MAX_RESPONSE_BYTES);
     this.partitions = partitions;
     this.eventLoop = request.getEventLoop();
     this.session = request.getSession();
@@ -68,11 +77,7 @@ final class FetchOperation {
   CompletableFuture<FetchResponseData> start(PublicationWaiters waiters) {
     Runnable waiter = () -> eventLoop.execute(this::readPartitions);
     partitions.forEach(partition -> waiters.add(partition.access.streamId(), waiter));
-    Future<?> timeout =
-        eventLoop.schedule(
-            this::onTimeout,
-            Math.clamp(body.maxWaitMs(), 0, MAX_WAIT_MILLIS),
-            TimeUnit.MILLISECONDS);
+    Future<?> timeout = eventLoop.schedule(this::onTimeout, maxWaitMillis, TimeUnit.MILLISECONDS);
     var _ =
         response.whenComplete(
             (_, _) -> {
@@ -99,7 +104,7 @@ final class FetchOperation {
     }
     var reads =
         partitions.stream()
-            .map(partition -> partition.read(node, partitionBytes))
+            .map(partition -> partition.read(node, partitionBytes, memory, decompress))
             .toArray(CompletableFuture<?>[]::new);
     var _ =
         CompletableFuture.allOf(reads)
@@ -109,20 +114,46 @@ final class FetchOperation {
   }
 
   private void onReadsComplete(boolean isReduced) {
+    for (PartitionRead partition : partitions) {
+      Optional<Reservation> denied = partition.findDeniedReservation();
+      if (denied.isPresent()) {
+        discardResults();
+        awaitMemory(partition, denied.get());
+        return;
+      }
+    }
     reading = false;
     long byteCount = partitions.stream().mapToLong(PartitionRead::getByteCount).sum();
     ClusterMetadata metadata = cache.getMetadata();
     if (timedOut
-        || byteCount >= body.minBytes()
+        || byteCount >= minBytes
         || (isReduced && byteCount > 0)
         || partitions.stream().anyMatch(partition -> partition.needsAnswer(metadata))) {
       sendResponse();
-    } else if (publishedDuringRead) {
+      return;
+    }
+    // A poll that waits for minBytes holds no memory. It reads again when it ends.
+    discardResults();
+    resultsDiscarded = byteCount > 0;
+    if (publishedDuringRead) {
       readPartitions();
-    } else if (byteCount > 0) {
-      // A poll that waits for minBytes holds no memory. It reads again when it ends.
-      partitions.forEach(PartitionRead::discardResult);
-      resultsDiscarded = true;
+    }
+  }
+
+  /** Answers with the rows of {@code partition} alone, so that a waiting fetch holds no memory. */
+  private void awaitMemory(PartitionRead partition, Reservation reservation) {
+    CompletableFuture<Void> grant = reservation.acquire();
+    var _ = response.whenComplete((_, _) -> grant.cancel(false));
+    var _ =
+        grant
+            .thenComposeAsync(_ -> partition.repeatRead(node, memory, decompress), eventLoop)
+            .thenRunAsync(this::sendResponse, eventLoop);
+  }
+
+  private void discardResults() {
+    for (PartitionRead partition : partitions) {
+      partition.discardResult();
+      partition.takeReservation().ifPresent(Reservation::release);
     }
   }
 
@@ -137,15 +168,30 @@ final class FetchOperation {
 
   private void sendResponse() {
     try {
-      response.complete(createResponse());
+      if (!response.isDone()) {
+        response.complete(createResponse());
+      }
     } catch (RuntimeException e) {
       response.completeExceptionally(e);
+    }
+    // Queued behind the write of the response.
+    eventLoop.execute(
+        () ->
+            partitions.forEach(
+                partition -> partition.takeReservation().ifPresent(this::releaseAfterWrite)));
+  }
+
+  private void releaseAfterWrite(Reservation reservation) {
+    if (reservation.isLarge()) {
+      session.runAfterSending(reservation::release);
+    } else {
+      reservation.release();
     }
   }
 
   private FetchResponseData createResponse() {
     ClusterMetadata metadata = cache.getMetadata();
-    int remainingBytes = Math.clamp(body.maxBytes(), 1, MAX_RESPONSE_BYTES);
+    int remainingBytes = maxBytes;
     var data = new FetchResponseData();
     List<FetchableTopicResponse> topics = data.responses();
     for (PartitionRead partition : partitions) {

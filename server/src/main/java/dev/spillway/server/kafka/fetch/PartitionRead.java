@@ -1,16 +1,22 @@
 package dev.spillway.server.kafka.fetch;
 
 import dev.spillway.log.Leadership;
+import dev.spillway.log.UnavailableException;
 import dev.spillway.log.state.Member;
 import dev.spillway.server.api.NodeService;
 import dev.spillway.server.api.ResultStreams.FetchResult;
 import dev.spillway.server.api.ResultStreams.OffsetRange;
+import dev.spillway.server.kafka.fetch.FetchMemory.Reservation;
 import dev.spillway.server.kafka.metadata.ClusterMetadata;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.jspecify.annotations.Nullable;
 
 /** One partition of a Fetch request, and the outcome of its latest read. */
 final class PartitionRead {
@@ -39,6 +45,14 @@ final class PartitionRead {
   /** The node to which the latest read leaves a large window, or -1 if it reads any window. */
   private int ownerId = -1;
 
+  /** The memory that this partition holds. */
+  private @Nullable Reservation reservation;
+
+  /** The memory without which the latest read has no rows. */
+  private @Nullable Reservation deniedReservation;
+
+  private boolean isUnavailable;
+
   /** {@code leaderEpoch} is the one that the consumer knows. */
   PartitionRead(
       String topicName,
@@ -66,24 +80,62 @@ final class PartitionRead {
   }
 
   /** The outcome is visible to whatever depends on the returned future, which never fails. */
-  CompletableFuture<?> read(NodeService node, int availableBytes) {
+  CompletableFuture<?> read(
+      NodeService node, int availableBytes, FetchMemory memory, boolean decompress) {
     maxBytes = Math.max(1, Math.min(requestedBytes, availableBytes));
+    deniedReservation = null;
     if (!access.isGranted()) {
       return CompletableFuture.completedFuture(result);
     }
-    return fetchBatches(node)
-        .thenCompose(first -> confirmEndOffset(node, first))
+    Predicate<List<ByteBuffer>> admission = batches -> tryReserve(memory, batches, decompress);
+    return fetchBatches(node, admission)
+        .thenCompose(first -> confirmEndOffset(node, first, admission))
         .handle(
             (fetched, failure) -> {
               result = failure == null ? fetched : NO_RESULT;
               error = failure == null ? checkRange(fetched) : StreamAccess.toError(failure);
+              isUnavailable = failure != null && failure.getCause() instanceof UnavailableException;
               boolean isSkipped =
                   error == Errors.NONE
                       && getByteCount() == 0
+                      && deniedReservation == null
                       && offset < result.range().endOffset();
               readReplicaId = isSkipped ? ownerId : -1;
               return result;
             });
+  }
+
+  private boolean tryReserve(FetchMemory memory, List<ByteBuffer> batches, boolean decompress) {
+    Reservation required = memory.createReservation(batches, decompress, maxBytes);
+    if (reservation != null && reservation.byteCount() >= required.byteCount()) {
+      return true;
+    }
+    takeReservation().ifPresent(Reservation::release);
+    if (required.tryAcquire()) {
+      reservation = required;
+      return true;
+    }
+    // More rows may be published during the wait.
+    deniedReservation =
+        new Reservation(required.pool(), required.byteCount() + maxBytes, required.isLarge());
+    return false;
+  }
+
+  Optional<Reservation> findDeniedReservation() {
+    return Optional.ofNullable(deniedReservation);
+  }
+
+  /** Repeats the latest read, with the denied reservation, which the caller has acquired. */
+  CompletableFuture<?> repeatRead(NodeService node, FetchMemory memory, boolean decompress) {
+    reservation = deniedReservation;
+    return read(node, maxBytes, memory, decompress);
+  }
+
+  /** The caller must release the reservation. */
+  Optional<Reservation> takeReservation() {
+    Optional<Reservation> taken = Optional.ofNullable(reservation);
+    reservation = null;
+    return taken;
   }
 
   int getRequestedBytes() {
@@ -91,12 +143,17 @@ final class PartitionRead {
   }
 
   void discardResult() {
-    result = NO_RESULT;
+    result = new FetchResult(result.range(), NO_RESULT.batches());
   }
 
-  /** Returns whether the consumer must learn of an error or a redirect at once. */
+  /**
+   * Returns whether the consumer must learn of an error or a redirect at once. It would ask for
+   * unavailable rows again without a pause.
+   */
   boolean needsAnswer(ClusterMetadata metadata) {
-    return error != Errors.NONE || readReplicaId >= 0 || isLeaderOutdated(metadata);
+    return (error != Errors.NONE && !isUnavailable)
+        || readReplicaId >= 0
+        || isLeaderOutdated(metadata);
   }
 
   /**
@@ -117,7 +174,7 @@ final class PartitionRead {
       Member replica = metadata.getReadReplica(access.streamId(), partition);
       if (!metadata.isLocal(replica)) {
         readReplicaId = replica.nodeId();
-        result = new FetchResult(result.range(), NO_RESULT.batches());
+        discardResult();
       }
     }
   }
@@ -154,19 +211,28 @@ final class PartitionRead {
         .setRecords(records);
   }
 
-  private CompletableFuture<FetchResult> fetchBatches(NodeService node) {
+  private CompletableFuture<FetchResult> fetchBatches(
+      NodeService node, Predicate<List<ByteBuffer>> admission) {
     long maxWindowRows = ownerId < 0 ? Long.MAX_VALUE : Leadership.MAX_SERVED_WINDOW_ROWS;
     return node.getResults()
-        .fetch(access.streamId(), partition, offset, maxBytes, maxWindowRows, access::canRead);
+        .fetch(
+            access.streamId(),
+            partition,
+            offset,
+            maxBytes,
+            maxWindowRows,
+            access::canRead,
+            admission);
   }
 
   /**
    * An offset past the end usually comes from a node that is ahead of this one. OFFSET_OUT_OF_RANGE
    * would make the consumer skip or repeat rows, so it needs proof that this node is current.
    */
-  private CompletableFuture<FetchResult> confirmEndOffset(NodeService node, FetchResult first) {
+  private CompletableFuture<FetchResult> confirmEndOffset(
+      NodeService node, FetchResult first, Predicate<List<ByteBuffer>> admission) {
     return offset > first.range().endOffset()
-        ? node.getValues(BARRIER_PREFIX).thenCompose(_ -> fetchBatches(node))
+        ? node.getValues(BARRIER_PREFIX).thenCompose(_ -> fetchBatches(node, admission))
         : CompletableFuture.completedFuture(first);
   }
 

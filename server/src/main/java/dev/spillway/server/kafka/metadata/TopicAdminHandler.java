@@ -30,7 +30,9 @@ public final class TopicAdminHandler {
   public CreateTopicsResponseData createTopics(Request request) {
     ClusterMetadata metadata = cache.getMetadata();
     var response = new CreateTopicsResponseData();
-    for (var topic : request.parseBody(CreateTopicsRequestData::new).topics()) {
+    var topics = request.parseBody(CreateTopicsRequestData::new).topics();
+    Request.checkEntryCount(topics.size());
+    for (var topic : topics) {
       var result = new CreatableTopicResult().setName(topic.name());
       if (!request.getSession().getUser().canDescribe(topic.name())) {
         result.setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code());
@@ -50,9 +52,11 @@ public final class TopicAdminHandler {
 
   public DescribeConfigsResponseData describeConfigs(Request request) {
     ClusterMetadata metadata = cache.getMetadata();
+    var resources = request.parseBody(DescribeConfigsRequestData::new).resources();
+    Request.checkEntryCount(resources.size());
     return new DescribeConfigsResponseData()
         .setResults(
-            request.parseBody(DescribeConfigsRequestData::new).resources().stream()
+            resources.stream()
                 .map(
                     resource ->
                         describeResource(metadata, request.getSession().getUser(), resource))

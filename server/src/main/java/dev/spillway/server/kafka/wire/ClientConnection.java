@@ -57,7 +57,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private final long openedNanos = System.nanoTime();
   private long frameStartNanos = openedNanos;
   private long writeProgressNanos = openedNanos;
-  private int unsentResponseCount;
+  private long unsentBytes;
   private boolean waitingForMemory;
   private boolean closing;
 
@@ -128,12 +128,20 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     } else if (frames.getPartialFrameLength() > 0
         && nowNanos - frameStartNanos > stallTimeoutNanos) {
       close("a request frame stayed incomplete");
-    } else if (unsentResponseCount > 0 && nowNanos - writeProgressNanos > writeTimeout.toNanos()) {
-      // A reset frees the socket's unsent bytes, which a normal close would keep.
-      channel.config().setOption(ChannelOption.SO_LINGER, 0);
-      close("the client does not read its responses");
+    } else if (unsentBytes > 0 && nowNanos - writeProgressNanos > writeTimeout.toNanos()) {
+      abort("the client does not read its responses");
     } else if (exchanges.isEmpty() && nowNanos - frameStartNanos > limits.idleTimeout().toNanos()) {
       close("the connection is idle");
+    }
+  }
+
+  /** A reset frees the unsent bytes, which a normal close, and a TLS handler, would keep. */
+  void abort(String reason) {
+    LOG.debug("Resetting Kafka connection from {}: {}", channel.remoteAddress(), reason);
+    closing = true;
+    if (channel.isOpen()) {
+      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+      var _ = channel.pipeline().firstContext().close();
     }
   }
 
@@ -190,9 +198,15 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         }
       }
       channel.config().setAutoRead(!frames.hasUnreadInput());
+      reportBufferedBytes();
     } catch (RuntimeException e) {
       closeAfterFailure(e);
     }
+  }
+
+  private void reportBufferedBytes() {
+    connections.setBufferedBytes(
+        this, channel.isActive() ? unsentBytes + frames.getBufferedBytes() : 0);
   }
 
   private void answerSaslToken(ByteBuffer frame, Function<byte[], Optional<byte[]>> tokenHandler) {
@@ -257,9 +271,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   private void writeFrame(ByteBuf frame) {
     int length = frame.readableBytes();
-    if (unsentResponseCount++ == 0) {
+    if (unsentBytes == 0) {
       writeProgressNanos = System.nanoTime();
     }
+    unsentBytes += length;
     connections.addResponseBytes(length);
     var _ =
         channel.write(
@@ -281,7 +296,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void operationComplete(ChannelProgressiveFuture future) {
       connections.addResponseBytes(-length);
-      unsentResponseCount--;
+      unsentBytes -= length;
+      reportBufferedBytes();
     }
   }
 }

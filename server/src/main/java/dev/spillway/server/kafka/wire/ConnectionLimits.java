@@ -10,7 +10,7 @@ import java.time.Duration;
  * @param maxRequestBytes total size of unanswered requests; at the limit producers' sockets are not
  *     read
  * @param maxResponseBytes total size of unsent responses; above a quarter of it, stalled readers
- *     are disconnected
+ *     are disconnected, and above twice as much, those that have held memory longest
  * @param stallTimeout time allowed to authenticate, to send one frame or to read more of a response
  * @param idleTimeout time without a request after which a connection is closed
  */

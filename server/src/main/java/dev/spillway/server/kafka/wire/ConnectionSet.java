@@ -2,8 +2,12 @@ package dev.spillway.server.kafka.wire;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 
 /** The connections of one event loop and their share of the memory limits. Single-threaded. */
@@ -22,6 +26,11 @@ final class ConnectionSet {
   private long requestBytes;
   private long responseBytes;
 
+  /** Each connection's unsent responses and unprocessed input. The longest holder is first. */
+  private final SequencedMap<ClientConnection, Long> bufferedBytes = new LinkedHashMap<>();
+
+  private long totalBufferedBytes;
+
   ConnectionSet(ConnectionLimits limits, int eventLoopCount) {
     this.limits = limits;
     this.maxRequestBytes = limits.maxRequestBytes() / eventLoopCount;
@@ -35,6 +44,38 @@ final class ConnectionSet {
   void remove(ClientConnection connection) {
     connections.remove(connection);
     waitingConnections.remove(connection);
+    recordBufferedBytes(connection, 0);
+  }
+
+  /**
+   * Closes the longest holders while the buffers exceed twice the response limit. The largest
+   * holder is exempt, because one row can be larger than that.
+   */
+  void setBufferedBytes(ClientConnection connection, long byteCount) {
+    recordBufferedBytes(connection, byteCount);
+    long limitBytes = 2 * maxResponseBytes;
+    if (totalBufferedBytes <= limitBytes) {
+      return;
+    }
+    var largest =
+        Map.Entry.copyOf(Collections.max(bufferedBytes.entrySet(), Map.Entry.comparingByValue()));
+    while (totalBufferedBytes - largest.getValue() > limitBytes) {
+      ClientConnection oldest =
+          bufferedBytes.keySet().stream()
+              .filter(holder -> !holder.equals(largest.getKey()))
+              .findFirst()
+              .orElseThrow();
+      recordBufferedBytes(oldest, 0);
+      oldest.abort("the node needs the memory of its buffers");
+    }
+  }
+
+  private void recordBufferedBytes(ClientConnection connection, long byteCount) {
+    Long previous =
+        byteCount == 0
+            ? bufferedBytes.remove(connection)
+            : bufferedBytes.put(connection, byteCount);
+    totalBufferedBytes += byteCount - (previous == null ? 0 : previous);
   }
 
   /** The last reservation may exceed the limit, so that small frames cannot starve a large one. */

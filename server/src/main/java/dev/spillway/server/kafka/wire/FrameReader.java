@@ -45,6 +45,11 @@ final class FrameReader {
     return !input.isEmpty();
   }
 
+  /** Returns the memory of the socket buffers that have unread input. */
+  long getBufferedBytes() {
+    return input.isEmpty() ? 0 : input.stream().mapToLong(ByteBuf::capacity).sum();
+  }
+
   /** Returns the length of the frame that is admitted but incomplete, or 0. */
   int getPartialFrameLength() {
     return partialFrame == null ? 0 : partialFrame.capacity();

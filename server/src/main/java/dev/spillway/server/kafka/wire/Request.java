@@ -29,14 +29,16 @@ public final class Request {
 
   /** Parses the body with the constructor of a message class. Call it once. */
   public <T> T parseBody(BiFunction<Readable, Short, T> parser) {
-    return parser.apply(new ByteBufferAccessor(body), getVersion());
+    ByteBuffer bytes =
+        OffsetCommitVersion1.matches(header) ? OffsetCommitVersion1.convertBody(body) : body;
+    return parser.apply(new ByteBufferAccessor(bytes), getVersion());
   }
 
-  /** Bounds the partitions or groups of a request in which each causes work on the main loop. */
+  /** Bounds the entries of a request in which each causes work or enlarges the response. */
   public static void checkEntryCount(int count) {
     if (count > MAX_ENTRY_COUNT) {
       throw new InvalidRequestException(
-          "a request may name at most " + MAX_ENTRY_COUNT + " partitions or groups");
+          "a request may name at most " + MAX_ENTRY_COUNT + " topics, partitions or groups");
     }
   }
 
@@ -45,7 +47,9 @@ public final class Request {
   }
 
   public short getVersion() {
-    return header.apiVersion();
+    return OffsetCommitVersion1.matches(header)
+        ? OffsetCommitVersion1.CONVERTED_VERSION
+        : header.apiVersion();
   }
 
   public String getClientId() {

@@ -41,6 +41,7 @@ public final class QueryFuzzTest {
                   Right.READ,
                   _ -> new CompletableFuture<>(),
                   RowQuery.FILTER_PREFIX,
+                  RowQuery.JSON_FILTER_PREFIX,
                   "order_by",
                   "limit",
                   "from")));
@@ -50,6 +51,7 @@ public final class QueryFuzzTest {
     List<byte[]> seeds =
         Stream.of(
                 "/v/a%20b/w?key.s=x&key.s=null&key.b=TRUE&order_by=-n&limit=10&from=1700000000000",
+                "/v/a/w?key_json.s=%22x%22&key_json.d=1.50e3&key_json.b=null",
                 "/v/a/w?key.d=1.50e3&key.n=-7&key.w=2030-01-31T12:00:00Z",
                 "/v/a/w?key.w=%2B292278993-01-31T12:00:00Z&from=2030-01-31T12:00:00+01:00")
             .map(url -> url.getBytes(ISO_8859_1))
