@@ -6,8 +6,9 @@
 
 **Fix.** `StallDetector` marks each connection that is accepted or read between a stall of over 5 s and the first poll that empties the backlog. Its requests get 503, except reads.
 A request that waited over a minute inside the process gets 503 too.
+A marked Kafka connection is closed at its next Produce, OffsetCommit or DeleteGroups, and the client retries.
 
-**Test.** `PausedEndpointTest`.
+**Tests.** `PausedEndpointTest` and `ConnectionTest.appendsNoBatchThatMayHaveWaitedThroughAPause`.
 
 **Cost.** Until about 20 ms after the backlog is empty, new writes also get 503.
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.spillway.server.api.ClientSecurity;
 import dev.spillway.server.api.NodeService;
+import dev.spillway.server.api.StallDetector;
 import dev.spillway.server.kafka.fetch.FetchHandler;
 import dev.spillway.server.kafka.fetch.ListOffsetsHandler;
 import dev.spillway.server.kafka.group.GroupAdminHandler;
@@ -35,6 +36,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
@@ -98,7 +100,12 @@ public final class KafkaServer implements AutoCloseable {
   }
 
   /** Until this call, clients' connections are refused, which makes them back off. */
-  public synchronized void startListening() throws IOException {
+  public void startListening() throws IOException {
+    startListening(System::nanoTime);
+  }
+
+  synchronized void startListening(LongSupplier nanoClock) throws IOException {
+    StallDetector.watchListener(bootstrap, nanoClock);
     listener = EventLoops.bind(bootstrap, address);
   }
 

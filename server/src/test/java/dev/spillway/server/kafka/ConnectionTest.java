@@ -87,6 +87,28 @@ class ConnectionTest {
   }
 
   @Test
+  void appendsNoBatchThatMayHaveWaitedThroughAPause() throws Exception {
+    client.negotiateVersions();
+    var isSent = new CompletableFuture<Void>();
+    cluster.sequencer =
+        _ -> {
+          outcomes.add(new CompletableFuture<>());
+          isSent.join();
+          cluster.pausedNanos = Duration.ofMinutes(11).toNanos();
+          return CompletableFuture.completedFuture(FakeCluster.commitAt(0));
+        };
+    try (var pausing = new RawClient(cluster.getPort(0))) {
+      pausing.send(createProduce(createBatch(0, 0, 1, "a")), 9);
+      waitUntil(() -> outcomes.size() == 1);
+      client.send(createProduce(createBatch(0, 1, 1, "b")), 9);
+      isSent.complete(null);
+
+      assertThat(client.isClosedByServer()).isTrue();
+      assertThat(cluster.appends).hasSize(1);
+    }
+  }
+
+  @Test
   void stopsReadingAtTheMemoryLimitAndResumes() throws Exception {
     var peakPendingCount = new AtomicLong();
     var sequencer = cluster.sequencer;

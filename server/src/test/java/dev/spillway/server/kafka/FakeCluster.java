@@ -82,6 +82,7 @@ final class FakeCluster implements AutoCloseable {
   final Set<Integer> isolatedNodeIds = ConcurrentHashMap.newKeySet();
   volatile Function<ProducerBatch, CompletableFuture<AppendResult>> sequencer =
       batch -> completedFuture(commitAt(batch.key().sequence()));
+  volatile long pausedNanos;
   volatile Runnable onReadBarrier = () -> {};
   volatile String lastReadPrefix = "";
   volatile long clusterTimeMillis = ARRIVAL_MILLIS;
@@ -128,7 +129,7 @@ final class FakeCluster implements AutoCloseable {
             registry,
             limits,
             new ProducerThrottle(Double.MAX_VALUE, System.nanoTime()));
-    server.startListening();
+    server.startListening(() -> pausedNanos);
     servers.put(nodeId, server);
     setLive(nodeId, true);
   }

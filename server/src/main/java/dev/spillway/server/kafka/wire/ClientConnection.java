@@ -1,5 +1,6 @@
 package dev.spillway.server.kafka.wire;
 
+import dev.spillway.server.api.StallDetector;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -13,7 +14,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.EnumSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -42,6 +45,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   /** One such frame per connection needs no free memory, so producers cannot delay a Fetch. */
   private static final int MAX_EXEMPT_FRAME_BYTES = 2048;
+
+  private static final Set<ApiKeys> WRITING_APIS =
+      EnumSet.of(ApiKeys.PRODUCE, ApiKeys.OFFSET_COMMIT, ApiKeys.DELETE_GROUPS);
 
   private record Exchange(Request request, CompletableFuture<? extends ApiMessage> response) {}
 
@@ -225,6 +231,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     Exchange exchange;
     try {
       var request = new Request(frame, session);
+      if (WRITING_APIS.contains(request.getApiKey()) && StallDetector.isStale(channel)) {
+        throw new InvalidRequestException(
+            request.getApiKey().name + " may have waited through a pause of this node");
+      }
       exchange = new Exchange(request, handler.handle(request));
     } catch (RuntimeException e) {
       connections.releaseRequestBytes(frame.capacity());
