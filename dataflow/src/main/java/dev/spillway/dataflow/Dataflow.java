@@ -112,7 +112,7 @@ public final class Dataflow {
     if (pipeline != null && pipeline.getIncarnation() != incarnation) {
       closePipeline();
     }
-    if (pipeline == null && incarnation != 0) {
+    if (pipeline == null && incarnation != 0 && !log.getState().isImportingDeadLetters()) {
       ComputeQueue queue = new ComputeQueue(environment.mainLoop(), config.getMaxQueuedBytes());
       NodeContext context =
           new NodeContext(

@@ -39,4 +39,7 @@ public record BatchRange(
         && declaredCount == previous.declaredCount
         && firstRecord == previous.firstRecord + previous.recordCount;
   }
+
+  /** The poison reason of a record whose dead letter is published already, and needs no other. */
+  public static final String PUBLISHED_REASON = "(published)";
 }

@@ -49,7 +49,9 @@ final class TaskOutput {
       int viewIndex,
       String reason,
       @Nullable ByteBuffer payload) {
-    pendingDeadLetters.add(new DeadLetter(range, recordIndex, 1, viewIndex, reason, payload));
+    if (!reason.equals(BatchRange.PUBLISHED_REASON)) {
+      pendingDeadLetters.add(new DeadLetter(range, recordIndex, 1, viewIndex, reason, payload));
+    }
     DeadLetterSection section = getSection(viewIndex);
     section.recordCount++;
     if (viewIndex != ALL_VIEWS) {
@@ -60,7 +62,9 @@ final class TaskOutput {
   /** Every range of an invalid batch counts its own records; the first one reports the batch. */
   void rejectBatch(BatchRange range, String reason) {
     getSection(ALL_VIEWS).recordCount += range.recordCount();
-    if (range.firstRecord() == 0 && range.recordCount() > 0) {
+    Map<Integer, String> marks = range.poisonReasons();
+    boolean isPublished = marks != null && marks.containsValue(BatchRange.PUBLISHED_REASON);
+    if (range.firstRecord() == 0 && range.recordCount() > 0 && !isPublished) {
       pendingDeadLetters.add(
           new DeadLetter(range, 0, range.declaredCount(), ALL_VIEWS, reason, range.batch()));
     }

@@ -114,6 +114,9 @@ public sealed interface Command {
   record RestoreWindowVersion(ViewDefinition view, long startMillis, long inputEndMillis)
       implements Command {}
 
+  /** Ends {@link SequencerState#isImportingDeadLetters}. */
+  record FinishDeadLetterImport() implements Command {}
+
   /** Appends a chunk to the jar with {@code hash}. Rejected unless it is the jar's next one. */
   record StoreJarChunk(String hash, int chunkIndex, int chunkCount, ChunkDescriptor chunk)
       implements Command {}

@@ -82,6 +82,7 @@ final class CommandCodec {
         view.writeTo(writer.writeByte(83).writeByte(PlanEncoding.VERSION));
         writer.writeVarLong(start).writeVarLong(inputEnd);
       }
+      case Command.FinishDeadLetterImport() -> writer.writeByte(84);
       case Command.Barrier() -> writer.writeByte(13);
       case Command.ArchiveResults archive -> {
         writer.writeByte(20).writeVarInt(archive.streamId()).writeVarInt(archive.historyId());
@@ -149,6 +150,7 @@ final class CommandCodec {
               PlanEncoding.readVersioned(reader, ViewDefinition::readFrom),
               reader.readVarLong(),
               reader.readVarLong());
+      case 84 -> new Command.FinishDeadLetterImport();
       case 11 -> {
         // Up to entry version 3, a mark applied to all views.
         int tableId = reader.readVarInt();

@@ -213,6 +213,12 @@ final class OutputState {
                 new PendingWindow.Definition(id, name, getVersion(start), start, keyGroupCount)));
   }
 
+  /** Makes the windows from the one at {@code timeMillis} unpublished again. */
+  PendingWindow reopenWindow(long timeMillis, int keyGroupCount) {
+    nextWindowStart = Math.min(nextWindowStart, getWindowStart(timeMillis));
+    return getOrCreateWindow(timeMillis, keyGroupCount);
+  }
+
   void advance(long windowCount) {
     pendingWindows.remove(nextWindowStart);
     nextWindowStart += windowCount * getWindowMillis();

@@ -59,6 +59,8 @@ public final class SequencerState {
   /** Whether the retention was lowered since the last outage, which ends the delay for results. */
   private boolean isRetentionLowered;
 
+  private boolean isImportingDeadLetters;
+
   /** Returns 0 until the cluster is created. */
   public long getClusterId() {
     return clusterId;
@@ -99,6 +101,15 @@ public final class SequencerState {
 
   public Map<String, Long> getRevisions() {
     return Map.copyOf(revisionsBySubject);
+  }
+
+  /**
+   * Returns whether input of entry version 3 must be aggregated again, and the records that are
+   * dead letters already have no marks yet. Meanwhile input is refused, and nothing may be
+   * aggregated.
+   */
+  public boolean isImportingDeadLetters() {
+    return isImportingDeadLetters;
   }
 
   public Membership getMembership() {
@@ -163,6 +174,9 @@ public final class SequencerState {
 
   public void apply(SequencerEntry entry, StateListener listener) {
     entryCount++;
+    if (isReplayingVersion3() && entry.version() > 4) {
+      isImportingDeadLetters = windows.reopenDeadLetters();
+    }
     entryVersion = entry.version();
     advanceTime(entry.timeMillis());
     windows.closeSlices(timeMillis);
@@ -249,6 +263,10 @@ public final class SequencerState {
         yield true;
       }
       case Command.RestoreWindowVersion command -> windows.restoreVersion(command, settings);
+      case Command.FinishDeadLetterImport() -> {
+        isImportingDeadLetters = false;
+        yield true;
+      }
       case Command.Barrier() -> true;
       case Command.ExtendArchive command ->
           !command.archive().chunk().hasStaleReplica(getMembership())
@@ -379,7 +397,7 @@ public final class SequencerState {
       boolean isOutdated = InputPlans.hasChanged(this, batch.tableId(), command.catalogVersion());
       AppendResult outcome =
           sequence(
-              isStale || isOutdated ? batch.toRefused() : batch,
+              isStale || isOutdated || isImportingDeadLetters ? batch.toRefused() : batch,
               ProposalId.getIncarnation(chunkId));
       outcomes.add(outcome);
       if (outcome.status() == Status.COMMITTED) {
@@ -445,6 +463,7 @@ public final class SequencerState {
     deduplication.writeTo(writer);
     poisonedRecords.writeTo(writer);
     values.writeTo(writer);
+    writer.writeBoolean(isImportingDeadLetters);
     writer.writeBoolean(isRetentionLowered).writeVarInt(revisionsBySubject.size());
     revisionsBySubject.forEach(
         (subject, revision) -> writer.writeString(subject).writeVarLong(revision));
@@ -479,6 +498,7 @@ public final class SequencerState {
     state.poisonedRecords.restore(reader);
     state.values.putWithoutLimit(KeyValueStore.readEntries(reader));
     if (reader.getVersion() > 4) {
+      state.isImportingDeadLetters = reader.readBoolean();
       state.isRetentionLowered = reader.readBoolean();
       for (int count = reader.readCount(); count > 0; count--) {
         state.revisionsBySubject.put(reader.readString(), reader.readVarLong());

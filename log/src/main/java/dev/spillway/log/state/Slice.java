@@ -17,7 +17,7 @@ import java.util.stream.Collectors;
  * complete pane or a published window of every output.
  */
 public final class Slice {
-  private final TablePlan plan;
+  private TablePlan plan;
   private final long startMillis;
   private final long endMillis;
   private final NavigableMap<Integer, CoverUnit> units = new TreeMap<>();
@@ -94,6 +94,19 @@ public final class Slice {
   /** Returns whether a view can still add to the dead letters of the slice's table. */
   boolean awaitsViewDeadLetters() {
     return !hasJointDeadLetters && windows.stream().anyMatch(window -> window.view().isPresent());
+  }
+
+  boolean lacksDeadLetterWindow() {
+    return windows.stream().allMatch(window -> window.view().isPresent());
+  }
+
+  /** Removes the views that have counted the slice from its plan, so that they reject no record. */
+  void removeCompleteViews() {
+    Set<Integer> pendingIds = listPendingOutputIds();
+    plan =
+        new TablePlan(
+            plan.table(),
+            plan.views().stream().filter(view -> pendingIds.contains(view.id())).toList());
   }
 
   CoverUnit add(InputChunk chunk) {

@@ -418,6 +418,24 @@ public final class WindowTable {
     }
   }
 
+  /**
+   * Entry version 3 published the dead letters of each second, and kept its input for longer
+   * windows. Other records can fail under the present rules, so those seconds get dead letters once
+   * more. Returns whether there are any such seconds.
+   */
+  boolean reopenDeadLetters() {
+    boolean hasReopened = false;
+    for (Slice slice : slices) {
+      OutputState deadLetters = outputs.get(-slice.tableId());
+      if (deadLetters != null && slice.lacksDeadLetterWindow()) {
+        hasReopened = true;
+        slice.removeCompleteViews();
+        deadLetters.reopenWindow(slice.startMillis(), keyGroupCount).addSlice(slice);
+      }
+    }
+    return hasReopened;
+  }
+
   void closeSlices(long nowMillis) {
     openSlices.forEach(slice -> slice.closeIfEnded(nowMillis));
     openSlices.removeIf(Slice::isClosed);

@@ -144,6 +144,7 @@ public final class Node implements AutoCloseable {
     if (log.getRemoval().isDone()) {
       return;
     }
+    new DeadLetterImport(access, service.getResults()).importDeadLetters();
     // Earlier, all clients would reconnect in a loop. See journal/restart-time.md.
     kafka.startListening();
     new StartupSettings(config, access).apply();

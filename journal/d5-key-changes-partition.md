@@ -1,0 +1,11 @@
+# D5: a new top-k moved keys to other partitions
+
+**Found by** the independent dataflow tester. A consumer could read a key's windows out of order.
+
+**Cause.** A row's partition was its result group, and a top-k has one. A partitioned top-k, or another order in `GROUP BY`, changed the hash in the same way.
+
+**Fix.** A version inherits the keys that selected its predecessor's partitions, if its group keys are the same. Its result is then cut into chunks of one partition each.
+
+**Test.** `CatalogSwitchTest.unchangedKeysKeepTheirPartitionsUnderATopK` and `PartitioningTest`.
+
+**Cost.** Such a result commits up to one chunk per partition, one after the other, and its rows are in rank order only within a partition. Other views are not affected.
