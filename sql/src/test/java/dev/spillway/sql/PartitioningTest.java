@@ -2,7 +2,7 @@ package dev.spillway.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.spillway.engine.result.Partitioning;
+import dev.spillway.engine.plan.Partitioning;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;

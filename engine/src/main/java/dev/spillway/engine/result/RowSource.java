@@ -1,6 +1,7 @@
 package dev.spillway.engine.result;
 
 import dev.spillway.engine.batch.RecordBatchWriter;
+import dev.spillway.engine.plan.Partitioning;
 
 /** Rows that can be written in several steps. */
 public interface RowSource {

@@ -5,6 +5,7 @@ import dev.spillway.engine.batch.RecordBatchWriter;
 import dev.spillway.engine.expression.Evaluator;
 import dev.spillway.engine.json.JsonOutput;
 import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.Partitioning;
 import dev.spillway.engine.plan.TopK;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.vector.ByteArena;

@@ -1,4 +1,4 @@
-package dev.spillway.engine.result;
+package dev.spillway.engine.plan;
 
 import java.util.List;
 
@@ -9,7 +9,7 @@ import java.util.List;
 public record Partitioning(List<Integer> keyIndexes, int partitionCount) {
   public static final Partitioning NONE = new Partitioning(List.of(), 1);
 
-  boolean splitsRows() {
+  public boolean splitsRows() {
     return partitionCount > 1 && !keyIndexes.isEmpty();
   }
 }
