@@ -89,7 +89,9 @@ record DeadLetterImport(LogAccess log, ResultStreams results) {
 
   private ResultStreams.FetchResult fetchBatch(long offset) {
     return log.call(
-            _ -> results.fetch(ResultStreams.DEAD_LETTERS, 0, offset, 1, Long.MAX_VALUE, _ -> true))
+            _ ->
+                results.fetch(
+                    ResultStreams.DEAD_LETTERS, 0, offset, 1, Long.MAX_VALUE, _ -> true, _ -> true))
         .join();
   }
 
