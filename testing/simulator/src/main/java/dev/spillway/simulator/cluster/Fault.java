@@ -22,6 +22,10 @@ public enum Fault {
   /** Leaves the latest commits only on a leader that is cut off: one voter lags, one rolls back. */
   STALE_QUORUM,
   FLIP_BITS,
+  /** Two of five or more nodes lose their power and their disks at the same moment. */
+  EMPTY_TWO_DISKS,
+  /** Reads of chunk files fail for a while, on one machine or on all. */
+  FAIL_READS,
   FILL_DISK,
   /** Kills a worker or a resident executor, or cuts its power. */
   KILL_WORKER,

@@ -14,8 +14,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * Injects random faults inside the fault model. Any number of processes and links may fail at once.
- * At most one disk is old, empty or damaged until the cluster is ready again, and at most one clock
- * is ever far off.
+ * At most one disk is old, empty or damaged, or two of five are empty, until the cluster is ready
+ * again, and at most one clock is ever far off.
  */
 public final class FaultInjector {
   private static final int MIN_REDUNDANT_NODE_COUNT = 3;
@@ -35,6 +35,7 @@ public final class FaultInjector {
 
   private boolean isActive;
   private boolean isDiskRecovering;
+  private boolean hasFilledDisk;
   private int addedCount;
   private int drainCount;
   private int faultCount;
@@ -105,6 +106,8 @@ public final class FaultInjector {
       case FALSE_DISCONNECT -> world.network().sendDisconnectHint(pickNodeId(), pickNodeId());
       case STEP_CLOCK -> stepClock();
       case EMPTY_DISK, OLD_DISK, FLIP_BITS -> damageDisk(fault, machine);
+      case EMPTY_TWO_DISKS -> emptyTwoDisks(machine);
+      case FAIL_READS -> failReads(random.nextBoolean() ? List.of(machine) : cluster.getMachines());
       case STALE_QUORUM -> createStaleQuorum(machine);
       case FILL_DISK -> fillDisk(machine.getDisk());
       case KILL_WORKER -> applyToWorker(this::endProcess);
@@ -210,6 +213,33 @@ public final class FaultInjector {
     }
   }
 
+  /**
+   * Neighbors hold the first copies of the same chunks. A voter whose disk was full can be a third
+   * failure, which its readiness does not show.
+   */
+  private void emptyTwoDisks(Machine first) {
+    if (world.scenario().nodeCount() < 5
+        || drainCount > 0
+        || hasFilledDisk
+        || cluster.findUnreadyReason().isPresent()) {
+      return;
+    }
+    isDiskRecovering = true;
+    List<Machine> machines = cluster.getMachines();
+    for (Machine machine :
+        List.of(first, machines.get((machines.indexOf(first) + 1) % machines.size()))) {
+      world.trace("disk fault takes effect on", machine);
+      applyToProcess(machine, SimulatedProcess::cutPower);
+      machine.replaceDisk(new SimulatedDisk(random));
+    }
+  }
+
+  private void failReads(List<Machine> machines) {
+    List<SimulatedDisk> disks = machines.stream().map(Machine::getDisk).toList();
+    disks.forEach(disk -> disk.setUnreadablePaths(path -> path.startsWith("chunks/")));
+    repairLater(() -> disks.forEach(disk -> disk.setUnreadablePaths(_ -> false)));
+  }
+
   private void createStaleQuorum(Machine leader) {
     Machine rolledBack = world.pick(cluster.getMachines());
     isolate(world.pick(cluster.getMachines()), BOTH_DIRECTIONS);
@@ -234,6 +264,7 @@ public final class FaultInjector {
 
   /** Leaves either nothing, or less than the space that is reserved for results and Raft. */
   private void fillDisk(SimulatedDisk disk) {
+    hasFilledDisk = true;
     long freeBytes = random.nextBoolean() ? 0 : random.nextLong(Cluster.RESERVED_DISK_BYTES);
     disk.setCapacityBytes(disk.getUsedBytes() + freeBytes);
     repairLater(() -> disk.setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES));

@@ -100,9 +100,17 @@ public record Scenario(
   public static Scenario fromSeed(long seed) {
     RandomGenerator random = new SplittableRandom(seed);
     int nodeCount = pick(random, List.of(1, 2, 3, 3, 3, 3, 4, 4, 5, 5, 5, 6, 8));
-    Set<Fault> faults = EnumSet.complementOf(EnumSet.of(Fault.LOSE_PACKETS));
+    Set<Fault> faults =
+        EnumSet.complementOf(
+            EnumSet.of(Fault.EMPTY_TWO_DISKS, Fault.FAIL_READS, Fault.LOSE_PACKETS));
     double faultShare = pick(random, List.of(0.2, 0.5, 1.0));
     faults.removeIf(_ -> random.nextDouble() > faultShare);
+    if (faults.contains(Fault.EMPTY_DISK)) {
+      faults.add(Fault.EMPTY_TWO_DISKS);
+    }
+    if (faults.contains(Fault.FLIP_BITS)) {
+      faults.add(Fault.FAIL_READS);
+    }
     if (faults.contains(Fault.PARTITION)) {
       faults.add(Fault.LOSE_PACKETS);
     }
