@@ -7,29 +7,20 @@ import dev.spillway.log.storage.RecordScan;
 import dev.spillway.transport.Disk;
 import dev.spillway.transport.DiskFile;
 import java.io.IOException;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 
 /**
  * Reads a file of {@link RaftFileStore}, and tells damage from a write that a crash has torn. The
  * key of each record holds its type, and the length of the file that had been synced when it was
- * written. An invalid record is damaged if a later one shows that it had been synced, or if the
- * file is shorter than it was at a sync.
+ * written. An invalid record is damaged if a later one, or the {@link SyncedLength}, shows that it
+ * had been synced.
  */
 final class RaftFileReader {
   static final int CHECKPOINT = 1;
   static final int ROLE = 2;
   static final int ENTRIES = 3;
   static final int TRUNCATION = 4;
-
-  /** Follows each sync, until the next record overwrites it. */
-  static final int SYNC_MARKER = 5;
-
-  /** A sync that does not grow the file needs no file system journal commit. */
-  private static final int MAX_PREALLOCATION_BYTES = 256 << 10;
 
   /**
    * @param intactPrefix the image up to the first invalid record
@@ -43,13 +34,6 @@ final class RaftFileReader {
     return syncedBytes << Byte.SIZE | type;
   }
 
-  /** Returns the size of a file of {@code fileBytes} after a write up to {@code endPosition}. */
-  static long computeFileBytes(long fileBytes, long endPosition) {
-    return endPosition + DiskRecord.HEADER_BYTES > fileBytes
-        ? endPosition + Math.min(endPosition, MAX_PREALLOCATION_BYTES)
-        : fileBytes;
-  }
-
   /** Holds one record at a time in memory. */
   static Content readFile(Disk disk, String name) throws IOException {
     try (DiskFile file = disk.open(name)) {
@@ -58,24 +42,14 @@ final class RaftFileReader {
       Optional<RaftImage> image =
           record.isEmpty() ? Optional.empty() : readCheckpoint(disk, record.get(), loader);
       long position = 0;
-      long syncedBytes = 0;
-      NavigableMap<Long, Long> fileBytesByPosition = new TreeMap<>(Map.of(0L, 0L));
       while (image.isPresent() && record.isPresent()) {
-        syncedBytes = record.get().getKey() >>> Byte.SIZE;
         position += record.get().getSize();
-        fileBytesByPosition.put(
-            position, computeFileBytes(fileBytesByPosition.lastEntry().getValue(), position));
-        record = DiskRecord.read(file, position).filter(next -> getType(next) != SYNC_MARKER);
+        record = DiskRecord.read(file, position);
         record.ifPresent(change -> replay(change, image.get(), loader));
       }
-      boolean isTruncated =
-          file.getSize() < fileBytesByPosition.getOrDefault(syncedBytes, 0L)
-              && DiskRecord.read(file, position).isEmpty();
-      return new Content(
-          image,
-          isTruncated || wasSynced(file, position)
-              ? OptionalLong.of(position)
-              : OptionalLong.empty());
+      boolean isDamaged =
+          position < SyncedLength.readLength(disk, name) || wasSynced(file, position);
+      return new Content(image, isDamaged ? OptionalLong.of(position) : OptionalLong.empty());
     }
   }
 

@@ -3,7 +3,6 @@ package dev.spillway.log.consensus;
 import static dev.spillway.log.consensus.RaftFileReader.CHECKPOINT;
 import static dev.spillway.log.consensus.RaftFileReader.ENTRIES;
 import static dev.spillway.log.consensus.RaftFileReader.ROLE;
-import static dev.spillway.log.consensus.RaftFileReader.SYNC_MARKER;
 import static dev.spillway.log.consensus.RaftFileReader.TRUNCATION;
 
 import dev.spillway.codec.WireWriter;
@@ -34,10 +33,15 @@ final class RaftFileStore implements RaftStore {
   private static final String FILE_PREFIX = "raft-";
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftFileStore.class);
 
+  /** A sync that does not grow the file needs no file system journal commit. */
+  private static final int MAX_PREALLOCATION_BYTES = 256 << 10;
+
   private final Disk disk;
   private final SnapshotFiles snapshotFiles;
   private final RaftImage image;
   private @Nullable DiskFile file;
+  private @Nullable DiskFile lengthFile;
+  private String fileName = "";
   private long position;
   private long syncedBytes;
   private long allocatedBytes;
@@ -126,6 +130,7 @@ final class RaftFileStore implements RaftStore {
 
   private void startFile(String name, Optional<String> baseName) throws IOException {
     file = null;
+    fileName = name;
     position = 0;
     syncedBytes = 0;
     allocatedBytes = 0;
@@ -154,10 +159,10 @@ final class RaftFileStore implements RaftStore {
         DiskRecord.create(RaftFileReader.createKey(type, syncedBytes), List.of(writer.toBuffer()));
     getFile().write(position, record.bytes());
     position += record.getSize();
-    long fileBytes = RaftFileReader.computeFileBytes(allocatedBytes, position);
-    if (fileBytes > allocatedBytes) {
-      getFile().write(position, ByteBuffer.allocate((int) (fileBytes - position)));
-      allocatedBytes = fileBytes;
+    if (position > allocatedBytes) {
+      int extraBytes = (int) Math.min(position, MAX_PREALLOCATION_BYTES);
+      getFile().write(position, ByteBuffer.allocate(extraBytes));
+      allocatedBytes = position + extraBytes;
     }
   }
 
@@ -172,6 +177,10 @@ final class RaftFileStore implements RaftStore {
     if (file != null) {
       file.close();
       file = null;
+    }
+    if (lengthFile != null) {
+      lengthFile.close();
+      lengthFile = null;
     }
   }
 
@@ -228,7 +237,13 @@ final class RaftFileStore implements RaftStore {
   public void flush() throws IOException {
     getFile().sync();
     syncedBytes = position;
-    long markerKey = RaftFileReader.createKey(SYNC_MARKER, syncedBytes);
-    getFile().write(position, DiskRecord.create(markerKey, List.of()).bytes());
+    if (lengthFile == null) {
+      lengthFile = disk.open(SyncedLength.FILE_NAME);
+      SyncedLength.writeLength(lengthFile, fileName, syncedBytes);
+      // A power loss must not bring back the length of a deleted file of the same name.
+      lengthFile.sync();
+    } else {
+      SyncedLength.writeLength(lengthFile, fileName, syncedBytes);
+    }
   }
 }

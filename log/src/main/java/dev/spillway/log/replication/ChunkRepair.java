@@ -50,6 +50,7 @@ public final class ChunkRepair {
   private final TransferQueue copies = new TransferQueue(MAX_ACTIVE_BYTES, this::startCopy);
   private final Map<Long, Long> deadlineMillisByChunk = new HashMap<>();
   private final Set<Long> unreportedChunkIds = new TreeSet<>();
+  private final Set<Long> unstorableChunkIds = new TreeSet<>();
   private Map<Long, Long> attemptMillisByChunk = new HashMap<>();
 
   /**
@@ -110,6 +111,10 @@ public final class ChunkRepair {
       submitter.accept(new Command.MarkUnavailable(List.copyOf(unreportedChunkIds)));
       unreportedChunkIds.clear();
     }
+    if (!unstorableChunkIds.isEmpty()) {
+      submitter.accept(new Command.RemoveReplicas(localId, List.copyOf(unstorableChunkIds)));
+      unstorableChunkIds.clear();
+    }
     if (nowMillis >= nextScanMillis) {
       nextScanMillis = nowMillis + SCAN_INTERVAL_MILLIS;
       store.removeResultsIf(current::isGarbage);
@@ -140,7 +145,9 @@ public final class ChunkRepair {
             chunk -> {
               boolean isListed = chunk.replicas().contains(localId);
               boolean isUnavailable = isUnavailable(chunk);
-              if (!isListed && !isUnavailable && isUnderReplicated(chunk, membership)) {
+              if (!isListed
+                  && !isUnavailable
+                  && isUnderReplicated(chunk, membership, writableMembers)) {
                 awaitedIds.add(chunk.chunkId());
               }
               if (isListed && !isStored(chunk)) {
@@ -189,8 +196,13 @@ public final class ChunkRepair {
     return state.get().getChunks().isUnavailable(chunk.chunkId());
   }
 
-  private static boolean isUnderReplicated(ChunkDescriptor chunk, Membership membership) {
-    return chunk.replicas().size() < getReplicaCount(membership);
+  /** A replica beyond the durable copies is missed only if some disk has space for it. */
+  private static boolean isUnderReplicated(
+      ChunkDescriptor chunk, Membership membership, List<Member> writableMembers) {
+    List<Integer> replicas = chunk.replicas();
+    return replicas.size() < membership.getDurableCopyCount()
+        || (replicas.size() < getReplicaCount(membership)
+            && writableMembers.stream().anyMatch(member -> !replicas.contains(member.nodeId())));
   }
 
   private static int getReplicaCount(Membership membership) {
@@ -263,7 +275,17 @@ public final class ChunkRepair {
       fetchAndStore(descriptor);
     } else {
       // A local copy whose last read failed needs no space, and may be readable again.
-      store.read(chunkId, descriptor.checksum(), _ -> removeCopy(chunkId));
+      store.read(
+          chunkId,
+          descriptor.checksum(),
+          _ -> {
+            if (!isStored(descriptor)
+                && descriptor.replicas().size() > 1
+                && descriptor.replicas().contains(localId)) {
+              unstorableChunkIds.add(chunkId);
+            }
+            removeCopy(chunkId);
+          });
     }
   }
 

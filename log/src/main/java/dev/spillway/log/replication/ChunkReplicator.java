@@ -233,7 +233,7 @@ public final class ChunkReplicator {
     List<Integer> targets = new ArrayList<>();
     for (Candidate candidate : candidates) {
       Member member = candidate.member;
-      boolean isFit = member.isActive() && !(isInput(transfer) && isFull(member));
+      boolean isFit = member.isActive() && !isFull(member);
       boolean isNeeded =
           targets.size() + transfer.waiting.size() + transfer.stored.size()
               < getRequiredCopyCount();

@@ -127,10 +127,24 @@ public final class ChunkTable {
             .limit(Math.min(REPLICA_COUNT, membership.getPermanentCount()))
             .map(Member::nodeId)
             .toList();
-    add(
-        new ChunkDescriptor(chunkId, old.length(), old.checksum(), replicas, old.lastIncarnation()),
-        entry.referenceCount());
+    setReplicas(entry, replicas);
     return true;
+  }
+
+  void removeReplica(long chunkId, int nodeId) {
+    Entry entry = entries.get(chunkId);
+    if (entry != null && entry.descriptor().replicas().size() > 1) {
+      setReplicas(
+          entry, entry.descriptor().replicas().stream().filter(id -> id != nodeId).toList());
+    }
+  }
+
+  private void setReplicas(Entry entry, List<Integer> replicas) {
+    ChunkDescriptor old = entry.descriptor();
+    add(
+        new ChunkDescriptor(
+            old.chunkId(), old.length(), old.checksum(), replicas, old.lastIncarnation()),
+        entry.referenceCount());
   }
 
   void restore(WireReader reader) {

@@ -64,6 +64,9 @@ public sealed interface Command {
   /** Records that no responsive node could read these chunks. {@link AddReplica} revokes it. */
   record MarkUnavailable(List<Long> chunkIds) implements Command {}
 
+  /** Unlists {@code nodeId}, which has no space for these chunks, unless it is the only replica. */
+  record RemoveReplicas(int nodeId, List<Long> chunkIds) implements Command {}
+
   /** Records that {@code nodeId} has stored a chunk, and forgets replicas that are not needed. */
   record AddReplica(long chunkId, int nodeId) implements Command {}
 

@@ -47,6 +47,11 @@ final class CommandCodec {
       }
       case Command.MarkUnavailable(List<Long> chunkIds) ->
           writer.writeByte(70).writeList(chunkIds, (id, target) -> target.writeVarLong(id));
+      case Command.RemoveReplicas(int nodeId, List<Long> chunkIds) ->
+          writer
+              .writeByte(72)
+              .writeVarInt(nodeId)
+              .writeList(chunkIds, (id, target) -> target.writeVarLong(id));
       case Command.AddReplica(long chunkId, int nodeId) ->
           writer.writeByte(9).writeVarLong(chunkId).writeVarInt(nodeId);
       case Command.UpdateCatalog update -> {
@@ -134,6 +139,8 @@ final class CommandCodec {
           new Command.CommitResult(
               ResultHeader.readFrom(reader), reader.readOptional(ChunkDescriptor::readFrom));
       case 70 -> new Command.MarkUnavailable(reader.readList(WireReader::readVarLong));
+      case 72 ->
+          new Command.RemoveReplicas(reader.readVarInt(), reader.readList(WireReader::readVarLong));
       case 9 -> new Command.AddReplica(reader.readVarLong(), reader.readVarInt());
       case 10 -> new Command.UpdateCatalog(reader.readVarLong(), Catalog.readFrom(reader));
       case 80 ->

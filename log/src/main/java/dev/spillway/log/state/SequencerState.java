@@ -241,6 +241,10 @@ public final class SequencerState {
         chunks.markUnavailable(chunkIds, timeMillis);
         yield true;
       }
+      case Command.RemoveReplicas(int nodeId, List<Long> chunkIds) -> {
+        chunkIds.forEach(chunkId -> chunks.removeReplica(chunkId, nodeId));
+        yield true;
+      }
       case Command.AddReplica(long chunkId, int nodeId) ->
           chunks.addReplica(chunkId, nodeId, getMembership());
       case Command.UpdateCatalog command -> updateCatalog(command, listener);

@@ -11,6 +11,7 @@ import dev.spillway.simulator.environment.SimulatedProcess;
 import dev.spillway.simulator.environment.SimulatedScheduler;
 import dev.spillway.simulator.environment.VirtualTime;
 import dev.spillway.transport.Disk;
+import dev.spillway.transport.DiskFile;
 import io.microraft.model.impl.DefaultRaftModelFactory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -55,6 +56,18 @@ class RaftFileStoreTest {
     disk.open(name).write(0, start);
 
     assertThat(loadLastIndex(disk)).isEmpty();
+  }
+
+  @Test
+  void aZeroedTailOfAnyLengthGivesNoShorterLog() throws IOException {
+    Disk disk = new SimulatedDisk(random).mount(process, "raft");
+    writeEntries(disk, SYNCED_ENTRY_COUNT);
+    DiskFile file = disk.open(disk.listFiles().getFirst());
+
+    for (long position = file.getSize() - 1; position >= 0; position--) {
+      file.write(position, ByteBuffer.allocate(1));
+      assertThat(loadLastIndex(disk)).isIn(Optional.empty(), Optional.of(SYNCED_ENTRY_COUNT));
+    }
   }
 
   @Test

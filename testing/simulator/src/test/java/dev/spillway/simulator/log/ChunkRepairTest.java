@@ -14,6 +14,8 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The repair of replicas after nodes are lost or added. */
 class ChunkRepairTest {
@@ -47,6 +49,44 @@ class ChunkRepairTest {
 
     assertThat(cluster.await(cluster.getAnyLog().submit(new Command.Drain(3)))).isTrue();
     cluster.waitUntil(() -> cluster.getAnyLog().getState().getNodes().isDrained(3));
+  }
+
+  @Test
+  void fullDiskGetsNoOptionalCopyOfAResult() {
+    LogCluster cluster = new LogCluster(3, 1, RESERVED_BYTES);
+    setFreeBytes(cluster.disks.get(2), RESERVED_BYTES / 2);
+    cluster.runForMillis(2_000);
+    ReplicatedLog log = cluster.getAnyLog();
+
+    cluster.await(
+        log.commitChunk(
+            ByteBuffer.allocate(CHUNK_BYTES),
+            chunk -> new Command.StoreJarChunk("hash", 0, 1, chunk)));
+    cluster.runForMillis(3_000);
+
+    assertThat(log.getState().getChunks().stream())
+        .hasSize(1)
+        .noneMatch(chunk -> cluster.logs.get(2).storesChunk(chunk.chunkId()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void replacedDiskThatIsTooSmallGivesUpReplicasAndBecomesReady(int nodeCount) {
+    LogCluster cluster = new LogCluster(nodeCount, 1, RESERVED_BYTES);
+    appendChunks(cluster, 40);
+    SimulatedDisk small = new SimulatedDisk(cluster.random.split());
+    setFreeBytes(small, 2 * RESERVED_BYTES);
+
+    cluster.kill(2);
+    cluster.disks.put(2, small);
+    cluster.start(2);
+    cluster.waitUntilReady();
+
+    for (ChunkDescriptor chunk : cluster.getAnyLog().getState().getChunks().stream().toList()) {
+      assertThat(cluster.logs.values())
+          .filteredOn(log -> log.storesChunk(chunk.chunkId()))
+          .hasSizeGreaterThanOrEqualTo(nodeCount - 1);
+    }
   }
 
   @Test
