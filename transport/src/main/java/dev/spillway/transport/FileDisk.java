@@ -16,7 +16,7 @@ public final class FileDisk implements Disk {
 
   /** Creates {@code directory} if it does not exist. */
   public FileDisk(Path directory) throws IOException {
-    this.directory = Files.createDirectories(directory).toRealPath();
+    this.directory = PrivateDirectories.createDirectory(directory).toRealPath();
     syncDirectory(this.directory.resolve(".."));
   }
 

@@ -52,7 +52,7 @@ public final class StandaloneWorker {
       if (response == null) {
         throw new IOException("it has been used, or its launch was cancelled or has timed out");
       }
-      return Credential.decode(UTF_8.decode(response).toString());
+      return Credential.decode(UTF_8.decode(response).toString()).maskKey(ticket);
     } catch (IOException e) {
       throw new IOException("cannot redeem the ticket at " + node + ": " + e.getMessage(), e);
     }

@@ -2,11 +2,13 @@ package dev.spillway.cli.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.spillway.transport.PrivateDirectories;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +52,7 @@ final class ChildProcess {
     if (process != null || nowNanos - startNanos < 0) {
       return false;
     }
-    Files.createDirectories(logFile.getParent());
+    PrivateDirectories.createDirectory(Objects.requireNonNull(logFile.getParent()));
     logStartOffset = logFile.toFile().length();
     process = builder.start();
     ClusterFiles.replaceFile(pidFile, process.pid() + "\n");

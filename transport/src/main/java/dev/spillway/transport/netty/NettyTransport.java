@@ -100,7 +100,9 @@ public final class NettyTransport implements AutoCloseable {
               }
               case TICKET_HOLDER -> {
                 WorkerIdentity identity = handshake.getWorkerIdentity();
-                var redemption = new TicketRedemption(settings.secret(), ticketRedeemer);
+                var redemption =
+                    new TicketRedemption(
+                        settings.secret(), handshake.getClientCredential(), ticketRedeemer);
                 yield createMainLoopRoute(
                     connection -> redemption.acceptConnection(connection, identity));
               }

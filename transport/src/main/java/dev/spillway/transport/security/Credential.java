@@ -32,6 +32,23 @@ public final class Credential {
     return ClusterSecret.parseWorkerSubject(subject).workerId();
   }
 
+  /**
+   * Encrypts the key with a pad that only a holder of {@code ticket} can compute, or decrypts it
+   * again. The subject is random, so no pad is used twice.
+   */
+  public Credential maskKey(Credential ticket) {
+    byte[] masked =
+        Hmac.sign(
+            ticket.key, new WireWriter().writeString("key mask").writeString(subject).toArray());
+    if (key.length != masked.length) {
+      throw new IllegalArgumentException("the credential's key has " + key.length + " bytes");
+    }
+    for (int index = 0; index < masked.length; index++) {
+      masked[index] ^= key[index];
+    }
+    return new Credential(role, subject, masked);
+  }
+
   /** Returns secret text for a child's environment. Other users can read a command line. */
   public String encode() {
     WireWriter writer = new WireWriter().writeByte(FORMAT_VERSION);

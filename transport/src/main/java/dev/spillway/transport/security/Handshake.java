@@ -97,6 +97,10 @@ public final class Handshake {
       expectedResponse = computeProof(credential, CLIENT_SIDE, hello, nonce);
     }
 
+    public Credential getClientCredential() {
+      return credential;
+    }
+
     public Role getClientRole() {
       return credential.role;
     }

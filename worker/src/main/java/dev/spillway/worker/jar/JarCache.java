@@ -3,6 +3,7 @@ package dev.spillway.worker.jar;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.spillway.transport.PrivateDirectories;
 import dev.spillway.worker.protocol.JarRequest;
 import java.io.IOException;
 import java.io.InputStream;
@@ -98,7 +99,7 @@ public record JarCache(Path directory) {
     if (hasIntactJar(hash)) {
       return;
     }
-    Files.createDirectories(directory);
+    PrivateDirectories.createDirectory(directory);
     synchronized (WRITE_LOCK) {
       try (FileChannel lockFile = FileChannel.open(directory.resolve("lock"), CREATE, WRITE);
           var _ = lockFile.lock()) {

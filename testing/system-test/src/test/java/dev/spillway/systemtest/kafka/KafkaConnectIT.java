@@ -2,7 +2,6 @@ package dev.spillway.systemtest.kafka;
 
 import static dev.spillway.systemtest.kafka.EventTable.TABLE;
 import static dev.spillway.systemtest.kafka.EventTable.VIEW;
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -23,6 +22,7 @@ import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An Apache Kafka broker feeds a table through Kafka Connect and the example's connector. */
 class KafkaConnectIT {
@@ -33,7 +33,7 @@ class KafkaConnectIT {
   Path directory;
 
   @Test
-  void mirrorsMorePartitionsThanTheTableHasAndRepeatsEventsOnlyAfterACrash() throws Exception {
+  void mirrorsMorePartitionsThanTheTableHasAndRepeatsNothingAfterAStop() throws Exception {
     try (PortBlock ports = PortBlock.reserve();
         ClientProcess _ = startBroker(ports.getPort(0), ports.getPort(1));
         LocalCluster cluster =
@@ -57,13 +57,26 @@ class KafkaConnectIT {
         EventTable.assertIds(rows, "stopped", EVENT_COUNT);
         EventTable.assertIds(rows, "killed", EVENT_COUNT);
       }
+    }
+  }
 
-      // The killed worker had not saved its offsets.
-      try (ClientProcess _ = ClientProcess.start(directory, connectCommand, List.of())) {
-        List<JsonNode> rows = awaitEventCount(cluster, 3 * EVENT_COUNT);
-        EventTable.assertIds(rows, "stopped", EVENT_COUNT);
-        assertThat(EventTable.sumMember(rows, "event_count")).isEqualTo(3 * EVENT_COUNT);
+  @Test
+  @ExpectedToFail(
+      value = "W14: after a crash, Connect sends its unsaved records again",
+      withExceptions = AssertionError.class)
+  void crashRepeatsNothing() throws Exception {
+    try (PortBlock ports = PortBlock.reserve();
+        ClientProcess _ = startBroker(ports.getPort(0), ports.getPort(1));
+        LocalCluster cluster = EventTable.defineCluster(directory).withNodes(1).start()) {
+      String broker = "127.0.0.1:" + ports.getPort(0);
+      List<String> connectCommand = configureConnect(broker, cluster, ports.getPort(2));
+      for (String run : List.of("killed", "after")) {
+        sendEvents(broker, run);
+        try (ClientProcess _ = ClientProcess.start(directory, connectCommand, List.of())) {
+          awaitRun(cluster, run);
+        }
       }
+      EventTable.assertIds(EventTable.readView(cluster), "killed", EVENT_COUNT);
     }
   }
 
@@ -100,12 +113,7 @@ class KafkaConnectIT {
       }
       sendEvents(broker, "after");
       try (ClientProcess _ = ClientProcess.start(directory, connectCommand, List.of())) {
-        EventTable.readRows(
-            cluster,
-            VIEW,
-            rows ->
-                rows.stream().filter(row -> row.path("run").asText().equals("after")).count()
-                    >= EVENT_COUNT);
+        awaitRun(cluster, "after");
         EventTable.assertIds(EventTable.readView(cluster), "paused", EVENT_COUNT);
       }
     }
@@ -208,5 +216,14 @@ class KafkaConnectIT {
   private static List<JsonNode> awaitEventCount(LocalCluster cluster, int count) {
     EventTable.readRows(cluster, VIEW, rows -> EventTable.sumMember(rows, "event_count") >= count);
     return EventTable.readView(cluster);
+  }
+
+  private static void awaitRun(LocalCluster cluster, String run) {
+    EventTable.readRows(
+        cluster,
+        VIEW,
+        rows ->
+            rows.stream().filter(row -> row.path("run").asText().equals(run)).count()
+                >= EVENT_COUNT);
   }
 }

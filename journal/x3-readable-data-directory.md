@@ -1,0 +1,11 @@
+# X3: every local user could read stored events
+
+**Found by** the independent review of the second release. Directories had mode 755 and files 644.
+
+**Cause.** They were created with the default umask.
+
+**Fix.** The directories of Raft, chunks, jars and logs get mode 700. The data directory itself is left alone, because it can be a mount point that the node does not own.
+
+**Test.** `PrivateDirectoriesTest`.
+
+**Cost.** A backup must run as the node's user or as root.
