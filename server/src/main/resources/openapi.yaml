@@ -463,8 +463,9 @@ components:
         columns: {$ref: "#/components/schemas/Columns"}
     View:
       type: object
-      required: [name, table, window_ms, sql, rank_column, key_columns, columns]
+      required: [id, name, table, window_ms, sql, rank_column, key_columns, columns]
       properties:
+        id: {type: integer, description: Kept by a replacement and never reused after a drop.}
         name: {type: string}
         table: {type: string}
         window_ms: {$ref: "#/components/schemas/Count"}

@@ -10,7 +10,7 @@
  *   producers: {table: string, non_idempotent_clients: RejectedClient[]}[]}} Status
  * @typedef {{time: string, input_rate: number, delay_ms: number | null, worker_count: number}} Sample
  * @typedef {{name: string, type: string}} Column
- * @typedef {{name: string, table: string, sql: string, window_ms: number, columns: Column[],
+ * @typedef {{id: number, name: string, table: string, sql: string, window_ms: number, columns: Column[],
  *   key_columns: string[], rank_column: string | null}} View
  * @typedef {{tables: {name: string}[], views: View[]}} Catalog
  * @typedef {Record<string, unknown>} Row
@@ -19,6 +19,7 @@
 
 const TOKEN_STORAGE_KEY = "spillway.token";
 const REQUEST_TIMEOUT_MILLIS = 5000;
+const JSON_STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
 
 export class ApiError extends Error {
   /** @param {number} status @param {string} message */
@@ -30,7 +31,7 @@ export class ApiError extends Error {
 
 /** Returns false, and stores nothing, if a header cannot hold the token. @param {string} token */
 export function storeToken(token) {
-  const isValid = /^[ -~]+$/.test(token);
+  const isValid = /^[ -~]{1,16000}$/.test(token);
   if (isValid) {
     sessionStorage.setItem(TOKEN_STORAGE_KEY, token);
   }
@@ -66,8 +67,6 @@ export async function fetchJson(path) {
  * @returns {Promise<any>}
  */
 export async function fetchExactJson(path) {
-  /** @type {(key: string, value: unknown, context?: {source?: string}) => unknown} */
-  const reviveNumber = (_key, value, context) =>
-    typeof value === "number" ? (context?.source ?? String(value)) : value;
-  return JSON.parse(await fetchText(path), reviveNumber);
+  const text = await fetchText(path);
+  return JSON.parse(text.replace(JSON_STRING_OR_NUMBER, (token) => (token.startsWith('"') ? token : `"${token}"`)));
 }

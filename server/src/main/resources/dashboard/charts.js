@@ -3,7 +3,7 @@ import { formatCompact, formatDecimal, formatTime } from "./format.js";
 import uPlot from "./uplot.js";
 
 /** @import { Sample } from "./api.js" */
-/** @typedef {{millis: number, value: number | null}} Point */
+/** @typedef {{millis: number, value: number | null, text?: string}} Point text is the exact value */
 
 const CHART_HEIGHT = 130;
 const MAX_SAMPLE_INTERVAL_MILLIS = 2500;
@@ -30,6 +30,8 @@ export class Chart {
   #caption = createElement("p", "caption");
   #description;
   #plot;
+  /** @type {Point[]} */
+  #points = [];
 
   /**
    * @param {HTMLElement} parent
@@ -60,6 +62,7 @@ export class Chart {
 
   /** @param {Point[]} points @param {string | number | null | undefined} headline */
   render(points, headline) {
+    this.#points = points;
     this.#plot.setData([points.map((point) => point.millis / 1000), points.map((point) => point.value)]);
     this.element.dataset.gapCount = String(points.filter((point) => point.value === null).length);
     updateText(this.output, formatDecimal(headline ?? "–"));
@@ -72,11 +75,10 @@ export class Chart {
   }
 
   #renderCaption() {
-    const index = this.#plot?.cursor.idx ?? -1;
-    const seconds = this.#plot?.data[0][index];
-    updateText(this.#caption, seconds === undefined
+    const point = this.#points[this.#plot?.cursor.idx ?? -1];
+    updateText(this.#caption, point === undefined
       ? this.#description
-      : `at ${formatTime(seconds * 1000)}: ${formatDecimal(this.#plot.data[1][index] ?? "no data")}`);
+      : `at ${formatTime(point.millis)}: ${formatDecimal(point.text ?? point.value ?? "no data")}`);
   }
 }
 

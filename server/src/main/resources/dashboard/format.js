@@ -1,3 +1,6 @@
+/** @import { ResultWindow } from "./api.js" */
+
+const MAX_SCALE = 38;
 const COMPACT_FORMAT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 
 /** @param {number} value */
@@ -13,6 +16,26 @@ export function formatDecimal(value) {
 /** @param {string | number} time an ISO-8601 timestamp or epoch milliseconds */
 export function formatTime(time) {
   return new Date(time).toLocaleTimeString("en-GB");
+}
+
+/** Adds milliseconds unless both bounds of the window are whole seconds. @param {ResultWindow} result */
+export function formatWindowEnd(result) {
+  const end = new Date(result.window_end);
+  const hasFraction = end.getMilliseconds() !== 0 || new Date(result.window_start).getMilliseconds() !== 0;
+  return formatTime(result.window_end) + (hasFraction ? `.${String(end.getMilliseconds()).padStart(3, "0")}` : "");
+}
+
+/** Orders the texts of two numbers exactly. @param {string} first @param {string} second */
+export function compareNumbers(first, second) {
+  const difference = Number(first) - Number(second);
+  if (difference !== 0 || /e/i.test(first + second)) {
+    return difference;
+  }
+  const [firstUnits, secondUnits] = [first, second].map((text) => {
+    const [integer, fraction = ""] = text.split(".");
+    return BigInt(integer + fraction.padEnd(MAX_SCALE, "0"));
+  });
+  return Number(firstUnits - secondUnits);
 }
 
 /** @param {number | string} count @param {string} noun */

@@ -4,7 +4,7 @@ import { Chart, selectPoints } from "./charts.js";
 import { DeadLetterList } from "./dead-letters.js";
 import { getElement, updateText } from "./dom.js";
 import { markCurrent, markStale } from "./header.js";
-import { findHistoryView, KeyHistory } from "./history.js";
+import { KeyHistory } from "./history.js";
 import { renderNodes } from "./nodes.js";
 import { renderPlan } from "./plan.js";
 import { ViewGrid } from "./views.js";
@@ -27,7 +27,10 @@ const charts = /** @type {const} */ ([
   chart.output.id = options.field;
   return { field: options.field, chart };
 });
-const viewGrid = new ViewGrid(getElement("views"), openHistory);
+const viewGrid = new ViewGrid(getElement("views"), (view, key) => {
+  openHistory(view, key);
+  getElement("history").scrollIntoView();
+});
 const deadLetters = new DeadLetterList(getElement("dead-letters"), getElement("dead-letter-count"));
 
 /** @type {View[]} */
@@ -43,9 +46,22 @@ function openHistory(view, key) {
   closeHistory();
   const container = getElement("history");
   container.hidden = false;
-  keyHistory = new KeyHistory(container, findHistoryView(view, views), key, closeHistory);
+  keyHistory = new KeyHistory(container, view, key, closeHistory);
   void keyHistory.refresh(clusterTimeMillis);
-  container.scrollIntoView();
+}
+
+/** Follows a replacement of the history's view, and ends the history if its key is gone. @param {KeyHistory} history */
+function refreshHistory(history) {
+  const view = views.find(({ id }) => id === history.view.id);
+  if (view === undefined) {
+    history.invalidate("the view was dropped.");
+  } else if (String(view.key_columns) !== String(history.view.key_columns)) {
+    history.invalidate("the view now has other key columns.");
+  } else if (JSON.stringify(view) !== JSON.stringify(history.view)) {
+    openHistory(view, history.key);
+  } else {
+    void history.refresh(clusterTimeMillis);
+  }
 }
 
 function closeHistory() {
@@ -86,12 +102,14 @@ async function refreshPage() {
   // These requests can be slow, and must not delay the next status.
   viewGrid.refresh(views, clusterTimeMillis);
   void deadLetters.refresh(status.dead_letter_count);
-  void keyHistory?.refresh(clusterTimeMillis);
+  if (keyHistory !== null) {
+    refreshHistory(keyHistory);
+  }
 }
 
 /** @param {unknown} error */
 function renderFailure(error) {
-  getElement("token-form").hidden = !(error instanceof ApiError && (error.status === 401 || error.status === 403));
+  getElement("token-form").hidden = !(error instanceof ApiError && [401, 403, 431].includes(error.status));
   markStale(describeError(error));
 }
 

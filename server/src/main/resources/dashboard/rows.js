@@ -2,7 +2,7 @@ import { createElement } from "./dom.js";
 import { formatCount, formatDecimal, formatValue } from "./format.js";
 
 /** @import { Column, Row, View } from "./api.js" */
-/** @typedef {Record<string, string>} Key the value of each key column, as a key filter takes it */
+/** @typedef {Record<string, string | null>} Key the text of each key column, or null for NULL */
 /** @typedef {(view: View, key: Key) => void} KeyListener */
 
 const NUMERIC_TYPE = /^(INT|BIGINT|DOUBLE|DECIMAL)/;
@@ -22,7 +22,23 @@ export function isMeasure(view, column) {
 
 /** @param {View} view @param {Row} row @returns {Key} */
 export function getKey(view, row) {
-  return Object.fromEntries(view.key_columns.map((name) => [name, String(row[name])]));
+  return Object.fromEntries(view.key_columns.map((name) => [name, row[name] === null ? null : String(row[name])]));
+}
+
+/** @param {View} view @param {string} name */
+export function isStringColumn(view, name) {
+  return view.columns.some((column) => column.name === name && column.type === "STRING");
+}
+
+/** Returns the query parameters that select exactly this key. @param {View} view @param {Key} key */
+export function createKeyFilter(view, key) {
+  return new URLSearchParams(Object.entries(key).map(([name, text]) =>
+    text === null || isStringColumn(view, name) ? [`key_json.${name}`, JSON.stringify(text)] : [`key.${name}`, text]));
+}
+
+/** Returns whether the row was published before the view got its present columns. @param {View} view @param {Row} row */
+export function hasEarlierColumns(view, row) {
+  return row._omitted_group_count === undefined && view.columns.some(({ name }) => !Object.hasOwn(row, name));
 }
 
 /**

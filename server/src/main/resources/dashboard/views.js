@@ -1,7 +1,7 @@
 import { describeError, fetchExactJson } from "./api.js";
 import { createElement, createPlaceholder, createTable, updateChildren, updateText } from "./dom.js";
-import { formatCount, formatDuration, formatTime } from "./format.js";
-import { createRowCells, getKey, isMeasure, listColumns } from "./rows.js";
+import { formatCount, formatDuration, formatWindowEnd } from "./format.js";
+import { createRowCells, getKey, hasEarlierColumns, isMeasure, isStringColumn, listColumns } from "./rows.js";
 
 /** @import { KeyListener } from "./rows.js" */
 /** @import { Column, ResultWindow, Row, View } from "./api.js" */
@@ -13,7 +13,7 @@ const MAX_OVERDUE_MILLIS = 3000;
 export class ViewGrid {
   #container;
   #onSelectKey;
-  /** @type {Map<string, ViewCard>} by SQL text, so that a redefined view gets a new card */
+  /** @type {Map<string, ViewCard>} by definition, so that a redefined view gets a new card */
   #cards = new Map();
 
   /** @param {HTMLElement} container @param {KeyListener} onSelectKey */
@@ -26,7 +26,7 @@ export class ViewGrid {
   refresh(views, nowMillis) {
     const previousCards = this.#cards;
     this.#cards = new Map(views.map((view) =>
-      [view.sql, previousCards.get(view.sql) ?? new ViewCard(view, this.#onSelectKey)]));
+      [JSON.stringify(view), previousCards.get(JSON.stringify(view)) ?? new ViewCard(view, this.#onSelectKey)]));
     const cards = [...this.#cards.values()];
     if (cards.length === 0) {
       this.#container.replaceChildren(createPlaceholder("No views are defined. Create one with spillway sql."));
@@ -64,8 +64,8 @@ class ViewCard {
     this.#keyInput.placeholder = this.#keyInput.ariaLabel = `Find ${view.key_columns[0]}`;
     this.#keyInput.addEventListener("input", () => void this.#refresh());
     this.#keyInput.addEventListener("keydown", (event) => {
-      if (event.key === "Enter" && view.key_columns.length === 1 && this.#keyInput.value.trim() !== "") {
-        onSelectKey(view, { [view.key_columns[0]]: this.#keyInput.value.trim() });
+      if (event.key === "Enter" && view.key_columns.length === 1 && this.#getSearchText() !== "") {
+        onSelectKey(view, { [view.key_columns[0]]: this.#getSearchText() });
       }
     });
     this.#addClickListener(onSelectKey);
@@ -83,6 +83,11 @@ class ViewCard {
     if (!this.#isLoading) {
       void this.#refresh();
     }
+  }
+
+  /** Spaces are part of a string key. */
+  #getSearchText() {
+    return isStringColumn(this.#view, this.#view.key_columns[0]) ? this.#keyInput.value : this.#keyInput.value.trim();
   }
 
   #hasSelection() {
@@ -124,13 +129,25 @@ class ViewCard {
       updateChildren(this.#body, createPlaceholder(result));
     } else if (!this.#hasSelection()) {
       this.#windowEndMillis = Date.parse(result.window_end);
-      updateText(this.#caption, `${formatDuration(this.#view.window_ms)} window ending ${formatTime(result.window_end)}`
-        + ` · ${formatCount(result.row_count, "row")}`);
-      updateChildren(
-        this.#body,
-        this.#createTable(result.rows),
-        ...(result.rows.length > 0 ? [] : [createPlaceholder("No rows in this window.")]),
-      );
+      const length = formatDuration(this.#windowEndMillis - Date.parse(result.window_start));
+      updateText(this.#caption, `${length} window ending ${formatWindowEnd(result)} · ${formatCount(result.row_count, "row")}`);
+      this.#renderRows(result.rows);
+    }
+  }
+
+  /** The focus follows its key, so that Enter cannot open the key that takes over its position. @param {Row[]} rows */
+  #renderRows(rows) {
+    if (rows.some((row) => hasEarlierColumns(this.#view, row))) {
+      updateChildren(this.#body, createPlaceholder("This window has the view's previous columns."));
+      return;
+    }
+    const listKeyButtons = () => [...this.#body.querySelectorAll("button")].filter((button) => button.dataset.key);
+    const focused = listKeyButtons().find((button) => button === document.activeElement);
+    const focusedKey = focused?.dataset.key;
+    updateChildren(this.#body, this.#createTable(rows), ...(rows.length > 0 ? [] : [createPlaceholder("No rows in this window.")]));
+    if (focused?.dataset.key !== focusedKey) {
+      focused?.blur();
+      listKeyButtons().find((button) => button.dataset.key === focusedKey)?.focus({ preventScroll: true });
     }
   }
 
@@ -139,7 +156,7 @@ class ViewCard {
     if (this.#orderColumn !== undefined) {
       query.set("order_by", this.#isAscending() ? this.#orderColumn : `-${this.#orderColumn}`);
     }
-    const key = this.#keyInput.value.trim();
+    const key = this.#getSearchText();
     if (key !== "") {
       query.set(`key.${this.#view.key_columns[0]}`, key);
     }

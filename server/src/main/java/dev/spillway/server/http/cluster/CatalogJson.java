@@ -66,6 +66,7 @@ final class CatalogJson {
   private static ObjectNode describeView(Catalog catalog, ViewDefinition view) {
     ObjectNode json =
         Json.createObject()
+            .put("id", view.id())
             .put("name", view.name())
             .put("table", catalog.findTable(view.tableId()).orElseThrow().name())
             .put("window_ms", view.windowMillis())

@@ -70,6 +70,7 @@ class DashboardHealthIT {
 
       browser.awaitElement("#token-input").sendKeys("“тoken”", Keys.ENTER);
       browser.awaitText("#token-error:not([hidden])", "ASCII");
+      browser.executeScript("sessionStorage.setItem('spillway.token', 'x'.repeat(20000))");
       browser.navigate().refresh();
       browser.awaitElement("#token-form:not([hidden]) input").sendKeys(token, Keys.ENTER);
       browser.awaitTexts("#nodes .badge", List.of("live", "live", "live")::equals);

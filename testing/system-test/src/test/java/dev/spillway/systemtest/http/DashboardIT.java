@@ -149,7 +149,7 @@ class DashboardIT {
   }
 
   @Test
-  void clickOnATopItemShowsItsEarlierUnrankedSale() {
+  void clickOnATopItemShowsTheHistoryOfThatView() {
     sendEvents(
         Orders.formatEvent("lamp", 2) + Orders.formatEvent("a", 8) + Orders.formatEvent("b", 9));
     Orders.awaitWindows(cluster, 0, "totals");
@@ -162,15 +162,16 @@ class DashboardIT {
               browser.findElement(By.cssSelector("[data-view=top_items] [data-key*=lamp]")).click();
               return browser.readTexts("#history .view-header h2");
             },
-            List.of("item lamp last five minutes in totals")::equals);
+            List.of("item lamp last five minutes in top_items")::equals);
 
-    // The history also lists the omitted groups of other tests, whose keys are unknown.
     browser.awaitTexts(
-        "#history tr:nth-last-child(1 of :has(td.numeric)) td.numeric", List.of("2", "5")::equals);
-    assertThat(browser.readTexts("#history canvas")).hasSize(2);
-    Orders.awaitWindows(cluster, 0, "totals");
+        "#history > .caption", texts -> texts.getFirst().matches("\\d+ rows? from [^·]*"));
+    assertThat(browser.readTexts("#history td.numeric")).containsOnly("100");
+    assertThat(browser.readTexts("#history canvas")).hasSize(1);
+
+    Orders.awaitWindows(cluster, 0, "top_items");
     sendEvents(Orders.formatEvent("lamp", 1));
-    browser.awaitTexts("#history tr:first-child td.numeric", List.of("1", "10")::equals);
+    browser.awaitTexts("#history tr:first-child td.numeric", List.of("1")::equals);
   }
 
   @Test
