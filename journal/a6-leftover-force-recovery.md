@@ -11,4 +11,4 @@ Survivors keep a copy of the log that they give up.
 **Tests.** `ForcedRecoveryTest`. `OperatorFaultTest` found a defect in the first version: four survivors of five resumed the old branch before they had joined the new one,
 so two clusters served. A node that sees a successor no longer resumes.
 
-**Cost.** A recovery takes 5 s longer, and a second one needs a start without the option first. If the recovering node's clock is behind a survivor's last entry, that survivor refuses to join.
+**Cost.** A recovery takes 5 s longer, and a second one needs a start without the option first.

@@ -19,10 +19,25 @@ and a connection no longer replaces that of another process with the same id. [A
 | An option that creates the cluster | It would close the gap below, and break every documented start command |
 | A node exits when it meets another cluster | Neither side knows which is wrong, so one misconfigured node could stop a healthy cluster |
 
+## Defects of the first version
+
+The independent identity tester found these on real processes. Each has a case in `ClusterIdentityTest` or `ForcedRecoveryTest`.
+
+| Defect | Fix |
+|---|---|
+| Only the first growth started a branch, because a drain to one node seemed too rare. An old disk from after such a drain erased 153 of 153 requests | Every growth from one node starts a branch. Nodes that are joining or draining follow it while they run |
+| A survivor refused a recovery whose node had a slow clock | It corrects the recovery's time by the difference of the two clocks |
+| A refused process with a running node's id took the id at that node's restart | It stops trying after 15 s |
+| A backup that was started at a drained node's address lost its Raft log | Only a process that has registered obeys a dismissal |
+| Nodes that moved with different seeds derived different branches, and a moved only seed stayed apart | Copies that are each other's seeds agree on one branch, and a copy returns to an original that has the same seeds |
+| With a link down, added nodes did not resume, because relay paths were sought only among the seeds | They are sought among the stored members |
+
 ## What remains
 
 An only seed with an empty disk, or with a disk from before the cluster grew, cannot know of nodes that are all down or cut off. It starts a cluster and acknowledges events.
 When the others return, it stops serving and no disk is changed, but those events are not in the first cluster.
+
+A copy whose seeds include an address that its disks remember looks like a cluster of which some nodes have moved. If that address leads to the original, the copy does not start.
 
 ## Cost
 

@@ -196,6 +196,7 @@ final class FeedFollower {
         link.openQueues(own.incarnation());
         incarnation = own.incarnation();
         hasRegistered = true;
+        consensus.recordRegistration();
       } else {
         reset("the node was suspected of failure while it registered");
       }

@@ -400,9 +400,7 @@ public final class ReplicatedLog {
   private void exchangeBeacons() {
     List<Member> members = getState().getMembership().getMembers();
     relay.exchangeBeacons(
-        members.isEmpty()
-            ? config.seeds().keySet()
-            : members.stream().map(Member::nodeId).toList());
+        members.isEmpty() ? peers.listNodeIds() : members.stream().map(Member::nodeId).toList());
   }
 
   private boolean hasLeader() {

@@ -13,17 +13,20 @@ import java.util.Optional;
  * @param hasJoined whether the sender's disk has been part of a cluster that was fully created
  * @param isReceiverMember whether a member of the sender's cluster has the receiver's address
  * @param isReceiverSeed whether the receiver's address is among the sender's seeds
+ * @param isReceiverIdTaken in a reply, whether a responsive member elsewhere has the receiver's id
  * @param forcedPosition the end of the sender's log, if it is about to force a recovery
  */
 record Announcement(
     Kind kind,
     ClusterIdentity identity,
     long seedsHash,
+    long wallMillis,
     boolean isJoinable,
     boolean hasJoined,
     boolean hasLeader,
     boolean isReceiverMember,
     boolean isReceiverSeed,
+    boolean isReceiverIdTaken,
     Optional<LogPosition> forcedPosition) {
   enum Kind {
     REQUEST,
@@ -37,6 +40,8 @@ record Announcement(
         reader.readEnum(Kind.values()),
         ClusterIdentity.readFrom(reader),
         reader.readLong(),
+        reader.readLong(),
+        reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean(),
@@ -48,8 +53,16 @@ record Announcement(
   ByteBuffer encode() {
     WireWriter writer = new WireWriter().writeEnum(kind);
     identity.writeTo(writer);
-    writer.writeLong(seedsHash).writeBoolean(isJoinable).writeBoolean(hasJoined);
-    writer.writeBoolean(hasLeader).writeBoolean(isReceiverMember).writeBoolean(isReceiverSeed);
+    writer
+        .writeLong(seedsHash)
+        .writeLong(wallMillis)
+        .writeBoolean(isJoinable)
+        .writeBoolean(hasJoined);
+    writer
+        .writeBoolean(hasLeader)
+        .writeBoolean(isReceiverMember)
+        .writeBoolean(isReceiverSeed)
+        .writeBoolean(isReceiverIdTaken);
     writer.writeOptional(
         forcedPosition,
         (position, target) -> target.writeVarInt(position.term()).writeVarLong(position.index()));

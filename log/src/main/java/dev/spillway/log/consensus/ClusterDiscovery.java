@@ -2,6 +2,7 @@ package dev.spillway.log.consensus;
 
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.transport.Address;
+import dev.spillway.transport.Clock;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -19,13 +20,14 @@ final class ClusterDiscovery implements ClusterNetwork.DiscoveryListener {
 
   /** The node whose cluster is announced. */
   interface Participant {
-    Announcement createAnnouncement(Announcement.Kind kind, Address receiver);
+    Announcement createAnnouncement(Announcement.Kind kind, Address receiver, boolean isIdTaken);
 
     /** {@code isNew} tells whether the sender has just appeared or changed its identity. */
     void onContact(Contact contact, boolean isNew);
   }
 
   private final LogConfig config;
+  private final Clock clock;
   private final ClusterNetwork network;
   private final PeerDirectory peers;
   private final Participant participant;
@@ -39,8 +41,13 @@ final class ClusterDiscovery implements ClusterNetwork.DiscoveryListener {
   private long nextSendMillis;
 
   ClusterDiscovery(
-      LogConfig config, ClusterNetwork network, PeerDirectory peers, Participant participant) {
+      LogConfig config,
+      Clock clock,
+      ClusterNetwork network,
+      PeerDirectory peers,
+      Participant participant) {
     this.config = config;
+    this.clock = clock;
     this.network = network;
     this.peers = peers;
     this.participant = participant;
@@ -83,7 +90,7 @@ final class ClusterDiscovery implements ClusterNetwork.DiscoveryListener {
     receivers.addAll(foreignSenders);
     foreignSenders.clear();
     receivers.remove(config.addresses().internal());
-    receivers.forEach(receiver -> send(Announcement.Kind.REQUEST, receiver));
+    receivers.forEach(receiver -> send(Announcement.Kind.REQUEST, receiver, false));
   }
 
   @Override
@@ -103,18 +110,24 @@ final class ClusterDiscovery implements ClusterNetwork.DiscoveryListener {
     }
     Contact contact =
         new Contact(
-            senderId, sender, announcement, seedAddresses.contains(sender), listeningMillis);
+            senderId,
+            sender,
+            announcement,
+            seedAddresses.contains(sender),
+            Math.max(0, clock.getWallMillis() - announcement.wallMillis()),
+            listeningMillis);
     Contact previous = contactsByAddress.put(sender, contact);
     participant.onContact(
         contact, previous == null || !previous.getIdentity().equals(contact.getIdentity()));
     if (announcement.kind() == Announcement.Kind.REQUEST) {
       send(
           announcement.isReceiverSeed() ? Announcement.Kind.SEED_REPLY : Announcement.Kind.REPLY,
-          sender);
+          sender,
+          peers.isIdTaken(senderId, sender));
     }
   }
 
-  private void send(Announcement.Kind kind, Address receiver) {
-    network.sendAnnouncement(receiver, participant.createAnnouncement(kind, receiver));
+  private void send(Announcement.Kind kind, Address receiver, boolean isIdTaken) {
+    network.sendAnnouncement(receiver, participant.createAnnouncement(kind, receiver, isIdTaken));
   }
 }

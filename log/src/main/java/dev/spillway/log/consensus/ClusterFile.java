@@ -33,7 +33,6 @@ final class ClusterFile {
     MemberAddresses members = new MemberAddresses(0, Map.of());
     long dismissedGeneration = -1;
     Optional<Location> location = Optional.empty();
-    boolean hasHadPeers;
     boolean isRecoveryOptionUsed;
 
     static Content decode(DiskRecord record) {
@@ -43,7 +42,6 @@ final class ClusterFile {
       content.dismissedGeneration = reader.readSignedVarLong();
       if (reader.remaining() == 0) {
         content.identity = ClusterIdentity.forNewCluster(record.getKey());
-        content.hasHadPeers = content.members.addresses().size() > 1;
         return content;
       }
       reader.readVersion("cluster file", FORMAT_VERSION);
@@ -51,7 +49,6 @@ final class ClusterFile {
       content.identity = ClusterIdentity.readFrom(reader);
       content.location =
           reader.readOptional(source -> new Location(Address.readFrom(source), source.readLong()));
-      content.hasHadPeers = reader.readBoolean();
       content.isRecoveryOptionUsed = reader.readBoolean();
       return content;
     }
@@ -67,7 +64,7 @@ final class ClusterFile {
             value.address.writeTo(target);
             target.writeLong(value.seedsHash);
           });
-      writer.writeBoolean(hasHadPeers).writeBoolean(isRecoveryOptionUsed);
+      writer.writeBoolean(isRecoveryOptionUsed);
       return DiskRecord.create(identity.clusterId(), List.of(writer.toBuffer()));
     }
   }
@@ -120,11 +117,6 @@ final class ClusterFile {
     return content.location;
   }
 
-  /** Returns whether another disk can have this one's identity without being a copy of it. */
-  boolean hasHadPeers() {
-    return content.hasHadPeers;
-  }
-
   /** Returns whether the node has had a leader since {@code --force-recovery} was added. */
   boolean isRecoveryOptionUsed() {
     return content.isRecoveryOptionUsed;
@@ -135,13 +127,11 @@ final class ClusterFile {
     return content.dismissedGeneration;
   }
 
-  void recordIdentity(ClusterIdentity identity, Location location, boolean hasPeers)
-      throws IOException {
+  void recordIdentity(ClusterIdentity identity, Location location) throws IOException {
     update(
         next -> {
           next.identity = identity;
           next.location = Optional.of(location);
-          next.hasHadPeers |= hasPeers;
         });
   }
 

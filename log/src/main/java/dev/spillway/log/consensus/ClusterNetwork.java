@@ -34,6 +34,7 @@ public final class ClusterNetwork implements PeerNetwork {
   private volatile ClusterIdentity identity = ClusterIdentity.NONE;
   private volatile ByteBuffer messageHeader;
   private volatile boolean isBound;
+  private volatile boolean isDisabled;
 
   public ClusterNetwork(LogConfig config, PeerNetwork network, PeerDirectory peers) {
     ownAddress = config.addresses().internal();
@@ -78,6 +79,11 @@ public final class ClusterNetwork implements PeerNetwork {
     isBound = true;
   }
 
+  /** Stops all sending, permanently. */
+  void disable() {
+    isDisabled = true;
+  }
+
   /** Binds the node to the identity of the feed message that the caller is handling. */
   public void bindToFeed() {
     isBound = true;
@@ -89,6 +95,9 @@ public final class ClusterNetwork implements PeerNetwork {
   }
 
   void sendAnnouncement(Address address, Announcement announcement) {
+    if (isDisabled) {
+      return;
+    }
     ByteBuffer[] parts = {encodeHeader(true), announcement.encode()};
     peers
         .findRecentSender(address)
@@ -114,12 +123,16 @@ public final class ClusterNetwork implements PeerNetwork {
 
   @Override
   public void send(int peerId, PeerChannel channel, ByteBuffer... parts) {
-    network.send(peerId, channel, Frames.prependHeader(messageHeader, parts));
+    if (!isDisabled) {
+      network.send(peerId, channel, Frames.prependHeader(messageHeader, parts));
+    }
   }
 
   @Override
   public void sendToAddress(Address address, ByteBuffer... parts) {
-    network.sendToAddress(address, Frames.prependHeader(messageHeader, parts));
+    if (!isDisabled) {
+      network.sendToAddress(address, Frames.prependHeader(messageHeader, parts));
+    }
   }
 
   @Override

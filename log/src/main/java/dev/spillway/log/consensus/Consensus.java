@@ -82,6 +82,11 @@ public final class Consensus implements PeerListener {
     environment.consensusLoop().repeat(TICK_MILLIS, this::tick);
   }
 
+  /** Notes that the cluster has accepted this process as a member. Any thread may call. */
+  public void recordRegistration() {
+    environment.consensusLoop().execute(identities::recordRegistration);
+  }
+
   /** Returns 0 until the node has found a cluster. May be called from any thread. */
   public long getClusterId() {
     return network.getIdentity().clusterId();
@@ -335,7 +340,8 @@ public final class Consensus implements PeerListener {
   }
 
   private void dismiss(VoterId id) {
-    if (status.id().equals(Optional.of(id))) {
+    // A drained node keeps its log, because the disk may be a backup.
+    if (identities.hasRegistered() && status.id().equals(Optional.of(id))) {
       stopReplica();
       try {
         identities.storeIdentity();

@@ -5,6 +5,7 @@ import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.state.Membership;
 import dev.spillway.transport.Address;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -26,6 +27,9 @@ final class IdentityManager implements ClusterDiscovery.Participant {
   /** The same for a disk that knows no other node, and may predate the cluster's growth. */
   private static final long SOLE_NODE_DELAY_MILLIS = 1_500;
 
+  /** Added to the fence timeout, after which a member that is still responsive must be running. */
+  private static final long DUPLICATE_MARGIN_MILLIS = 5_000;
+
   private final LogConfig config;
   private final LogEnvironment environment;
   private final RandomGenerator random;
@@ -38,7 +42,10 @@ final class IdentityManager implements ClusterDiscovery.Participant {
   private final ForcedRecovery recovery;
   private IdentitySelector selector;
   private boolean hasFoundCluster;
-  private boolean hasPeers;
+  private boolean hasRegistered;
+  private boolean isGrowing;
+  private long idTakenMillis;
+  private boolean isDuplicate;
   private volatile boolean isClaimed;
   private volatile Optional<String> conflict = Optional.empty();
 
@@ -59,7 +66,7 @@ final class IdentityManager implements ClusterDiscovery.Participant {
     location =
         new ClusterFile.Location(
             config.addresses().internal(), ClusterIdentity.hashSeeds(config.seeds()));
-    discovery = new ClusterDiscovery(config, network, peers, this);
+    discovery = new ClusterDiscovery(config, environment.clock(), network, peers, this);
     recovery = new ForcedRecovery(config, file);
     selector = new IdentitySelector(config, file, Optional.empty());
   }
@@ -96,6 +103,9 @@ final class IdentityManager implements ClusterDiscovery.Participant {
   }
 
   void tick(long intervalMillis) {
+    if (isDuplicate) {
+      return;
+    }
     discovery.tick(intervalMillis, peers.hasLeader());
     selectIdentity();
     isClaimed = discovery.getContacts().stream().anyMatch(this::isClaimedBy);
@@ -106,6 +116,24 @@ final class IdentityManager implements ClusterDiscovery.Participant {
       LOGGER.warn("{}", current.get());
     }
     conflict = current;
+    boolean isIdTaken =
+        discovery.getContacts().stream()
+            .anyMatch(contact -> !isForeign(contact) && contact.announcement().isReceiverIdTaken());
+    idTakenMillis = isIdTaken && !peers.hasLeader() ? idTakenMillis + intervalMillis : 0;
+    if (idTakenMillis > config.timing().getFenceTimeoutMillis() + DUPLICATE_MARGIN_MILLIS) {
+      withdrawAsDuplicate();
+    }
+  }
+
+  /** Otherwise this process would take over the id at the next restart of the node that has it. */
+  private void withdrawAsDuplicate() {
+    isDuplicate = true;
+    conflict =
+        Optional.of(
+            "a running node of %s has node.id %d, so this process no longer tries to join"
+                .formatted(network.getIdentity(), config.nodeId()));
+    LOGGER.error("{}", conflict.get());
+    network.disable();
   }
 
   /** Returns whether the nodes with {@code repliedIds} can be trusted to be the whole cluster. */
@@ -138,7 +166,6 @@ final class IdentityManager implements ClusterDiscovery.Participant {
 
   /** Keeps the identity of a creation that was interrupted, because other seeds may have it. */
   void createIdentity() {
-    hasPeers |= config.seeds().size() > 1;
     if (network.getIdentity().isNone()) {
       network.bindIdentity(ClusterIdentity.forNewCluster(random.nextLong() | 1));
     }
@@ -152,7 +179,7 @@ final class IdentityManager implements ClusterDiscovery.Participant {
             && recovery.isDue(
                 network.getIdentity(), discovery.getContacts(), discovery.getListeningMillis())
             && network.getIdentity().equals(selector.getInitialIdentity())
-            && network.selectIdentity(createSuccessor());
+            && network.selectIdentity(createSuccessor(true));
     return isStarted ? Optional.of(recovery.rewriteLog()) : Optional.empty();
   }
 
@@ -165,42 +192,55 @@ final class IdentityManager implements ClusterDiscovery.Participant {
     if (identity.findAncestor(file.getIdentity()).isPresent()) {
       AbandonedLogs.saveCopy(environment.consensusDisk(), file.getIdentity());
     }
-    file.recordIdentity(identity, location, hasPeers);
+    file.recordIdentity(identity, location);
     if (isNew) {
       discovery.sendRequests(peers.hasLeader());
     }
   }
 
+  void recordRegistration() {
+    hasRegistered = true;
+  }
+
+  /** Returns whether this process is or was a member, so that its membership is not an old one. */
+  boolean hasRegistered() {
+    return hasRegistered;
+  }
+
   void recordMembership(Membership membership) throws IOException {
     peers.setMembership(membership);
-    hasPeers |=
-        membership.getMembers().stream().anyMatch(member -> member.nodeId() != config.nodeId());
     storeIdentity();
     file.recordMembers(MemberAddresses.of(membership));
+    isGrowing &= isAlone();
     file.recordRecoveryOption(config.isRecoveryForced());
   }
 
   @Override
-  public Announcement createAnnouncement(Announcement.Kind kind, Address receiver) {
+  public Announcement createAnnouncement(
+      Announcement.Kind kind, Address receiver, boolean isIdTaken) {
     ClusterIdentity identity = network.getIdentity();
     boolean isCertain = network.isBound() || identity.equals(selector.getInitialIdentity());
     return new Announcement(
         kind,
         identity,
         location.seedsHash(),
-        !identity.isNone() && isCertain && !isAlone(),
+        environment.clock().getWallMillis(),
+        !identity.isNone() && isCertain && (!isAlone() || isGrowing),
         file.hasJoined(),
         peers.hasLeader(),
         peers.listMemberAddresses().contains(receiver),
         config.seeds().containsValue(receiver),
+        isIdTaken,
         recovery.getPosition());
   }
 
   @Override
   public void onContact(Contact contact, boolean isNew) {
     hasFoundCluster |= contact.announcement().hasJoined() && selector.isConfiguredCluster(contact);
-    if (isAlone() && network.isBound() && !isClaimed && contact.getIdentity().isNone()) {
+    if (isAlone() && !isGrowing && !isClaimed && isJoining(contact)) {
       startGrowth();
+    } else if (isGrowthOfOwnCluster(contact)) {
+      network.bindIdentity(contact.getIdentity());
     }
     selectIdentity();
     if (isNew && isForeign(contact) && !network.getIdentity().isNone()) {
@@ -208,18 +248,37 @@ final class IdentityManager implements ClusterDiscovery.Participant {
     }
   }
 
-  /** Returns whether the disk belongs to a cluster that has never had another node. */
+  /** Returns whether this is the cluster's only node, apart from those that are draining. */
   private boolean isAlone() {
-    return !file.getIdentity().isNone() && !file.hasHadPeers();
+    return !file.getIdentity().isNone()
+        && file.getMemberAddresses().addresses().keySet().equals(Set.of(config.nodeId()));
+  }
+
+  private boolean isJoining(Contact contact) {
+    return !isForeign(contact)
+        && hasRegistered
+        && (contact.getIdentity().isNone()
+            || peers.getMembership().findByNodeId(contact.nodeId()).isEmpty());
+  }
+
+  /** A node that is joining or draining must follow when the only other one starts a branch. */
+  private boolean isGrowthOfOwnCluster(Contact contact) {
+    return network.isBound()
+        && !isAlone()
+        && contact.getIdentity().hasGrownFrom(network.getIdentity())
+        && (!file.hasJoined()
+            || List.of(config.nodeId(), contact.nodeId())
+                .containsAll(file.getMemberAddresses().addresses().keySet()));
   }
 
   /**
    * An older copy of this disk would resume alone, so it must not share the grown cluster's branch.
    */
   private void startGrowth() {
-    ClusterIdentity grown = createSuccessor();
+    ClusterIdentity grown = createSuccessor(false);
     try {
-      file.recordIdentity(grown, location, true);
+      file.recordIdentity(grown, location);
+      isGrowing = true;
       network.bindIdentity(grown);
     } catch (IOException e) {
       LOGGER.warn(
@@ -228,11 +287,12 @@ final class IdentityManager implements ClusterDiscovery.Participant {
     }
   }
 
-  private ClusterIdentity createSuccessor() {
+  private ClusterIdentity createSuccessor(boolean isRecovery) {
     long lastEntryMillis = image.get().map(RaftImage::getLastEntryMillis).orElse(0L);
     return network
         .getIdentity()
-        .createSuccessor(random, Math.max(lastEntryMillis, environment.clock().getWallMillis()));
+        .createSuccessor(
+            random, Math.max(lastEntryMillis, environment.clock().getWallMillis()), isRecovery);
   }
 
   private void selectIdentity() {
@@ -245,7 +305,6 @@ final class IdentityManager implements ClusterDiscovery.Participant {
             .filter(identity -> !identity.equals(network.getIdentity()));
     if (selected.isPresent() && network.selectIdentity(selected.get())) {
       LOGGER.info("node {} joins {}", config.nodeId(), selected.get());
-      hasPeers = true;
       discovery.getContacts().stream()
           .filter(contact -> contact.getIdentity().equals(selected.get()))
           .forEach(contact -> peers.admitSender(contact.nodeId(), contact.address()));

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Chooses the cluster of a starting node from its disk, its configuration and its contacts. */
 final class IdentitySelector {
@@ -66,14 +67,37 @@ final class IdentitySelector {
     if (contacts.stream().anyMatch(contact -> contact.hasLeaderIn(initial))) {
       return Optional.of(initial);
     }
-    if (contacts.stream().anyMatch(contact -> contact.isSeed() && contact.hasLeaderIn(stored))) {
-      // The new seeds are only other names for nodes of the original.
+    if (contacts.stream()
+        .anyMatch(
+            contact ->
+                contact.hasLeaderIn(stored)
+                    && (contact.isSeed() || contact.announcement().seedsHash() == seedsHash))) {
+      // The new seeds are those of the original, or other names for its nodes.
       return Optional.of(stored);
     }
     return contacts.stream()
         .filter(contact -> canJoin(contact, listeningMillis))
         .map(Contact::getIdentity)
-        .max(Comparator.comparingInt(identity -> identity.ancestors().size()));
+        .max(Comparator.comparingInt(identity -> identity.ancestors().size()))
+        .or(() -> isCopy ? selectCopy(contacts) : Optional.empty());
+  }
+
+  /** The nodes of a copy derive different branches if their seeds differ, and must agree on one. */
+  private Optional<ClusterIdentity> selectCopy(Collection<Contact> contacts) {
+    List<Contact> copies =
+        contacts.stream()
+            .filter(contact -> contact.isSeed() || contact.announcement().isReceiverSeed())
+            .filter(contact -> contact.getIdentity().originalBranchId() == stored.branchId())
+            .toList();
+    return copies.stream()
+        .filter(contact -> contact.announcement().hasLeader())
+        .map(Contact::getIdentity)
+        .findFirst()
+        .or(
+            () ->
+                Stream.concat(
+                        Stream.of(getInitialIdentity()), copies.stream().map(Contact::getIdentity))
+                    .min(Comparator.comparingLong(ClusterIdentity::branchId)));
   }
 
   /** Returns whether {@code contact} has replaced this disk's branch, and the disk may follow. */
@@ -82,17 +106,17 @@ final class IdentitySelector {
     return contact
         .getIdentity()
         .findAncestor(getInitialIdentity())
-        .filter(own -> lastEntryMillis <= own.endMillis())
+        .filter(own -> lastEntryMillis <= own.endMillis() + contact.clockLagMillis())
         .isPresent();
   }
 
   private boolean canJoin(Contact contact, long listeningMillis) {
     ClusterIdentity other = contact.getIdentity();
-    if (!contact.announcement().isJoinable() || other.clusterId() != stored.clusterId()) {
+    if (other.clusterId() != stored.clusterId()) {
       return false;
     }
     if (!isBranchKnown) {
-      return isConfiguredCluster(contact);
+      return contact.announcement().isJoinable() && isConfiguredCluster(contact);
     }
     // This node has kept its address in a cluster whose seeds have all moved.
     boolean hasMoved = haveSeedsChanged && other.equals(stored.deriveCopy(seedsHash));

@@ -9,6 +9,7 @@ import dev.spillway.transport.Clock;
 import dev.spillway.transport.PeerChannel;
 import dev.spillway.transport.PeerNetwork;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -101,6 +102,16 @@ public final class PeerDirectory {
     return true;
   }
 
+  /** Returns whether the leader is hearing a member with {@code nodeId} at another address. */
+  boolean isIdTaken(int nodeId, Address address) {
+    return hasLeader()
+        && membership
+            .findByNodeId(nodeId)
+            .filter(
+                member -> member.isResponsive() && !member.addresses().internal().equals(address))
+            .isPresent();
+  }
+
   private boolean canMove(int nodeId, Address current, Address requested) {
     Optional<Member> member = membership.findByNodeId(nodeId);
     Address registered =
@@ -132,6 +143,10 @@ public final class PeerDirectory {
     Map<Integer, Address> senders = getAddresses();
     senders.keySet().removeIf(nodeId -> !isInContact(nodeId));
     return senders;
+  }
+
+  public List<Integer> listNodeIds() {
+    return List.copyOf(addresses.keySet());
   }
 
   /** Returns a copy, by ascending node id. */

@@ -202,12 +202,13 @@ class RaftReplicaTest {
   private static Consensus startConsensus(LogEnvironment environment) throws IOException {
     LogConfig config = createConfig(BEHIND.nodeId());
     ClusterFile file = new ClusterFile(environment.consensusDisk(), SEEDS);
-    file.recordIdentity(IDENTITY, new ClusterFile.Location(ADDRESS, 0), true);
+    file.recordIdentity(IDENTITY, new ClusterFile.Location(ADDRESS, 0));
     file.recordMembers(new MemberAddresses(1, SEEDS));
     ClusterNetwork clusterNetwork = createClusterNetwork(config, environment);
     Consensus consensus =
         new Consensus(config, environment.withNetwork(clusterNetwork), clusterNetwork);
     consensus.start();
+    consensus.recordRegistration();
     return consensus;
   }
 

@@ -130,6 +130,82 @@ class ClusterIdentityTest {
   }
 
   @Test
+  void diskFromAfterADrainToOneNodeDoesNotRollTheRegrownClusterBack() {
+    LogCluster cluster = new LogCluster(2, 14);
+    assertThat(cluster.await(cluster.logs.get(0).submit(new Command.Drain(1)))).isTrue();
+    cluster.await(cluster.logs.get(1).getRemoval());
+    cluster.kill(1);
+    restartAll(cluster);
+    SimulatedDisk oldDisk = cluster.disks.get(0).copyDurableContent();
+    addNodes(cluster, 2, 3);
+    cluster.cutAllPower();
+    cluster.runForMillis(1_000);
+    SimulatedDisk currentDisk = cluster.disks.put(0, oldDisk);
+
+    for (int nodeId : List.of(0, 2, 3)) {
+      cluster.start(nodeId);
+      cluster.runForMillis(8_000);
+    }
+
+    assertThat(cluster.logs.values()).noneMatch(ReplicatedLog::isServing);
+    cluster.disks.put(0, currentDisk);
+    restartAll(cluster);
+    cluster.assertNothingLost();
+  }
+
+  @Test
+  void nodesThatMoveWithDifferentSeedsStayOneCluster() {
+    LogCluster cluster = new LogCluster(3, 15);
+    cluster.append(5);
+    cluster.cutAllPower();
+    IntStream.range(0, 3).forEach(nodeId -> cluster.hostIds.put(nodeId, OTHER_HOST_ID + nodeId));
+    cluster.seeds.clear();
+
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      cluster.seeds.put(0, cluster.getAddress((nodeId + 1) % 3));
+      cluster.start(nodeId);
+    }
+
+    cluster.assertNothingLost();
+  }
+
+  @Test
+  void onlySeedMovesWithItsDisk() {
+    LogCluster cluster = new LogCluster(1, 16);
+    addNodes(cluster, 1, 2, 3, 4);
+    cluster.hostIds.put(0, OTHER_HOST_ID);
+    cluster.seeds.put(0, cluster.getAddress(0));
+
+    restartAll(cluster);
+
+    cluster.assertNothingLost();
+  }
+
+  @Test
+  void addedNodesResumeWhileALinkIsDown() {
+    LogCluster cluster = new LogCluster(1, 17);
+    addNodes(cluster, 1, 2);
+    cluster.network.blockLink(0, 1);
+    cluster.network.blockLink(1, 0);
+
+    restartAll(cluster);
+
+    cluster.assertNothingLost();
+  }
+
+  @Test
+  void drainedNodeKeepsTheLogOfAnOldDisk() throws IOException {
+    LogCluster cluster = createClusterWithoutSeeds();
+
+    cluster.start(0);
+    cluster.await(cluster.logs.get(0).getRemoval());
+    cluster.runForMillis(1_000);
+
+    assertThat(cluster.disks.get(0).mount(cluster.processes.get(0), "raft").listFiles())
+        .anyMatch(name -> name.startsWith("raft-"));
+  }
+
+  @Test
   void emptyNodesWithTheIdsOfAllDrainedSeedsJoin() {
     LogCluster cluster = createClusterWithoutSeeds();
     for (int seedId : cluster.seeds.keySet()) {
@@ -198,10 +274,14 @@ class ClusterIdentityTest {
     duplicates.seeds.putAll(cluster.seeds);
 
     cluster.seeds.keySet().forEach(duplicates::start);
-    cluster.runForMillis(15_000);
+    cluster.runForMillis(20_000);
 
     assertRefused(duplicates, List.of("node.id"));
     assertThat(listRoles(cluster)).isEqualTo(roles);
+    cluster.kill(1);
+    cluster.runForMillis(5_000);
+    cluster.start(1);
+    cluster.waitUntilReady();
   }
 
   @Test

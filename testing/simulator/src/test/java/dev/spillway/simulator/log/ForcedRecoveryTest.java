@@ -62,13 +62,15 @@ class ForcedRecoveryTest {
     cluster.assertNothingLost();
   }
 
-  @Test
-  void survivorWithLaterCommitsJoinsAndKeepsACopyOfItsLog() throws IOException {
+  @ParameterizedTest
+  @ValueSource(longs = {0, -3_600_000})
+  void survivorWithLaterCommitsJoinsAndKeepsACopyOfItsLog(long skewMillis) throws IOException {
     cluster.kill(0);
     cluster.append(20);
     cluster.cutAllPower();
 
     cluster.start(0, true);
+    cluster.clocks.get(0).setSkewMillis(skewMillis);
     cluster.start(1);
     cluster.waitUntilReady();
 
