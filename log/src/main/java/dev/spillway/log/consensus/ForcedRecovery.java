@@ -1,6 +1,10 @@
 package dev.spillway.log.consensus;
 
 import dev.spillway.log.config.LogConfig;
+import dev.spillway.log.state.Command;
+import dev.spillway.log.state.Proposal;
+import dev.spillway.log.state.ProposalId;
+import dev.spillway.log.state.SequencerEntry;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
@@ -97,6 +101,8 @@ final class ForcedRecovery {
   RaftImage rewriteLog() {
     RaftImage image = source.orElseThrow();
     image.makeSoleVoter(image.getTerm() + TERM_STEP);
+    Proposal skip = Proposal.create(ProposalId.LEADER, new Command.SkipLostIds());
+    image.appendOperation(new SequencerEntry(image.getLastEntryMillis(), List.of(skip)).encode());
     return image;
   }
 

@@ -154,12 +154,17 @@ final class RaftImage {
             .setEndpoint(id)
             .setMode(MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER)
             .build();
+    appendOperation(change);
+  }
+
+  /** Appends an entry of the current term. */
+  void appendOperation(Object operation) {
     append(
         MODELS
             .createLogEntryBuilder()
             .setIndex(getLastPosition().index() + 1)
             .setTerm(term)
-            .setOperation(change)
+            .setOperation(operation)
             .build());
   }
 

@@ -30,6 +30,9 @@ public sealed interface Command {
     }
   }
 
+  /** Skips the incarnations and epochs that the commits lost in a forced recovery may have used. */
+  record SkipLostIds() implements Command {}
+
   /** Ends an incarnation permanently: its later proposals are ignored and its work moves. */
   record Fence(int incarnation) implements Command {}
 

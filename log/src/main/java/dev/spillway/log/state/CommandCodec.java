@@ -25,6 +25,7 @@ final class CommandCodec {
         writer.writeLong(register.token()).writeVarInt(register.previousIncarnation());
         register.addresses().writeTo(writer);
       }
+      case Command.SkipLostIds() -> writer.writeByte(90);
       case Command.Fence(int incarnation) -> writer.writeByte(3).writeVarInt(incarnation);
       case Command.Report(int incarnation, NodeReport report, boolean isDiskFull) -> {
         report.writeTo(writer.writeByte(4).writeVarInt(incarnation));
@@ -124,6 +125,7 @@ final class CommandCodec {
               reader.readVarInt(),
               NodeAddresses.readFrom(reader),
               tag == 61);
+      case 90 -> new Command.SkipLostIds();
       case 3 -> new Command.Fence(reader.readVarInt());
       case 4 ->
           new Command.Report(

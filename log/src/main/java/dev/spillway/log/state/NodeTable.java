@@ -14,6 +14,11 @@ public final class NodeTable {
   /** Above any epoch that a cluster reached with version 3 entries. */
   private static final int VERSION_3_EPOCH = 1 << 24;
 
+  /** A proposal id has room for about 1,600 such steps. */
+  private static final int MAX_LOST_INCARNATIONS = 10_000;
+
+  private static final int MAX_LOST_EPOCHS = 10 * MAX_LOST_INCARNATIONS;
+
   private Membership membership = Membership.EMPTY;
   private final NavigableMap<Integer, Incarnation> liveIncarnations = new TreeMap<>();
 
@@ -114,6 +119,11 @@ public final class NodeTable {
                 nowMillis,
                 rampStep));
     return true;
+  }
+
+  void skipLostIds() {
+    lastIncarnation += MAX_LOST_INCARNATIONS;
+    membership = new Membership(membership.getEpoch() + MAX_LOST_EPOCHS, membership.getMembers());
   }
 
   boolean setRampStep(Command.SetRampStep command) {

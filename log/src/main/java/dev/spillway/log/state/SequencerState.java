@@ -227,6 +227,10 @@ public final class SequencerState {
     return switch (decoded) {
       case Command.Initialize command -> initialize(command);
       case Command.Register command -> registerNode(command);
+      case Command.SkipLostIds() -> {
+        nodes.skipLostIds();
+        yield true;
+      }
       case Command.Fence(int incarnation) -> nodes.fence(incarnation, timeMillis);
       case Command.SetRampStep command -> nodes.setRampStep(command);
       case Command.Report command -> nodes.report(command);

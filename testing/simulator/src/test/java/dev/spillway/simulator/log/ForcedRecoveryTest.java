@@ -119,4 +119,24 @@ class ForcedRecoveryTest {
       cluster.assertNothingLost();
     }
   }
+
+  @Test
+  void incarnationsAndEpochsOfLostCommitsAreNotUsedAgain() {
+    LogCluster large = new LogCluster(5, 2);
+    large.kill(0);
+    large.runForMillis(1_000);
+    large.kill(1);
+    large.start(1);
+    large.waitUntil(large.logs.get(1)::isServing);
+    int lostIncarnation = large.logs.get(1).getIncarnation();
+    int lostEpoch = large.logs.get(1).getState().getMembership().getEpoch();
+    large.cutAllPower();
+
+    large.start(0, true);
+    ReplicatedLog recovered = large.logs.get(0);
+    large.waitUntil(recovered::isServing);
+
+    assertThat(recovered.getIncarnation()).isGreaterThan(lostIncarnation);
+    assertThat(recovered.getState().getMembership().getEpoch()).isGreaterThan(lostEpoch);
+  }
 }
