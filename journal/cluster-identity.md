@@ -26,6 +26,7 @@ The independent identity tester found these on real processes. Each has a case i
 | Defect | Fix |
 |---|---|
 | Only the first growth started a branch, because a drain to one node seemed too rare. An old disk from after such a drain erased 153 of 153 requests | Every growth from one node starts a branch. Nodes that are joining or draining follow it while they run |
+| An old disk resumed alone although its seeds named the added nodes | A sole node with new seeds waits for one of them |
 | A survivor refused a recovery whose node had a slow clock | It corrects the recovery's time by the difference of the two clocks |
 | A refused process with a running node's id took the id at that node's restart | It stops trying after 15 s |
 | A backup that was started at a drained node's address lost its Raft log | Only a process that has registered obeys a dismissal |

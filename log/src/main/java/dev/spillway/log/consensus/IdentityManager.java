@@ -140,6 +140,7 @@ final class IdentityManager implements ClusterDiscovery.Participant {
   boolean isWholeCluster(Set<Integer> repliedIds, boolean isCreation) {
     long delayMillis = isCreation ? CREATION_DELAY_MILLIS : SOLE_NODE_DELAY_MILLIS;
     if (discovery.getListeningMillis() < delayMillis
+        || isWaitingForNewSeeds()
         || (isCreation && (hasFoundCluster || !discovery.isSeed()))) {
       return false;
     }
@@ -153,6 +154,14 @@ final class IdentityManager implements ClusterDiscovery.Participant {
       }
     }
     return true;
+  }
+
+  /** Seeds that were added since this disk was last used suggest that its cluster has grown. */
+  private boolean isWaitingForNewSeeds() {
+    return isAlone()
+        && config.seeds().size() > (discovery.isSeed() ? 1 : 0)
+        && file.getLocation().filter(old -> old.seedsHash() != location.seedsHash()).isPresent()
+        && discovery.getContacts().stream().noneMatch(Contact::isSeed);
   }
 
   /**
@@ -257,6 +266,7 @@ final class IdentityManager implements ClusterDiscovery.Participant {
   private boolean isJoining(Contact contact) {
     return !isForeign(contact)
         && hasRegistered
+        && peers.getMembership().getPermanentCount() == 1
         && (contact.getIdentity().isNone()
             || peers.getMembership().findByNodeId(contact.nodeId()).isEmpty());
   }
@@ -342,6 +352,11 @@ final class IdentityManager implements ClusterDiscovery.Participant {
       return Optional.of(
           "%s has not admitted this node; check that no running node has node.id %d"
               .formatted(own, config.nodeId()));
+    }
+    if (isWaitingForNewSeeds()) {
+      return Optional.of(
+          "node.data-dir knows no other node and may be outdated; start another of the new cluster.seeds %s, or remove them"
+              .formatted(config.seeds().values()));
     }
     if (own.isNone() && !discovery.isSeed()) {
       return Optional.of(

@@ -42,6 +42,7 @@ final class VoterManager {
   private boolean isLearnerCaughtUp;
   private boolean isChanging;
   private boolean isSettled;
+  private int settledNodeCount;
 
   VoterManager(
       LogConfig config, LogEnvironment environment, RaftReplica replica, NodeSessions sessions) {
@@ -54,9 +55,9 @@ final class VoterManager {
     invitedMillis = environment.clock().getMonotonicMillis();
   }
 
-  /** Returns whether the last {@link #step} found nothing to change. */
+  /** Returns whether the last {@link #step} found nothing to change for the present members. */
   boolean isSettled() {
-    return isSettled;
+    return isSettled && settledNodeCount == replica.getState().getMembership().getPermanentCount();
   }
 
   List<Integer> getVoterNodeIds() {
@@ -81,6 +82,7 @@ final class VoterManager {
     }
     List<VoterId> all = VoterId.castAll(members.getMembers());
     dismissOutsiders(all);
+    settledNodeCount = replica.getState().getMembership().getPermanentCount();
     isSettled =
         !(removeStale(all)
             || advanceLearner(all)

@@ -130,6 +130,36 @@ class ClusterIdentityTest {
   }
 
   @Test
+  void diskFromBeforeTheGrowthWaitsForSeedsThatWereAddedSince() {
+    LogCluster cluster = new LogCluster(1, 18);
+    SimulatedDisk oldDisk = cluster.disks.get(0).copyDurableContent();
+    addNodes(cluster, 1, 2);
+    cluster.seeds.put(1, cluster.getAddress(1));
+    cluster.cutAllPower();
+    cluster.runForMillis(1_000);
+    cluster.disks.put(0, oldDisk);
+
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      cluster.start(nodeId);
+      cluster.runForMillis(8_000);
+    }
+
+    cluster.assertNothingLost();
+  }
+
+  @Test
+  void addedNodeIsReadyOnlyOnceItVotes() {
+    for (int seed = 0; seed < 20; seed++) {
+      LogCluster cluster = new LogCluster(1, seed);
+
+      cluster.start(1);
+      cluster.waitUntilReady();
+
+      assertThat(cluster.logs.get(1).getVoterIds()).as("seed %d", seed).contains(1);
+    }
+  }
+
+  @Test
   void diskFromAfterADrainToOneNodeDoesNotRollTheRegrownClusterBack() {
     LogCluster cluster = new LogCluster(2, 14);
     assertThat(cluster.await(cluster.logs.get(0).submit(new Command.Drain(1)))).isTrue();
