@@ -11,7 +11,10 @@ a coordinator looked only every 200 ms whether it had lost a group, so it could 
 
 A version per group was considered and not built. A resumed coordinator would read the current version first, and then write the old offset under it.
 
+The epoch alone was not enough. The independent tester of the storage changes cut a coordinator off from its clients too, and TCP delivered the abandoned commit after the node had
+the group again. A connection that is older than the node's latest loss of a group now cannot change that group (`CoordinatorHistory`, `commitThatTheNetworkDelayedPastAnotherCoordinatorIsRejected`).
+
 **Tests.** `KeyValueStoreTest` and `GroupStateTest.commitOfAFormerCoordinatorDoesNotOverrideALaterOne`; each failed with its half of the fence taken out.
 On real processes, offsets went back in 0 of 10 pauses and 0 of 7 partitions.
 
-**Cost.** A commit that is in flight at any change of the membership gets the retriable `COORDINATOR_NOT_AVAILABLE`. One new command in entry version 5.
+**Cost.** A commit that is in flight at any change of the membership gets the retriable `COORDINATOR_NOT_AVAILABLE`. A client reconnects once when its group returns to a node. One new command in entry version 5.

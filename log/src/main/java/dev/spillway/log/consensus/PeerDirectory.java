@@ -150,7 +150,7 @@ public final class PeerDirectory {
   }
 
   /** Returns a copy, by ascending node id. */
-  Map<Integer, Address> getAddresses() {
+  public Map<Integer, Address> getAddresses() {
     return new TreeMap<>(addresses);
   }
 

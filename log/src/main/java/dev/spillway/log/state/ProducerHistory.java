@@ -82,9 +82,14 @@ final class ProducerHistory {
     maxRingLength = capacity * FIELD_COUNT;
   }
 
-  /** Returns the heap that this history and its map entry take once its ring is full. */
-  long getReservedBytes() {
-    return OBJECT_BYTES + (long) maxRingLength * Long.BYTES;
+  /** Estimates the heap that this history and its map entry take. */
+  long getByteCount() {
+    return OBJECT_BYTES
+        + ((long) rememberedCount * FIELD_COUNT + earlierBatches.length) * Long.BYTES;
+  }
+
+  boolean isRingFull() {
+    return rememberedCount * FIELD_COUNT == maxRingLength;
   }
 
   long getLastUsedMillis() {

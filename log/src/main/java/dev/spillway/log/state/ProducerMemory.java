@@ -3,6 +3,7 @@ package dev.spillway.log.state;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -15,13 +16,15 @@ final class ProducerMemory {
   /** A voter holds the state three times, and encodes it for snapshots. */
   private static final int HEAP_DIVISOR = 10;
 
-  /** Tables share this further part of the limit equally, so that none excludes the others. */
+  /** Accounts share this further part of the limit equally, so that none excludes the others. */
   private static final int GUARANTEE_DIVISOR = 8;
 
   private static final long RETRY_AFTER_MILLIS = 10_000;
 
+  private record Account(ProducerKey.Kind kind, int tableId) {}
+
   private final Map<Integer, Long> heapBytesByNodeId = new TreeMap<>();
-  private final Map<Integer, Long> byteCountByTableId = new TreeMap<>();
+  private final Map<Account, Long> byteCountByAccount = new HashMap<>();
   private long byteCount;
 
   void setHeapBytes(int nodeId, long heapBytes) {
@@ -32,20 +35,27 @@ final class ProducerMemory {
     heapBytesByNodeId.remove(nodeId);
   }
 
-  void addBytes(int tableId, long addedBytes) {
-    byteCount += addedBytes;
-    byteCountByTableId.merge(tableId, addedBytes, Long::sum);
-    byteCountByTableId.remove(tableId, 0L);
+  void addBytes(ProducerKey.Kind kind, int tableId, long addedBytes) {
+    if (addedBytes != 0) {
+      Account account = new Account(kind, tableId);
+      byteCount += addedBytes;
+      byteCountByAccount.merge(account, addedBytes, Long::sum);
+      byteCountByAccount.remove(account, 0L);
+    }
   }
 
-  /** Returns the outcome of a new producer of {@code tableId}, if its state would not fit. */
-  Optional<AppendResult> findRefusal(int tableId) {
+  /**
+   * Returns the outcome of a batch that needs more memory, if that is exhausted. Known producers
+   * may exceed the limit by a quarter, so that they continue while new ones are refused.
+   */
+  Optional<AppendResult> findRefusal(ProducerKey.Kind kind, int tableId, boolean isNewProducer) {
     if (heapBytesByNodeId.isEmpty()) {
       return Optional.empty();
     }
     long limitBytes = Collections.min(heapBytesByNodeId.values()) / HEAP_DIVISOR;
-    long guaranteedBytes = limitBytes / GUARANTEE_DIVISOR / Math.max(1, byteCountByTableId.size());
-    if (byteCount < limitBytes || byteCountByTableId.getOrDefault(tableId, 0L) < guaranteedBytes) {
+    long guaranteedBytes = limitBytes / GUARANTEE_DIVISOR / Math.max(1, byteCountByAccount.size());
+    if (byteCount < (isNewProducer ? limitBytes : limitBytes + limitBytes / 4)
+        || byteCountByAccount.getOrDefault(new Account(kind, tableId), 0L) < guaranteedBytes) {
       return Optional.empty();
     }
     String cause =

@@ -76,7 +76,16 @@ final class ProducerTable {
     }
     AppendResult result = admit(batch, nextOffset, nowMillis);
     if (!batch.isRefused()) {
+      Optional<AppendResult> refusal =
+          history.isRingFull() || history.isUnused()
+              ? Optional.empty()
+              : memory.findRefusal(kind, batch.tableId(), false);
+      if (refusal.isPresent()) {
+        return refusal.get();
+      }
+      long oldBytes = history.getByteCount();
       history.record(batch, incarnation, nextOffset, nowMillis);
+      memory.addBytes(kind, batch.tableId(), history.getByteCount() - oldBytes);
     } else if (history.isUnused() && !isKafka) {
       removeHistory(batch.tableId(), key);
     }
@@ -98,7 +107,7 @@ final class ProducerTable {
   /** Returns the outcome of a new producer of {@code tableId}, if it would be refused. */
   Optional<AppendResult> findRefusal(int tableId, long nowMillis) {
     if (getHistoryCount(tableId) < capacity) {
-      return memory.findRefusal(tableId);
+      return memory.findRefusal(kind, tableId, true);
     }
     long waitMillis = getOldestUseMillis(tableId) + MIN_AGE.toMillis() + 1 - nowMillis;
     if (waitMillis <= 0) {
@@ -177,13 +186,13 @@ final class ProducerTable {
     ProducerHistory history = new ProducerHistory(kind);
     getOrCreateHistories(tableId).put(key, history);
     historyCount++;
-    memory.addBytes(tableId, history.getReservedBytes());
+    memory.addBytes(kind, tableId, history.getByteCount());
     return history;
   }
 
   private void removeHistory(int tableId, Key key) {
     var histories = getOrCreateHistories(tableId);
-    memory.addBytes(tableId, -Objects.requireNonNull(histories.remove(key)).getReservedBytes());
+    memory.addBytes(kind, tableId, -Objects.requireNonNull(histories.remove(key)).getByteCount());
     historyCount--;
     if (histories.isEmpty()) {
       historiesByTable.remove(tableId);
@@ -195,7 +204,10 @@ final class ProducerTable {
     for (int count = reader.readCount(); count > 0; count--) {
       long producerId = reader.readVarLong();
       int tableId = reader.readVarInt();
-      addHistory(tableId, new Key(producerId, reader.readVarInt())).restore(reader);
+      ProducerHistory history = addHistory(tableId, new Key(producerId, reader.readVarInt()));
+      long emptyBytes = history.getByteCount();
+      history.restore(reader);
+      memory.addBytes(kind, tableId, history.getByteCount() - emptyBytes);
     }
   }
 

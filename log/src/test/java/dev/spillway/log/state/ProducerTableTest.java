@@ -59,7 +59,7 @@ class ProducerTableTest {
 
   @Test
   void fullMemoryRefusesOnlyNewProducersOfTheTableThatFillsIt() {
-    long historyBytes = new ProducerHistory(ProducerKey.Kind.KAFKA).getReservedBytes();
+    long historyBytes = new ProducerHistory(ProducerKey.Kind.KAFKA).getByteCount();
     memory.setHeapBytes(0, 1L << 30);
     memory.setHeapBytes(1, 10 * 4 * historyBytes);
     assertThat(IntStream.range(0, 5).mapToObj(id -> append(FLOODED_TABLE, id, 0).isAcknowledged()))
@@ -69,6 +69,19 @@ class ProducerTableTest {
     nowMillis += Duration.ofDays(8).toMillis();
     producers.expire(nowMillis, _ -> true, SequencerEntry.VERSION);
     assertThat(append(FLOODED_TABLE, 200, 0).status()).isEqualTo(Status.COMMITTED);
+  }
+
+  @Test
+  void shortLivedProducersTakeOnlyTheMemoryOfTheirBatches() {
+    memory.setHeapBytes(0, 10L * CAPACITY * 230);
+    floodTable();
+    assertThat(
+            IntStream.range(0, 8 * CAPACITY)
+                .mapToObj(
+                    index ->
+                        append(FLOODED_TABLE, index % CAPACITY, 1 + index / CAPACITY).status()))
+        .startsWith(Status.COMMITTED)
+        .contains(Status.REFUSED);
   }
 
   @Test

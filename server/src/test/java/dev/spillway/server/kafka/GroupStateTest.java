@@ -62,6 +62,27 @@ class GroupStateTest {
   }
 
   @Test
+  void commitThatTheNetworkDelayedPastAnotherCoordinatorIsRejected() throws Exception {
+    cluster.startNode(1);
+    sendCommit(client, 1, "");
+    assertThat(receiveCommitError(client)).isEqualTo(Errors.NONE);
+    cluster.setLive(0, false);
+    try (var other = new RawClient(cluster.getPort(1))) {
+      sendCommit(other, 1000, "");
+      assertThat(receiveCommitError(other)).isEqualTo(Errors.NONE);
+    }
+    cluster.setLive(0, true);
+    sendCommit(client, 100, "");
+    assertThat(receiveCommitError(client)).isEqualTo(Errors.NOT_COORDINATOR);
+    assertThat(client.isClosedByServer()).isTrue();
+    client.close();
+    client = new RawClient(cluster.getPort(0));
+    assertThat(fetchOffsets(1).getFirst().committedOffset()).isEqualTo(1000);
+    sendCommit(client, 1001, "");
+    assertThat(receiveCommitError(client)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
   void staticMemberLearnsOnlyAnIdThatHasCommitted() throws Exception {
     cluster.startNode(1);
     cluster.valueSequencer = pendingOperations::add;

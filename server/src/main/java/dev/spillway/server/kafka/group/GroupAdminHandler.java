@@ -34,15 +34,24 @@ public final class GroupAdminHandler {
     return coordinator
         .listGroupIds()
         .thenCompose(ids -> mapGroups(ids, id -> describeGroup(request.getSession(), id)))
-        .thenApply(
-            groups ->
-                groups.stream()
-                    .filter(group -> group.errorCode() == Errors.NONE.code())
-                    .map(GroupAdminHandler::toListedGroup)
-                    .filter(group -> matchesFilter(filter.statesFilter(), group.groupState()))
-                    .filter(group -> matchesFilter(filter.typesFilter(), group.groupType()))
-                    .toList())
-        .thenApply(new ListGroupsResponseData()::setGroups);
+        .thenApply(groups -> createListResponse(filter, groups));
+  }
+
+  /** A group that could not be loaded fails the list, which would otherwise lack it silently. */
+  private static ListGroupsResponseData createListResponse(
+      ListGroupsRequestData filter, List<DescribedGroup> groups) {
+    short unavailableCode = Errors.COORDINATOR_NOT_AVAILABLE.code();
+    if (groups.stream().anyMatch(group -> group.errorCode() == unavailableCode)) {
+      return new ListGroupsResponseData().setErrorCode(unavailableCode);
+    }
+    return new ListGroupsResponseData()
+        .setGroups(
+            groups.stream()
+                .filter(group -> group.errorCode() == Errors.NONE.code())
+                .map(GroupAdminHandler::toListedGroup)
+                .filter(group -> matchesFilter(filter.statesFilter(), group.groupState()))
+                .filter(group -> matchesFilter(filter.typesFilter(), group.groupType()))
+                .toList());
   }
 
   public CompletableFuture<DescribeGroupsResponseData> describeGroups(Request request) {
@@ -58,7 +67,7 @@ public final class GroupAdminHandler {
     return mapGroups(
             groupIds,
             id ->
-                deleteGroup(request.getSession(), id)
+                deleteGroup(request, id)
                     .thenApply(
                         e -> new DeletableGroupResult().setGroupId(id).setErrorCode(e.code())))
         .thenApply(
@@ -74,17 +83,17 @@ public final class GroupAdminHandler {
         .accessGroup(
             session,
             groupId,
-            group -> completedFuture(group.describe()),
+            (group, _) -> completedFuture(group.describe()),
             error -> new DescribedGroup().setErrorCode(error.code()))
         .thenApply(description -> description.setGroupId(groupId));
   }
 
-  private CompletableFuture<Errors> deleteGroup(ClientSession session, String groupId) {
-    if (!session.getUser().hasRight(Right.ADMIN)) {
+  private CompletableFuture<Errors> deleteGroup(Request request, String groupId) {
+    if (!request.getSession().getUser().hasRight(Right.ADMIN)) {
       return completedFuture(Errors.GROUP_AUTHORIZATION_FAILED);
     }
-    return coordinator.accessGroup(
-        session,
+    return coordinator.updateGroup(
+        request,
         groupId,
         (group, epoch) ->
             group.hasMembers()

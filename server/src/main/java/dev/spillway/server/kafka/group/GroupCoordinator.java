@@ -7,6 +7,7 @@ import dev.spillway.server.api.NodeService;
 import dev.spillway.server.kafka.metadata.ClusterMetadata;
 import dev.spillway.server.kafka.metadata.MetadataCache;
 import dev.spillway.server.kafka.wire.ClientSession;
+import dev.spillway.server.kafka.wire.Request;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -50,6 +51,7 @@ public final class GroupCoordinator implements AutoCloseable {
 
   private final NodeService node;
   private final GroupStore store;
+  private final CoordinatorHistory history;
   private final MetadataCache cache;
   private final ScheduledExecutorService executor;
   private final List<Future<?>> timers;
@@ -66,6 +68,7 @@ public final class GroupCoordinator implements AutoCloseable {
     this.node = node;
     this.store = new GroupStore(node);
     this.cache = cache;
+    this.history = new CoordinatorHistory(cache.getMetadata());
     this.executor = executor;
     this.checkedEpoch = getEpoch(cache.getMetadata());
     this.timers =
@@ -90,12 +93,23 @@ public final class GroupCoordinator implements AutoCloseable {
     return node.getClusterTimeMillis();
   }
 
-  <T> CompletableFuture<T> accessGroup(
-      ClientSession session,
-      String groupId,
-      Function<ConsumerGroup, CompletableFuture<T>> action,
-      Function<Errors, T> onError) {
-    return accessGroup(session, groupId, (group, _) -> action.apply(group), onError);
+  /**
+   * As {@link #accessGroup}, for a request that may change the group. A connection that has
+   * outlasted another coordinator is closed instead, and its client opens a new one.
+   */
+  <T> CompletableFuture<T> updateGroup(
+      Request request, String groupId, GroupAction<T> action, Function<Errors, T> onError) {
+    return accessGroup(
+        request.getSession(),
+        groupId,
+        (group, epoch) -> {
+          if (history.mayHaveLostGroup(groupId, request.getSession().getOpenNanos())) {
+            request.disconnectAfterResponse();
+            return completedFuture(onError.apply(Errors.NOT_COORDINATOR));
+          }
+          return action.apply(group, epoch);
+        },
+        onError);
   }
 
   /**
@@ -263,7 +277,12 @@ public final class GroupCoordinator implements AutoCloseable {
   private synchronized void onClusterChanged() {
     if (!isClosed) {
       ClusterMetadata metadata = cache.getMetadata();
-      executor.execute(() -> dropMovedGroups(metadata));
+      long nowNanos = System.nanoTime();
+      executor.execute(
+          () -> {
+            history.recordView(metadata, nowNanos);
+            dropMovedGroups(metadata);
+          });
     }
   }
 

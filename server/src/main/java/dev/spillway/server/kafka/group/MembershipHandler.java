@@ -64,10 +64,10 @@ public final class MembershipHandler {
     var body = request.parseBody(JoinGroupRequestData::new);
     String host = request.getSession().getHost();
     boolean memberIdRequired = request.getVersion() >= FIRST_JOIN_VERSION_WITH_ISSUED_IDS;
-    return coordinator.accessGroup(
-        request.getSession(),
+    return coordinator.updateGroup(
+        request,
         body.groupId(),
-        group ->
+        (group, _) ->
             group
                 .join(body, request.getClientId(), host, memberIdRequired)
                 .thenCompose(response -> commitStaticMember(group, body, response)),
@@ -93,20 +93,20 @@ public final class MembershipHandler {
 
   public CompletableFuture<SyncGroupResponseData> syncGroup(Request request) {
     var body = request.parseBody(SyncGroupRequestData::new);
-    return coordinator.accessGroup(
-        request.getSession(),
+    return coordinator.updateGroup(
+        request,
         body.groupId(),
-        group -> group.sync(body),
+        (group, _) -> group.sync(body),
         error -> new SyncGroupResponseData().setErrorCode(error.code()));
   }
 
   public CompletableFuture<HeartbeatResponseData> renewSession(Request request) {
     var body = request.parseBody(HeartbeatRequestData::new);
     return coordinator
-        .accessGroup(
-            request.getSession(),
+        .updateGroup(
+            request,
             body.groupId(),
-            group ->
+            (group, _) ->
                 completedFuture(
                     group.heartbeat(body.memberId(), body.groupInstanceId(), body.generationId())),
             error -> error)
@@ -115,10 +115,10 @@ public final class MembershipHandler {
 
   public CompletableFuture<LeaveGroupResponseData> leaveGroup(Request request) {
     var body = request.parseBody(LeaveGroupRequestData::new);
-    return coordinator.accessGroup(
-        request.getSession(),
+    return coordinator.updateGroup(
+        request,
         body.groupId(),
-        group -> completedFuture(removeMembers(group, body, request.getVersion())),
+        (group, _) -> completedFuture(removeMembers(group, body, request.getVersion())),
         error -> new LeaveGroupResponseData().setErrorCode(error.code()));
   }
 

@@ -68,8 +68,8 @@ public final class OffsetHandler {
       }
     }
     return coordinator
-        .accessGroup(
-            request.getSession(),
+        .updateGroup(
+            request,
             body.groupId(),
             (group, epoch) -> saveOffsets(group, epoch, body, offsets),
             error -> error)
@@ -85,7 +85,7 @@ public final class OffsetHandler {
     return coordinator.accessGroup(
         request.getSession(),
         body.groupId(),
-        _ ->
+        (_, _) ->
             coordinator
                 .getStore()
                 .loadOffsets(body.groupId())

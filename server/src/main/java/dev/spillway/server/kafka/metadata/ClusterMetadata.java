@@ -1,6 +1,7 @@
 package dev.spillway.server.kafka.metadata;
 
 import dev.spillway.log.state.Member;
+import dev.spillway.log.state.Membership;
 import dev.spillway.server.api.ClusterView;
 import java.util.List;
 import java.util.Map;
@@ -74,7 +75,11 @@ public record ClusterMetadata(ClusterView view, Map<String, Topic> topics, long 
   }
 
   public Member getCoordinator(String groupId) {
-    return view.membership().getOwner(groupId.hashCode() & Integer.MAX_VALUE);
+    return getCoordinator(view.membership(), groupId);
+  }
+
+  public static Member getCoordinator(Membership membership, String groupId) {
+    return membership.getOwner(groupId.hashCode() & Integer.MAX_VALUE);
   }
 
   public boolean isLocal(Member member) {

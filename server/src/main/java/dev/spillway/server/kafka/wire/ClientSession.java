@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What is known about the client of one connection. Only its event loop modifies it. */
 public final class ClientSession {
+  private final long openNanos = System.nanoTime();
   private final Channel channel;
   private final ConnectionSet connections;
   private @Nullable User user;
@@ -115,5 +116,10 @@ public final class ClientSession {
 
   EventLoop getEventLoop() {
     return channel.eventLoop();
+  }
+
+  /** Returns the {@link System#nanoTime} at which the connection was accepted. */
+  public long getOpenNanos() {
+    return openNanos;
   }
 }

@@ -64,7 +64,11 @@ class VoterChangeTest {
     cluster.start(3);
     for (int index = 0; index < changeCount; index++) {
       List<Integer> voterIds = cluster.getAnyLog().getVoterIds();
-      cluster.waitUntil(() -> !cluster.getAnyLog().getVoterIds().equals(voterIds));
+      // One message of the feed can show two changes.
+      cluster.waitUntil(
+          () ->
+              !cluster.getAnyLog().getVoterIds().equals(voterIds)
+                  || cluster.logs.get(3).getUnreadyReason().isEmpty());
     }
     cluster.cutAllPower();
     IntStream.range(0, 4).forEach(cluster::start);
