@@ -25,6 +25,7 @@ final class HandoverPolicy {
   private final NodeSessions sessions;
   private final SlownessDetector slowness;
   private final long timeoutMillis;
+  private final long minPartitionMillis;
   private long remainingTenureMillis;
   private long partitionMillis;
 
@@ -36,6 +37,8 @@ final class HandoverPolicy {
     slowness = new SlownessDetector(timeoutMillis, false);
     int leaderCount = replica.getElections().getDetector().countRecentLeaders();
     remainingTenureMillis = MIN_TENURE_MILLIS << Math.min(leaderCount, MAX_TENURE_DOUBLINGS);
+    // Packet loss on all links looks like a series of short partitions, which no leader escapes.
+    minPartitionMillis = Math.max(MIN_PARTITION_MILLIS, remainingTenureMillis);
   }
 
   /** Measures the last {@code elapsedMillis}, and returns the voter that should lead instead. */
@@ -70,7 +73,7 @@ final class HandoverPolicy {
                 && bestCount >= ownCount
                 && (isCommitSlow
                     || (hasLostWork && isSuccessorHealthy)
-                    || partitionMillis >= MIN_PARTITION_MILLIS));
+                    || partitionMillis >= minPartitionMillis));
     return successors.stream()
         .filter(_ -> isDue)
         .min(

@@ -181,7 +181,7 @@ final class HealthMonitor {
   private long getRoundTripMillis(Member member) {
     NodeSession session = sessions.get(member.nodeId());
     return Math.max(
-        session.getRoundTripMillis(),
+        session.getRoundTripMillis() + replica.getProbes().getPeerLossMillis(member.nodeId()),
         session.getIncarnationSilenceMillis() - timing.getHeartbeatMillis());
   }
 

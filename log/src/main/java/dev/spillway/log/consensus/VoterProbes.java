@@ -94,12 +94,27 @@ final class VoterProbes {
   }
 
   private long getRoundTripMillis(VoterId id) {
-    boolean isLossy = network.getRetransmissionRate(id.nodeId()) > MAX_RETRANSMISSION_RATE;
     Sample sample = sampleByNodeId.get(id.nodeId());
     return sample == null
         ? UNKNOWN_MILLIS
         : Math.max(sample.roundTripMillis(), getOverdueMillis(sample))
-            + (isLossy ? RETRANSMISSION_TIMEOUT_MILLIS : 0);
+            + getLossPenaltyMillis(id.nodeId());
+  }
+
+  /** Returns what packet loss adds to a voter's round trip, unless most links lose packets. */
+  long getPeerLossMillis(int nodeId) {
+    long penaltyMillis = getLossPenaltyMillis(nodeId);
+    return penaltyMillis > 0
+            && getOwnQuorumMillis() < penaltyMillis
+            && replica.listOtherVoters().stream().anyMatch(id -> id.nodeId() == nodeId)
+        ? penaltyMillis
+        : 0;
+  }
+
+  private long getLossPenaltyMillis(int nodeId) {
+    return network.getRetransmissionRate(nodeId) > MAX_RETRANSMISSION_RATE
+        ? RETRANSMISSION_TIMEOUT_MILLIS
+        : 0;
   }
 
   /** Returns a lower bound on the age of the first probe that has no reply. */

@@ -1,0 +1,12 @@
+# T3: two tests of packet loss passed only in some schedules
+
+**Found** when other changes moved the simulator's random numbers. Both tests are unchanged.
+
+**`DelayTest.delayIsNormalSoonAfterTheLeaderIsDegraded`** saw a window of over 200 ms in 1 of 16 seeds. A leader with 3% loss gave up its leadership, but kept its key groups.
+The leader now adds a retransmission timeout to the round trip of a voter whose link alone loses packets, so that voter loses its work. The worst window after 2 s was then 50 ms in 8 seeds.
+A first attempt did so for every node, and the work never returned: the rate is sampled from Raft messages, which only voters get. The rate now also saturates at 4%, so that it falls in time.
+
+**`SlowNodeTest.lossOnEveryLinkCausesNoSeriesOfElections`** saw more than 6 leaders in 5 of 24 seeds. The first guess was the election timeout, and a longer memory for it did not help.
+Of 115 handovers, 104 took the loss for a partition. A partition must now last longer for each recent leader. The median fell from 5 to 3, but 2 of 24 seeds still have 7.
+
+**Cost.** After several recent leaders, a real partial partition is relayed for longer before the leader hands over.
