@@ -53,7 +53,7 @@ class KafkaJsIT {
     FaultPlan plan =
         attempt -> {
           if (!pausedId.compareAndSet(-1, attempt.nodeId())) {
-            return Fault.NONE;
+            return attempt.nodeId() == pausedId.get() ? Fault.LOSE_REQUEST : Fault.NONE;
           }
           assertThatCode(() -> cluster.getNode(attempt.nodeId()).pause())
               .doesNotThrowAnyException();
