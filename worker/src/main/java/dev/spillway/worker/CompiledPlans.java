@@ -1,5 +1,7 @@
 package dev.spillway.worker;
 
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.TaskExecutor;
 import dev.spillway.engine.plan.TablePlan;
 import java.util.HashMap;
@@ -10,16 +12,16 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The plans that an executor has loaded. Past a size limit, the least recently used ones lose their
- * compiled form, and are compiled again for their next task.
+ * The plans that an executor has loaded. Past a size limit, the least recently used ones are only
+ * kept encoded, and are compiled again for their next task.
  */
 final class CompiledPlans {
   private static final long MAX_BYTES = 192 << 20;
 
-  private record Entry(TaskExecutor executor, long byteCount) {}
+  private record Entry(TablePlan plan, TaskExecutor executor, long byteCount) {}
 
   private final Function<TablePlan, TaskExecutor> compiler;
-  private final Map<Integer, TablePlan> plansById = new HashMap<>();
+  private final Map<Integer, byte[]> evictedPlansById = new HashMap<>();
 
   /** From the least to the most recently used. */
   private final SequencedMap<Integer, Entry> entriesById = new LinkedHashMap<>();
@@ -31,48 +33,48 @@ final class CompiledPlans {
   }
 
   boolean isEmpty() {
-    return plansById.isEmpty();
+    return entriesById.isEmpty() && evictedPlansById.isEmpty();
   }
 
   void addPlan(int planId, TablePlan plan, TaskExecutor executor) {
-    plansById.put(planId, plan);
-    retainExecutor(planId, executor);
-  }
-
-  @Nullable TaskExecutor findExecutor(int planId) {
-    TablePlan plan = plansById.get(planId);
-    if (plan == null) {
-      return null;
-    }
-    Entry entry = entriesById.get(planId);
-    TaskExecutor executor = entry == null ? compiler.apply(plan) : entry.executor;
-    retainExecutor(planId, executor);
-    return executor;
-  }
-
-  void removePlan(int planId) {
-    plansById.remove(planId);
-    releaseExecutor(planId);
-  }
-
-  void removeAllPlans() {
-    plansById.clear();
-    entriesById.clear();
-    byteCount = 0;
-  }
-
-  private void retainExecutor(int planId, TaskExecutor executor) {
-    releaseExecutor(planId);
-    Entry entry = new Entry(executor, executor.estimateIdleBytes());
+    removePlan(planId);
+    Entry entry = new Entry(plan, executor, executor.estimateIdleBytes());
     while (!entriesById.isEmpty() && byteCount + entry.byteCount > MAX_BYTES) {
-      releaseExecutor(entriesById.firstEntry().getKey());
+      Map.Entry<Integer, Entry> oldest = entriesById.firstEntry();
+      WireWriter writer = new WireWriter();
+      oldest.getValue().plan.writeTo(writer);
+      removePlan(oldest.getKey());
+      evictedPlansById.put(oldest.getKey(), writer.toArray());
     }
     entriesById.put(planId, entry);
     byteCount += entry.byteCount;
   }
 
-  private void releaseExecutor(int planId) {
+  @Nullable TaskExecutor findExecutor(int planId) {
+    Entry entry = entriesById.get(planId);
+    if (entry != null) {
+      addPlan(planId, entry.plan, entry.executor);
+      return entry.executor;
+    }
+    byte[] encoded = evictedPlansById.get(planId);
+    if (encoded == null) {
+      return null;
+    }
+    TablePlan plan = TablePlan.readFrom(new WireReader(encoded));
+    TaskExecutor executor = compiler.apply(plan);
+    addPlan(planId, plan, executor);
+    return executor;
+  }
+
+  void removePlan(int planId) {
+    evictedPlansById.remove(planId);
     Entry entry = entriesById.remove(planId);
     byteCount -= entry == null ? 0 : entry.byteCount;
+  }
+
+  void removeAllPlans() {
+    evictedPlansById.clear();
+    entriesById.clear();
+    byteCount = 0;
   }
 }

@@ -27,6 +27,9 @@ import org.slf4j.LoggerFactory;
 final class ExecutorSupervisor {
   private static final Logger LOG = LoggerFactory.getLogger(ExecutorSupervisor.class);
 
+  /** All plans at once could overflow the send queue, which closes the connection. */
+  private static final int MAX_LOADING_PLAN_BYTES = 4 << 20;
+
   /** A longer gap between two checks is a pause of this node, not of its executors. */
   private static final long ROUTER_PAUSE_NANOS = 40 * MILLISECOND;
 
@@ -123,9 +126,16 @@ final class ExecutorSupervisor {
 
   /** A worker gets only the plans that have input, because each costs a warm-up. */
   private void sendMissingPlans(RemoteExecutor executor, long nowNanos) {
+    long loadingBytes = 0;
+    for (RoutedPlan plan : executor.loadingPlans) {
+      loadingBytes += plan.encodedBytes;
+    }
     for (RoutedPlan plan : plans.getPlans()) {
-      if (!executor.hasPlan(plan) && (executor.isResident || plans.isInUse(plan))) {
+      if (loadingBytes < MAX_LOADING_PLAN_BYTES
+          && !executor.hasPlan(plan)
+          && (executor.isResident || plans.isInUse(plan))) {
         executor.sendPlan(plan, getWarmUpMillis(executor, plan), nowNanos);
+        loadingBytes += plan.encodedBytes;
       }
     }
   }

@@ -4,6 +4,7 @@ import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
 import static dev.spillway.dataflow.routing.Nanos.SECOND;
 
 import dev.spillway.engine.PartialValidator;
+import dev.spillway.engine.plan.PlanSize;
 import dev.spillway.engine.plan.TablePlan;
 
 /** A plan with its measured cost and its current use on this node. */
@@ -29,6 +30,7 @@ final class RoutedPlan {
 
   final int id;
   final TablePlan plan;
+  final int encodedBytes;
   final PartialValidator validator;
   int openJobCount;
 
@@ -64,6 +66,7 @@ final class RoutedPlan {
   RoutedPlan(int id, TablePlan plan) {
     this.id = id;
     this.plan = plan;
+    encodedBytes = PlanSize.measureEncoding(plan::writeTo);
     validator = new PartialValidator(plan);
   }
 

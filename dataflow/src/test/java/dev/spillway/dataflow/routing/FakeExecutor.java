@@ -90,6 +90,7 @@ final class FakeExecutor implements Connection {
     ByteBuffer message = MessageParts.concatenate(parts);
     fixture.largestMessageBytes = Math.max(fixture.largestMessageBytes, message.remaining());
     inbox.add(RouterMessage.decode(message));
+    fixture.peakInboxSize = Math.max(fixture.peakInboxSize, inbox.size());
     isRetired |= inbox.getLast() instanceof RouterMessage.Retire;
     if (inbox.getLast() instanceof RouterMessage.RequestLease && !isPaused) {
       lease.request(thisRouter);
@@ -114,6 +115,7 @@ final class FakeExecutor implements Connection {
       if (message instanceof RunTask task) {
         runTask(task);
       } else if (message instanceof LoadPlan request) {
+        fixture.loadedPlanCount++;
         loadPlan(request);
       }
     }

@@ -67,6 +67,8 @@ final class RouterFixture implements ResidentControl {
   long firstRecordNanos;
 
   int largestMessageBytes;
+  int peakInboxSize;
+  int loadedPlanCount;
   long residentCpuNanos;
   int attemptCount;
   int failedTaskCount;

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.FunctionDefinition;
+import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.util.List;
@@ -131,5 +132,21 @@ class SlowPlanTest {
     twoTables.time.runFor(2_000);
 
     assertThat(twoTables.exitCodesByWorkerId).isEmpty();
+  }
+
+  @Test
+  void sendsLargePlansOnlyAsFastAsTheExecutorLoadsThem() {
+    RouterFixture node = new RouterFixture(ONE_RESIDENT.withMaxWorkers(0), 1);
+    String sql = " ".repeat(1 << 20);
+    for (int tableId = 10; tableId < 30; tableId++) {
+      TableDefinition table =
+          new TableDefinition(tableId, "large", sql, false, List.of(), List.of());
+      node.openJob(new TablePlan(table, List.of()), node.time.getWallMillis());
+    }
+
+    node.time.runFor(20_000);
+
+    assertThat(node.loadedPlanCount).isGreaterThan(20);
+    assertThat(node.peakInboxSize).isLessThanOrEqualTo(5);
   }
 }

@@ -87,12 +87,14 @@ final class OutputState {
               Math.floorDiv(nowMillis, windowMillis), Math.ceilDiv(earliestMillis, windowMillis));
     }
 
-    private static Version readFrom(WireReader reader) {
+    /** A view that equals the one in {@code catalog} shares its memory. */
+    private static Version readFrom(WireReader reader, Catalog catalog) {
       return new Version(
           reader.readVarInt(),
           reader.readVarLong(),
           reader.readVarInt(),
-          PlanEncoding.readVersioned(reader, input -> input.readOptional(ViewDefinition::readFrom)),
+          PlanEncoding.readVersioned(reader, input -> input.readOptional(ViewDefinition::readFrom))
+              .map(view -> catalog.findView(view.id()).filter(view::equals).orElse(view)),
           reader.getVersion() > 4 ? reader.readList(WireReader::readVarInt) : List.of());
     }
 
@@ -240,9 +242,9 @@ final class OutputState {
       output = new OutputState(id, name, version, reader.readVarLong());
     } else {
       int versionCount = reader.readCount();
-      output = new OutputState(id, name, Version.readFrom(reader), reader.readVarLong());
+      output = new OutputState(id, name, Version.readFrom(reader, catalog), reader.readVarLong());
       for (int index = 1; index < versionCount; index++) {
-        Version version = Version.readFrom(reader);
+        Version version = Version.readFrom(reader, catalog);
         output.versions.put(reader.readVarLong(), version);
       }
     }

@@ -467,7 +467,7 @@ public final class SequencerState {
     chunks.writeTo(writer);
     jars.writeTo(writer);
     results.writeTo(writer);
-    windows.writeTo(writer);
+    windows.writeTo(writer, catalog);
     deduplication.writeTo(writer);
     poisonedRecords.writeTo(writer);
     values.writeTo(writer);

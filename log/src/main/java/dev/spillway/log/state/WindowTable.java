@@ -507,7 +507,7 @@ public final class WindowTable {
         .readList(input -> OutputState.readFrom(input, catalog, keyGroupCount))
         .forEach(output -> outputs.put(output.getId(), output));
     updatePartitionCounts();
-    List<TablePlan> plans = reader.readList(TablePlan::readFrom);
+    List<TablePlan> plans = SlicePlanCodec.readPlans(catalog, reader);
     for (int count = reader.readCount(); count > 0; count--) {
       Slice slice =
           new Slice(
@@ -532,13 +532,14 @@ public final class WindowTable {
     releaseChunks(window.checkResults());
   }
 
-  void writeTo(WireWriter writer) {
+  void writeTo(WireWriter writer, Catalog catalog) {
     droppedOffsets.writeTo(writer);
     writer.writeVarInt(tables.size());
     tables.forEach((tableId, table) -> table.writeTo(writer.writeVarInt(tableId)));
     writer.writeList(outputs.values(), OutputState::writeTo);
     List<TablePlan> plans = slices.stream().map(Slice::plan).distinct().toList();
-    writer.writeList(plans, TablePlan::writeTo).writeVarInt(slices.size());
+    SlicePlanCodec.writePlans(plans, catalog, writer);
+    writer.writeVarInt(slices.size());
     for (Slice slice : slices) {
       writer.writeVarInt(plans.indexOf(slice.plan())).writeVarLong(slice.startMillis());
       writer.writeVarLong(slice.endMillis()).writeBoolean(slice.hasJointDeadLetters());

@@ -180,10 +180,11 @@ class CatalogSwitchTest {
 
   @Test
   void columnChangeDoesNotWaitForADroppedView() {
-    setTable(defineTable(TABLE_ID, "old"));
     sequencer.setViews(createView(VIEW_ID, 1_000), createView(4, 59_000));
+    setTable(defineTable(TABLE_ID, "removed"));
     sequencer.append(ANONYMOUS, 1, 0);
-    setTable(defineTable(TABLE_ID, "new"));
+    setTable(SequencerFixture.TABLE);
+    assertThat(windows.findDefinitionStart(VIEW_ID)).contains(START + 3_000);
 
     sequencer.setViews(createView(VIEW_ID, 1_000), createView(5, 1_000));
 
@@ -233,6 +234,19 @@ class CatalogSwitchTest {
     assertThat(window.getRecordCount(0)).isEqualTo(10);
     assertThat(windows.findDefinitionStart(VIEW_ID)).contains(START + 20_000);
     assertThat(windows.listVersionRepairs()).isEmpty();
+  }
+
+  @Test
+  void snapshotDoesNotRepeatAViewForEachPlanThatHasIt() {
+    List<ViewDefinition> views = new ArrayList<>();
+    for (int id = 10; id < 40; id++) {
+      views.add(defineView(id, TABLE_ID, 1_000, " ".repeat(10_000), false));
+      sequencer.setViews(views.toArray(ViewDefinition[]::new));
+      sequencer.timeMillis += 1_000;
+      sequencer.append(ANONYMOUS, 1, 0);
+    }
+
+    assertThat(sequencer.state.encodeSnapshot().remaining()).isLessThan(4 * 10_000 * views.size());
   }
 
   static LongStream listSeeds() {

@@ -1,0 +1,45 @@
+package dev.spillway.log.state;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.TablePlan;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Encodes each plan of a snapshot's slices as its difference from the previous plan of its table,
+ * or from the catalog. Each script can add a plan, and the plans share most of their views.
+ */
+final class SlicePlanCodec {
+  private SlicePlanCodec() {}
+
+  static void writePlans(List<TablePlan> plans, Catalog catalog, WireWriter writer) {
+    Map<Integer, Catalog> basesByTableId = new HashMap<>();
+    writer.writeList(
+        plans,
+        (plan, output) -> {
+          int tableId = plan.table().id();
+          Catalog next = new Catalog(0, List.of(plan.table()), plan.views(), List.of());
+          CatalogChange.between(basesByTableId.getOrDefault(tableId, catalog), next)
+              .writeTo(output.writeVarInt(tableId));
+          basesByTableId.put(tableId, next);
+        });
+  }
+
+  static List<TablePlan> readPlans(Catalog catalog, WireReader reader) {
+    if (reader.getVersion() <= 4) {
+      return reader.readList(TablePlan::readFrom);
+    }
+    Map<Integer, Catalog> basesByTableId = new HashMap<>();
+    return reader.readList(
+        input -> {
+          int tableId = input.readVarInt();
+          Catalog next =
+              CatalogChange.readFrom(input).applyTo(basesByTableId.getOrDefault(tableId, catalog));
+          basesByTableId.put(tableId, next);
+          return new TablePlan(next.tables().getFirst(), next.views());
+        });
+  }
+}
