@@ -357,6 +357,26 @@ class ClusterIdentityTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A5: a copy with one unchanged address is taken for its original",
+      withExceptions = AssertionError.class)
+  void copyStartsOnTheAddressOfANodeThatWasDrainedSince() {
+    LogCluster original = new LogCluster(3, 19);
+    LogCluster copy = new LogCluster(original, OTHER_HOST_ID);
+    original.disks.forEach((nodeId, disk) -> copy.disks.put(nodeId, disk.copyDurableContent()));
+    assertThat(original.await(original.logs.get(1).submit(new Command.Drain(0)))).isTrue();
+    original.await(original.logs.get(0).getRemoval());
+    original.kill(0);
+    copy.hostIds.put(0, 0);
+    original.seeds.keySet().forEach(nodeId -> copy.seeds.put(nodeId, copy.getAddress(nodeId)));
+
+    copy.seeds.keySet().forEach(copy::start);
+    copy.runForMillis(20_000);
+
+    assertThat(copy.logs.values()).as("nodes of the copy").allMatch(ReplicatedLog::isServing);
+  }
+
+  @Test
   void nodeThatKeepsItsAddressFollowsSeedsThatMoveWithTheirDisks() {
     LogCluster cluster = new LogCluster(2, 9);
     addNodes(cluster, 2);
