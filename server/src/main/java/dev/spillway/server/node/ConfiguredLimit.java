@@ -52,7 +52,7 @@ record ConfiguredLimit(String settingKey, int nodeId, Optional<Long> value, long
     if (!isApplied) {
       if (value.isPresent() && value.get() != currentLimit) {
         LOG.warn(
-            "{} is {}, but POST /v1/retention or another node has changed it to {}",
+            "{} is {}, but another node or POST /v1/retention has since changed it to {}",
             settingKey,
             text,
             currentLimit);
