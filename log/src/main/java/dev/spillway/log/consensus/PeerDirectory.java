@@ -150,7 +150,7 @@ public final class PeerDirectory {
   }
 
   /** Returns a copy, by ascending node id. */
-  public Map<Integer, Address> getAddresses() {
+  Map<Integer, Address> getAddresses() {
     return new TreeMap<>(addresses);
   }
 

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What one node's failure and return cost the others, in virtual time. */
 class FailoverTest {
@@ -82,6 +83,18 @@ class FailoverTest {
         gapMillis.getMax());
     assertThat(moveMillis.getMax()).isLessThan(maxMoveMillis);
     assertThat(gapMillis.getMax()).isLessThan(maxGapMillis);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "T2: a handover pauses commits for over 30 ms",
+      withExceptions = AssertionError.class)
+  void shutdownOfTheLeaderPausesCommitsAsBrieflyAsThatOfAFollower() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      ProposingCluster run = new ProposingCluster(NODE_COUNT, seed, true);
+      inject(run, Failure.SHUT_DOWN);
+      assertThat(run.measureCommitGapMillis(300)).isLessThan(30);
+    }
   }
 
   @Test

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No change of the voters costs the live majority, or the ability to resume after a restart. */
 class VoterChangeTest {
@@ -87,6 +88,21 @@ class VoterChangeTest {
     cluster.append(5);
     cluster.cutAllPower();
     IntStream.range(0, 5).filter(nodeId -> nodeId != missingId).forEach(cluster::start);
+    cluster.assertNothingLost();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "H3: four voters resume only if all return",
+      withExceptions = AssertionError.class)
+  void anyFourOfFiveNodesResumeWhileARestartedNodeHasNoVote() {
+    LogCluster cluster = new LogCluster(5, 4);
+    cluster.append(5);
+    cluster.kill(3);
+    cluster.start(3);
+    cluster.waitUntil(() -> !cluster.getAnyLog().getVoterIds().contains(3));
+    cluster.cutAllPower();
+    IntStream.range(0, 4).forEach(cluster::start);
     cluster.assertNothingLost();
   }
 
