@@ -8,4 +8,4 @@
 
 **Test.** `ConfiguredLimitTest` and `AdministrativeCommandTest`.
 
-**Cost.** A setting that was removed before the upgrade stays in effect, because its removal cannot be told from a node that never had it.
+**Cost.** A size, or an age above the default, that was removed before the upgrade stays in effect, so that the upgrade deletes nothing.

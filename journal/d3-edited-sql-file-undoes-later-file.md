@@ -14,3 +14,6 @@ from the last `CREATE` or `DROP` of each. A node whose unknown file is older tha
 **Failed attempt.** Identifying a statement by its text alone failed 3 of 10 seeds, on duplicate and reordered statements. Its key now covers all earlier statements of its definition.
 
 **Rejected.** Running all files again would bring back dropped views, and superseded statements need not fit the present tables.
+
+**After the fix.** Its tester found two regressions. An edited `CREATE ... IF NOT EXISTS` reverted a view that a request had replaced; it now replaces only what the files made.
+`DROP` and `CREATE` in two new files became a replacement; appended files now run one by one.

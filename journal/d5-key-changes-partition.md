@@ -9,3 +9,5 @@
 **Test.** `CatalogSwitchTest.unchangedKeysKeepTheirPartitionsUnderATopK` and `PartitioningTest`.
 
 **Cost.** Such a result commits up to one chunk per partition, one after the other, and its rows are in rank order only within a partition. Other views are not affected.
+
+**After the fix.** Its tester found that HTTP's `limit` no longer gave the first ranks; it now sorts by the rank column, if the view has one. A `DECIMAL` key that is widened past 18 digits still moves, because its encoding changes.

@@ -4,8 +4,11 @@
 
 **Cause.** The switch of a table's columns was scheduled once, and every later view had to wait for it.
 
-**Fix.** After each script, the switch moves to the first boundary of the remaining views, and waiting views start with it.
+**Fix.** The switch happens at once when the last view that it was scheduled with is dropped.
 
-**Test.** `CatalogSwitchTest.columnChangeDoesNotWaitForADroppedView` and `CatalogModelTest`.
+**Test.** `CatalogSwitchTest.columnChangeWaitsUntilItsLastViewIsDropped` and `CatalogModelTest`.
 
-**Cost.** A column change can then apply before the time that its response named. While the delaying views exist, or one of the table's views is moving between tables, new views still wait.
+**Still open.** While such a view remains, new and replaced views wait, as their `effective_time` says. A fix needs slices that are read by two definitions of their table.
+
+**Failed attempt.** Moving the switch to the first boundary of the remaining views changed them before their acknowledged time. The tester of the fix got a total of NULL instead of 100
+from a producer that still sent the old column.

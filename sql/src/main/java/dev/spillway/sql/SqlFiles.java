@@ -3,6 +3,8 @@ package dev.spillway.sql;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.TableDefinition;
+import dev.spillway.engine.plan.ViewDefinition;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -11,10 +13,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.flink.sql.parser.ddl.SqlCreateFunction;
 import org.apache.flink.sql.parser.ddl.SqlCreateObject;
@@ -35,6 +39,7 @@ import org.apache.flink.sql.parser.ddl.view.SqlDropView;
  */
 public final class SqlFiles {
   private static final char KEY_SEPARATOR = '/';
+  private static final String DEFINITION_PREFIX = "definition ";
 
   /** {@code name} is for messages. */
   public record File(String name, String text, boolean isChanged) {}
@@ -48,6 +53,17 @@ public final class SqlFiles {
   }
 
   private record Target(Kind kind, String name) {
+    /** Identifies the present text of a table or view. */
+    Optional<String> findDefinitionKey(Catalog catalog) {
+      Optional<String> sql =
+          switch (kind) {
+            case TABLE -> catalog.findTable(name).map(TableDefinition::sql);
+            case VIEW -> catalog.findView(name).map(ViewDefinition::sql);
+            default -> Optional.empty();
+          };
+      return sql.map(text -> DEFINITION_PREFIX + UUID.nameUUIDFromBytes(text.getBytes(UTF_8)));
+    }
+
     String formatKey() {
       return kind + " " + name;
     }
@@ -74,6 +90,9 @@ public final class SqlFiles {
   private final List<File> files;
   private final List<Step> steps = new ArrayList<>();
 
+  /** The keys of the definitions that only the files have made, after {@link #applyTo}. */
+  private final Set<String> definitionKeys = new HashSet<>();
+
   /** Throws {@link SqlException} for a syntax error. */
   public SqlFiles(List<File> files) {
     this.files = files;
@@ -91,19 +110,57 @@ public final class SqlFiles {
     }
   }
 
-  /** Returns what identifies each statement, for the {@link #applyTo} after the next edit. */
+  /** Returns what the {@link #applyTo} of the next edit needs to know about this one. */
   public Set<String> listStatementKeys() {
-    return steps.stream().map(Step::key).collect(Collectors.toSet());
+    return Stream.concat(steps.stream().map(Step::key), definitionKeys.stream())
+        .collect(Collectors.toSet());
   }
 
   /** The reason of a {@link SqlException} names the file and the position, if there is one. */
-  public Catalog applyTo(Catalog catalog, Set<String> previousStatementKeys, SqlPlanner planner) {
-    if (catalog.equals(Catalog.EMPTY) && files.stream().allMatch(File::isChanged)) {
-      return applyInOrder(planner);
-    }
+  public Catalog applyTo(Catalog catalog, Set<String> previousKeys, SqlPlanner planner) {
+    Set<String> removedKeys = new HashSet<>(previousKeys);
+    removedKeys.removeAll(listStatementKeys());
+    Set<String> resetTargets =
+        removedKeys.stream()
+            .filter(key -> !key.startsWith(DEFINITION_PREFIX))
+            .map(key -> key.substring(0, key.lastIndexOf(KEY_SEPARATOR)))
+            .collect(Collectors.toSet());
+    List<Step> selected = new ArrayList<>();
+    Set<Target> ownedTargets = new HashSet<>();
+    steps.stream()
+        .collect(Collectors.groupingBy(Step::target))
+        .forEach(
+            (target, history) -> {
+              boolean isOwned =
+                  target.kind != Kind.FUNCTION
+                      && target.findDefinitionKey(catalog).stream()
+                          .allMatch(previousKeys::contains);
+              List<Step> targetSteps =
+                  selectTargetSteps(history, resetTargets.contains(target.formatKey()), isOwned);
+              selected.addAll(targetSteps);
+              if (isOwned || targetSteps.stream().anyMatch(Step::isUnconditional)) {
+                ownedTargets.add(target);
+              }
+            });
+    Catalog result =
+        resetTargets.isEmpty() && hasOnlyAppendedFiles(previousKeys)
+            ? applyInOrder(catalog, planner)
+            : applySteps(selected, catalog, planner);
+    ownedTargets.forEach(target -> target.findDefinitionKey(result).ifPresent(definitionKeys::add));
+    return result;
+  }
+
+  private boolean hasOnlyAppendedFiles(Set<String> previousKeys) {
+    return files.stream().dropWhile(file -> !file.isChanged).allMatch(File::isChanged)
+        && steps.stream()
+            .noneMatch(
+                step -> files.get(step.fileIndex).isChanged && previousKeys.contains(step.key));
+  }
+
+  private Catalog applySteps(List<Step> selected, Catalog catalog, SqlPlanner planner) {
     CatalogEditor editor = planner.createIdempotentEditor(catalog);
     Map<List<Integer>, List<Step>> batches =
-        selectSteps(previousStatementKeys).stream()
+        selected.stream()
             .sorted(Comparator.comparingInt(Step::getPhase).thenComparingInt(Step::index))
             .collect(
                 Collectors.groupingBy(
@@ -121,37 +178,20 @@ public final class SqlFiles {
     return PlanningBudget.run(editor::finish).catalog();
   }
 
-  private Catalog applyInOrder(SqlPlanner planner) {
-    Catalog result = Catalog.EMPTY;
-    for (File file : files) {
+  private Catalog applyInOrder(Catalog catalog, SqlPlanner planner) {
+    Catalog result = catalog;
+    for (File file : files.stream().filter(File::isChanged).toList()) {
       Catalog base = result;
       result = runInFile(file, () -> planner.applyIdempotently(base, file.text));
     }
     return result;
   }
 
-  private List<Step> selectSteps(Set<String> previousStatementKeys) {
-    Set<String> removedKeys = new HashSet<>(previousStatementKeys);
-    removedKeys.removeAll(listStatementKeys());
-    Set<String> resetTargets =
-        removedKeys.stream()
-            .map(key -> key.substring(0, key.lastIndexOf(KEY_SEPARATOR)))
-            .collect(Collectors.toSet());
-    List<Step> selected = new ArrayList<>();
-    steps.stream()
-        .collect(Collectors.groupingBy(Step::target))
-        .forEach(
-            (target, history) ->
-                selected.addAll(
-                    selectTargetSteps(history, resetTargets.contains(target.formatKey()))));
-    return selected;
-  }
-
   /** If {@code isReset}, the target has lost a statement, whose effect the others must undo. */
-  private List<Step> selectTargetSteps(List<Step> history, boolean isReset) {
+  private List<Step> selectTargetSteps(List<Step> history, boolean isReset, boolean isOwned) {
     List<Step> selected = new ArrayList<>();
     Step first = history.getFirst();
-    if (isReset && first.statement.node() instanceof SqlCreateObject) {
+    if (isReset && isOwned && first.statement.node() instanceof SqlCreateObject) {
       // IF NOT EXISTS must not keep what an earlier content of the files created.
       String drop =
           "DROP %s `%s`".formatted(first.target.kind, first.target.name.replace("`", "``"));

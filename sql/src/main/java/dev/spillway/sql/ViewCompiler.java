@@ -59,9 +59,11 @@ record ViewCompiler(UserFunctions userFunctions) {
 
   /** Refuses a text that release 0.2.0 kept although the view was replaced by another query. */
   void checkTextMatchesPlan(ViewDefinition view, TableDefinition bound, Catalog catalog) {
+    // A text may fail only because a function has changed its types together with the table.
+    boolean hasSameFunctions = view.listFunctions().allMatch(catalog.functions()::contains);
     if (tryCompile(view, bound, catalog)
-        .filter(compiled -> !listColumnIndexes(compiled).equals(listColumnIndexes(view)))
-        .isPresent()) {
+        .map(compiled -> !listColumnIndexes(compiled).equals(listColumnIndexes(view)))
+        .orElse(hasSameFunctions)) {
       throw new SqlException("its stored text reads other columns than its running plan");
     }
   }

@@ -187,16 +187,19 @@ public class ReplacementTest {
     assertThat(planner.apply(grouped, script + "; CREATE OR REPLACE " + view).views()).hasSize(1);
   }
 
-  @Test
-  void refusesToRecompileATextThatDiffersFromItsPlan() {
+  @ParameterizedTest
+  @ValueSource(strings = {"MAX(a)", "MAX(renamed)"})
+  void refusesToRecompileATextThatDiffersFromItsPlan(String output) {
     ViewDefinition view = catalog.views().getFirst();
     List<ViewDefinition> views =
-        List.of(view.withIdentity(view.id(), "CREATE " + VIEW.formatted("MAX(a)")));
+        List.of(view.withIdentity(view.id(), "CREATE " + VIEW.formatted(output)));
     Catalog inconsistent =
         new Catalog(catalog.nextId(), catalog.tables(), views, catalog.functions());
 
     assertThatThrownBy(
-            () -> planner.apply(inconsistent, "CREATE OR REPLACE " + TABLE.formatted("a INT")))
+            () ->
+                planner.apply(
+                    inconsistent, "CREATE OR REPLACE " + TABLE.formatted("a INT, renamed INT")))
         .hasMessageContaining("its stored text reads other columns than its running plan");
   }
 

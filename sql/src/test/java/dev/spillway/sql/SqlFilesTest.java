@@ -75,6 +75,30 @@ class SqlFilesTest {
   }
 
   @Test
+  void editedIfNotExistsKeepsADefinitionThatAScriptHasReplaced() {
+    String file = TABLE + "CREATE " + RandomDdl.formatView("IF NOT EXISTS v", "t", "a");
+    applyFiles(List.of(file));
+    catalog =
+        PLANNER.apply(catalog, "CREATE OR REPLACE " + RandomDdl.formatView("v", "t", "a + 1"));
+    Catalog expected = catalog;
+
+    applyFiles(List.of(file.replace("FROM", " FROM")));
+
+    assertThat(catalog).isEqualTo(expected);
+  }
+
+  @Test
+  void dropAndCreateInTwoNewFilesStartANewView() {
+    String view = "CREATE " + RandomDdl.formatView("v", "t", "a");
+    applyFiles(List.of(TABLE + view));
+    int oldId = catalog.views().getFirst().id();
+
+    applyFiles(List.of(TABLE + view, "DROP VIEW v", view));
+
+    assertThat(catalog.views().getFirst().id()).isGreaterThan(oldId);
+  }
+
+  @Test
   void refusalNamesTheFileOrTheRemainingUser() {
     applyFiles(List.of(TABLE));
     catalog = PLANNER.apply(catalog, "CREATE " + RandomDdl.formatView("v", "t", "a"));

@@ -102,37 +102,6 @@ final class CatalogSwitch {
     }
   }
 
-  /**
-   * Moves the scheduled column switch of a table to the first time that its views allow, which is
-   * earlier once a view has been dropped. The views that wait for the switch then start earlier
-   * too.
-   */
-  void advanceColumnSwitch(int tableId, List<OutputState> views) {
-    TableInput table = Objects.requireNonNull(tables.get(tableId));
-    long scheduledMillis = table.getColumnSwitchMillis();
-    List<ViewChange> changes = new ArrayList<>();
-    List<OutputState> waitingViews = new ArrayList<>();
-    for (OutputState output : views) {
-      if (output.getVersions().stream().anyMatch(version -> version.tableId() != tableId)) {
-        return;
-      } else if (output.getNextWindowStart() >= scheduledMillis) {
-        waitingViews.add(output);
-      } else {
-        ViewDefinition view = output.getLatestVersion().getValue().view().orElseThrow();
-        changes.add(
-            new ViewChange(
-                output, view, Math.max(getFirstFreeMillis(output), table.getLastSliceEnd())));
-      }
-    }
-    long switchMillis =
-        Math.max(table.getLastSliceEnd(), findSwitchMillis(changes).orElse(Long.MAX_VALUE));
-    if (switchMillis < scheduledMillis) {
-      switchTogether(changes);
-      table.advanceColumnSwitch(switchMillis);
-      waitingViews.forEach(output -> output.advanceStart(switchMillis, nowMillis));
-    }
-  }
-
   /** Returns the time of the switch. */
   private long switchTogether(List<ViewChange> changes) {
     long switchMillis = findSwitchMillis(changes).orElseThrow();

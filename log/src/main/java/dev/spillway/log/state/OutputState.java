@@ -164,17 +164,6 @@ final class OutputState {
     versions.put(startMillis, version);
   }
 
-  /** Starts a view that has had no window yet with its latest version, if that is earlier. */
-  void advanceStart(long earliestMillis, long nowMillis) {
-    Version latest = getLatestVersion().getValue();
-    long startMillis = latest.getFirstWindowStart(earliestMillis, nowMillis);
-    if (startMillis < nextWindowStart) {
-      versions.clear();
-      versions.put(startMillis, latest);
-      nextWindowStart = startMillis;
-    }
-  }
-
   /** Returns the length of the first window that is not published. */
   long getWindowMillis() {
     return getVersion(nextWindowStart).windowMillis;

@@ -19,6 +19,12 @@ final class PartitionKeys {
   /** Returns the indexes of {@code keys} in {@code next}, or none if its rows have other keys. */
   static List<Integer> translateKeys(
       List<Integer> keys, ViewDefinition current, ViewDefinition next) {
+    if (next.listKeyOutputs().isEmpty()
+        && Set.copyOf(current.groupKeys()).equals(Set.copyOf(next.groupKeys()))) {
+      return keys.stream()
+          .map(index -> next.groupKeys().indexOf(current.groupKeys().get(index)))
+          .toList();
+    }
     List<String> currentNames = listKeyNames(current);
     List<String> nextNames = listKeyNames(next);
     if (Set.copyOf(currentNames).equals(Set.copyOf(nextNames))) {

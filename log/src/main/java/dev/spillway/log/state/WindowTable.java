@@ -161,6 +161,9 @@ public final class WindowTable {
             nowMillis);
       }
     }
+    if (entryVersion > 4) {
+      advanceColumnSwitches(catalog, nowMillis);
+    }
     for (ViewDefinition view : catalog.views()) {
       if (!outputs.containsKey(view.id())) {
         OutputState.Version version = OutputState.Version.forView(view, settings);
@@ -181,21 +184,18 @@ public final class WindowTable {
       }
     }
     updatePartitionCounts();
-    if (entryVersion > 4) {
-      advanceColumnSwitches(
-          planSwitch(Catalog.EMPTY, Catalog.EMPTY, settings, nowMillis, entryVersion), nowMillis);
-    }
   }
 
-  private void advanceColumnSwitches(CatalogSwitch scheduler, long nowMillis) {
+  /** A scheduled column change stays only while a view remains to which its time was promised. */
+  private void advanceColumnSwitches(Catalog catalog, long nowMillis) {
     tables.forEach(
         (tableId, table) -> {
-          if (table.getColumnSwitchMillis() > nowMillis) {
-            scheduler.advanceColumnSwitch(
-                tableId,
-                outputs.tailMap(1).values().stream()
-                    .filter(view -> view.readsTable(tableId))
-                    .toList());
+          if (table.getColumnSwitchMillis() > Math.max(nowMillis, table.getLastSliceEnd())
+              && outputs.tailMap(1).values().stream()
+                  .noneMatch(
+                      view ->
+                          view.readsTable(tableId) && catalog.findView(view.getId()).isPresent())) {
+            table.advanceColumnSwitch(table.getLastSliceEnd());
           }
         });
   }

@@ -101,10 +101,7 @@ class CatalogModelTest {
             sequencer.state.getCatalogVersion(), CatalogChange.between(base, next), Map.of()));
     assertThat(sequencer.state.getCatalog()).isEqualTo(next);
     for (ViewDefinition view : next.views()) {
-      // A script that drops a view can bring a scheduled column change forward.
-      if (!base.views().contains(view)
-          || windows.findDefinitionStart(view.id()).orElseThrow()
-              < getChange(view.id(), Long.MAX_VALUE).effectiveMillis) {
+      if (!base.views().contains(view)) {
         changes.add(
             new Change(
                 view,

@@ -42,8 +42,15 @@ record ConfiguredLimit(String settingKey, int nodeId, Optional<Long> value, long
             && value
                 .filter(limit -> isAbandoned || (currentLimit > 0 && limit > currentLimit))
                 .isPresent();
+    // An earlier release recorded no node's setting, so only a default that keeps more returns.
+    boolean isUnsetEverywhere =
+        value.isEmpty()
+            && defaultValue > currentLimit
+            && memberIds.stream()
+                .allMatch(id -> id == nodeId || UNSET.equals(stored.get(formatNodeKey(id))));
     boolean isApplied =
-        !text.equals(clusterText) && (isEdited ? value.isPresent() || isAbandoned : isFirstApplied);
+        !text.equals(clusterText)
+            && (isEdited ? value.isPresent() || isAbandoned : isFirstApplied || isUnsetEverywhere);
 
     Map<String, String> values = new HashMap<>();
     if (!text.equals(previousText)) {

@@ -44,6 +44,16 @@ class ConfiguredLimitTest {
     assertThat(startNode(0, Optional.of(6L))).isEqualTo(6);
   }
 
+  @Test
+  void settingThatWasRemovedBeforeTheUpgradeStopsDeleting() {
+    stored.put("configured/limit", "5");
+    limit = 5;
+    startNode(0, Optional.empty());
+
+    assertThat(startNode(1, Optional.empty())).isEqualTo(5);
+    assertThat(startNode(2, Optional.empty())).isEqualTo(DEFAULT);
+  }
+
   private long startNode(int nodeId, Optional<Long> value) {
     ConfiguredLimit.Change change =
         new ConfiguredLimit("limit", nodeId, value, DEFAULT)

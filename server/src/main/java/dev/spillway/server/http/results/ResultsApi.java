@@ -67,7 +67,7 @@ public final class ResultsApi {
 
   public Response getLatestWindow(Request request) {
     ViewDefinition view = getView(request);
-    WindowWriter writer = new WindowWriter(cache, view, RowQuery.parse(request, view));
+    WindowWriter writer = new WindowWriter(cache, view, parseQuery(request, view));
     WindowPage page = listWindows(view, getRange(view).endMillis() - 1, 1);
     if (page.windows().isEmpty()) {
       throw new ApiException(
@@ -84,7 +84,7 @@ public final class ResultsApi {
 
   public Response getWindows(Request request) {
     ViewDefinition view = getView(request);
-    WindowWriter writer = new WindowWriter(cache, view, RowQuery.parse(request, view));
+    WindowWriter writer = new WindowWriter(cache, view, parseQuery(request, view));
     long fromMillis = request.findTimeParameter("from").orElse(0L);
     long toMillis = request.findTimeParameter("to").orElse(Long.MAX_VALUE);
     if (toMillis < fromMillis) {
@@ -153,7 +153,7 @@ public final class ResultsApi {
 
   private WindowCursor openWindowCursor(Request request) {
     ViewDefinition view = getView(request);
-    WindowWriter writer = new WindowWriter(cache, view, RowQuery.parse(request, view));
+    WindowWriter writer = new WindowWriter(cache, view, parseQuery(request, view));
     WindowRange range = getRange(view);
     Optional<Long> position = EventId.findResumePosition(request, view.id()).map(EventId::position);
     if (position.isEmpty()) {
@@ -211,5 +211,13 @@ public final class ResultsApi {
     } catch (NoSuchElementException e) {
       throw new ApiException(404, "unknown_view", "view " + view.name() + " was dropped");
     }
+  }
+
+  /** A top-k that has replaced a keyed view is stored by partition, not by rank. */
+  private RowQuery parseQuery(Request request, ViewDefinition view) {
+    RowQuery query = RowQuery.parse(request, view);
+    return node.getCluster().partitionCounts().getOrDefault(view.id(), 1) > 1
+        ? query.withRankOrder(view)
+        : query;
   }
 }

@@ -1,6 +1,8 @@
 package dev.spillway.server.http.results;
 
 import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.plan.Distribution;
+import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.server.http.protocol.ApiException;
@@ -61,6 +63,20 @@ record RowQuery(
         orderColumn != null && getColumnType(view, orderColumn).kind() == TypeKind.TIMESTAMP;
     int limit = request.findIntParameter("limit", 0, Integer.MAX_VALUE).orElse(NO_LIMIT);
     return new RowQuery(Map.copyOf(filters), orderColumn, isTimeOrder, isDescending, limit);
+  }
+
+  /**
+   * Returns a query whose limit selects the first ranks of an overall top-k in any stored order.
+   */
+  RowQuery withRankOrder(ViewDefinition view) {
+    if (orderColumn != null || limit == NO_LIMIT || view.getDistribution() != Distribution.TOP_K) {
+      return this;
+    }
+    return view.outputs().stream()
+        .filter(output -> output.expression() == Expression.Variable.ROW_NUMBER)
+        .findFirst()
+        .map(rank -> new RowQuery(filters, rank.name(), false, false, limit))
+        .orElse(this);
   }
 
   /** Returns the query for the rest of a window, after {@code selectedCount} of its rows. */
