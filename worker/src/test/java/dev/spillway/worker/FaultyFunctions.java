@@ -17,8 +17,8 @@ public final class FaultyFunctions {
     if (action.equals("exit") || (action.equals("require-plain-jvm") && !isLikePlainJvm())) {
       System.exit(0);
     }
-    if (action.equals("halt")) {
-      Runtime.getRuntime().halt(0);
+    if (action.startsWith("halt-")) {
+      Runtime.getRuntime().halt(Integer.parseInt(action.substring("halt-".length())));
     }
     if (action.equals("sleep")) {
       LockSupport.parkNanos(600_000_000);
@@ -34,6 +34,7 @@ public final class FaultyFunctions {
   /** The test's jar has the first resource only for Java 17 and later, and has no library. */
   private static boolean isLikePlainJvm() {
     return FaultyFunctions.class.getResource("/versioned.txt") != null
+        && ClassLoader.getSystemResource("versioned.txt") != null
         && FaultyFunctions.class.getResource("/com/google/re2j/Pattern.class") == null;
   }
 }

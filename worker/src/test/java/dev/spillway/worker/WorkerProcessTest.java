@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Real executor processes against a scripted router. */
 class WorkerProcessTest {
@@ -199,9 +200,17 @@ class WorkerProcessTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"halt, none, true", "block, kill, false", "sleep, disconnect, false"})
+  @CsvSource({
+    "halt-0, none, true",
+    "halt-130, none, true",
+    "halt-143, none, true",
+    "block, terminate, false",
+    "block, kill, false",
+    "sleep, disconnect, false"
+  })
   void theExitCodeShowsWhetherAResidentExecutorEndedItself(
       String action, String fault, boolean isEvidence) throws Exception {
+    List<ProcessHandle> otherChildren = ProcessHandle.current().children().toList();
     try (ResidentExecutors residents = new ResidentExecutors(command, node.address, 1)) {
       residents.start();
       Peer executor = node.awaitWorker();
@@ -213,6 +222,11 @@ class WorkerProcessTest {
 
       if (fault.equals("kill")) {
         residents.kill(workerId);
+      } else if (fault.equals("terminate")) {
+        ProcessHandle.current()
+            .children()
+            .filter(child -> !otherChildren.contains(child))
+            .forEach(ProcessHandle::destroy);
       } else if (fault.equals("disconnect")) {
         executor.connection.close();
       }
@@ -221,6 +235,14 @@ class WorkerProcessTest {
       assertThat(ExitCodes.isCausedByEvaluation(residents.findExitCode(workerId).orElseThrow()))
           .isEqualTo(isEvidence);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "N46: exit code 137 is never evidence against a record",
+      withExceptions = AssertionError.class)
+  void recordThatCausesTheExitCodeOfAKillIsBlamed() throws Exception {
+    theExitCodeShowsWhetherAResidentExecutorEndedItself("halt-137", "none", true);
   }
 
   @Test

@@ -63,10 +63,13 @@ public final class ExecutorUdfLoader implements UdfLoader {
     Runtime.getRuntime().halt(1);
   }
 
-  /** Libraries find services and resources through the context class loader. */
+  /** Libraries find services and resources through the context or the system class loader. */
   @Override
   public void prepareCall(ClassLoader classLoader) {
     Thread.currentThread().setContextClassLoader(classLoader);
+    if (!classLoader.equals(ClassLoader.getSystemClassLoader())) {
+      SystemClassLoader.replaceWith(classLoader);
+    }
   }
 
   @Override

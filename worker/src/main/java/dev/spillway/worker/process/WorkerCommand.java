@@ -40,6 +40,8 @@ public final class WorkerCommand {
           "-XX:-UsePerfData",
           // The AOT cache holds copies of UDF classes, so a damaged one must not be used.
           "-XX:+VerifySharedSpaces",
+          // For SystemClassLoader.
+          "--add-opens=java.base/java.lang=ALL-UNNAMED",
           "--enable-native-access=ALL-UNNAMED");
 
   /** Reflection through method handles generates classes, which delays the first UDF call. */

@@ -4,7 +4,9 @@ import java.util.Set;
 
 /** Tells the executors that ended themselves from those that something else ended. */
 public final class ExitCodes {
-  /** A resident executor was retired, lost its node, or failed outside an evaluation. */
+  /**
+   * A resident executor was retired or terminated, lost its node, or failed outside an evaluation.
+   */
   public static final int SESSION_ENDED = 113;
 
   /** A process that a signal ends has this exit code plus the signal's number. */
@@ -15,6 +17,9 @@ public final class ExitCodes {
   /** SIGILL, SIGABRT, SIGBUS, SIGFPE and SIGSEGV, which a process's own code raises. */
   private static final Set<Integer> CRASH_SIGNALS = Set.of(4, 6, 7, 8, 11);
 
+  /** SIGHUP, SIGINT and SIGTERM, after which a resident executor exits with SESSION_ENDED. */
+  private static final Set<Integer> HANDLED_SIGNALS = Set.of(1, 2, 15);
+
   public static final int KILLED = SIGNAL_BASE + 9;
 
   private ExitCodes() {}
@@ -23,7 +28,7 @@ public final class ExitCodes {
   public static boolean isCausedByEvaluation(int exitCode) {
     int signal = exitCode - SIGNAL_BASE;
     return (signal > 0 && signal <= MAX_SIGNAL)
-        ? CRASH_SIGNALS.contains(signal)
+        ? CRASH_SIGNALS.contains(signal) || HANDLED_SIGNALS.contains(signal)
         : exitCode != SESSION_ENDED;
   }
 }
