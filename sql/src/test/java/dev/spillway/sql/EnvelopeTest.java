@@ -114,6 +114,10 @@ class EnvelopeTest {
         List.of(
             runView("v " + type, "MAX(" + expression + ")", plain),
             runView("v " + type, "MAX(" + expression + ")", debezium),
+            runView(
+                "`schema` STRING, payload ROW<v " + type + ">",
+                "MAX(payload." + expression + ")",
+                plain),
             runView("payload ROW<v " + type + ">", "MAX(payload." + expression + ")", plain))) {
       assertThat(pipeline.finishView(0).rows()).containsExactly("{\"x\":" + expected + "}");
     }
@@ -137,6 +141,60 @@ class EnvelopeTest {
         .singleElement()
         .asString()
         .contains(expectedReason);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+      'source':{'app':'ios'},'op':'m' | 5
+      'source':{'app':'ios'},'op':'u','before':{'amount':1} | 5
+      'source':{'app':'ios'},'op':'c','before':null | 5
+      'source':{'app':'ios'},'op':'c','after':{'amount':95} | 5
+      'source':{'connector':'mysql'},'op':'c','after':{'amount':95} | 95
+      """)
+  void topLevelEventMayUseTheNamesOfDebezium(String members, int expected) {
+    String record = "{'id':1,'amount':5," + members + "}";
+    assertThat(runView("id INT, amount INT", "SUM(amount)", record).finishView(0).rows())
+        .containsExactly("{\"x\":" + expected + "}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"STRING, source, 0", "INT, source, 0", "ROW<db STRING>, source.db, 1"})
+  void onlyARowColumnReadsTheMetadataOfDebezium(String type, String expression, int expected) {
+    String record = "{'after':{'id':1},'source':{'db':'shop'},'op':'c'}";
+    assertThat(
+            runView("id INT, source " + type, "COUNT(" + expression + ")", record)
+                .finishView(0)
+                .rows())
+        .containsExactly("{\"x\":" + expected + "}");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+      payload | STRING | {'schema':{},'payload':{'id':1,'payload':'x'}} | 1
+      event | STRING | {'Event':{'id':1,'event':'click'}} | 1
+      `value` | DOUBLE | {'key':'k','value':{'id':1}} | 1
+      before | BIGINT | {'before':null,'after':{'id':1,'before':3},'op':'c'} | 1
+      payload | STRING | {'schema':{},'payload':{'id':1}} | 0
+      payload | STRING | {'id':2,'payload':{'id':1,'payload':'x'}} | 0
+      """)
+  void wrapperMayHaveTheNameOfAScalarColumn(
+      String column, String type, String record, int deadLetterCount) {
+    for (String argument : List.of("*", column)) {
+      LocalPipeline pipeline =
+          runView("id INT, " + column + " " + type, "COUNT(" + argument + ")", record);
+      assertThat(pipeline.finishView(0).rows()).hasSize(1 - deadLetterCount);
+      assertThat(pipeline.finishDeadLetters().rows())
+          .hasSize(deadLetterCount)
+          .allMatch(row -> row.contains("as a ROW"));
+    }
   }
 
   private static LocalPipeline runView(String columns, String aggregate, String record) {

@@ -5,7 +5,9 @@ import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.DataException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class Envelope {
   static final String OPERATION_NAME = "op";
   static final String SCHEMA_NAME = "schema";
+
+  /** Debezium's objects of metadata. Only a ROW column reads them. */
+  static final List<String> METADATA_NAMES = List.of("source", "transaction", "updateDescription");
 
   private static final Set<String> CONNECT_NAMES = Set.of(SCHEMA_NAME, "payload");
   private static final Set<String> DEBEZIUM_NAMES =
@@ -50,6 +55,31 @@ final class Envelope {
     wrapperCheck = new WrapperCheck(arena, root);
   }
 
+  /** Sets the flags of the table's top-level columns, once all are declared. */
+  void flagColumns() {
+    boolean hasOrdinaryColumn =
+        root.getChildColumns().stream()
+            .anyMatch(column -> !wrapperCheck.isAmbiguousColumn(column.getName()));
+    for (JsonMember column : root.getChildColumns()) {
+      if (!wrapperCheck.isAmbiguousColumn(column.getName())) {
+        column.flags = JsonMember.ORDINARY_COLUMN;
+      } else if (hasOrdinaryColumn) {
+        column.flags = JsonMember.AMBIGUOUS_COLUMN;
+      }
+      if (column.getName().equalsIgnoreCase(SCHEMA_NAME) && root.hasColumn("payload")) {
+        column.flags |= getSchemaFlags();
+      }
+      Objects.requireNonNull(column.anonymousAlias).flags = column.flags;
+    }
+  }
+
+  /** The values in a schema decide whether a declared payload is converted. */
+  int getSchemaFlags() {
+    JsonMember payload = root.findColumnIgnoringCase("payload");
+    boolean isRow = payload != null && payload.type.kind() == TypeKind.ROW;
+    return JsonMember.ENVELOPE_MARKER | (isRow ? JsonMember.VALUE_DEPENDENT : 0);
+  }
+
   /**
    * Returns the slice of the event in the valid {@code object}, or -1 if it is the event itself.
    * The event may be a converted copy that is appended to the arena.
@@ -60,19 +90,26 @@ final class Envelope {
     readMembers(object);
     if (!hasOtherMember
         && valueByName.keySet().equals(CONNECT_NAMES)
-        && !root.hasColumn(SCHEMA_NAME)) {
+        && (!root.hasColumn(SCHEMA_NAME) || root.hasColumn("payload"))
+        && !wrapperCheck.isAmbiguousColumn("payload")) {
       return findConnectEvent();
     }
-    if (isDebeziumEnvelope()) {
-      if (root.hasColumn("before") || root.hasColumn("after")) {
+    if (isDebeziumEnvelope(object)) {
+      if (hasContainerColumn("before") || hasContainerColumn("after")) {
         return -1;
       }
-      if (!root.hasColumn(OPERATION_NAME)) {
+      if (!root.hasColumn("before")
+          && !root.hasColumn("after")
+          && !root.hasColumn(OPERATION_NAME)) {
         return getDebeziumEvent();
       }
     }
     wrapperCheck.checkRecord(object);
     return -1;
+  }
+
+  private boolean hasContainerColumn(String name) {
+    return root.hasColumn(name) && !wrapperCheck.isAmbiguousColumn(name);
   }
 
   private void readMembers(long object) {
@@ -106,7 +143,7 @@ final class Envelope {
   }
 
   /** Transformations can add any members, and a truncate or a message has no row. */
-  private boolean isDebeziumEnvelope() {
+  private boolean isDebeziumEnvelope(long object) {
     boolean hasRow = valueByName.containsKey("after") || valueByName.containsKey("before");
     if (hasRow
         && !hasOtherMember
@@ -117,7 +154,23 @@ final class Envelope {
     String operation = cursor.getText(getValue(OPERATION_NAME));
     return OPERATIONS.contains(operation)
         && hasFirstByte("source", '{')
-        && (hasRow || !hasOtherColumn || operation.equals("t") || operation.equals("m"));
+        && (hasRow || !hasOtherColumn || operation.equals("t") || operation.equals("m"))
+        && !isTopLevelEvent(object);
+  }
+
+  /** An application's own event, such as an audit event, can use Debezium's member names. */
+  private boolean isTopLevelEvent(long object) {
+    if (!hasOtherColumn
+        || cursor.findMemberIgnoringCase(getValue("source"), "connector") >= 0
+        || cursor.findMemberIgnoringCase(getValue("source"), "db") >= 0) {
+      return false;
+    }
+    Set<String> columns = wrapperCheck.listColumns(object);
+    Set<String> rowColumns = wrapperCheck.listColumns(getValue("before"));
+    rowColumns.addAll(wrapperCheck.listColumns(getValue("after")));
+    return rowColumns.isEmpty()
+        ? 2 * columns.size() > root.getChildColumns().size()
+        : columns.containsAll(rowColumns);
   }
 
   private long getDebeziumEvent() {

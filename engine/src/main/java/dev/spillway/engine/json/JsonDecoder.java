@@ -101,6 +101,7 @@ public final class JsonDecoder {
     for (Column column : columns) {
       findOrAddMember(column.path()).type = column.type();
     }
+    envelope.flagColumns();
   }
 
   /** Returns the vector that receives {@code column}. Call it before the first decode. */
@@ -226,7 +227,7 @@ public final class JsonDecoder {
       if (position != end) {
         throw new SyntaxException("unexpected text after the object; " + ONE_OBJECT_RULE, position);
       }
-      if (recordFlags != 0) {
+      if (mayBeEnvelope()) {
         unwrapEnvelopes(objectStart, row);
       }
     } catch (SyntaxException e) {
@@ -241,10 +242,10 @@ public final class JsonDecoder {
    */
   private void unwrapEnvelopes(int start, int row) {
     long object = ByteArena.createSlice(start, 0);
-    if ((recordFlags & JsonMember.VALUE_DEPENDENT) != 0) {
+    if ((recordFlags & JsonMember.VALUE_DEPENDENT) != 0 || hasOnlyAmbiguousColumns()) {
       stopSample();
     }
-    for (int depth = 0; recordFlags != 0; depth++) {
+    for (int depth = 0; mayBeEnvelope(); depth++) {
       int decodedSize = arena.getSize();
       object = envelope.findEvent(object);
       arena.setSize(
@@ -260,8 +261,27 @@ public final class JsonDecoder {
       }
       stopSample();
       recordFlags = 0;
+      clearMetadataColumns(row);
       decodeMembers(
           arena.reserve(ByteArena.getLength(object)), ByteArena.getOffset(object), root, row, 1);
+    }
+  }
+
+  private boolean mayBeEnvelope() {
+    return (recordFlags & JsonMember.ENVELOPE_MARKER) != 0 || hasOnlyAmbiguousColumns();
+  }
+
+  private boolean hasOnlyAmbiguousColumns() {
+    return (recordFlags & (JsonMember.AMBIGUOUS_COLUMN | JsonMember.ORDINARY_COLUMN))
+        == JsonMember.AMBIGUOUS_COLUMN;
+  }
+
+  private void clearMetadataColumns(int row) {
+    for (String name : Envelope.METADATA_NAMES) {
+      JsonMember column = root.findColumnIgnoringCase(name);
+      if (column != null && column.vector != null && column.type.kind() != TypeKind.ROW) {
+        column.vector.setNull(row);
+      }
     }
   }
 
@@ -342,8 +362,8 @@ public final class JsonDecoder {
     }
     String text = arena.getString(name);
     JsonMember column = owner.findColumnIgnoringCase(text);
-    int flags = column == null ? getEnvelopeFlags(owner, text) : 0;
-    boolean isMarker = owner == root && flags != 0;
+    int flags = column == null ? getEnvelopeFlags(owner, text) : column.flags;
+    boolean isMarker = owner == root && column == null && flags != 0;
     if (!isMarker
         && (learnedMemberCount >= MAX_LEARNED_MEMBERS || length > MAX_LEARNED_NAME_LENGTH)) {
       if (column != null) {
@@ -362,7 +382,7 @@ public final class JsonDecoder {
       return root.hasColumn(undeclaredName) ? JsonMember.ENVELOPE_MARKER : 0;
     }
     return switch (undeclaredName) {
-      case Envelope.SCHEMA_NAME -> JsonMember.ENVELOPE_MARKER;
+      case Envelope.SCHEMA_NAME -> envelope.getSchemaFlags();
       case Envelope.OPERATION_NAME -> JsonMember.ENVELOPE_MARKER | JsonMember.VALUE_DEPENDENT;
       default -> 0;
     };

@@ -39,6 +39,12 @@ final class JsonMember {
   /** A bit of {@link #flags}: whether it is one can depend on scalar values. */
   static final int VALUE_DEPENDENT = 2;
 
+  /** A bit of {@link #flags}: see {@link WrapperCheck#isAmbiguousColumn}. */
+  static final int AMBIGUOUS_COLUMN = 4;
+
+  /** A bit of {@link #flags}: any other top-level column. */
+  static final int ORDINARY_COLUMN = 8;
+
   int flags;
 
   /** The column whose name differs from this one only in case, or null. */
@@ -116,13 +122,21 @@ final class JsonMember {
     return columnByFoldedName != null && columnByFoldedName.containsKey(foldCase(childName));
   }
 
+  String getName() {
+    return new String(name, 0, nameLength, StandardCharsets.UTF_8);
+  }
+
+  List<JsonMember> getChildColumns() {
+    return childColumns;
+  }
+
   /** Returns the columns below this member as the fields of one type. */
   DataType createRowType() {
     List<DataType.Field> fields = new ArrayList<>();
     for (JsonMember column : childColumns) {
       fields.add(
           new DataType.Field(
-              new String(column.name, 0, column.nameLength, StandardCharsets.UTF_8),
+              column.getName(),
               column.type.kind() == TypeKind.ROW ? column.createRowType() : column.type));
     }
     return DataType.elementRow(fields);

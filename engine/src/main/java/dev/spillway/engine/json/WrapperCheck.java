@@ -1,5 +1,6 @@
 package dev.spillway.engine.json;
 
+import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.Bytes;
 import dev.spillway.engine.vector.DataException;
@@ -7,7 +8,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +92,52 @@ final class WrapperCheck {
         if (path != null) {
           throw createException(name, cursor.getValue(), path);
         }
+      } else if (isAmbiguousColumn(name)) {
+        checkAmbiguousColumn(name, cursor.getValue());
+      }
+    }
+  }
+
+  /** Returns whether {@code name} is both a scalar column and a common name of a wrapper. */
+  boolean isAmbiguousColumn(String name) {
+    JsonMember column = root.findColumnIgnoringCase(name);
+    return column != null
+        && COMMON_WRAPPER_NAMES.contains(JsonMember.foldCase(name))
+        && switch (column.type.kind()) {
+          case ROW, ARRAY, MAP -> false;
+          default -> true;
+        };
+  }
+
+  /** Returns the columns that {@code value} has, in lower case. It may be -1 or no object. */
+  Set<String> listColumns(long value) {
+    Set<String> columns = new LinkedHashSet<>();
+    JsonCursor cursor = new JsonCursor(arena);
+    if (value >= 0 && cursor.getFirstByte(value) == '{') {
+      cursor.open(value);
+      while (cursor.advance()) {
+        String name = JsonMember.foldCase(arena.getString(cursor.getName()));
+        if (root.hasColumn(name)) {
+          columns.add(name);
+        }
+      }
+    }
+    return columns;
+  }
+
+  /** A STRING can hold any object, so that is an event only if it has the column's name too. */
+  private void checkAmbiguousColumn(String name, long value) {
+    if (!presentColumns.stream().allMatch(this::isAmbiguousColumn)) {
+      return;
+    }
+    Set<String> columns = listColumns(value);
+    if (Objects.requireNonNull(root.findColumnIgnoringCase(name)).type.kind() == TypeKind.STRING
+        && !columns.contains(JsonMember.foldCase(name))) {
+      return;
+    }
+    for (String column : columns) {
+      if (!isAmbiguousColumn(column)) {
+        throw createException(name, value, column);
       }
     }
   }

@@ -140,7 +140,20 @@ final class JacksonReader {
         || (source != null
             && source.token == JsonToken.START_OBJECT
             && operation.text.matches(
-                hasRow || listPresentColumns(record).isEmpty() ? "[crudtm]" : "[tm]"));
+                hasRow || listPresentColumns(record).isEmpty() ? "[crudtm]" : "[tm]")
+            && !isTopLevelEvent(record, source, members));
+  }
+
+  private static boolean isTopLevelEvent(Node record, Node source, Map<String, Node> members) {
+    Set<Column> present = listPresentColumns(record);
+    List<Column> rowColumns =
+        members.values().stream()
+            .filter(member -> member.name.matches("before|after"))
+            .flatMap(row -> listPresentColumns(row).stream())
+            .toList();
+    return source.children.stream().noneMatch(member -> member.name.matches("(?i)connector|db"))
+        && present.containsAll(rowColumns)
+        && (!rowColumns.isEmpty() || 2 * present.size() > listColumns(List.of()).size());
   }
 
   /** The generated records have no JSON text in strings, which {@code EnvelopeTest} covers. */

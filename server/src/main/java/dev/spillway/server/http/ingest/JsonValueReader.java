@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.spillway.server.http.protocol.Json;
+import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -79,13 +80,20 @@ final class JsonValueReader implements EventReader {
     }
   }
 
-  /** Returns the byte count of the object that starts {@code input}, or -1 if it is invalid. */
+  /**
+   * Returns the byte count of the object that starts {@code input}. If it is invalid, returns the
+   * negated count of scanned bytes.
+   */
   static int measureObject(InputStream input) throws IOException {
     try (JsonParser object = Json.FACTORY.createParser(input)) {
-      object.nextToken();
-      return (int) object.skipChildren().currentLocation().getByteOffset();
-    } catch (JsonProcessingException malformed) {
-      return -1;
+      try {
+        object.nextToken();
+        return (int) object.skipChildren().currentLocation().getByteOffset();
+      } catch (JsonProcessingException malformed) {
+        return (int) -Math.max(0, object.currentLocation().getByteOffset());
+      }
+    } catch (CharConversionException notUtf8) {
+      return 0;
     }
   }
 

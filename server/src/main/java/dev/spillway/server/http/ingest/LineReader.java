@@ -20,8 +20,11 @@ final class LineReader implements EventReader {
   private static final int STREAMING_BUFFER_BYTES = 64 * 1024;
   private static final int MAX_PEEK_BYTES = STREAMING_BUFFER_BYTES;
 
-  /** Each failure can scan a whole event's length, so this bounds the time for malformed input. */
-  private static final int MAX_JOIN_FAILURES = 20;
+  /** The bytes that failed joins may scan, which bounds the time for malformed input. */
+  private static final int JOIN_BUDGET_BYTES = 20 * MAX_EVENT_BYTES;
+
+  /** Accounts for the parser and the exception of a failed join. */
+  private static final int MIN_JOIN_COST_BYTES = 4096;
 
   private static final byte[] BYTE_ORDER_MARK = HexFormat.of().parseHex("efbbbf");
 
@@ -37,8 +40,7 @@ final class LineReader implements EventReader {
   private boolean isAtEndOfEvent;
   private boolean isVerbatim = true;
 
-  /** How many more searches for the end of an indented object may fail. */
-  private int remainingJoinFailures;
+  private int remainingJoinBytes;
 
   /** The line ends inside the last event. */
   private int joinedLineCount;
@@ -86,21 +88,21 @@ final class LineReader implements EventReader {
 
   /** Makes a valid object that spans lines one event, so that no object in it counts as one. */
   LineReader allowIndentedObjects() {
-    remainingJoinFailures = MAX_JOIN_FAILURES;
+    remainingJoinBytes = JOIN_BUDGET_BYTES;
     return this;
   }
 
   /** Returns the length of the next event, after replacing any line ends in it with spaces. */
   private int joinIndentedObject(int lineLength) throws IOException {
-    if (remainingJoinFailures == 0
+    if (remainingJoinBytes <= 0
         || lineLength == 0
         || buffer[position] != '{'
-        || buffer[wrapTrimmed(lineLength).limit() - 1] == '}') {
+        || !mayContinue(lineLength)) {
       return lineLength;
     }
     int length = JsonValueReader.measureObject(openLookahead());
     if (length <= lineLength) {
-      remainingJoinFailures--;
+      remainingJoinBytes -= length > 0 ? 0 : Math.max(MIN_JOIN_COST_BYTES, -length);
       return lineLength;
     }
     for (int index = position; index < position + length; index++) {
@@ -109,6 +111,21 @@ final class LineReader implements EventReader {
     }
     isVerbatim = false;
     return length;
+  }
+
+  /** Reads only buffered bytes, so that a complete line does not wait for the next one. */
+  private boolean mayContinue(int lineLength) {
+    int index = wrapTrimmed(lineLength).limit();
+    if (buffer[index - 1] != '}') {
+      return true;
+    }
+    while (index < limit && isWhitespace(buffer[index])) {
+      index++;
+    }
+    // Jackson would wait for four bytes of an empty object, to detect their encoding.
+    return index == limit
+        ? lineLength >= 4
+        : buffer[index] == ',' || buffer[index] == ']' || buffer[index] == '}';
   }
 
   /** Returns the next non-blank line, or a long prefix of it, without consuming it. */

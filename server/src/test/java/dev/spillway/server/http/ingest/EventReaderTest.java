@@ -124,4 +124,17 @@ class EventReaderTest {
     assertThat(reader.getLineNumber()).isEqualTo(6);
     assertThat(reader.isVerbatim()).isFalse();
   }
+
+  @Test
+  void indentedObjectContinuesAfterALineThatEndsWithABrace() throws IOException {
+    assertThat(readAll(openReader("{}\n{\"a\":{}\n,\"b\":[\n{\"a\":7}\n]}")))
+        .containsExactly("{}", "{\"a\":{} ,\"b\":[ {\"a\":7} ]}");
+  }
+
+  @Test
+  void indentedObjectIsJoinedAfterManyTruncatedLines() throws IOException {
+    assertThat(readAll(openReader("{}\n" + "{\"a\n{\0\0\0\n".repeat(500) + "{\"a\":\n{}\n}")))
+        .hasSize(1002)
+        .endsWith("{\"a\": {} }");
+  }
 }
