@@ -8,6 +8,6 @@
 
 **Test.** `BatchDecompressorTest`.
 
-**Cost.** A client that does not know control batches, which Fetch 4 introduced, would show the record.
+**Cost.** A client that does not know control batches, which Fetch 4 introduced, would show the record, so [old clients get none](n45-gap-delivered-as-row.md).
 
 **Rejected.** Skipping to the next readable row leaves the gap at the end of the stream, where kafkajs would never commit its position.

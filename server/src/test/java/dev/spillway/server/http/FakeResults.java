@@ -3,6 +3,7 @@ package dev.spillway.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.spillway.log.UnavailableException;
 import dev.spillway.log.state.DeletedRows.Deletion;
 import dev.spillway.server.api.ResultStreams;
 import java.nio.ByteBuffer;
@@ -39,6 +40,7 @@ final class FakeResults implements ResultStreams {
   private boolean areRowsExpired;
   private int readCount;
   private long lostEndMillis;
+  private long lostEndOffset;
   private OffsetRange gap = new OffsetRange(0, 0);
   private final List<Deletion> deletions = new ArrayList<>();
   private long timeMillis = ORIGIN_MILLIS;
@@ -78,6 +80,11 @@ final class FakeResults implements ResultStreams {
   /** Reads of the windows that are published so far never complete. */
   synchronized void loseRows() {
     lostEndMillis = range.endMillis();
+  }
+
+  /** Reads of the system rows that are published so far fail. */
+  synchronized void loseSystemRows() {
+    lostEndOffset = systemRows.size();
   }
 
   synchronized void dropView() {
@@ -134,6 +141,9 @@ final class FakeResults implements ResultStreams {
       long maxWindowRows,
       Predicate<String> isReadable,
       Predicate<List<ByteBuffer>> admission) {
+    if (offset < lostEndOffset) {
+      return CompletableFuture.failedFuture(new UnavailableException("the chunk is lost"));
+    }
     if (isInGap(offset)) {
       ByteBuffer batch = ByteBuffer.allocate(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
       DefaultRecordBatch.writeEmptyHeader(

@@ -229,6 +229,13 @@ class WindowQueryTest extends EndpointFixture {
   }
 
   @Test
+  void lostRecentRowsGetAnErrorStatus() throws Exception {
+    node.results.publishDeadLetter("{}");
+    node.results.loseSystemRows();
+    assertThat(sendGet("/v1/dead-letters").statusCode()).isEqualTo(503);
+  }
+
+  @Test
   void recentRowsAreCountedAcrossAGap() throws Exception {
     for (int offset = 0; offset < 32; offset++) {
       node.results.publishDeadLetter("{\"offset\":" + offset + "}");

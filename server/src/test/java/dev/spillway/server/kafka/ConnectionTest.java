@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -38,6 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class ConnectionTest {
@@ -296,5 +298,25 @@ class ConnectionTest {
       other.send(RawClient.createFetch(0, 0), 11);
       assertThat(other.receiveFetch().records().sizeInBytes()).isGreaterThan(row.length());
     }
+  }
+
+  /** The Fetch has a frame of 7 KB, and its objects exceed MAX_REQUEST_BYTES. */
+  @Test
+  @ExpectedToFail(
+      value = "X2: a parsed request counts only with its frame size",
+      withExceptions = AssertionError.class)
+  void requestWaitsWhileParsedRequestsExceedTheMemoryLimit() throws Exception {
+    Duration maxWait = Duration.ofSeconds(20);
+    var fetch = RawClient.createFetch(0, (int) maxWait.toMillis());
+    var topic = fetch.topics().getFirst();
+    topic.setPartitions(Collections.nCopies(250, topic.partitions().getFirst()));
+    long startNanos = System.nanoTime();
+    client.send(fetch, 11);
+    waitUntil(() -> cluster.streams.fetchCount.get() > 0);
+    try (var producer = new RawClient(cluster.getPort(0))) {
+      producer.send(createProduce(createBatch(0, 0, 1, "a".repeat(4000))), 9);
+      waitUntil(() -> outcomes.size() == 1);
+    }
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(maxWait);
   }
 }

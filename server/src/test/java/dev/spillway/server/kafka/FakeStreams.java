@@ -16,6 +16,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 
@@ -47,6 +49,26 @@ final class FakeStreams implements ResultStreams {
         new Batch(
             partition, new OffsetRange(offset, offset + rows.length), timestampMillis, bytes));
     listeners.forEach(listener -> listener.accept(VIEW_ID));
+  }
+
+  /** Adds one offset without a readable row to partition 0. */
+  synchronized void publishGap() {
+    long offset = getRange(0).endOffset();
+    ByteBuffer gap = ByteBuffer.allocate(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
+    DefaultRecordBatch.writeEmptyHeader(
+        gap,
+        (byte) 2,
+        -1,
+        (short) -1,
+        -1,
+        offset,
+        offset,
+        -1,
+        TimestampType.CREATE_TIME,
+        -1,
+        false,
+        false);
+    batches.add(new Batch(0, new OffsetRange(offset, offset + 1), -1, gap.flip()));
   }
 
   synchronized void deleteOldestBatch() {

@@ -70,6 +70,22 @@ class FetchTest {
   }
 
   @Test
+  void oldClientGetsOnlyTheRowsAroundGaps() throws Exception {
+    var fetch = createFetch(3, 0);
+    fetch.topics().getFirst().partitions().getFirst().setPartitionMaxBytes(1);
+    cluster.streams.publishGap();
+    client.send(fetch, 4);
+    assertThat(client.receiveFetch().records().sizeInBytes()).isZero();
+
+    cluster.streams.publishGap();
+    cluster.streams.publishRows(0, 2999, "d");
+    client.send(fetch, 4);
+    assertThat(((MemoryRecords) client.receiveFetch().records()).records())
+        .map(record -> record.offset())
+        .containsExactly(5L);
+  }
+
+  @Test
   void refusesToReadATable() {
     try (var consumer = cluster.createConsumer(Map.of())) {
       consumer.assign(List.of(new TopicPartition(FakeCluster.TABLE, 0)));

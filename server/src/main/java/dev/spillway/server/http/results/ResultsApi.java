@@ -146,6 +146,8 @@ public final class ResultsApi {
             .orElse(Integer.MAX_VALUE);
     SystemStream stream = new SystemStream(results, cache, request.getUser(), name, streamId);
     OffsetRange range = stream.getRetention().range();
+    // A failure after the headers can only close the connection.
+    stream.checkRecentRows(range, limit, maxPayloadLength);
     return Response.ofStream(
         Response.JSON_TYPE,
         output -> stream.writeRecentRows(range, limit, maxPayloadLength, output));

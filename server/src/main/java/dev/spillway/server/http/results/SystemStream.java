@@ -81,12 +81,25 @@ record SystemStream(ResultStreams results, WindowCache cache, User user, String 
         page.writeTo(output);
         rowCount += page.rowCount;
       }
-      offset =
-          page.scannedCount > 0
-              ? offset + page.scannedCount
-              : Math.max(offset + 1, getRetention().range().startOffset());
+      offset = getNextOffset(offset, page);
     }
     output.write("],\"row_count\":" + rowCount + "}\n");
+  }
+
+  /** Throws if a row at the last {@code limit} offsets of {@code range} is unavailable. */
+  void checkRecentRows(OffsetRange range, int limit, int maxPayloadLength) {
+    long offset = Math.max(range.startOffset(), range.endOffset() - limit);
+    while (offset < range.endOffset()) {
+      offset =
+          getNextOffset(
+              offset, readPage(new OffsetRange(offset, range.endOffset()), maxPayloadLength));
+    }
+  }
+
+  private long getNextOffset(long offset, Page page) {
+    return page.scannedCount > 0
+        ? offset + page.scannedCount
+        : Math.max(offset + 1, getRetention().range().startOffset());
   }
 
   /** Searches backward in growing steps, because deleted and unreadable rows have offsets too. */

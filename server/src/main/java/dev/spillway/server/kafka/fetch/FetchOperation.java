@@ -27,6 +27,11 @@ final class FetchOperation {
   private static final int FIRST_VERSION_WITH_READ_REPLICA = 11;
   private static final int FIRST_VERSION_WITH_LEADER = 12;
 
+  /**
+   * Older clients, such as kafka-python 2.0, fail on an empty batch and deliver a control record.
+   */
+  private static final int FIRST_VERSION_WITH_GAPS = 11;
+
   private final CompletableFuture<FetchResponseData> response = new CompletableFuture<>();
   private final NodeService node;
   private final MetadataCache cache;
@@ -72,6 +77,9 @@ final class FetchOperation {
             && body.topics().stream()
                 .flatMap(topic -> topic.partitions().stream())
                 .allMatch(partition -> partition.currentLeaderEpoch() >= 0);
+    if (version < FIRST_VERSION_WITH_GAPS) {
+      partitions.forEach(PartitionRead::omitGaps);
+    }
   }
 
   CompletableFuture<FetchResponseData> start(PublicationWaiters waiters) {

@@ -1,5 +1,6 @@
 package dev.spillway.server.kafka.fetch;
 
+import dev.spillway.codec.BatchFormat;
 import dev.spillway.log.Leadership;
 import dev.spillway.log.UnavailableException;
 import dev.spillway.log.state.Member;
@@ -52,6 +53,7 @@ final class PartitionRead {
   private @Nullable Reservation deniedReservation;
 
   private boolean isUnavailable;
+  private boolean omitsGaps;
 
   /** {@code leaderEpoch} is the one that the consumer knows. */
   PartitionRead(
@@ -68,6 +70,11 @@ final class PartitionRead {
     this.offset = offset;
     this.requestedBytes = requestedBytes;
     this.error = access.error();
+  }
+
+  /** Makes reads continue after a range of offsets without readable rows, and not report it. */
+  void omitGaps() {
+    omitsGaps = true;
   }
 
   /** Makes the next read skip a large window, if this node leads and another one has merged it. */
@@ -88,7 +95,7 @@ final class PartitionRead {
       return CompletableFuture.completedFuture(result);
     }
     Predicate<List<ByteBuffer>> admission = batches -> tryReserve(memory, batches, decompress);
-    return fetchBatches(node, admission)
+    return fetchBatches(node, offset, admission)
         .thenCompose(first -> confirmEndOffset(node, first, admission))
         .handle(
             (fetched, failure) -> {
@@ -212,17 +219,27 @@ final class PartitionRead {
   }
 
   private CompletableFuture<FetchResult> fetchBatches(
-      NodeService node, Predicate<List<ByteBuffer>> admission) {
+      NodeService node, long startOffset, Predicate<List<ByteBuffer>> admission) {
     long maxWindowRows = ownerId < 0 ? Long.MAX_VALUE : Leadership.MAX_SERVED_WINDOW_ROWS;
     return node.getResults()
         .fetch(
             access.streamId(),
             partition,
-            offset,
+            startOffset,
             maxBytes,
             maxWindowRows,
             access::canRead,
-            admission);
+            admission)
+        .thenCompose(
+            fetched ->
+                omitsGaps && fetched.batches().remaining() == BatchFormat.HEADER_BYTES
+                    ? fetchBatches(
+                        node,
+                        MemoryRecords.readableRecords(fetched.batches().slice())
+                            .firstBatch()
+                            .nextOffset(),
+                        admission)
+                    : CompletableFuture.completedFuture(fetched));
   }
 
   /**
@@ -232,7 +249,7 @@ final class PartitionRead {
   private CompletableFuture<FetchResult> confirmEndOffset(
       NodeService node, FetchResult first, Predicate<List<ByteBuffer>> admission) {
     return offset > first.range().endOffset()
-        ? node.getValues(BARRIER_PREFIX).thenCompose(_ -> fetchBatches(node, admission))
+        ? node.getValues(BARRIER_PREFIX).thenCompose(_ -> fetchBatches(node, offset, admission))
         : CompletableFuture.completedFuture(first);
   }
 
