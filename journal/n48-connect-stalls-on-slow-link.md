@@ -6,4 +6,6 @@
 
 **Fix.** `mirror.properties` has batches of 16 KiB and a timeout of 2 s. That run then ended within 80 s, and the run of G2 still counted 600,000 of 600,000.
 
+**Test.** `KafkaConnectIT.backlogPassesASlowLink`.
+
 **Cost.** Smaller batches; their throughput was not measured. A link that cannot carry one request in 2 s still stalls.

@@ -11,12 +11,14 @@ import dev.spillway.systemtest.CommandProcess;
 import dev.spillway.systemtest.LocalCluster;
 import dev.spillway.systemtest.PortBlock;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
@@ -115,6 +117,43 @@ class KafkaConnectIT {
       try (ClientProcess _ = ClientProcess.start(directory, connectCommand, List.of())) {
         awaitRun(cluster, "after");
         EventTable.assertIds(EventTable.readView(cluster), "paused", EVENT_COUNT);
+      }
+    }
+  }
+
+  /** The proxy loses each batch that a link of 25 KB/s cannot carry within 2 s. */
+  @Test
+  void backlogPassesASlowLink() throws Exception {
+    try (PortBlock ports = PortBlock.reserve();
+        ClientProcess _ = startBroker(ports.getPort(0), ports.getPort(1));
+        LocalCluster cluster =
+            EventTable.defineCluster(directory)
+                .withNodes(1)
+                .withSetting("cluster.partitions", 1)
+                .start();
+        var proxy =
+            new FaultProxy(
+                cluster,
+                attempt ->
+                    attempt.batch().sizeInBytes() > 50_000
+                        ? FaultProxy.Fault.LOSE_REQUEST
+                        : FaultProxy.Fault.NONE)) {
+      String broker = "127.0.0.1:" + ports.getPort(0);
+      List<String> connectCommand = configureConnect(broker, cluster, ports.getPort(2));
+      Files.writeString(
+          directory.resolve("mirror.properties"),
+          "producer.override.bootstrap.servers=" + proxy.getBootstrapServers() + "\n",
+          StandardOpenOption.APPEND);
+      var random = new Random(1);
+      try (var producer =
+          EventTable.createProducer(broker, Map.of("max.in.flight.requests.per.connection", 1))) {
+        for (int id = 0; id < 200; id++) {
+          String run = new BigInteger(4000, random).toString(36);
+          var _ = producer.send(new ProducerRecord<>(TABLE, EventTable.createEvent(run, id)));
+        }
+      }
+      try (ClientProcess _ = ClientProcess.start(directory, connectCommand, List.of())) {
+        awaitEventCount(cluster, 200);
       }
     }
   }
