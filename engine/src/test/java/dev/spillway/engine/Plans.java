@@ -118,6 +118,12 @@ final class Plans {
       return addOutput("rank", Expression.Variable.ROW_NUMBER);
     }
 
+    /** Requires {@link #setTopK}. */
+    ViewBuilder setRankFilter(Expression condition) {
+      topK = topK.map(old -> new TopK(old.partitionKeys(), old.sortKeys(), old.limit(), condition));
+      return this;
+    }
+
     private ViewDefinition build(int id) {
       return new ViewDefinition(
           id,

@@ -16,6 +16,9 @@ final class GroupCursor {
   private static final int MAX_BATCH_ROWS = 512;
   private static final int MAX_BATCH_BYTES = 8 << 20;
 
+  /** Smaller rows stay loaded between two chunks, which saves evaluating them again. */
+  private static final int MAX_RETAINED_BYTES = 64 << 10;
+
   /** The planner refuses user-defined functions in group expressions. */
   private static final UdfLoader NO_UDFS = _ -> ClassLoader.getPlatformClassLoader();
 
@@ -72,8 +75,18 @@ final class GroupCursor {
     return loadRows(groups, start, false);
   }
 
+  /** Frees the loaded rows and returns true, if they exceed {@link #MAX_RETAINED_BYTES}. */
+  boolean releaseLargeRows() {
+    if (arena.getArray().length - literalBytes <= MAX_RETAINED_BYTES) {
+      return false;
+    }
+    releaseRows();
+    arena.shrink(literalBytes);
+    return true;
+  }
+
   /** Drops the loaded rows, and frees the memory of large ones. */
-  void releaseRows() {
+  private void releaseRows() {
     if (literalBytes < 0) {
       literalBytes = arena.getSize();
     }

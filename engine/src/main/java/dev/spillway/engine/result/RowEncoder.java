@@ -66,12 +66,25 @@ final class RowEncoder {
     suffix = text.toArray();
   }
 
-  /**
-   * Evaluates the cursor's rows. They must stay loaded until {@link #writeRows} has written all.
-   */
+  /** Evaluates the cursor's rows. They must be loaded in each call of {@link #writeRows}. */
   void evaluateRows() {
     evaluatedCount = cursor.rows.count;
     writtenCount = 0;
+    evaluateColumns();
+  }
+
+  boolean hasUnwrittenRows() {
+    return writtenCount < evaluatedCount;
+  }
+
+  void releaseBuffers() {
+    text.setSize(0);
+    text.shrink(0);
+    key.shrink(0);
+  }
+
+  /** As {@link #evaluateRows} after a reload of the same rows. Written rows are not repeated. */
+  void evaluateColumns() {
     failures.clear();
     for (OutputColumn column : columns) {
       failures.collect(column.evaluator.evaluate(cursor.rows), cursor.rows, column.label);
@@ -83,7 +96,7 @@ final class RowEncoder {
    * remains.
    */
   boolean writeRows(RecordBatchWriter writer, IntPredicate canAppend) {
-    while (writtenCount < evaluatedCount
+    while (hasUnwrittenRows()
         && !writer.isFull()
         && canAppend.test(cursor.rows.rows[writtenCount])) {
       int row = cursor.rows.rows[writtenCount++];
@@ -112,7 +125,7 @@ final class RowEncoder {
       text.clearAndTrim();
       key.clearAndTrim();
     }
-    return writtenCount == evaluatedCount;
+    return !hasUnwrittenRows();
   }
 
   private void appendColumn(OutputColumn column, int row) {

@@ -40,6 +40,9 @@ public final class ViewFinalizer {
   /** The index of the group in the cursor's first row. */
   private int loadedStart;
 
+  /** Whether the cursor has released rows that are not written yet. */
+  private boolean needsReload;
+
   /** The partition of the rows in the current writer. */
   private int writtenPartition;
 
@@ -113,10 +116,12 @@ public final class ViewFinalizer {
           int count = cursor.rows.count;
           for (int row = 0; row < count; row++) {
             cursor.rowNumbers.setRaw(
-                row, ranking.rowNumbers[getRankingIndex.applyAsInt(evaluatedGroupCount + row)]);
+                row, ranking.rowNumbers[getRankingIndex.applyAsInt(loadedStart + row)]);
           }
           filterRows(rankFilter, "WHERE");
-          recordOmissions(ranking.groups, evaluatedGroupCount, count);
+          if (!needsReload) {
+            recordOmissions(ranking.groups, loadedStart, count);
+          }
         };
     return createRowSource(encoder, ranking.groups, filter, unlistedOmissionCount);
   }
@@ -171,6 +176,12 @@ public final class ViewFinalizer {
       RowEncoder encoder, int[] groups, Runnable filter, long unlistedOmissionCount) {
     RowSource rows =
         writer -> {
+          if (needsReload) {
+            cursor.load(groups, loadedStart);
+            filter.run();
+            encoder.evaluateColumns();
+            needsReload = false;
+          }
           while (encoder.writeRows(
               writer,
               row ->
@@ -180,8 +191,7 @@ public final class ViewFinalizer {
               return writeOmissions(writer, unlistedOmissionCount);
             }
             if (writer.isFull() && cursor.capacity == 1 && view.topK().isEmpty()) {
-              // Many results can wait between two chunks, so none may hold a large row.
-              cursor.releaseRows();
+              // The next row would be evaluated twice.
               return false;
             }
             int count = cursor.load(groups, evaluatedGroupCount);
@@ -195,7 +205,14 @@ public final class ViewFinalizer {
     return new RowSource() {
       @Override
       public boolean writeRows(RecordBatchWriter writer) {
-        return rows.writeRows(writer);
+        if (rows.writeRows(writer)) {
+          return true;
+        }
+        // Any number of results can wait between two chunks, and admission reserves no rows for
+        // them.
+        needsReload = cursor.releaseLargeRows() && encoder.hasUnwrittenRows();
+        encoder.releaseBuffers();
+        return false;
       }
 
       @Override
