@@ -19,6 +19,7 @@ final class ExecutorSelector {
   private final ExecutorPool pool;
   private double residentLimitCores = Double.POSITIVE_INFINITY;
   private boolean isFastResidentNeeded;
+  private int maxUdfResidentCount = Integer.MAX_VALUE;
   private long taskSequence;
 
   ExecutorSelector(ExecutorPool pool) {
@@ -28,6 +29,11 @@ final class ExecutorSelector {
   /** While needed, one resident executor gets no task of a slow plan. */
   void setFastResidentNeeded(boolean isNeeded) {
     isFastResidentNeeded = isNeeded;
+  }
+
+  /** The tasks of one table that call a UDF occupy at most {@code count} resident executors. */
+  void setMaxUdfResidentCount(int count) {
+    maxUdfResidentCount = count;
   }
 
   /**
@@ -122,7 +128,19 @@ final class ExecutorSelector {
     if (canSpareResidents && hasOwnWorker) {
       candidates.removeIf(executor -> executor.isResident);
     }
+    if (isAtUdfResidentLimit(plan)) {
+      candidates.removeIf(executor -> executor.isResident && !executor.hasUdfAttempt(plan));
+    }
     return candidates;
+  }
+
+  private boolean isAtUdfResidentLimit(RoutedPlan plan) {
+    return plan.callsUdf
+        && pool.getExecutors().size() > maxUdfResidentCount
+        && pool.getExecutors().stream()
+                .filter(executor -> executor.isResident && executor.hasUdfAttempt(plan))
+                .count()
+            >= maxUdfResidentCount;
   }
 
   /**

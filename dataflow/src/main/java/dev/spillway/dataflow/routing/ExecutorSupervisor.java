@@ -149,19 +149,13 @@ final class ExecutorSupervisor {
         || plan.isSlow()
         || isWarm
         || isNeededNow
-        || (executor.isResident && canDelayOtherTable(plan))) {
+        || (executor.isResident && plans.canDelayOtherTable(plan))) {
       return 0;
     }
     return config.warmUpMillis()
         * (plans.getPlans().stream().anyMatch(plans::isInUse)
             ? 1
             : Math.ceilDiv(IDLE_WARM_UP_FACTOR, plans.getPlans().size()));
-  }
-
-  /** A UDF can take any time for synthetic arguments. */
-  private boolean canDelayOtherTable(RoutedPlan plan) {
-    return plan.plan.callsUdf()
-        && plans.getPlans().stream().anyMatch(other -> other.getTableId() != plan.getTableId());
   }
 
   private void evict(RemoteExecutor executor, @Nullable String taskFailureReason) {

@@ -48,6 +48,12 @@ final class PlanRegistry {
     return slowCount > 0 && slowCount < plans.size();
   }
 
+  /** A UDF can hang in any call, with real or synthetic arguments. */
+  boolean canDelayOtherTable(RoutedPlan plan) {
+    return plan.callsUdf
+        && plans.values().stream().anyMatch(other -> other.getTableId() != plan.getTableId());
+  }
+
   Collection<RoutedPlan> getPlans() {
     return plans.values();
   }

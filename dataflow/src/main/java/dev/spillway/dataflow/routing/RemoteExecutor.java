@@ -157,6 +157,20 @@ final class RemoteExecutor {
             && !plan.isSlow());
   }
 
+  /**
+   * Returns whether an attempt calls a UDF for the table of {@code plan}. Other slow plans do not
+   * count, so that they cannot exclude {@code plan} from the remaining executors.
+   */
+  boolean hasUdfAttempt(RoutedPlan plan) {
+    return attempts.stream()
+        .map(attempt -> attempt.task.ledger.plan)
+        .anyMatch(
+            other ->
+                other.callsUdf
+                    && other.getTableId() == plan.getTableId()
+                    && (other.id == plan.id || !other.isSlow()));
+  }
+
   boolean isRunning(Task task) {
     return task.runningAttemptCount > 0
         && attempts.stream().anyMatch(attempt -> attempt.task.id == task.id);

@@ -31,6 +31,7 @@ final class RoutedPlan {
   final int id;
   final TablePlan plan;
   final int encodedBytes;
+  final boolean callsUdf;
   final PartialValidator validator;
   int openJobCount;
 
@@ -66,6 +67,7 @@ final class RoutedPlan {
   RoutedPlan(int id, TablePlan plan) {
     this.id = id;
     this.plan = plan;
+    callsUdf = plan.callsUdf();
     encodedBytes = PlanSize.measureEncoding(plan::writeTo);
     validator = new PartialValidator(plan);
   }

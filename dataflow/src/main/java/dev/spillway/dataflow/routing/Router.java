@@ -177,7 +177,10 @@ public final class Router implements JobRunner {
     monitor.update(elapsedNanos, nowNanos);
     boolean hasSlowAndFastPlans = plans.hasSlowAndFastPlans();
     dispatcher.selector.setFastResidentNeeded(hasSlowAndFastPlans);
-    residents.setSpareEnabled(hasSlowAndFastPlans);
+    boolean needsUdfIsolation = plans.getPlans().stream().anyMatch(plans::canDelayOtherTable);
+    dispatcher.selector.setMaxUdfResidentCount(
+        needsUdfIsolation ? config.residentCount() : Integer.MAX_VALUE);
+    residents.setSpareEnabled(hasSlowAndFastPlans || needsUdfIsolation);
     long backlogMillis = estimateBacklogMillis(nowNanos);
     boolean canHedge = config.isHedgingEnabled() && pool.getExecutors().size() > 1;
     dispatcher.checkDeadlines(canHedge && !HedgePolicy.isOverloaded(backlogMillis));

@@ -128,13 +128,15 @@ final class FakeExecutor implements Connection {
   }
 
   private void loadPlan(LoadPlan request) {
-    if (request.plan().equals(FakeCluster.OTHER_PLAN)) {
+    if (request.plan().table().equals(FakeCluster.OTHER_PLAN.table())) {
       otherPlanIds.add(request.planId());
     }
     boolean isWarmingUp = request.warmUpMillis() > 0;
     replyAfter(
         (50 + request.warmUpMillis()) * MILLISECOND,
-        isWarmingUp && fixture.isWarmUpFatal
+        isWarmingUp
+                && (fixture.isWarmUpFatal
+                    || (fixture.isUdfWarmUpFatal && request.plan().callsUdf()))
             ? new WorkerMessage.PlanFailed(request.planId(), true, "exit")
             : new WorkerMessage.PlanReady(
                 request.planId(), isWarmingUp ? 2 * fixture.nanosPerRecord : 0));

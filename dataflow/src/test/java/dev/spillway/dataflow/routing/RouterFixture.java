@@ -57,6 +57,7 @@ final class RouterFixture implements ResidentControl {
   double fixedPeerRate;
 
   boolean isWarmUpFatal;
+  boolean isUdfWarmUpFatal;
   boolean isDryRun;
   int poisonViewId;
 

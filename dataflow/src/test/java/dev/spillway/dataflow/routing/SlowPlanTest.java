@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A plan whose UDF is slow or hangs, beside one that is cheap. All times are virtual. */
 class SlowPlanTest {
@@ -109,26 +110,10 @@ class SlowPlanTest {
 
   @Test
   void residentExecutorsCallNoUdfWithSyntheticArgumentsBesideAnotherTable() {
-    var function = new FunctionDefinition("is_open", "Shops", "isOpen", List.of());
-    var filter = new Expression.UdfCall(DataType.BOOLEAN, function, List.of());
-    var view =
-        new ViewDefinition(
-            3,
-            "open",
-            "",
-            2,
-            1_000,
-            Optional.empty(),
-            filter,
-            List.of(),
-            List.of(),
-            Expression.Literal.TRUE,
-            Optional.empty(),
-            List.of());
     RouterFixture twoTables = new RouterFixture(RouterFixture.CONFIG, 1);
-    twoTables.isWarmUpFatal = true;
+    twoTables.isUdfWarmUpFatal = true;
 
-    twoTables.openJob(new TablePlan(FakeCluster.OTHER_PLAN.table(), List.of(view)), 0);
+    twoTables.openJob(createUdfPlan(), 0);
     twoTables.time.runFor(2_000);
 
     assertThat(twoTables.exitCodesByWorkerId).isEmpty();
@@ -148,5 +133,62 @@ class SlowPlanTest {
 
     assertThat(node.loadedPlanCount).isGreaterThan(20);
     assertThat(node.peakInboxSize).isLessThanOrEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, false", "2, true", "4, false", "4, true"})
+  void aHangingUdfLeavesAResidentExecutorToOtherTables(int nodeCores, boolean isDryRun) {
+    RouterFixture node =
+        new RouterFixture(RouterConfig.forNodeCores(nodeCores).withMaxWorkers(0), 1);
+    // An open job keeps the plan registered, as the catalog does.
+    node.openJob(createUdfPlan(), 0);
+
+    assertThat(measureDelayBesideHang(node, isDryRun)).isLessThan(200);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "M10: the first UDF can hang before the spare resident executor has started",
+      withExceptions = AssertionError.class)
+  void aUdfThatHangsAsSoonAsItIsDeployedDelaysNoOtherTable() {
+    RouterFixture node = new RouterFixture(ONE_RESIDENT.withMaxWorkers(0), 1);
+
+    assertThat(measureDelayBesideHang(node, false)).isLessThan(200);
+  }
+
+  /** Returns the cheap table's worst delay in ms, if a UDF hangs just before a window's end. */
+  private static long measureDelayBesideHang(RouterFixture node, boolean isDryRun) {
+    node.runLoad(NORMAL_RATE / 2.0, 5_950);
+    node.otherNanosPerRecord = 3_600_000 * MILLISECOND;
+    node.isDryRun = isDryRun;
+    for (int index = 0; index < 4; index++) {
+      Job job = node.openJob(createUdfPlan(), node.time.getWallMillis());
+      job.addChunk(node.createChunk(200));
+      job.close();
+    }
+    node.isDryRun = false;
+    node.runLoad(NORMAL_RATE / 2.0, 20_000);
+    assertThat(node.delaysMillis).hasSize(25);
+    return node.getWorstDelayMillis();
+  }
+
+  private static TablePlan createUdfPlan() {
+    var function = new FunctionDefinition("is_open", "Shops", "isOpen", List.of());
+    var filter = new Expression.UdfCall(DataType.BOOLEAN, function, List.of());
+    var view =
+        new ViewDefinition(
+            3,
+            "open",
+            "",
+            2,
+            1_000,
+            Optional.empty(),
+            filter,
+            List.of(),
+            List.of(),
+            Expression.Literal.TRUE,
+            Optional.empty(),
+            List.of());
+    return new TablePlan(FakeCluster.OTHER_PLAN.table(), List.of(view));
   }
 }
