@@ -19,3 +19,19 @@ window evaluate one row at a time.
 
 **Other options and limits.** Streaming a row column by column would have made those old rows exact. It was not built: every subscriber would have to hold a row
 of 328 MB, and one that cannot would never read a later window.
+
+## Large rows of many views
+
+**Found.** By the independent tester of the dataflow fixes. Two acknowledged events of 640 KB gave each of 50 top-k views two rows of 15 MB, and ended a node
+of 768 MiB at each start.
+
+**Cause.** A row below 16 MiB is not reserved, because each thread encodes one at a time. But a result that waited between two chunks released its rows only if
+it had no top-k, evaluated one row at a time and had not stopped at a partition boundary. Even then it kept an array of up to 16 MiB.
+
+**Fix.** After every chunk but the last, `ViewFinalizer` frees evaluated rows above 64 KiB and the encoder's buffers. The next chunk evaluates them again, without
+counting their omissions twice.
+
+**Test.** `PausedResultTest`. Without the fix, each waiting result retained 2.8 MB in all five cases, including the one without top-k and partitions.
+On real processes all 50 views then published both rows at 768 MiB.
+
+**Cost.** Up to one batch of rows, at most 512, is evaluated again for each chunk.

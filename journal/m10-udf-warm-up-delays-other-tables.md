@@ -16,4 +16,23 @@ On real processes the other table was then at most 0.7 s late.
 **Cost.** With several tables, a UDF's first real tasks run cold.
 
 **Other options and limits.** The first version skipped the warm-up only while another table had input. A table with one event a second often has none, and was
-still delayed by 7.3 s on busy cores. Real tasks and dry runs of a hanging UDF can still occupy all resident executors until the spare one has started.
+still delayed by 7.3 s on busy cores.
+
+## A hang in a real task or dry run
+
+**Found.** By the same tester, for dry runs. In virtual time, a hang just before a window's end delayed another table by 590 ms.
+
+**Cause.** The spare resident executor started only after a call had been reported as slow. By then the plan's tasks and their copies held all the others.
+
+**Fix.** The spare runs whenever a plan calls a UDF and there is another table. One table's UDF tasks occupy at most the configured number of resident executors,
+so one remains. The limit is per table, because an executor that is reserved for plans without UDFs would not help a second table that has one.
+
+**Test.** `SlowPlanTest.aHangingUdfLeavesAResidentExecutorToOtherTables`. The fake executor of the warm-up test above now fails only in the warm-up of a plan
+with a UDF, because the spare rightly warms up the other plan.
+
+On one real node with busy cores, in one run each, the other table's worst delay after the hang fell from 467 to 189 ms. With a UDF of its own it was 256 ms.
+
+**Cost.** One more JVM on each node of such a cluster.
+
+**Open.** A hang still delays other tables if it comes before the spare has started, which `aUdfThatHangsAsSoonAsItIsDeployedDelaysNoOtherTable` shows. Holding UDF
+tasks until then would delay every correct UDF instead. By the code, UDFs of two tables that hang at once can also take all resident executors.

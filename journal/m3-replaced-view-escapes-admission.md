@@ -16,3 +16,17 @@ producer. A dry run is cancelled once its plan takes no more input, so `DROP VIE
 replaced view rejects large batches until its last window ends.
 
 **Other options and limits.** Input that an earlier release admitted in this way still needs a heap that holds its state.
+
+## Input that 0.2.0 admitted (open)
+
+**Found.** By the independent tester of the dataflow fixes. a2f426a acknowledged 28 requests through this bug and exited, and so did the fixed build on that
+directory, at 768 MiB.
+
+**Cause.** Admission cannot refuse committed input, and a window's state must fit the heap: here 1.7 GB of keys.
+
+**Remedy.** The changelog's upgrade steps give it. With 3 GiB the same directory published 280,001 rows for 280,001 acknowledged events, and each key of the
+28 requests had the count 1. The node then started at 768 MiB, served that window and counted new input. This was one run, on one node.
+
+**Test.** `OversizedWindowTest` computes such a window in the engine alone. Its case with a small heap is expected to fail.
+
+**Other options.** A fix needs state that spills to disk, or one pass over the input for each part of the key space. Neither was attempted.
