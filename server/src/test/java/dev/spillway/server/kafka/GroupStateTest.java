@@ -25,6 +25,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The order, durability and size of what a coordinator keeps for its groups. */
 @Timeout(60)
@@ -79,6 +80,20 @@ class GroupStateTest {
     client = new RawClient(cluster.getPort(0));
     assertThat(fetchOffsets(1).getFirst().committedOffset()).isEqualTo(1000);
     sendCommit(client, 1001, "");
+    assertThat(receiveCommitError(client)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "C1: a new write on an old connection is rejected too",
+      withExceptions = AssertionError.class)
+  void idleConnectionCommitsAfterItsGroupHasReturned() throws Exception {
+    cluster.startNode(1);
+    assertThat(fetchOffsets(1)).hasSize(1);
+    cluster.setLive(0, false);
+    cluster.setLive(0, true);
+    assertThat(fetchOffsets(1)).hasSize(1);
+    sendCommit(client, 1, "");
     assertThat(receiveCommitError(client)).isEqualTo(Errors.NONE);
   }
 

@@ -7,6 +7,7 @@ import dev.spillway.log.state.Command;
 import dev.spillway.simulator.environment.SimulatedDisk;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,19 +58,17 @@ class VoterChangeTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void fourOfFiveNodesResumeAtEachStepOfARestartedNodesReturn(int changeCount) {
-    LogCluster cluster = new LogCluster(5, 3);
+    // Frequent entries make the feed show every configuration.
+    LogCluster cluster = new ProposingCluster(5, 3, false).cluster;
     cluster.append(5);
     cluster.kill(4);
     cluster.runForMillis(15_000);
     cluster.kill(3);
     cluster.start(3);
-    for (int index = 0; index < changeCount; index++) {
-      List<Integer> voterIds = cluster.getAnyLog().getVoterIds();
-      // One message of the feed can show two changes.
-      cluster.waitUntil(
-          () ->
-              !cluster.getAnyLog().getVoterIds().equals(voterIds)
-                  || cluster.logs.get(3).getUnreadyReason().isEmpty());
+    List<Predicate<List<Integer>>> steps =
+        List.of(ids -> ids.size() == 4, ids -> !ids.contains(3), ids -> ids.contains(3));
+    for (Predicate<List<Integer>> step : steps.subList(0, changeCount)) {
+      cluster.waitUntil(() -> step.test(cluster.getAnyLog().getVoterIds()));
     }
     cluster.cutAllPower();
     IntStream.range(0, 4).forEach(cluster::start);

@@ -78,7 +78,22 @@ class KafkaConnectIT {
           awaitRun(cluster, run);
         }
       }
-      EventTable.assertIds(EventTable.readView(cluster), "killed", EVENT_COUNT);
+      List<JsonNode> rows = EventTable.readView(cluster);
+      checkNothingLost(rows, "killed");
+      EventTable.assertIds(rows, "killed", EVENT_COUNT);
+    }
+  }
+
+  /** Throws no {@link AssertionError}, which would pass for the expected failure. */
+  private static void checkNothingLost(List<JsonNode> rows, String run) {
+    long idCount =
+        rows.stream()
+            .filter(row -> row.path("run").asText().equals(run))
+            .map(row -> row.path("id").asInt())
+            .distinct()
+            .count();
+    if (idCount != EVENT_COUNT) {
+      throw new IllegalStateException(idCount + " of " + EVENT_COUNT + " events are counted");
     }
   }
 
