@@ -11,4 +11,12 @@ A seed's old disk from before the growth had the same effect under the same clus
 
 **Tests.** `ClusterIdentityTest`: the four cases on the only seed and its old disk, and `emptyNodesWithTheIdsOfAllDrainedSeedsJoin`.
 
+**Disks of earlier releases.** The independent recovery tester lost 117 of 219 requests with a one-node backup from before the upgrade. It did not wait for new seeds, because it
+stores no hash of its old ones. For such a disk, a seed now counts as new if no record of the cluster file lists it as a member
+(`diskOfAnEarlierReleaseWaitsForSeedsThatWereAddedSince`). Counting all seeds as new would block the upgrade of a cluster that was drained to one node.
+
+**Open.** The same tester found that a sole node waits for a new seed that it has drained (`soleNodeResumesWithoutANewSeedThatWasDrained`). Its disk equals a backup from before
+that seed rejoined, which must wait, so exempting former members would trade this outage for lost events. The manual now says to remove drained seeds.
+By the code, a backup from after a drain to one node still resumes alone if the cluster regrew with unchanged seeds; that was not run on real processes.
+
 **Cost.** See [cluster identity](cluster-identity.md), which also states the case that remains.

@@ -11,4 +11,8 @@ Survivors keep a copy of the log that they give up.
 **Tests.** `ForcedRecoveryTest`. `OperatorFaultTest` found a defect in the first version: four survivors of five resumed the old branch before they had joined the new one,
 so two clusters served. A node that sees a successor no longer resumes.
 
+**Recoveries of earlier releases.** These left only a high term, which counts as a used option. The independent recovery tester found that a start without the option did not clear
+that unless the node had a majority, so a sole survivor could not be recovered. Such a start now writes a record of version 2, after which the term is ignored
+(`optionOfAnEarlierReleaseWorksAgainOnlyAfterAStartWithoutIt`).
+
 **Cost.** A recovery takes 5 s longer, and a second one needs a start without the option first.

@@ -8,9 +8,11 @@ import dev.spillway.transport.Disk;
 import dev.spillway.transport.DiskFile;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -72,6 +74,7 @@ final class ClusterFile {
   private final Disk disk;
   private final Map<Integer, Address> seeds;
   private final Map<String, Long> endPositionsByName = new HashMap<>();
+  private final Set<Address> loadedMemberAddresses = new HashSet<>();
   private Content content = new Content();
 
   ClusterFile(Disk disk, Map<Integer, Address> seeds) {
@@ -91,6 +94,9 @@ final class ClusterFile {
     try (DiskFile file = disk.open(name)) {
       for (DiskRecord record : DiskRecord.readAll(file)) {
         Content loaded = Content.decode(record);
+        if (loaded.members.epoch() > 0) {
+          loadedMemberAddresses.addAll(loaded.members.addresses().values());
+        }
         if (loaded.sequence >= content.sequence) {
           content = loaded;
         }
@@ -110,6 +116,21 @@ final class ClusterFile {
 
   MemberAddresses getMemberAddresses() {
     return hasJoined() ? content.members : new MemberAddresses(0, seeds);
+  }
+
+  /** Returns whether any record that {@link #load} read lists a member at {@code address}. */
+  boolean hasHadMember(Address address) {
+    return loadedMemberAddresses.contains(address);
+  }
+
+  /** Returns whether the file has a record of {@link #FORMAT_VERSION}. */
+  boolean hasCurrentFormat() {
+    return content.sequence > 0;
+  }
+
+  /** Repeats the latest record in {@link #FORMAT_VERSION}. */
+  void upgradeFormat() throws IOException {
+    appendRecord(Content.decode(content.encode()));
   }
 
   /** Returns nothing for a disk that is empty or was last used by a release before 0.3.0. */
@@ -154,9 +175,12 @@ final class ClusterFile {
   private void update(Consumer<Content> change) throws IOException {
     Content next = Content.decode(content.encode());
     change.accept(next);
-    if (next.encode().equals(content.encode())) {
-      return;
+    if (!next.encode().equals(content.encode())) {
+      appendRecord(next);
     }
+  }
+
+  private void appendRecord(Content next) throws IOException {
     // A failed attempt may have reached one file, so its number is not used again.
     next.sequence = ++content.sequence;
     DiskRecord record = next.encode();

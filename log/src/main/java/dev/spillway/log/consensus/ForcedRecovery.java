@@ -37,7 +37,7 @@ final class ForcedRecovery {
   /** {@code stored} is empty if the log is damaged, and {@code intactPrefix} ends at the damage. */
   void start(Optional<RaftImage> stored, Optional<RaftImage> intactPrefix) throws IOException {
     if (!config.isRecoveryForced()) {
-      clearOption();
+      clearOption(stored);
     } else if (isLeftOver(stored)) {
       LOGGER.warn(
           "ignoring --force-recovery, which an earlier start has used; to force another recovery, start this node once without it");
@@ -54,8 +54,11 @@ final class ForcedRecovery {
     }
   }
 
-  private void clearOption() {
+  private void clearOption(Optional<RaftImage> stored) {
     try {
+      if (isUsedByEarlierRelease(stored)) {
+        file.upgradeFormat();
+      }
       file.recordRecoveryOption(false);
     } catch (IOException e) {
       LOGGER.warn("cannot write the cluster file: {}", e.toString());
@@ -67,10 +70,13 @@ final class ForcedRecovery {
     if (stored.filter(image -> image.getVoters().equals(List.of(image.getId()))).isPresent()) {
       return false;
     }
-    // Releases before 0.3.0 left no other trace of the option than the term.
-    return file.isRecoveryOptionUsed()
-        || (file.getLocation().isEmpty()
-            && stored.filter(image -> image.getTerm() > TERM_STEP).isPresent());
+    return file.isRecoveryOptionUsed() || isUsedByEarlierRelease(stored);
+  }
+
+  /** Releases before 0.3.0 left no other trace of the option than the term. */
+  private boolean isUsedByEarlierRelease(Optional<RaftImage> stored) {
+    return !file.hasCurrentFormat()
+        && stored.filter(image -> image.getTerm() > TERM_STEP).isPresent();
   }
 
   /** Returns the end of the log from which this node would force a recovery. */

@@ -160,8 +160,17 @@ final class IdentityManager implements ClusterDiscovery.Participant {
   private boolean isWaitingForNewSeeds() {
     return isAlone()
         && config.seeds().size() > (discovery.isSeed() ? 1 : 0)
-        && file.getLocation().filter(old -> old.seedsHash() != location.seedsHash()).isPresent()
+        && hasNewSeeds()
         && discovery.getContacts().stream().noneMatch(Contact::isSeed);
+  }
+
+  private boolean hasNewSeeds() {
+    if (file.getLocation().isPresent()) {
+      return file.getLocation().get().seedsHash() != location.seedsHash();
+    }
+    // Releases before 0.3.0 stored no seeds, so a seed counts as new if it was never a member.
+    return config.seeds().values().stream()
+        .anyMatch(seed -> !seed.equals(location.address()) && !file.hasHadMember(seed));
   }
 
   /**

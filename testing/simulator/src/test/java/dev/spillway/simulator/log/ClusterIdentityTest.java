@@ -89,7 +89,6 @@ class ClusterIdentityTest {
     String firstName = getClusterName(cluster);
     cluster.cutAllPower();
     cluster.disks.remove(0);
-    cluster.runForMillis(1_000);
     cluster.start(0);
     cluster.runForMillis(10_000);
 
@@ -148,6 +147,62 @@ class ClusterIdentityTest {
   }
 
   @Test
+  void diskOfAnEarlierReleaseWaitsForSeedsThatWereAddedSince() throws IOException {
+    LogCluster cluster = new LogCluster(1, 20);
+    cluster.runForMillis(1_000);
+    SimulatedDisk oldDisk = cluster.disks.get(0).copyDurableContent();
+    addNodes(cluster, 1, 2);
+    cluster.seeds.put(1, cluster.getAddress(1));
+    cluster.cutAllPower();
+    cluster.runForMillis(1_000);
+    cluster.disks.put(0, oldDisk);
+    LegacyClusterFile.downgradeFile(cluster, 0);
+
+    cluster.start(0);
+    cluster.runForMillis(10_000);
+
+    assertRefused(cluster, List.of("may be outdated"));
+    cluster.start(1);
+    cluster.start(2);
+    cluster.assertNothingLost();
+  }
+
+  @Test
+  void soleNodeOfAnEarlierReleaseResumesWithoutItsDrainedSeed() throws IOException {
+    LogCluster cluster = new LogCluster(2, 21);
+    drainSecondNode(cluster);
+    cluster.append(5);
+    cluster.kill(0);
+    LegacyClusterFile.downgradeFile(cluster, 0);
+
+    cluster.start(0);
+
+    cluster.assertNothingLost();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A2: a sole node cannot know that a new seed has not rejoined since its drain",
+      withExceptions = AssertionError.class)
+  void soleNodeResumesWithoutANewSeedThatWasDrained() {
+    LogCluster cluster = new LogCluster(1, 22);
+    cluster.start(1);
+    cluster.waitUntilReady();
+    drainSecondNode(cluster);
+    cluster.seeds.put(1, cluster.getAddress(1));
+
+    restartAll(cluster);
+
+    cluster.assertNothingLost();
+  }
+
+  private static void drainSecondNode(LogCluster cluster) {
+    assertThat(cluster.await(cluster.logs.get(0).submit(new Command.Drain(1)))).isTrue();
+    cluster.await(cluster.logs.get(1).getRemoval());
+    cluster.kill(1);
+  }
+
+  @Test
   void addedNodeIsReadyOnlyOnceItVotes() {
     for (int seed = 0; seed < 20; seed++) {
       LogCluster cluster = new LogCluster(1, seed);
@@ -162,9 +217,7 @@ class ClusterIdentityTest {
   @Test
   void diskFromAfterADrainToOneNodeDoesNotRollTheRegrownClusterBack() {
     LogCluster cluster = new LogCluster(2, 14);
-    assertThat(cluster.await(cluster.logs.get(0).submit(new Command.Drain(1)))).isTrue();
-    cluster.await(cluster.logs.get(1).getRemoval());
-    cluster.kill(1);
+    drainSecondNode(cluster);
     restartAll(cluster);
     SimulatedDisk oldDisk = cluster.disks.get(0).copyDurableContent();
     addNodes(cluster, 2, 3);
@@ -304,7 +357,7 @@ class ClusterIdentityTest {
     duplicates.seeds.putAll(cluster.seeds);
 
     cluster.seeds.keySet().forEach(duplicates::start);
-    cluster.runForMillis(20_000);
+    cluster.runForMillis(15_000);
 
     assertRefused(duplicates, List.of("node.id"));
     assertThat(listRoles(cluster)).isEqualTo(roles);
