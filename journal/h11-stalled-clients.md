@@ -6,5 +6,5 @@
 In the run of 0.3.0, 67,092 Kafka events had no answer at the end. On six cores that a build also used, the view with the UDF was still 116 s behind at the end, so its last windows were not checked.
 No cause was found, and no short test shows it yet.
 
-**A wrong lead.** The checker reported 15 violations in a table that is dropped and created repeatedly. The one event that was traced went to the old table, 42 ms before the drop was sent.
-The new table's view reported the start of that same second as its `effective_time`, so the checker expected the event there.
+**A wrong lead.** The checker reported 15 violations in a table that is dropped and created repeatedly. All 15 events were acknowledged before the drop was answered, and so before the new table existed.
+The new table's view reported the start of that same second as its `effective_time`, so the checker expected them there.
