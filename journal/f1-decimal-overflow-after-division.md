@@ -15,3 +15,7 @@ it now gets the equivalent product. `PlanUpgradeTest` runs a catalog that 0.2.0 
 
 **Rejected.** Flink's minimum scale of 6 would silently round `DECIMAL(38, 18) + SUM(bigint)`, which was exact. Compiling the stored statements again would change
 views of 0.1.0 that use `DECIMAL` without a scale, and would revert any view whose text is outdated (D1).
+
+**Regression.** The independent tester of this fix found that `PlanUpgrade` took an explicit widening `CAST` for an implicit one: a stored `AVG(COALESCE(CAST(b AS DECIMAL(38, 20)), 0))` went from 20 fraction digits to 6.
+An implicit conversion takes its scale from another operand, so a call whose scale no unconverted operand has now keeps its conversions (`PlanUpgradeTest.explicitScaleIsKept`).
+The plan does not say which of them was explicit, so an operand that overflowed that explicit type before the upgrade still does.

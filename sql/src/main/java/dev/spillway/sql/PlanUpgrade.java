@@ -115,7 +115,7 @@ public final class PlanUpgrade {
                 || !listTypes(operands).equals(listTypes(call.arguments()));
         Call upgraded = new Call(call.type(), call.function(), operands);
         yield needsTypes && call.function() != ScalarFunction.ARRAY_CONTAINS
-            ? deriveTypes(upgraded)
+            ? deriveTypes(upgraded, hasExplicitScale(call.arguments()))
             : replaceCast(upgraded);
       }
       default -> stored;
@@ -135,9 +135,22 @@ public final class PlanUpgrade {
         && Types.isNarrowing(removeConversion(operand).type(), operand.type());
   }
 
-  private Expression deriveTypes(Call call) {
+  /** An implicit conversion takes its scale from another operand, so any larger one is explicit. */
+  private static boolean hasExplicitScale(List<Expression> storedOperands) {
+    return getMaxScale(storedOperands) > getMaxScale(removeConversions(storedOperands));
+  }
+
+  private static int getMaxScale(List<Expression> operands) {
+    return operands.stream().mapToInt(operand -> operand.type().scale()).max().orElse(0);
+  }
+
+  private static List<Expression> removeConversions(List<Expression> operands) {
+    return operands.stream().map(PlanUpgrade::removeConversion).toList();
+  }
+
+  private Expression deriveTypes(Call call, boolean hasExplicitScale) {
     List<Expression> operands = call.arguments();
-    List<Expression> unconverted = operands.stream().map(PlanUpgrade::removeConversion).toList();
+    List<Expression> unconverted = hasExplicitScale ? operands : removeConversions(operands);
     String name = call.function().name();
     return switch (call.function()) {
       case EQUAL,
@@ -147,7 +160,10 @@ public final class PlanUpgrade {
           GREATER_THAN,
           GREATER_THAN_OR_EQUAL,
           IN ->
-          new Call(call.type(), call.function(), createArguments(unconverted).getExactOperands());
+          new Call(
+              call.type(),
+              call.function(),
+              createArguments(removeConversions(operands)).getExactOperands());
       case ADD -> lowerCall("+", unconverted);
       case SUBTRACT -> lowerCall("-", unconverted);
       case MODULO -> lowerCall("%", unconverted);

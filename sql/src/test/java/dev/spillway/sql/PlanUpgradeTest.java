@@ -9,6 +9,8 @@ import java.io.InputStream;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The resource is the encoded catalog that release 0.2.0 planned for the statements in it. */
 class PlanUpgradeTest {
@@ -54,5 +56,22 @@ class PlanUpgradeTest {
   private static LocalPipeline.Result runView(Catalog catalog, int viewIndex) {
     return new LocalPipeline(catalog.getTablePlan(catalog.tables().getFirst()), RECORDS, 0)
         .finishView(viewIndex);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "AVG(COALESCE(CAST(b AS DECIMAL(38, 20)), 0))",
+        "SUM(CASE WHEN b > 0 THEN CAST(b AS DECIMAL(38, 20)) END) / 3",
+        "AVG(IF(b > 5, CAST(1 AS DECIMAL(38, 20)), 0))",
+        "AVG(CAST(b AS DECIMAL(38, 20)) % 7)",
+        "COALESCE(CAST(SUM(amount) AS DECIMAL(38, 10)), 0) / 3"
+      })
+  void explicitScaleIsKept(String output) {
+    Catalog catalog =
+        Fixtures.PLANNER.apply(
+            Fixtures.CATALOG,
+            Fixtures.expand("CREATE VIEW v AS SELECT " + output + " FROM $windows $group"));
+    assertThat(PlanUpgrade.upgradeCatalog(catalog)).isEqualTo(catalog);
   }
 }
