@@ -9,3 +9,5 @@
 **Test.** `PrivateDirectoriesTest`.
 
 **Cost.** A backup must run as the node's user or as root.
+
+**Follow-up.** The independent tester of this fix found that a jar cache of an earlier release kept mode 755, because only a new jar restricted it. Each start now does (`JarCacheTest.restrictsAnExistingDirectoryToItsOwner`).

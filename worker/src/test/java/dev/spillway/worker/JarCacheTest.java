@@ -8,6 +8,7 @@ import dev.spillway.worker.protocol.JarRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -58,5 +59,17 @@ class JarCacheTest {
 
     assertThat(cache.importJars(List.of(jar))).isEqualTo(hashes);
     assertThat(cache.getFile(hashes.getFirst())).hasSameBinaryContentAs(jar);
+  }
+
+  @Test
+  void restrictsAnExistingDirectoryToItsOwner() throws IOException {
+    cache.importJars(List.of(jar));
+    for (List<Path> configuredJars : List.of(List.of(jar), List.<Path>of())) {
+      Files.setPosixFilePermissions(
+          cache.directory(), PosixFilePermissions.fromString("rwxr-xr-x"));
+      cache.importJars(configuredJars);
+      assertThat(Files.getPosixFilePermissions(cache.directory()))
+          .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+    }
   }
 }

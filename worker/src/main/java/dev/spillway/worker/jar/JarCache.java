@@ -56,6 +56,10 @@ public record JarCache(Path directory) {
 
   /** Copies {@code jars}, so that a later change of them has no effect, and returns the hashes. */
   public List<String> importJars(List<Path> jars) throws IOException {
+    if (Files.isDirectory(directory)) {
+      // Releases before 0.3.0 created it with the default umask.
+      PrivateDirectories.createDirectory(directory);
+    }
     List<String> hashes = new ArrayList<>();
     for (Path jar : jars) {
       hashes.add(computeHash(jar));
