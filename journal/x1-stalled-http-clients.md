@@ -12,3 +12,6 @@ The pools are per event loop, because a close that waits in another loop's queue
 **Cost.** Under memory pressure, a slow client is disconnected before its 60 s timeout.
 
 **Rejected.** A quota that refuses new requests bounds the memory too, but the stalled clients would keep it full.
+
+**Regression.** The independent tester of this fix saw 342 of 1,000 healthy HTTPS uploads closed. A read that ended inside a TLS record retained the whole read buffer, and chunk sizes were charged like headers.
+The partial record now moves to a buffer of its exact size, at the cost of a copy, and chunk sizes are not charged (`HeldBytesTest`).

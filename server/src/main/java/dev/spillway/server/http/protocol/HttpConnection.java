@@ -156,7 +156,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
         receiving.body().append(content.content());
         if (content instanceof LastHttpContent) {
           dispatchRequest(context, receiving);
-        } else {
+        } else if (receiving.body().recordProgress()) {
           scheduleClose(context, server.limits.idleTimeout());
         }
       }
@@ -273,13 +273,23 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
               .addListener(_ -> server.streamedResponses.release(1));
     } else {
       scheduleClose(context, server.limits.idleTimeout());
-      sent = sendComplete(context.channel(), EventStreams.adaptError(head, response), keepAlive);
+      sent = sendComplete(context, EventStreams.adaptError(head, response), keepAlive);
     }
     sent.addListener(result -> finishResponse(context, keepAlive && result.isSuccess()));
   }
 
-  private Future<?> sendComplete(Channel channel, Response response, boolean keepAlive) {
-    Future<?> sent = ResponseSender.sendComplete(channel, response, keepAlive);
+  private Future<?> sendComplete(
+      ChannelHandlerContext context, Response response, boolean keepAlive) {
+    Future<?> sent =
+        ResponseSender.sendComplete(
+            context.channel(),
+            response,
+            keepAlive,
+            () -> {
+              if (state == State.RESPONDING) {
+                scheduleClose(context, server.limits.idleTimeout());
+              }
+            });
     if (!sent.isDone()) {
       unsentBytes = response.content.length;
       reportHeldBytes();
@@ -319,7 +329,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     Response sent =
         message instanceof HttpRequest head ? EventStreams.adaptError(head, response) : response;
     var _ =
-        sendComplete(channel, sent, false)
+        sendComplete(context, sent, false)
             .addListener(
                 _ -> {
                   var _ = channel.shutdownOutput();

@@ -1,6 +1,7 @@
 package dev.spillway.server.http.protocol;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.SslHandler;
 import javax.net.ssl.SSLEngine;
@@ -20,6 +21,19 @@ final class MeteredSslHandler extends SslHandler {
   public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
     receivedBytes += ((ByteBuf) message).readableBytes();
     super.channelRead(context, message);
+  }
+
+  /** Moves an incomplete TLS record from the socket's read buffer to one of its exact size. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+    ByteBuf input = internalBuffer();
+    if (input.isReadable() && input.readableBytes() < input.capacity()) {
+      byte[] partialRecord = new byte[input.readableBytes()];
+      input.readBytes(partialRecord);
+      // Netty releases the exhausted buffer, and retains this one instead.
+      super.channelRead(context, Unpooled.wrappedBuffer(partialRecord));
+    }
+    super.channelReadComplete(context);
   }
 
   /** Any input of a client that is not authenticated may have been handshake messages. */

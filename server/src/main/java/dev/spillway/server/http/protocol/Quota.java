@@ -6,6 +6,7 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class Quota {
   private final long limit;
   private final AtomicLong usage = new AtomicLong();
+  private final AtomicLong refusalCount = new AtomicLong();
 
   public Quota(long limit) {
     this.limit = limit;
@@ -16,6 +17,7 @@ public final class Quota {
       return true;
     }
     release(amount);
+    refusalCount.incrementAndGet();
     return false;
   }
 
@@ -25,5 +27,9 @@ public final class Quota {
 
   public long getUsage() {
     return usage.get();
+  }
+
+  long getRefusalCount() {
+    return refusalCount.get();
   }
 }

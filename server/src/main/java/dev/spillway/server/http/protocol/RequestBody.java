@@ -5,10 +5,14 @@ import java.util.Arrays;
 
 /** Collects one request's body, charging the endpoint's quota only as bytes really arrive. */
 final class RequestBody {
+  private static final int MIN_GROWTH_DIVISOR = 32;
+
   private final Quota quota;
   private final int maxBytes;
   private byte[] bytes = new byte[0];
   private int length;
+  private int checkpointLength;
+  private long checkpointRefusalCount;
 
   /** Rejects a body whose {@code declaredLength}, or -1 if chunked, exceeds {@code maxBytes}. */
   RequestBody(Quota quota, int maxBytes, long declaredLength) {
@@ -29,6 +33,20 @@ final class RequestBody {
     }
     content.readBytes(bytes, length, contentLength);
     length += contentLength;
+  }
+
+  /**
+   * Returns whether the appended bytes renew the timeout. Once the quota has refused a request,
+   * that takes growth in proportion to the body's length, so that single bytes cannot hold the
+   * quota.
+   */
+  boolean recordProgress() {
+    if (length - checkpointLength >= checkpointLength / MIN_GROWTH_DIVISOR) {
+      checkpointLength = length;
+      checkpointRefusalCount = quota.getRefusalCount();
+      return true;
+    }
+    return quota.getRefusalCount() == checkpointRefusalCount;
   }
 
   byte[] toArray() {

@@ -29,6 +29,7 @@ final class RequestDecoder extends HttpRequestDecoder {
   private static final class PendingRequest {
     boolean isHead;
     int textBytes;
+    int headTextBytes;
     long totalBytes;
   }
 
@@ -83,6 +84,12 @@ final class RequestDecoder extends HttpRequestDecoder {
     addBytes(2L * textBytes);
     if (last instanceof LastHttpContent) {
       requests.add(new PendingRequest());
+    } else if (last instanceof HttpMessage) {
+      request.headTextBytes = request.textBytes;
+    } else if (last instanceof HttpContent) {
+      // The text since the headers was a chunk size, which the parser has discarded.
+      addBytes(-2L * (request.textBytes - request.headTextBytes));
+      request.textBytes = request.headTextBytes;
     }
   }
 

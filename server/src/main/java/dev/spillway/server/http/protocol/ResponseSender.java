@@ -1,12 +1,15 @@
 package dev.spillway.server.http.protocol;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
@@ -25,9 +28,14 @@ final class ResponseSender {
 
   private ResponseSender() {}
 
-  static ChannelFuture sendComplete(Channel channel, Response response, boolean keepAlive) {
+  /** Calls {@code onProgress} whenever the socket has accepted a part of a large body. */
+  static ChannelFuture sendComplete(
+      Channel channel, Response response, boolean keepAlive, Runnable onProgress) {
     setConnectionHeader(response, keepAlive);
     response.headers.setInt(HttpHeaderNames.CONTENT_LENGTH, response.content.length);
+    if (response.content.length > BodyOutput.BUFFER_BYTES) {
+      return sendParts(channel, response, onProgress);
+    }
     return channel.writeAndFlush(
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1,
@@ -35,6 +43,24 @@ final class ResponseSender {
             Unpooled.wrappedBuffer(response.content),
             response.headers,
             EmptyHttpHeaders.INSTANCE));
+  }
+
+  private static ChannelFuture sendParts(Channel channel, Response response, Runnable onProgress) {
+    HttpResponseStatus status = HttpResponseStatus.valueOf(response.status);
+    var _ = channel.write(new DefaultHttpResponse(HttpVersion.HTTP_1_1, status, response.headers));
+    ByteBuf body = Unpooled.wrappedBuffer(response.content);
+    while (body.readableBytes() > BodyOutput.BUFFER_BYTES) {
+      var _ =
+          channel
+              .write(new DefaultHttpContent(body.readRetainedSlice(BodyOutput.BUFFER_BYTES)))
+              .addListener(
+                  result -> {
+                    if (result.isSuccess()) {
+                      onProgress.run();
+                    }
+                  });
+    }
+    return channel.writeAndFlush(new DefaultLastHttpContent(body));
   }
 
   static ChannelFuture sendStreamed(
