@@ -10,4 +10,3 @@ One unconfirmed record holds back the offset of its source partition, so all lat
 **Test.** `KafkaConnectIT`, with an aborted event and with a paused node.
 
 **Cost.** Events wait for the commit of their transaction. A stop while the whole cluster is unavailable for longer than the timeouts still repeats events, as a crash does.
-The request timeout also needs bandwidth: the independent tester of this fix saw a backlog stop at 100 KB/s per connection, and complete at 500 KB/s. This is not fixed.
