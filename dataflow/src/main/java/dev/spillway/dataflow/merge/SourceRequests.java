@@ -35,6 +35,12 @@ final class SourceRequests {
   /** A unit that is missing for this long is hedged even if most others are missing too. */
   private static final long STRAGGLER_TIMEOUT_MILLIS = 1000;
 
+  /** Nodes that restart together register within this time, and each one moves the shards. */
+  private static final long REGISTRATION_SPREAD_MILLIS = 100;
+
+  /** Starting nodes suspect different peers, and would have each shard computed several times. */
+  private static final long START_UP_MILLIS = 1000;
+
   private final NodeContext context;
   private final Outbox outbox;
   private final MergeHistory history;
@@ -153,7 +159,8 @@ final class SourceRequests {
     long waitMillis = getWaitMillis(gap.source);
     if (origin.filter(Member::isResponsive).isEmpty()) {
       // A new owner first gets the backups of the slices that the failed node has delivered.
-      return wait.isPushExpected || waitMillis >= MIN_HEDGE_DELAY_MILLIS;
+      return (wait.isPushExpected || waitMillis >= MIN_HEDGE_DELAY_MILLIS)
+          && !hasRegisteredWithin(REGISTRATION_SPREAD_MILLIS);
     }
     if (history.isSuspected(origin.get())) {
       return true;
@@ -168,6 +175,14 @@ final class SourceRequests {
               + Math.min(leadMillis / 3, MAX_EARLY_SLICE_DELAY_MILLIS);
     }
     return context.getMonotonicMillis() >= wait.hedgeMillis;
+  }
+
+  private boolean hasRegisteredWithin(long millis) {
+    return context
+        .getMembership()
+        .findByIncarnation(context.incarnation())
+        .filter(own -> context.getTimeMillis() - own.sinceMillis() < millis)
+        .isPresent();
   }
 
   /**
@@ -199,7 +214,9 @@ final class SourceRequests {
 
   private Request assign(List<Member> producers, int attempt, Backoff backoff) {
     List<Member> ordered = new ArrayList<>(producers);
-    ordered.sort(Comparator.comparing(history::isSuspected));
+    if (attempt > 0 || !hasRegisteredWithin(START_UP_MILLIS)) {
+      ordered.sort(Comparator.comparing(history::isSuspected));
+    }
     return new Request(ordered.get(attempt % ordered.size()), attempt, backoff);
   }
 }

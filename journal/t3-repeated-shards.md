@@ -1,0 +1,10 @@
+# T3: shards were computed twice after a restart of all nodes
+
+**Found** when `RepeatedWorkTest.powerLossLateInTheMinuteRepeatsLittle` repeated 2.02 s of input, against its limit of 2. The test is unchanged.
+
+**Cause.** Each node that registered moved shards that others had begun, and owners that suspected different peers asked different nodes.
+
+**Fix.** A node asks for lost shards 100 ms after its registration. In its first second, its first request for a shard ignores its suspicions.
+The wait alone lowered five of eight schedules, but raised the test's to 2.18 s. With both changes it repeats 1.93 s, so some work is still done twice.
+
+**Cost.** Up to 100 ms after a restart.
