@@ -101,6 +101,26 @@ class LargeRecordTest {
   }
 
   @Test
+  void aSharedWideDecimalIsExactAfterStringsAreReleased() {
+    DataType type = Plans.AMOUNT.type();
+    Expression doubled = Plans.createCall(type, ScalarFunction.ADD, Plans.AMOUNT, Plans.AMOUNT);
+    Expression negated = Plans.createCall(type, ScalarFunction.NEGATE, Plans.AMOUNT);
+    List<Expression> longKeys =
+        IntStream.range(0, 5)
+            .mapToObj(index -> concatenate(NAME, Plans.createLiteral("x" + index)))
+            .toList();
+    TablePlan plan =
+        Plans.createPlan(
+            new ViewBuilder(List.of(doubled)),
+            new ViewBuilder(longKeys),
+            new ViewBuilder(List.of(negated, doubled)));
+    String event = "{'amount':1e20,'name':'" + "a".repeat(7 * MEBIBYTE) + "'}";
+
+    assertThat(new Pipeline(plan, event).getRows(3))
+        .containsExactly("{'k0':-100000000000000000000.00,'k1':200000000000000000000.00}");
+  }
+
+  @Test
   void aSharedKeyIsMeasuredOnceForEachView() {
     TablePlan plan = createViews(50, _ -> new ViewBuilder(List.of(NAME), COUNT_ALL));
 

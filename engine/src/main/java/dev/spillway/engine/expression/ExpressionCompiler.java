@@ -5,7 +5,6 @@ import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.LengthBound;
 import dev.spillway.engine.plan.ScalarFunction;
-import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.plan.UdfLoader;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.Selection;
@@ -71,7 +70,7 @@ public final class ExpressionCompiler {
     batchNumber++;
   }
 
-  /** Truncates the arena to {@code size}. The cached strings beyond it are computed again. */
+  /** Truncates the arena to {@code size}. The cached values beyond it are computed again. */
   public void releaseStrings(int size) {
     arena.setSize(size);
     for (CachingEvaluator call : calls.values()) {
@@ -228,11 +227,9 @@ public final class ExpressionCompiler {
 
     void invalidateStrings(int arenaSize) {
       ValueVector result = getResult();
-      if (result.type.kind() != TypeKind.STRING && !result.type.kind().isJsonText()) {
-        return;
-      }
+
       for (int row = 0; row < batchNumberByRow.length; row++) {
-        if (!result.isAbsent(row) && ByteArena.getOffset(result.values[row]) >= arenaSize) {
+        if (result.isSlice(row) && ByteArena.getOffset(result.values[row]) >= arenaSize) {
           batchNumberByRow[row] = 0;
         }
       }

@@ -58,6 +58,12 @@ public final class ValueVector {
     return (states[row] & ABSENT) != 0;
   }
 
+  /** Returns whether the row's value is stored in the arena. */
+  public boolean isSlice(int row) {
+    return states[row] == WIDE
+        || (!isAbsent(row) && (type.kind() == TypeKind.STRING || type.kind().isJsonText()));
+  }
+
   public boolean isTrue(int row) {
     return states[row] == PRESENT && values[row] != 0;
   }
