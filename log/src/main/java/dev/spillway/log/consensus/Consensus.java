@@ -40,6 +40,7 @@ public final class Consensus implements PeerListener {
   private final IdentityManager identities;
   private final LogComparison comparison;
   private final ClusterFile clusterFile;
+  private final EarlyHeartbeats earlyHeartbeats;
   private final Map<Integer, Integer> exitedIncarnationByNodeId = new HashMap<>();
   private Optional<RaftImage> image = Optional.empty();
   private @Nullable RaftReplica replica;
@@ -57,6 +58,7 @@ public final class Consensus implements PeerListener {
     this.environment = environment;
     this.network = network;
     peers = network.getPeers();
+    earlyHeartbeats = new EarlyHeartbeats(environment, peers);
     status = new VoterStatus(Optional.empty(), false, environment.clock().getMonotonicNanos());
     random = new SplittableRandom(environment.random().nextLong());
     clusterFile = new ClusterFile(environment.consensusDisk(), config.seeds());
@@ -133,6 +135,9 @@ public final class Consensus implements PeerListener {
         }
       }
       case Heartbeat heartbeat -> {
+        if (replica != null) {
+          earlyHeartbeats.addHeartbeat(replica, senderId, heartbeat);
+        }
         if (leader != null) {
           leader.onHeartbeat(senderId, heartbeat);
         }
@@ -314,6 +319,7 @@ public final class Consensus implements PeerListener {
     try {
       identities.storeIdentity();
       replica = new RaftReplica(config, environment, random, newImage, floor, this::lead);
+      replica.setOnHandover(earlyHeartbeats::requestHeartbeats);
       resumedMillis = environment.clock().getMonotonicMillis();
       image = Optional.of(newImage);
       isImageIdentified = true;
@@ -335,7 +341,7 @@ public final class Consensus implements PeerListener {
               peers,
               elected,
               exitedIncarnationByNodeId::containsValue);
-      leader.start();
+      leader.start(earlyHeartbeats.takeHeartbeats(elected.getTerm()));
     }
   }
 

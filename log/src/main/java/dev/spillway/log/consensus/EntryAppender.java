@@ -46,6 +46,7 @@ final class EntryAppender {
   private final ArrayDeque<Proposal> queue = new ArrayDeque<>();
   private final EntryByteBudget byteBudget = new EntryByteBudget();
   private @Nullable VoterId successor;
+  private boolean isCampaignRequested;
   private boolean hasUrgentProposal;
   private int inFlightCount;
   private long lastTimeMillis;
@@ -91,15 +92,15 @@ final class EntryAppender {
   }
 
   /**
-   * Appends nothing more, and transfers the leadership once the entries in flight have committed.
-   * The nodes send their other proposals again to {@code voter}. If the transfer fails, appending
-   * resumes.
+   * Appends a last entry, and asks {@code voter} to campaign as soon as it has received that. If it
+   * lacks earlier entries, the transfer follows once those in flight have committed. The nodes send
+   * their other proposals again to {@code voter}. If the transfer fails, appending resumes.
    */
   void handOver(VoterId voter) {
     if (successor == null) {
       LOGGER.info("handing over the leadership of term {} to node {}", term, voter.nodeId());
       successor = voter;
-      transferIfDrained();
+      advanceHandover();
     }
   }
 
@@ -107,15 +108,26 @@ final class EntryAppender {
     return successor != null;
   }
 
-  private void transferIfDrained() {
-    if (successor != null && inFlightCount == 0) {
+  private void advanceHandover() {
+    VoterId voter = successor;
+    if (voter == null || inFlightCount == MAX_IN_FLIGHT_COUNT) {
+      return;
+    }
+    if (!isCampaignRequested) {
+      hasUrgentProposal = true;
+      appendIfDue();
+      isCampaignRequested = true;
+      replica.requestCampaign(voter);
+    }
+    if (inFlightCount == 0) {
       var _ =
           replica
               .getNode()
-              .transferLeadership(successor)
+              .transferLeadership(voter)
               .whenCompleteAsync(
                   (_, _) -> {
                     successor = null;
+                    isCampaignRequested = false;
                     appendIfDue();
                   },
                   environment.consensusLoop());
@@ -123,7 +135,7 @@ final class EntryAppender {
   }
 
   void appendIfDue() {
-    if (inFlightCount == MAX_IN_FLIGHT_COUNT || successor != null || !replica.isLeader(term)) {
+    if (inFlightCount == MAX_IN_FLIGHT_COUNT || isCampaignRequested || !replica.isLeader(term)) {
       return;
     }
     // The founder is the only voter at first, but all seeds are running.
@@ -236,7 +248,7 @@ final class EntryAppender {
       sessions.getAll().forEach(NodeSession::forgetQueued);
       earliestAppendNanos = environment.clock().getMonotonicNanos() + RETRY_NANOS;
     }
-    transferIfDrained();
+    advanceHandover();
     appendIfDue();
   }
 }

@@ -5,8 +5,11 @@ import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.RaftState;
+import io.microraft.impl.task.FlushTask;
 import io.microraft.impl.task.LeaderElectionTask;
 import io.microraft.model.log.BaseLogEntry;
+import io.microraft.model.message.RaftMessage;
+import org.jspecify.annotations.Nullable;
 
 /** The operations that MicroRaft's API lacks. Review each of them when its version changes. */
 final class MicroRaftInternals {
@@ -36,8 +39,7 @@ final class MicroRaftInternals {
   static void sendMissingEntries(RaftNode node, VoterId id) {
     RaftNodeImpl implementation = (RaftNodeImpl) node;
     RaftState raft = implementation.state();
-    FollowerState follower =
-        raft.leaderState() == null ? null : raft.leaderState().getFollowerStateOrNull(id);
+    FollowerState follower = findFollower(node, id);
     if (follower != null && follower.nextIndex() <= raft.log().lastLogOrSnapshotIndex()) {
       implementation.sendAppendEntriesRequest(id);
     }
@@ -48,23 +50,73 @@ final class MicroRaftInternals {
    * while it lacks entries, and MicroRaft repeats one only after a heartbeat period.
    */
   static void repeatTransferRequest(RaftNode node, VoterId id) {
+    RaftState raft = ((RaftNodeImpl) node).state();
+    if (raft.leadershipTransferState() != null
+        && raft.leadershipTransferState().endpoint().equals(id)) {
+      sendCampaignRequest(node, id);
+    }
+  }
+
+  /**
+   * Sends the first entry of a new leader's term to all followers, and syncs it. MicroRaft first
+   * spends a round trip on an empty request, although the logs nearly match after a handover.
+   */
+  static void sendFirstEntry(RaftNode node) {
+    RaftNodeImpl implementation = (RaftNodeImpl) node;
+    RaftState raft = implementation.state();
+    long index = raft.log().lastLogOrSnapshotIndex();
+    // Followers that have voted refuse the entries that the previous leader had in flight.
+    long previousIndex =
+        Math.max(raft.commitIndex(), index - 1 - EntryAppender.MAX_IN_FLIGHT_COUNT);
+    if (previousIndex == index || !raft.log().containsLogEntry(previousIndex)) {
+      return;
+    }
+    RaftMessage request =
+        implementation
+            .getModelFactory()
+            .createAppendEntriesRequestBuilder()
+            .setGroupId(node.getGroupId())
+            .setSender(node.getLocalEndpoint())
+            .setTerm(raft.term())
+            .setCommitIndex(raft.commitIndex())
+            .setPreviousLogIndex(previousIndex)
+            .setPreviousLogTerm(raft.log().getLogEntry(previousIndex).getTerm())
+            .setLogEntries(raft.log().getLogEntriesBetween(previousIndex + 1, index))
+            .build();
+    raft.remoteMembers().forEach(follower -> implementation.send(follower, request));
+    new FlushTask(implementation).run();
+  }
+
+  /** Has a leader send {@code id} the rest of its log, and ask it to campaign with that. */
+  static void requestCampaign(RaftNode node, VoterId id) {
+    FollowerState follower = findFollower(node, id);
+    if (follower != null) {
+      follower.resetRequestBackoff();
+      sendMissingEntries(node, id);
+      sendCampaignRequest(node, id);
+    }
+  }
+
+  private static @Nullable FollowerState findFollower(RaftNode node, VoterId id) {
+    RaftState raft = ((RaftNodeImpl) node).state();
+    return raft.leaderState() == null ? null : raft.leaderState().getFollowerStateOrNull(id);
+  }
+
+  private static void sendCampaignRequest(RaftNode node, VoterId id) {
     RaftNodeImpl implementation = (RaftNodeImpl) node;
     RaftState raft = implementation.state();
     BaseLogEntry last = raft.log().lastLogOrSnapshotEntry();
-    if (raft.leadershipTransferState() != null
-        && raft.leadershipTransferState().endpoint().equals(id)) {
-      implementation.send(
-          id,
-          implementation
-              .getModelFactory()
-              .createTriggerLeaderElectionRequestBuilder()
-              .setGroupId(node.getGroupId())
-              .setSender(node.getLocalEndpoint())
-              .setTerm(raft.term())
-              .setLastLogTerm(last.getTerm())
-              .setLastLogIndex(last.getIndex())
-              .build());
-    }
+    implementation.send(
+        id,
+        implementation
+            .getModelFactory()
+            .createTriggerLeaderElectionRequestBuilder()
+            .setGroupId(node.getGroupId())
+            .setSender(node.getLocalEndpoint())
+            .setTerm(raft.term())
+            .setLastLogTerm(last.getTerm())
+            .setLastLogIndex(last.getIndex())
+            .build());
   }
 
   /**

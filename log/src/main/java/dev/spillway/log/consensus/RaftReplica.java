@@ -14,12 +14,14 @@ import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.TriggerLeaderElectionRequest;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One running MicroRaft node under one {@link VoterId}. It assembles the node's parts, and filters
@@ -53,6 +55,10 @@ final class RaftReplica {
   private final RaftTransport transport;
   private final RaftNode node;
   private final MajorityGate majorityGate = new MajorityGate();
+  private Consumer<RaftReplica> onHandover = _ -> {};
+
+  /** A leader's latest request that this replica campaign. */
+  private @Nullable TriggerLeaderElectionRequest handoverRequest;
 
   /**
    * @param floor a log at least as good as any that this id can have acknowledged before a restart.
@@ -128,6 +134,13 @@ final class RaftReplica {
         .setTransferSnapshotsFromFollowersEnabled(false)
         .setRaftNodeReportPublishPeriodSecs(Integer.MAX_VALUE / 1_000)
         .build();
+  }
+
+  /**
+   * {@code onHandover} is called once this replica has won an election that its leader requested.
+   */
+  void setOnHandover(Consumer<RaftReplica> onHandover) {
+    this.onHandover = onHandover;
   }
 
   RaftNode getNode() {
@@ -243,12 +256,36 @@ final class RaftReplica {
         detector.recordResponse(sender);
         node.handle(response);
         elections.repeatSplitVote(response);
+        if (handoverRequest != null) {
+          time.execute(this::completeHandover);
+        }
         return;
       }
+      case TriggerLeaderElectionRequest request when request.getTerm() == getTerm() ->
+          handoverRequest = request;
       case VoteRequest _ -> {}
       default -> detector.recordResponse(sender);
     }
     node.handle(message);
+    if (handoverRequest != null
+        && handoverRequest.getTerm() == getTerm()
+        && getLastPosition().index() < handoverRequest.getLastLogIndex()) {
+      // MicroRaft has ignored the request, and message may have the entries that were missing.
+      node.handle(handoverRequest);
+    }
+  }
+
+  /** Asks {@code successor} to campaign, after the entries that were submitted before. */
+  void requestCampaign(VoterId successor) {
+    time.execute(() -> MicroRaftInternals.requestCampaign(node, successor));
+  }
+
+  private void completeHandover() {
+    if (handoverRequest != null && isLeader(handoverRequest.getTerm() + 1)) {
+      handoverRequest = null;
+      MicroRaftInternals.sendFirstEntry(node);
+      onHandover.accept(this);
+    }
   }
 
   void sendToOtherVoters(ConsensusMessage message) {

@@ -78,6 +78,7 @@ final class RaftTransport implements Transport {
     long nowMillis = environment.clock().getMonotonicMillis();
     Long lastMillis = lastAppendMillis.get(target.nodeId());
     if (request.getFlowControlSequenceNumber() == 0
+        && request.getLogEntries().isEmpty()
         && lastMillis != null
         && nowMillis - lastMillis < heartbeatGapMillis) {
       return true;

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import org.slf4j.Logger;
@@ -77,7 +78,7 @@ final class SequencerLeader {
     feed = new EntryFeed(config, environment, replica, sessions, voters);
   }
 
-  void start() {
+  void start(List<EarlyHeartbeats.Received> earlyHeartbeats) {
     LOGGER.info("node {} leads the sequencer in term {}", config.nodeId(), term);
     replica.getStateMachine().setOnApplied(this::onApplied);
     learnAddresses();
@@ -89,16 +90,23 @@ final class SequencerLeader {
         .forEach(member -> sessions.get(member.nodeId()));
     feed.announce(peers.getAddresses().keySet());
     lastTickMillis = environment.clock().getMonotonicMillis();
+    earlyHeartbeats.forEach(
+        early -> handleHeartbeat(early.nodeId(), early.heartbeat(), early.receivedMillis()));
     superviseMembers();
+    appender.appendIfDue();
     scheduleTick();
   }
 
   void onHeartbeat(int nodeId, Heartbeat heartbeat) {
-    if (!replica.isLeader(term)) {
-      return;
+    if (replica.isLeader(term)) {
+      handleHeartbeat(nodeId, heartbeat, environment.clock().getMonotonicMillis());
+      appender.appendIfDue();
     }
+  }
+
+  private void handleHeartbeat(int nodeId, Heartbeat heartbeat, long receivedMillis) {
     NodeSession session = sessions.get(nodeId);
-    session.record(heartbeat, term, environment.clock().getMonotonicMillis());
+    session.record(heartbeat, term, receivedMillis);
     if (heartbeat.needsResend() || !heartbeat.hasLeader()) {
       feed.catchUp(nodeId, heartbeat.entryCount());
     } else if (heartbeat.getFeedDelayMillis(config.timing()) > 0) {
@@ -116,7 +124,6 @@ final class SequencerLeader {
     } else if (heartbeat.hasLeader() && !heartbeat.needsResend() && state.getClusterId() != 0) {
       heartbeat.registration().ifPresent(request -> register(session, heartbeat, request));
     }
-    appender.appendIfDue();
   }
 
   /** Fences the incarnations that have exited, without waiting for the next tick. */
@@ -200,12 +207,13 @@ final class SequencerLeader {
       initialize();
     }
     // A disk that blocks this loop must count, but one pause of the whole host must not suffice.
-    handover
-        .update(Math.min(elapsedMillis, config.timing().nodeTimeoutMillis() / 4))
-        .filter(_ -> !voters.isChanging())
-        .ifPresent(appender::handOver);
+    Optional<VoterId> successor =
+        handover
+            .update(Math.min(elapsedMillis, config.timing().nodeTimeoutMillis() / 4))
+            .filter(_ -> !voters.isChanging());
     updateRampSteps(nowMillis, runningMillis);
     superviseMembers();
+    successor.ifPresent(appender::handOver);
     feed.sendStatusIfIdle(config.timing().getIdleMillis());
     appender.appendIfDue();
     scheduleTick();

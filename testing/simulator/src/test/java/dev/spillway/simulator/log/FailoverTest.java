@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What one node's failure and return cost the others, in virtual time. */
 class FailoverTest {
@@ -86,9 +85,6 @@ class FailoverTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "T2: a handover pauses commits for over 30 ms",
-      withExceptions = AssertionError.class)
   void shutdownOfTheLeaderPausesCommitsAsBrieflyAsThatOfAFollower() {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       ProposingCluster run = new ProposingCluster(NODE_COUNT, seed, true);
