@@ -9,4 +9,18 @@ which are then neither counted nor published again. Each of the 30 records of th
 
 **Test.** `Version3InputTest`. `UpgradeIT` checks that no dead letter is repeated.
 
-**Cost.** Input is refused until the import has finished. Past 100,000 dead letters in open windows, the node logs the offsets that may get a second outcome.
+**Cost.** Input is refused until the import has finished.
+
+## More than 100,000 dead letters
+
+**Cause.** Each mark was a poison mark, with a command and several hundred bytes of replicated state, so the import stopped at 100,000.
+
+**Fix.** `ImportedDeadLetters` keeps Roaring bitmaps of offsets, and a command carries thousands of rows. The limit is gone. Reading the code showed three more faults:
+
+- The dead letter of a whole batch marked only its first record.
+- A poison mark of 0.1.0 took precedence, so its record was published again.
+- A lost chunk of dead letters blocked the import, and so all input, until it expired. The import now skips a chunk that the cluster counts as lost, and its records get a new outcome.
+
+**Test.** `DeadLetterImportTest` and `ImportedDeadLettersTest`.
+
+**Cost.** Up to 2 bytes of heap per dead letter until its input is aggregated; entry version 6, snapshot version 7, and the RoaringBitmap library.

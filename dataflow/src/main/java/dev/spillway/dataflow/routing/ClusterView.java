@@ -1,10 +1,12 @@
 package dev.spillway.dataflow.routing;
 
+import dev.spillway.engine.BatchRange;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.log.state.Command;
 import dev.spillway.log.state.InputChunk;
 import dev.spillway.log.state.Membership;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +40,11 @@ interface ClusterView {
 
   /** Returns the committed marks of a partition, by offset. */
   NavigableMap<Long, Map<Integer, String>> getPoisonReasons(int tableId, int partition);
+
+  /** Splits {@code ranges} at the records whose dead letters are published, and marks those. */
+  default List<BatchRange> markPublishedRecords(int tableId, List<BatchRange> ranges) {
+    return ranges;
+  }
 
   /** Proposes a mark. It may be lost; only {@link #getPoisonReasons} shows that it stands. */
   void proposePoisonMark(Command.Condemn mark);

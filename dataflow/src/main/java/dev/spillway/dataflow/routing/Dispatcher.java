@@ -386,6 +386,7 @@ final class Dispatcher {
     for (RecordRange range : task.ranges) {
       range.resolve(poison.getPoisonReasons(task.ledger, range.batch().partition()), ranges);
     }
+    ranges = poison.markPublishedRecords(task.ledger, ranges);
     Attempt attempt = new Attempt(task, task.isHedge);
     task.runningAttemptCount++;
     task.totalAttemptCount++;

@@ -1,5 +1,6 @@
 package dev.spillway.dataflow.routing;
 
+import dev.spillway.engine.BatchRange;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.log.LogListener;
 import dev.spillway.log.ReplicatedLog;
@@ -9,6 +10,7 @@ import dev.spillway.log.state.InputChunk;
 import dev.spillway.log.state.Membership;
 import dev.spillway.log.state.Slice;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
@@ -77,6 +79,11 @@ record LogClusterView(ReplicatedLog log) implements ClusterView {
   @Override
   public NavigableMap<Long, Map<Integer, String>> getPoisonReasons(int tableId, int partition) {
     return log.getState().getPoisonedRecords().getReasons(tableId, partition);
+  }
+
+  @Override
+  public List<BatchRange> markPublishedRecords(int tableId, List<BatchRange> ranges) {
+    return log.getState().getImportedDeadLetters().markRanges(tableId, ranges);
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.spillway.dataflow.routing;
 import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
 import static dev.spillway.dataflow.routing.Nanos.SECOND;
 
+import dev.spillway.engine.BatchRange;
 import dev.spillway.engine.TaskExecutor;
 import dev.spillway.log.state.Command;
 import dev.spillway.worker.protocol.ExitCodes;
@@ -75,6 +76,13 @@ final class PoisonIsolator {
         measuredMillis,
         CALL_TIMEOUT_MILLIS << Math.min(2, task.reportedFailureCount),
         Integer.MAX_VALUE);
+  }
+
+  /** Adds the marks of imported dead letters. A dry run's records have no offsets yet. */
+  List<BatchRange> markPublishedRecords(Ledger ledger, List<BatchRange> ranges) {
+    return ledger.listener.isDryRun()
+        ? ranges
+        : cluster.markPublishedRecords(ledger.plan.getTableId(), ranges);
   }
 
   /** Returns the marks that apply to a partition in the job of {@code ledger}, by offset. */

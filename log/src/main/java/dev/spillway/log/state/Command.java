@@ -120,6 +120,13 @@ public sealed interface Command {
   record RestoreWindowVersion(ViewDefinition view, long startMillis, long inputEndMillis)
       implements Command {}
 
+  /** Consecutive offsets of one partition. */
+  record OffsetRun(long firstOffset, int count) {}
+
+  /** Adds to the {@link ImportedDeadLetters} of a view, or with {@code -tableId} of all views. */
+  record ImportDeadLetters(int tableId, int partition, int outputId, List<OffsetRun> runs)
+      implements Command {}
+
   /** Ends {@link SequencerState#isImportingDeadLetters}. */
   record FinishDeadLetterImport() implements Command {}
 

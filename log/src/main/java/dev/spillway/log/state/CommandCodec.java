@@ -88,6 +88,14 @@ final class CommandCodec {
         view.writeTo(writer.writeByte(83).writeByte(PlanEncoding.VERSION));
         writer.writeVarLong(start).writeVarLong(inputEnd);
       }
+      case Command.ImportDeadLetters records -> {
+        writer.writeByte(85).writeVarInt(records.tableId()).writeVarInt(records.partition());
+        writer
+            .writeInt(records.outputId())
+            .writeList(
+                records.runs(),
+                (run, target) -> target.writeVarLong(run.firstOffset()).writeVarInt(run.count()));
+      }
       case Command.FinishDeadLetterImport() -> writer.writeByte(84);
       case Command.Barrier() -> writer.writeByte(13);
       case Command.ArchiveResults archive -> {
@@ -159,6 +167,13 @@ final class CommandCodec {
               PlanEncoding.readVersioned(reader, ViewDefinition::readFrom),
               reader.readVarLong(),
               reader.readVarLong());
+      case 85 ->
+          new Command.ImportDeadLetters(
+              reader.readVarInt(),
+              reader.readVarInt(),
+              reader.readInt(),
+              reader.readList(
+                  input -> new Command.OffsetRun(input.readVarLong(), input.readVarInt())));
       case 84 -> new Command.FinishDeadLetterImport();
       case 11 -> {
         // Up to entry version 3, a mark applied to all views.

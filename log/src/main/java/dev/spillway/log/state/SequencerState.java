@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  */
 public final class SequencerState {
   private static final int MIN_SNAPSHOT_VERSION = 4;
-  private static final int SNAPSHOT_VERSION = 6;
+  private static final int SNAPSHOT_VERSION = 7;
 
   /** A longer gap between entries is an outage, or a step of the clocks. */
   private static final long OUTAGE_MILLIS = 10_000;
@@ -38,6 +38,7 @@ public final class SequencerState {
   private final JarTable jars = new JarTable(chunks);
   private final Deduplication deduplication = new Deduplication();
   private final PoisonedRecords poisonedRecords = new PoisonedRecords();
+  private final ImportedDeadLetters importedDeadLetters = new ImportedDeadLetters();
   private final KeyValueStore values = new KeyValueStore();
   private final Map<String, Long> revisionsBySubject = new TreeMap<>();
   private ClusterSettings settings = ClusterSettings.forNodeCount(1);
@@ -144,6 +145,10 @@ public final class SequencerState {
     return poisonedRecords;
   }
 
+  public ImportedDeadLetters getImportedDeadLetters() {
+    return importedDeadLetters;
+  }
+
   public KeyValueStore getValues() {
     return values;
   }
@@ -214,8 +219,10 @@ public final class SequencerState {
     }
     deduplication.expire(expiryMillis, id -> windows.findTable(id) != null, entryVersion);
     Iterator<Slice> slices = windows.getSlices().iterator();
-    poisonedRecords.removeBefore(
-        slices.hasNext() ? slices.next().startMillis() - 1_000 : Long.MAX_VALUE);
+    long oldestInputMillis =
+        slices.hasNext() ? slices.next().startMillis() - 1_000 : Long.MAX_VALUE;
+    poisonedRecords.removeBefore(oldestInputMillis);
+    importedDeadLetters.removeBefore(oldestInputMillis);
   }
 
   private boolean apply(Proposal proposal, StateListener listener) {
@@ -271,6 +278,13 @@ public final class SequencerState {
         yield true;
       }
       case Command.RestoreWindowVersion command -> windows.restoreVersion(command, settings);
+      case Command.ImportDeadLetters command -> {
+        // A slower node may have read rows that were published after the import.
+        if (isImportingDeadLetters) {
+          importedDeadLetters.addRecords(command, timeMillis);
+        }
+        yield isImportingDeadLetters;
+      }
       case Command.FinishDeadLetterImport() -> {
         isImportingDeadLetters = false;
         yield true;
@@ -303,7 +317,8 @@ public final class SequencerState {
     return entryVersion == 3;
   }
 
-  private boolean isChunkLost(long chunkId) {
+  /** Returns whether a committed chunk that is not deleted will never be readable again. */
+  public boolean isChunkLost(long chunkId) {
     return entryVersion == 4
         ? chunks.mayBeLost(chunkId, getMembership())
         : chunks.isLost(chunkId, getMembership(), timeMillis);
@@ -470,6 +485,7 @@ public final class SequencerState {
     windows.writeTo(writer, catalog);
     deduplication.writeTo(writer);
     poisonedRecords.writeTo(writer);
+    importedDeadLetters.writeTo(writer);
     values.writeTo(writer);
     writer.writeBoolean(isImportingDeadLetters);
     writer.writeBoolean(isRetentionLowered).writeVarInt(revisionsBySubject.size());
@@ -504,6 +520,9 @@ public final class SequencerState {
     state.windows.restore(reader, state.catalog, state.settings, state.timeMillis);
     state.deduplication.restore(reader);
     state.poisonedRecords.restore(reader);
+    if (reader.getVersion() > 5) {
+      state.importedDeadLetters.restore(reader);
+    }
     state.values.putWithoutLimit(KeyValueStore.readEntries(reader));
     if (reader.getVersion() > 4) {
       state.isImportingDeadLetters = reader.readBoolean();

@@ -1,19 +1,15 @@
 package dev.spillway.server.node;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.spillway.engine.BatchRange;
 import dev.spillway.engine.plan.TablePlan;
-import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.UnavailableException;
 import dev.spillway.log.state.Command;
 import dev.spillway.log.state.SequencerState;
+import dev.spillway.server.api.ChunkUnavailableException;
 import dev.spillway.server.api.ResultStreams;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Optional;
@@ -22,6 +18,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,8 +33,8 @@ record DeadLetterImport(LogAccess log, ResultStreams results) {
   private static final long READ_TIMEOUT_SECONDS = 8;
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
-  /** Marks are part of the replicated state, so they must fit the heap. */
-  private static final int MAX_MARK_COUNT = 100_000;
+  /** The compressed rows of one round of commands. */
+  private static final int FETCH_BYTES = 64 << 10;
 
   private static final Logger LOG = LoggerFactory.getLogger(DeadLetterImport.class);
 
@@ -47,7 +44,8 @@ record DeadLetterImport(LogAccess log, ResultStreams results) {
   void importDeadLetters() throws IOException, InterruptedException {
     while (!log.isRemoved() && log.read(SequencerState::isImportingDeadLetters).join()) {
       try {
-        markRecords(results, log.read(DeadLetterImport::listInput).join(), log::submit);
+        markRecords(
+            results, log.read(DeadLetterImport::listInput).join(), this::isChunkLost, log::submit);
         log.submit(new Command.FinishDeadLetterImport()).join();
       } catch (CompletionException e) {
         // A chunk can be archived or expire while it is read.
@@ -69,70 +67,67 @@ record DeadLetterImport(LogAccess log, ResultStreams results) {
         .toList();
   }
 
+  private boolean isChunkLost(long chunkId) {
+    return log.read(state -> state.getChunks().contains(chunkId) && state.isChunkLost(chunkId))
+        .join();
+  }
+
+  /** Skips the rows of lost chunks, so that their records get a new outcome. */
   static void markRecords(
       ResultStreams results,
       List<Input> slices,
+      LongPredicate isChunkLost,
       Function<Command, CompletableFuture<Boolean>> submitter)
       throws IOException {
     long startMillis = slices.stream().mapToLong(Input::startMillis).min().orElse(Long.MAX_VALUE);
+    ResultStreams.OffsetRange range = results.getOffsetRange(ResultStreams.DEAD_LETTERS, 0).join();
     long offset =
-        awaitRead(results.findOffset(ResultStreams.DEAD_LETTERS, 0, startMillis))
-            .map(ResultStreams.TimedOffset::offset)
-            .orElse(Long.MAX_VALUE);
-    long endOffset = results.getOffsetRange(ResultStreams.DEAD_LETTERS, 0).join().endOffset();
-    int markCount = 0;
-    while (offset < endOffset && markCount < MAX_MARK_COUNT) {
-      ResultStreams.FetchResult fetched =
+        awaitRead(results.findOffset(ResultStreams.DEAD_LETTERS, 0, startMillis), isChunkLost)
+            .map(first -> first.map(ResultStreams.TimedOffset::offset).orElse(Long.MAX_VALUE))
+            .orElse(range.startOffset());
+    DeadLetterMarks marks = new DeadLetterMarks(slices);
+    while (offset < range.endOffset()) {
+      Optional<ResultStreams.FetchResult> fetched =
           awaitRead(
               results.fetch(
-                  ResultStreams.DEAD_LETTERS, 0, offset, 1, Long.MAX_VALUE, _ -> true, _ -> true));
-      offset = Math.max(offset + 1, fetched.range().startOffset());
-      List<CompletableFuture<Boolean>> commits = new ArrayList<>();
-      for (var batch : MemoryRecords.readableRecords(fetched.batches()).batches()) {
+                  ResultStreams.DEAD_LETTERS,
+                  0,
+                  offset,
+                  FETCH_BYTES,
+                  Long.MAX_VALUE,
+                  _ -> true,
+                  _ -> true),
+              isChunkLost);
+      offset++;
+      if (fetched.isEmpty()) {
+        continue;
+      }
+      offset = Math.max(offset, fetched.get().range().startOffset());
+      for (var batch : MemoryRecords.readableRecords(fetched.get().batches()).batches()) {
         offset = Math.max(offset, batch.nextOffset());
         for (var row : batch) {
-          findMark(JSON.readTree(StandardCharsets.UTF_8.decode(row.value()).toString()), slices)
-              .ifPresent(mark -> commits.add(submitter.apply(mark)));
+          marks.addRow(JSON.readTree(StandardCharsets.UTF_8.decode(row.value()).toString()));
         }
       }
-      commits.forEach(CompletableFuture::join);
-      markCount += commits.size();
-    }
-    if (offset < endOffset) {
-      LOG.warn(
-          "The records of the dead letters from offset {} to {} may be counted, or be published again",
-          offset,
-          endOffset - 1);
-    }
-  }
-
-  private static <T> T awaitRead(CompletableFuture<T> read) {
-    return read.orTimeout(READ_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
-  }
-
-  private static Optional<Command> findMark(JsonNode row, List<Input> slices) {
-    long arrivalMillis = Instant.parse(row.required("arrival_time").asText()).toEpochMilli();
-    for (Input slice : slices) {
-      if (slice.startMillis() <= arrivalMillis
-          && arrivalMillis < slice.endMillis()
-          && slice.plan().table().name().equals(row.required("table").asText())) {
-        JsonNode viewName = row.required("view");
-        List<Integer> outputIds =
-            viewName.isNull()
-                ? List.of(-slice.plan().table().id())
-                : slice.plan().views().stream()
-                    .filter(view -> view.name().equals(viewName.asText()))
-                    .map(ViewDefinition::id)
-                    .toList();
-        return Optional.of(
-            new Command.Condemn(
-                slice.plan().table().id(),
-                row.required("partition").asInt(),
-                row.required("offset").asLong(),
-                BatchRange.PUBLISHED_REASON,
-                outputIds));
+      List<CompletableFuture<Boolean>> commits =
+          marks.removeCommands().stream().map(submitter).toList();
+      if (!commits.stream().allMatch(CompletableFuture::join)) {
+        // Another node has finished the import.
+        return;
       }
     }
-    return Optional.empty();
+  }
+
+  /** Returns nothing if {@code read} needs a lost chunk. */
+  private static <T> Optional<T> awaitRead(CompletableFuture<T> read, LongPredicate isChunkLost) {
+    try {
+      return Optional.of(read.orTimeout(READ_TIMEOUT_SECONDS, TimeUnit.SECONDS).join());
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof ChunkUnavailableException failure
+          && isChunkLost.test(failure.getChunkId())) {
+        return Optional.empty();
+      }
+      throw e;
+    }
   }
 }

@@ -1,7 +1,7 @@
 package dev.spillway.server.streams;
 
-import dev.spillway.log.UnavailableException;
 import dev.spillway.log.state.ProposalId;
+import dev.spillway.server.api.ChunkUnavailableException;
 import dev.spillway.transport.Cancellable;
 import dev.spillway.transport.Scheduler;
 import java.nio.ByteBuffer;
@@ -47,7 +47,8 @@ final class ChunkSource {
             TIMEOUT.toNanos(),
             () ->
                 read.completeExceptionally(
-                    new UnavailableException(
+                    new ChunkUnavailableException(
+                        chunkId,
                         "no node has delivered result chunk %s within %d s; see /v1/status"
                             .formatted(ProposalId.format(chunkId), TIMEOUT.toSeconds()))));
     var _ =

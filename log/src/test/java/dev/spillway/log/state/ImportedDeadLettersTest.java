@@ -1,0 +1,69 @@
+package dev.spillway.log.state;
+
+import static dev.spillway.engine.BatchRange.PUBLISHED_REASON;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.BatchRange;
+import dev.spillway.log.state.Command.OffsetRun;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ImportedDeadLettersTest {
+  private static final int TABLE_ID = 1;
+  private static final long IMPORT_MILLIS = 1_000;
+
+  private final ImportedDeadLetters imported = new ImportedDeadLetters();
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, (1L << 32) - 4})
+  void restoredMarksSplitARangeWhereItsReasonsChange(long baseOffset) {
+    addRun(2, baseOffset, 5);
+    addRun(3, baseOffset + 3, 4);
+    addRun(3, baseOffset + 9, 1);
+    BatchRange range = new BatchRange(ByteBuffer.allocate(0), 0, baseOffset, 0, 10, 1, 8, null);
+    ImportedDeadLetters restored = new ImportedDeadLetters();
+    restored.restore(new WireReader(encodeState()));
+    restored.removeBefore(IMPORT_MILLIS);
+
+    assertThat(restored.markRanges(TABLE_ID, List.of(range)))
+        .extracting(BatchRange::firstRecord, BatchRange::recordCount, BatchRange::poisonReasons)
+        .containsExactly(
+            tuple(1, 2, Map.of(2, PUBLISHED_REASON)),
+            tuple(3, 2, Map.of(2, PUBLISHED_REASON, 3, PUBLISHED_REASON)),
+            tuple(5, 2, Map.of(3, PUBLISHED_REASON)),
+            tuple(7, 2, null));
+    assertThat(restored.markRanges(TABLE_ID + 1, List.of(range))).containsExactly(range);
+
+    restored.removeBefore(IMPORT_MILLIS + 1);
+    assertThat(restored.markRanges(TABLE_ID, List.of(range))).containsExactly(range);
+  }
+
+  @Test
+  void aMillionScatteredRecordsTakeLittleSpace() {
+    for (long index = 0; index < 1_000_000; index++) {
+      addRun(2, 100 * index, 1);
+    }
+
+    assertThat(encodeState().remaining()).isLessThan(2_100_000);
+  }
+
+  private void addRun(int outputId, long firstOffset, int count) {
+    imported.addRecords(
+        new Command.ImportDeadLetters(
+            TABLE_ID, 0, outputId, List.of(new OffsetRun(firstOffset, count))),
+        IMPORT_MILLIS);
+  }
+
+  private ByteBuffer encodeState() {
+    WireWriter writer = new WireWriter();
+    imported.writeTo(writer);
+    return writer.toBuffer();
+  }
+}
