@@ -21,6 +21,7 @@ which are then neither counted nor published again. Each of the 30 records of th
 - A poison mark of 0.1.0 took precedence, so its record was published again.
 - A lost chunk of dead letters blocked the import, and so all input, until it expired. The import now skips a chunk that the cluster counts as lost, and its records get a new outcome.
 
-**Test.** `DeadLetterImportTest` and `ImportedDeadLettersTest`.
+**Test.** `DeadLetterImportTest` and `ImportedDeadLettersTest`. Three real nodes on three cores were ready 21 s after an upgrade with 600,000 dead letters, and published none again.
+With one chunk damaged, the import ended after about 40 s, and only that second's rows were published again.
 
 **Cost.** Up to 2 bytes of heap per dead letter until its input is aggregated; entry version 6, snapshot version 7, and the RoaringBitmap library.
