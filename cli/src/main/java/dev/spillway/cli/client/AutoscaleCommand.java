@@ -6,6 +6,7 @@ import dev.spillway.cli.cluster.Provisioner;
 import dev.spillway.server.config.Plugins;
 import java.io.IOException;
 import java.net.http.HttpRequest;
+import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -49,8 +50,23 @@ public final class AutoscaleCommand extends ClientCommand {
             nodeCount,
             maxNodeCount,
             NodeScaler.DEFAULT_IDLE_MILLIS);
-    while (true) {
-      NodeScaler.Load.parseStatus(client.getJson("/v1/status")).ifPresent(scaler::update);
+    pollLoad(client, scaler::update, this::printDiagnostic);
+  }
+
+  /** Throws if the first request fails or a later one is rejected, and waits out any outage. */
+  static void pollLoad(
+      ApiClient client, Consumer<NodeScaler.Load> listener, Consumer<String> diagnostics)
+      throws CommandException, InterruptedException {
+    for (boolean isFirst = true; ; isFirst = false) {
+      try {
+        NodeScaler.Load.parseStatus(client.getJson("/v1/status"))
+            .ifPresentOrElse(listener, client::switchNode);
+      } catch (CommandException e) {
+        if (isFirst || e.getExitCode() != CommandException.EXIT_UNAVAILABLE) {
+          throw e;
+        }
+        diagnostics.accept("retrying: " + e.getMessage());
+      }
       Thread.sleep(NodeScaler.SAMPLE_INTERVAL);
     }
   }

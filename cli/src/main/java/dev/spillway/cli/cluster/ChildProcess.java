@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** A node or launcher that can be started again and again. Not thread-safe. */
 final class ChildProcess {
   private static final int MAX_REPORTED_LOG_BYTES = 4096;
+  static final long MAX_LOG_BYTES = 64L << 20;
 
   private final String name;
   private final ProcessBuilder builder;
@@ -74,6 +76,23 @@ final class ChildProcess {
       return errorIndex < 0
           ? output.stripTrailing()
           : output.substring(errorIndex + "\nerror: ".length()).split("\n(?! )", 2)[0];
+    }
+  }
+
+  /**
+   * Moves the content of a log above {@link #MAX_LOG_BYTES} to {@code NAME.log.1}. The process
+   * keeps its descriptor, so the file is copied and truncated, which loses a line that is written
+   * between the two. On a full disk it is only truncated.
+   */
+  void rotateLog() throws IOException {
+    if (logFile.toFile().length() > MAX_LOG_BYTES) {
+      try {
+        Files.copy(
+            logFile, logFile.resolveSibling(name + ".log.1"), StandardCopyOption.REPLACE_EXISTING);
+      } finally {
+        Files.write(logFile, new byte[0]);
+        logStartOffset = 0;
+      }
     }
   }
 

@@ -3,6 +3,8 @@ package dev.spillway.cli.cluster;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntConsumer;
@@ -23,6 +25,9 @@ public final class NodeScaler {
 
   private static final long OVERLOAD_DELAY_MILLIS = 1_000;
 
+  /** An added node that is down for less time may be restarting. */
+  private static final long DOWN_TIMEOUT_MILLIS = 60_000;
+
   /** The burst is over below this share of its highest rate. */
   private static final double CALM_RATE_SHARE = 0.5;
 
@@ -30,32 +35,37 @@ public final class NodeScaler {
    * One sample of the cluster's status.
    *
    * @param liveNodeIds the members that are up and not draining
+   * @param downNodeIds the members that are not responsive
    */
   public record Load(
       long timeMillis,
       long eventCount,
       boolean isReshaped,
       long delayMillis,
-      Set<Integer> liveNodeIds) {
+      Set<Integer> liveNodeIds,
+      Set<Integer> downNodeIds) {
     /** Reads a response of {@code /v1/status}. It has no sample if its node does not serve. */
     public static Optional<Load> parseStatus(JsonNode status) {
       if (!status.path("serving").asBoolean()) {
         return Optional.empty();
       }
-      Set<Integer> liveNodeIds =
-          status
-              .path("nodes")
-              .valueStream()
-              .filter(node -> node.path("state").asText().equals("live"))
-              .map(node -> node.path("id").asInt())
-              .collect(Collectors.toSet());
       return Optional.of(
           new Load(
               Instant.parse(status.path("time").asText()).toEpochMilli(),
               status.path("event_count").asLong(),
               status.path("plan").asText().equals("burst"),
               status.path("delay_ms").asLong(),
-              liveNodeIds));
+              findNodeIds(status, "live"),
+              findNodeIds(status, "down")));
+    }
+
+    private static Set<Integer> findNodeIds(JsonNode status, String state) {
+      return status
+          .path("nodes")
+          .valueStream()
+          .filter(node -> node.path("state").asText().equals(state))
+          .map(node -> node.path("id").asInt())
+          .collect(Collectors.toSet());
     }
   }
 
@@ -65,6 +75,7 @@ public final class NodeScaler {
   private final int nodeCount;
   private final int maxNodeCount;
   private final long idleMillis;
+  private final Map<Integer, Long> downMillisByNodeId = new HashMap<>();
   private @Nullable Load previous;
   private long overloadMillis;
   private long calmMillis;
@@ -95,6 +106,7 @@ public final class NodeScaler {
       return;
     }
     long elapsedMillis = load.timeMillis - last.timeMillis;
+    drainDeadNodes(load, elapsedMillis);
     double rate = (load.eventCount - last.eventCount) * 1000.0 / elapsedMillis;
     boolean isOverloaded = load.isReshaped || load.delayMillis > OVERLOAD_DELAY_MILLIS;
     overloadMillis = isOverloaded ? overloadMillis + elapsedMillis : 0;
@@ -110,6 +122,24 @@ public final class NodeScaler {
           .filter(load.liveNodeIds::contains)
           .sorted()
           .forEach(drainer::accept);
+    }
+  }
+
+  /**
+   * Outside a burst, drains the added nodes that stay down. The provisioner may no longer list
+   * them, so the id range decides.
+   */
+  private void drainDeadNodes(Load load, long elapsedMillis) {
+    downMillisByNodeId.keySet().retainAll(load.downNodeIds);
+    // The time between two samples may be an outage of the whole cluster.
+    long observedMillis = Math.min(elapsedMillis, 2 * SAMPLE_INTERVAL.toMillis());
+    for (int nodeId = nodeCount; nodeId < maxNodeCount; nodeId++) {
+      if (load.downNodeIds.contains(nodeId)
+          && downMillisByNodeId.merge(nodeId, observedMillis, Long::sum) >= DOWN_TIMEOUT_MILLIS
+          && peakRate == 0) {
+        downMillisByNodeId.remove(nodeId);
+        drainer.accept(nodeId);
+      }
     }
   }
 

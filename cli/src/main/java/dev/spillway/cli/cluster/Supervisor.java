@@ -169,6 +169,11 @@ final class Supervisor implements Provisioner, AutoCloseable {
   }
 
   private void superviseChild(ChildProcess child) throws IOException {
+    try {
+      child.rotateLog();
+    } catch (IOException e) {
+      output.println("error while rotating the log of " + child.getName() + ": " + e);
+    }
     long nowNanos = System.nanoTime();
     OptionalInt exitCode = child.findExitCode();
     if (exitCode.isPresent()) {
