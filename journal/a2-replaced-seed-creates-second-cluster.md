@@ -15,8 +15,28 @@ A seed's old disk from before the growth had the same effect under the same clus
 stores no hash of its old ones. For such a disk, a seed now counts as new if no record of the cluster file lists it as a member
 (`diskOfAnEarlierReleaseWaitsForSeedsThatWereAddedSince`). Counting all seeds as new would block the upgrade of a cluster that was drained to one node.
 
-**Open.** The same tester found that a sole node waits for a new seed that it has drained (`soleNodeResumesWithoutANewSeedThatWasDrained`). Its disk equals a backup from before
-that seed rejoined, which must wait, so exempting former members would trade this outage for lost events. The manual now says to remove drained seeds.
-By the code, a backup from after a drain to one node still resumes alone if the cluster regrew with unchanged seeds; that was not run on real processes.
+**Cost.** See [cluster identity](cluster-identity.md).
 
-**Cost.** See [cluster identity](cluster-identity.md), which also states the case that remains.
+## While all other nodes are down
+
+The independent recovery tester showed that the only seed still served a second cluster if nobody could announce the first, with an empty directory or one from when it was alone.
+
+| Option | |
+|---|---|
+| Hold the growth until the founder's seeds name another node | Not built. It breaks the documented way to add a node, `autoscale` from one node, and the testers' scripts, which all grow a cluster with unchanged seeds |
+| A record in the user's home directory | Not built. It outlives a deleted installation, and would block a later first start at the same path |
+| **A record beside the data directory** | Chosen. `HostRecord` copies the cluster file to `DIR.members`, only on nodes that could start without the others |
+
+A node whose directory is empty or older than the record neither creates nor resumes a cluster until every recorded member has answered. If they are all empty too, it creates one.
+
+The same tester found that a sole node waited for a new seed that it had drained. Its directory equals a backup from before that seed rejoined, but the record tells the two apart.
+A simulator sweep found a twin: removing only some drained seeds changed the seeds' hash, so the rest counted as new. The cluster file, now version 3, stores the seeds themselves.
+
+**Tests.** In `ClusterIdentityTest`, `emptyOnlySeedCreatesNoClusterWhileTheOtherNodesAreDown`, `diskOfASoleNodeWaitsForTheNodesThatWereAddedSince`, `soleNodeResumesWithoutANewSeedThatWasDrained`
+and `soleNodeResumesWithFewerSeedsThanBefore`. The tests of the earlier defenses delete the record, so that they still reach them.
+
+**Cost.** Whoever empties a grown cluster and starts its seed alone must also delete the record. A machine that is rolled back whole, record included, no longer waits for a seed that it had drained and that has rejoined since.
+
+**What no fix can cover.** Take two runs with the same command on a blank machine that receives no message. In the first, nothing else exists. In the second, the machine replaces the only seed, and the other
+nodes are down. All inputs of the process are equal, so it acts alike in both. A first start must serve, so the second serves too. The same holds for a machine that is rolled back whole, and its plain restart at that time.
+Only a different command for the first start, or a refusal to grow, separates them, and both break documented use. `onlySeedOnANewMachineCreatesNoClusterWhileTheOtherNodesAreDown` shows the case.

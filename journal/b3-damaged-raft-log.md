@@ -18,4 +18,4 @@ That rule is used only for files of earlier releases, which have no lengths.
 
 **Cost.** One more unsynced write per Raft sync. Earlier releases cannot read the new records.
 
-**Limit.** `synced-length` is not synced at each change, so damage to the log's end, together with a power loss, can still look like a torn write. Other voters cover that; a one-node cluster cannot.
+**Limit.** `synced-length` is not synced at each change, so damage to the log's end, together with a power loss, can look like a torn write. Other voters cover that, and [a sole voter syncs it](n50-damaged-log-end-after-power-loss.md).

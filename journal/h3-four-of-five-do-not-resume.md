@@ -17,6 +17,18 @@ Committing that removal on the old majority too would close the gap, but can lea
 **Tests.** In `VoterChangeTest`, `fourOfFiveNodesResumeAfterTheirDisksWereFull`, `restartedNodeBecomesReadyBesideAFullDisk` and the first step of
 `fourOfFiveNodesResumeAtEachStepOfARestartedNodesReturn` failed before. Both scripts pass.
 
-**Left.** Until a restarted node is ready, the group has three or four voters. If all nodes stop just then, those voters must all return, not just any four nodes.
+**Cost.** A synced write of 64 KiB at each start.
 
-**Cost.** A synced write of 64 KiB at each start. A restarted node waits up to 3 s longer for its vote if another voter has just become silent.
+## While a restarted node has no vote
+
+That fix left a gap: until a restarted node was ready, the group had three or four voters, which all had to return.
+
+**Fix.** The leader now adds the node's next id as a learner first, then removes the stale voter, and only then invites the node. A learner that fails is promoted, as an absent voter is.
+No voter is removed from four beside a learner. So "four voters and a learner" is entered and left only through configurations that commit on three of the same five nodes.
+Any four of them include one intact holder of each commit, even if one disk is old, and `LogComparison` accepts them. A dead voter no longer has to leave first.
+
+Six voters, with both ids of the node, were considered and dropped: the invitation would delete the log of an id that still votes.
+
+**Tests.** `anyFourOfFiveNodesResumeWhileARestartedNodeHasNoVote`, and `anyFourOfFiveNodesResumeAtAnyTimeAfterARestartEvenWithAnOldDisk`, which cuts the power at 20 moments for each missing node.
+
+**Cost.** Log summaries carry the learners, so the handshake has version 3. A node that does not accept its invitation within 3 s is replaced in the earlier order, so that it cannot block another candidate.

@@ -175,8 +175,9 @@ public final class ReplicatedLog {
   }
 
   /**
-   * Returns why this node is not ready. After a start it is ready once the cluster has its voters
-   * and the node its replicas again, so that the next node may be stopped. Any thread may call.
+   * Returns why this node is not ready. After a start, or a failure of its Raft replica, it is
+   * ready once the cluster has its voters and the node its replicas again, so that the next node
+   * may be stopped. Any thread may call.
    */
   public Optional<String> getUnreadyReason() {
     return isServing()
@@ -426,7 +427,7 @@ public final class ReplicatedLog {
       link.getQueue(ProposalKind.COMMAND).failAll(new UnavailableException(cause));
     }
     wasServing = isServing;
-    if (isServing && startUpUnreadyReason.isPresent()) {
+    if (isServing && (startUpUnreadyReason.isPresent() || hasLostVote())) {
       if (!repair.isRestored()) {
         stepRepair();
       }
@@ -434,10 +435,23 @@ public final class ReplicatedLog {
     }
   }
 
+  /** Returns whether the group counts on a vote that this node cannot give. */
+  private boolean hasLostVote() {
+    return getVoterIds().contains(config.nodeId())
+        && (consensus.findFailure().isPresent()
+            || (!consensus.getStatus().isRunning() && consensus.getStatus().id().isPresent()));
+  }
+
   private Optional<String> findStartUpUnreadyReason() {
     VoterStatus voter = consensus.getStatus();
     boolean isVoter = getVoterIds().contains(config.nodeId());
+    Optional<String> failure = consensus.findFailure();
+    if (isVoter && failure.isPresent()) {
+      return failure;
+    }
+    // The feed names nodes, so the vote that it shows may be that of this node's previous id.
     if (!follower.areVotersSettled()
+        || isVoter != consensus.hasVote()
         || isVoter != voter.isRunning()
         || isVoter != voter.id().isPresent()) {
       return Optional.of("the Raft group is replacing a voter");

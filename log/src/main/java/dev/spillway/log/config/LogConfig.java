@@ -35,6 +35,9 @@ public record LogConfig(
   public static final long DEFAULT_MAX_EAGER_COPY_BYTES = 64 << 10;
   public static final int DEFAULT_SEGMENT_BYTES = 8 << 20;
 
+  /** Follows the data directory's name in that of {@link LogEnvironment#hostDisk}. */
+  public static final String HOST_DIRECTORY_SUFFIX = ".members";
+
   /** Raft entries between snapshots: about 20 s under load. A restart replays them. */
   public static final int DEFAULT_SNAPSHOT_INTERVAL = 2_048;
 
@@ -77,6 +80,11 @@ public record LogConfig(
 
   public LogConfig {
     seeds = Collections.unmodifiableMap(new TreeMap<>(seeds));
+  }
+
+  /** Returns whether this node's id is the one that creates a cluster. */
+  public boolean hasFounderId() {
+    return nodeId == Collections.min(seeds.keySet());
   }
 
   public static LogConfig withDefaults(

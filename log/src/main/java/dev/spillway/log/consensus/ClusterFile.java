@@ -22,8 +22,8 @@ import java.util.function.Consumer;
 final class ClusterFile {
   private static final List<String> NAMES = List.of("cluster", "cluster-copy");
 
-  /** Follows the fields of version 1, which had no number. */
-  private static final int FORMAT_VERSION = 2;
+  /** Follows the fields of version 1, which had no number. Version 3 has added the seeds. */
+  private static final int FORMAT_VERSION = 3;
 
   /** How the node was configured when it last took part in its cluster. */
   record Location(Address address, long seedsHash) {}
@@ -36,6 +36,7 @@ final class ClusterFile {
     long dismissedGeneration = -1;
     Optional<Location> location = Optional.empty();
     boolean isRecoveryOptionUsed;
+    List<Address> seeds = List.of();
 
     static Content decode(DiskRecord record) {
       Content content = new Content();
@@ -46,12 +47,15 @@ final class ClusterFile {
         content.identity = ClusterIdentity.forNewCluster(record.getKey());
         return content;
       }
-      reader.readVersion("cluster file", FORMAT_VERSION);
+      int version = reader.readVersion("cluster file", 2, FORMAT_VERSION);
       content.sequence = reader.readVarLong();
       content.identity = ClusterIdentity.readFrom(reader);
       content.location =
           reader.readOptional(source -> new Location(Address.readFrom(source), source.readLong()));
       content.isRecoveryOptionUsed = reader.readBoolean();
+      if (version >= 3) {
+        content.seeds = reader.readList(Address::readFrom);
+      }
       return content;
     }
 
@@ -66,7 +70,7 @@ final class ClusterFile {
             value.address.writeTo(target);
             target.writeLong(value.seedsHash);
           });
-      writer.writeBoolean(isRecoveryOptionUsed);
+      writer.writeBoolean(isRecoveryOptionUsed).writeList(seeds, Address::writeTo);
       return DiskRecord.create(identity.clusterId(), List.of(writer.toBuffer()));
     }
   }
@@ -75,6 +79,7 @@ final class ClusterFile {
   private final Map<Integer, Address> seeds;
   private final Map<String, Long> endPositionsByName = new HashMap<>();
   private final Set<Address> loadedMemberAddresses = new HashSet<>();
+  private boolean hasHadSoleMember;
   private Content content = new Content();
 
   ClusterFile(Disk disk, Map<Integer, Address> seeds) {
@@ -96,6 +101,7 @@ final class ClusterFile {
         Content loaded = Content.decode(record);
         if (loaded.members.epoch() > 0) {
           loadedMemberAddresses.addAll(loaded.members.addresses().values());
+          hasHadSoleMember |= loaded.members.addresses().size() == 1;
         }
         if (loaded.sequence >= content.sequence) {
           content = loaded;
@@ -123,7 +129,17 @@ final class ClusterFile {
     return loadedMemberAddresses.contains(address);
   }
 
-  /** Returns whether the file has a record of {@link #FORMAT_VERSION}. */
+  /** Returns whether {@code address} is known to have been a seed when the node last took part. */
+  boolean wasSeed(Address address) {
+    return content.seeds.contains(address);
+  }
+
+  /** Returns whether any record lists exactly one member. */
+  boolean hasHadSoleMember() {
+    return hasHadSoleMember;
+  }
+
+  /** Returns whether the file has a record of version 2 or later. */
   boolean hasCurrentFormat() {
     return content.sequence > 0;
   }
@@ -153,6 +169,7 @@ final class ClusterFile {
         next -> {
           next.identity = identity;
           next.location = Optional.of(location);
+          next.seeds = List.copyOf(seeds.values());
         });
   }
 
@@ -161,6 +178,15 @@ final class ClusterFile {
         && !current.addresses().equals(content.members.addresses())) {
       update(next -> next.members = current);
     }
+  }
+
+  void copyFrom(ClusterFile source) throws IOException {
+    update(
+        next -> {
+          next.identity = source.content.identity;
+          next.members = source.content.members;
+          next.location = source.content.location;
+        });
   }
 
   void recordRecoveryOption(boolean isUsed) throws IOException {
@@ -193,5 +219,6 @@ final class ClusterFile {
       endPositionsByName.put(name, position + record.getSize());
     }
     content = next;
+    hasHadSoleMember |= next.members.addresses().size() == 1;
   }
 }

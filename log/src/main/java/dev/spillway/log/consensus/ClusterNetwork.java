@@ -35,6 +35,7 @@ public final class ClusterNetwork implements PeerNetwork {
   private volatile ByteBuffer messageHeader;
   private volatile boolean isBound;
   private volatile boolean isDisabled;
+  private volatile boolean isFeedBlocked;
 
   public ClusterNetwork(LogConfig config, PeerNetwork network, PeerDirectory peers) {
     ownAddress = config.addresses().internal();
@@ -77,6 +78,11 @@ public final class ClusterNetwork implements PeerNetwork {
     identity = bound;
     messageHeader = encodeHeader(false);
     isBound = true;
+  }
+
+  /** While {@code isBlocked}, a node that is not bound drops the feed, which would bind it. */
+  void setFeedBlocked(boolean isBlocked) {
+    isFeedBlocked = isBlocked;
   }
 
   /** Stops all sending, permanently. */
@@ -161,7 +167,7 @@ public final class ClusterNetwork implements PeerNetwork {
     public void onMessage(int senderId, ByteBuffer message) {
       if (isBound || channel == PeerChannel.CONSENSUS) {
         deliver(senderId, message);
-      } else if (channel == PeerChannel.SEQUENCER) {
+      } else if (channel == PeerChannel.SEQUENCER && !isFeedBlocked) {
         // The identity must not change between the check and bindToFeed.
         synchronized (ClusterNetwork.this) {
           deliver(senderId, message);

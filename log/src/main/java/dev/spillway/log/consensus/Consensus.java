@@ -31,6 +31,7 @@ public final class Consensus implements PeerListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(Consensus.class);
   private static final long TICK_MILLIS = 50;
   private static final long FLOOR_TIMEOUT_MILLIS = 5_000;
+  private static final long BLOCKED_TIMEOUT_MILLIS = 10_000;
 
   private final LogConfig config;
   private final LogEnvironment environment;
@@ -51,6 +52,8 @@ public final class Consensus implements PeerListener {
   private boolean isDiskDamaged;
   private long resumedMillis;
   private volatile VoterStatus status;
+  private volatile long lastTickMillis;
+  private volatile boolean hasVote;
 
   /** {@code network} must also be that of {@code environment}. */
   public Consensus(LogConfig config, LogEnvironment environment, ClusterNetwork network) {
@@ -80,6 +83,7 @@ public final class Consensus implements PeerListener {
     comparedIdentity = network.getIdentity();
     isImageIdentified = !network.getIdentity().isNone();
     setStored(stored);
+    lastTickMillis = environment.clock().getMonotonicMillis();
     environment.network().listen(PeerChannel.CONSENSUS, environment.consensusLoop(), this);
     environment.consensusLoop().repeat(TICK_MILLIS, this::tick);
   }
@@ -102,6 +106,22 @@ public final class Consensus implements PeerListener {
   /** See {@link IdentityManager#isClaimed}. */
   public boolean isClaimed() {
     return identities.isClaimed();
+  }
+
+  /** Returns whether the running replica is a voter in its own log. Any thread may call. */
+  public boolean hasVote() {
+    return hasVote;
+  }
+
+  /** Returns why this node cannot run Raft. May be called from any thread. */
+  public Optional<String> findFailure() {
+    long blockedMillis = environment.clock().getMonotonicMillis() - lastTickMillis;
+    if (blockedMillis > BLOCKED_TIMEOUT_MILLIS) {
+      return Optional.of("the Raft thread has been blocked for " + blockedMillis + " ms");
+    }
+    return status.isDiskWritable()
+        ? Optional.empty()
+        : Optional.of("the Raft log in node.data-dir cannot be written");
   }
 
   /** May be called from any thread. */
@@ -197,12 +217,14 @@ public final class Consensus implements PeerListener {
   }
 
   private void tick() {
+    lastTickMillis = environment.clock().getMonotonicMillis();
     if (replica != null && (replica.isTerminated() || isWaitingForLostLog(replica))) {
       stopReplica();
       reloadImage();
     } else if (isImageUnreadable) {
       reloadImage();
     }
+    hasVote = replica != null && replica.listVoters().contains(replica.getId());
     if (!status.isDiskWritable()) {
       probeDisk();
     }
@@ -376,6 +398,7 @@ public final class Consensus implements PeerListener {
       LOGGER.warn("cannot close the Raft log: {}", e.toString());
     }
     replica = null;
+    hasVote = false;
     leader = null;
   }
 

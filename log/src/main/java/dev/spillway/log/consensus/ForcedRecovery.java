@@ -5,7 +5,10 @@ import dev.spillway.log.state.Command;
 import dev.spillway.log.state.Proposal;
 import dev.spillway.log.state.ProposalId;
 import dev.spillway.log.state.SequencerEntry;
+import dev.spillway.log.state.SequencerState;
+import dev.spillway.transport.Disk;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -26,11 +29,13 @@ final class ForcedRecovery {
   private static final int TERM_STEP = 100_000;
 
   private final LogConfig config;
+  private final Disk disk;
   private final ClusterFile file;
   private Optional<RaftImage> source = Optional.empty();
 
-  ForcedRecovery(LogConfig config, ClusterFile file) {
+  ForcedRecovery(LogConfig config, Disk disk, ClusterFile file) {
     this.config = config;
+    this.disk = disk;
     this.file = file;
   }
 
@@ -42,16 +47,46 @@ final class ForcedRecovery {
       LOGGER.warn(
           "ignoring --force-recovery, which an earlier start has used; to force another recovery, start this node once without it");
     } else {
-      if (intactPrefix.isEmpty()) {
+      source = intactPrefix.isPresent() ? intactPrefix : loadNewestSnapshot();
+      if (source.isEmpty()) {
         throw new IOException(
-            "cannot force recovery: node " + config.nodeId() + " has no readable Raft log");
+            "cannot force recovery: node "
+                + config.nodeId()
+                + " has no readable Raft log or snapshot; use another voter, a backup or an empty node.data-dir");
       }
       LOGGER.warn(
           "node {} forces a recovery in {} ms, unless it finds its cluster able to continue",
           config.nodeId(),
           DELAY_MILLIS);
-      source = intactPrefix;
     }
+  }
+
+  /** A snapshot file holds a committed state, even if the checkpoint that names it is damaged. */
+  private Optional<RaftImage> loadNewestSnapshot() throws IOException {
+    VoterId id = new VoterId(config.nodeId(), RaftFileStore.findGeneration(disk).orElse(0L));
+    long recoveryCount =
+        file.getIdentity().ancestors().stream()
+            .filter(ClusterIdentity.Ancestor::isRolledBack)
+            .count();
+    int minTerm = Math.max(id.getTerm(), Math.toIntExact(1 + recoveryCount * TERM_STEP));
+    Optional<RaftImage> newest = Optional.empty();
+    for (String name : disk.listFiles()) {
+      Optional<ByteBuffer> base =
+          name.startsWith(SnapshotFiles.FILE_PREFIX)
+              ? SnapshotFiles.read(disk, name)
+              : Optional.empty();
+      if (base.isPresent()) {
+        Snapshot snapshot = new Snapshot(base.get(), List.of());
+        SequencerState state = snapshot.decode();
+        if (state.getClusterId() == file.getIdentity().clusterId()
+            && state.getEntryCount() > newest.map(RaftImage::getSnapshotIndex).orElse(0L)) {
+          newest =
+              Optional.of(
+                  RaftImage.createFromSnapshot(id, minTerm, state.getEntryCount(), snapshot));
+        }
+      }
+    }
+    return newest;
   }
 
   private void clearOption(Optional<RaftImage> stored) {
@@ -67,7 +102,7 @@ final class ForcedRecovery {
 
   private boolean isLeftOver(Optional<RaftImage> stored) {
     // A sole voter has every commit, and may need the option while lost nodes are still members.
-    if (stored.filter(image -> image.getVoters().equals(List.of(image.getId()))).isPresent()) {
+    if (stored.filter(RaftImage::isSoleVoter).isPresent()) {
       return false;
     }
     return file.isRecoveryOptionUsed() || isUsedByEarlierRelease(stored);

@@ -5,6 +5,7 @@ import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.state.Membership;
 import dev.spillway.transport.Address;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -40,6 +41,7 @@ final class IdentityManager implements ClusterDiscovery.Participant {
   private final Supplier<Optional<RaftImage>> image;
   private final ClusterDiscovery discovery;
   private final ForcedRecovery recovery;
+  private final HostRecord hostRecord;
   private IdentitySelector selector;
   private boolean hasFoundCluster;
   private boolean hasRegistered;
@@ -67,7 +69,8 @@ final class IdentityManager implements ClusterDiscovery.Participant {
         new ClusterFile.Location(
             config.addresses().internal(), ClusterIdentity.hashSeeds(config.seeds()));
     discovery = new ClusterDiscovery(config, environment.clock(), network, peers, this);
-    recovery = new ForcedRecovery(config, file);
+    recovery = new ForcedRecovery(config, environment.consensusDisk(), file);
+    hostRecord = new HostRecord(config, environment.hostDisk(), file);
     selector = new IdentitySelector(config, file, Optional.empty());
   }
 
@@ -77,6 +80,8 @@ final class IdentityManager implements ClusterDiscovery.Participant {
         stored.isPresent() ? stored : RaftFileStore.loadIntactPrefix(environment.consensusDisk());
     selector = new IdentitySelector(config, file, intactPrefix);
     recovery.start(stored, intactPrefix);
+    hostRecord.load();
+    network.setFeedBlocked(selector.mayBePartialCopy());
     network.selectIdentity(selector.getInitialIdentity());
     network.setDiscoveryListener(discovery);
     if (selector.isCopy()) {
@@ -95,8 +100,9 @@ final class IdentityManager implements ClusterDiscovery.Participant {
   }
 
   /**
-   * Returns whether this is a cluster of one node whose address another cluster counts as a member.
-   * Clients that mean the other cluster would lose their events here. Any thread may call.
+   * Returns whether this is a cluster of one node whose address another cluster counts as a member,
+   * or a forced recovery of a cluster that is still running. Clients that mean the other cluster
+   * would lose their events here. Any thread may call.
    */
   boolean isClaimed() {
     return isClaimed;
@@ -108,7 +114,9 @@ final class IdentityManager implements ClusterDiscovery.Participant {
     }
     discovery.tick(intervalMillis, peers.hasLeader());
     selectIdentity();
-    isClaimed = discovery.getContacts().stream().anyMatch(this::isClaimedBy);
+    isClaimed =
+        discovery.getContacts().stream()
+            .anyMatch(contact -> isClaimedBy(contact) || isRunningOriginal(contact));
     Optional<String> current = findConflict();
     if (current.isPresent()
         && conflict.isEmpty()
@@ -141,6 +149,7 @@ final class IdentityManager implements ClusterDiscovery.Participant {
     long delayMillis = isCreation ? CREATION_DELAY_MILLIS : SOLE_NODE_DELAY_MILLIS;
     if (discovery.getListeningMillis() < delayMillis
         || isWaitingForNewSeeds()
+        || !repliedIds.containsAll(hostRecord.getAwaitedMembers().keySet())
         || (isCreation && (hasFoundCluster || !discovery.isSeed()))) {
       return false;
     }
@@ -165,12 +174,19 @@ final class IdentityManager implements ClusterDiscovery.Participant {
   }
 
   private boolean hasNewSeeds() {
-    if (file.getLocation().isPresent()) {
-      return file.getLocation().get().seedsHash() != location.seedsHash();
+    List<Address> addedSeeds =
+        config.seeds().values().stream()
+            .filter(seed -> !seed.equals(location.address()) && !file.wasSeed(seed))
+            .toList();
+    boolean hasUnknownSeed = !addedSeeds.stream().allMatch(file::hasHadMember);
+    if (file.getLocation().isEmpty()) {
+      // Releases before 0.3.0 stored no seeds, so a seed counts as new if it was never a member.
+      return hasUnknownSeed;
     }
-    // Releases before 0.3.0 stored no seeds, so a seed counts as new if it was never a member.
-    return config.seeds().values().stream()
-        .anyMatch(seed -> !seed.equals(location.address()) && !file.hasHadMember(seed));
+    // A drained seed may have rejoined, unless the host record shows that it has not.
+    return file.getLocation().get().seedsHash() != location.seedsHash()
+        && !addedSeeds.isEmpty()
+        && (hasUnknownSeed || !hostRecord.isDirectoryCurrent());
   }
 
   /**
@@ -229,6 +245,7 @@ final class IdentityManager implements ClusterDiscovery.Participant {
     peers.setMembership(membership);
     storeIdentity();
     file.recordMembers(MemberAddresses.of(membership));
+    hostRecord.recordMembers(config.hasFounderId() && discovery.isSeed());
     isGrowing &= isAlone();
     file.recordRecoveryOption(config.isRecoveryForced());
   }
@@ -273,7 +290,11 @@ final class IdentityManager implements ClusterDiscovery.Participant {
   }
 
   private boolean isJoining(Contact contact) {
-    return !isForeign(contact)
+    // An empty node may have taken an earlier branch from a draining node.
+    boolean isOnEarlierBranch =
+        !contact.announcement().hasJoined()
+            && network.getIdentity().hasGrownFrom(contact.getIdentity());
+    return (!isForeign(contact) || isOnEarlierBranch)
         && hasRegistered
         && peers.getMembership().getPermanentCount() == 1
         && (contact.getIdentity().isNone()
@@ -328,6 +349,10 @@ final class IdentityManager implements ClusterDiscovery.Participant {
           .filter(contact -> contact.getIdentity().equals(selected.get()))
           .forEach(contact -> peers.admitSender(contact.nodeId(), contact.address()));
     }
+    if (discovery.getContacts().stream()
+        .anyMatch(contact -> contact.hasLeaderIn(network.getIdentity()))) {
+      network.setFeedBlocked(false);
+    }
   }
 
   private boolean isForeign(Contact contact) {
@@ -343,11 +368,21 @@ final class IdentityManager implements ClusterDiscovery.Participant {
         && (other.clusterId() != own.clusterId() || other.findAncestor(own).isPresent());
   }
 
+  /** Returns whether {@code contact} has a leader in a branch that a forced recovery replaced. */
+  private boolean isRunningOriginal(Contact contact) {
+    return contact.announcement().hasLeader()
+        && network
+            .getIdentity()
+            .findAncestor(contact.getIdentity())
+            .filter(ClusterIdentity.Ancestor::isRolledBack)
+            .isPresent();
+  }
+
   private Optional<String> findConflict() {
     Optional<String> foreign =
         discovery.getContacts().stream()
             .filter(this::isForeign)
-            .findFirst()
+            .max(Comparator.comparing(this::isRunningOriginal))
             .map(this::describeConflict);
     if (foreign.isPresent()
         || network.isBound()
@@ -361,6 +396,11 @@ final class IdentityManager implements ClusterDiscovery.Participant {
       return Optional.of(
           "%s has not admitted this node; check that no running node has node.id %d"
               .formatted(own, config.nodeId()));
+    }
+    if ((!file.hasJoined() || isAlone()) && !hostRecord.getAwaitedMembers().isEmpty()) {
+      return Optional.of(
+          "node.data-dir is empty or outdated, and this node's cluster also has the nodes %s; start them, or delete the directory %s and restart to abandon their data"
+              .formatted(hostRecord.getAwaitedMembers(), HostRecord.DIRECTORY_NAME));
     }
     if (isWaitingForNewSeeds()) {
       return Optional.of(
@@ -377,6 +417,10 @@ final class IdentityManager implements ClusterDiscovery.Participant {
 
   private String describeConflict(Contact contact) {
     ClusterIdentity own = network.getIdentity();
+    if (isRunningOriginal(contact)) {
+      return "this node does not serve, because %s is a forced recovery of %s, which still runs on node %d at %s; stop all nodes of one of the two"
+          .formatted(own, contact.getIdentity(), contact.nodeId(), contact.address());
+    }
     return "node %d at %s belongs to %s, but this node belongs to %s; check node.data-dir and cluster.seeds of both, and restart the wrong one"
         .formatted(
             contact.nodeId(),

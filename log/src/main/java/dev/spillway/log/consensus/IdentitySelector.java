@@ -24,6 +24,7 @@ final class IdentitySelector {
   private final boolean isBranchKnown;
   private final boolean haveSeedsChanged;
   private final boolean isCopy;
+  private final boolean mayBePartialCopy;
   private final long lastEntryMillis;
 
   IdentitySelector(LogConfig config, ClusterFile file, Optional<RaftImage> image) {
@@ -47,6 +48,19 @@ final class IdentitySelector {
         haveSeedsChanged
             && !ownAddress.equals(oldAddress)
             && config.seeds().values().stream().noneMatch(members::containsValue);
+    mayBePartialCopy =
+        !isCopy
+            && haveSeedsChanged
+            && file.getLocation().isPresent()
+            && !members.values().containsAll(config.seeds().values());
+  }
+
+  /**
+   * Returns whether the disk may belong to a copy that uses some addresses of its original. Only a
+   * contact can tell that from a cluster of which some nodes have moved.
+   */
+  boolean mayBePartialCopy() {
+    return mayBePartialCopy;
   }
 
   /** Returns whether the disk has a new address, and new seeds of which none is in its cluster. */
@@ -64,14 +78,23 @@ final class IdentitySelector {
       return selectForEmptyDisk(contacts, listeningMillis);
     }
     ClusterIdentity initial = getInitialIdentity();
+    List<Contact> originals =
+        contacts.stream().filter(contact -> contact.hasLeaderIn(stored)).toList();
+    boolean isOriginalConfigured =
+        originals.stream()
+            .anyMatch(
+                contact -> contact.isSeed() || contact.announcement().seedsHash() == seedsHash);
+    if (mayBePartialCopy
+        && !originals.isEmpty()
+        && !isOriginalConfigured
+        && originals.stream().noneMatch(contact -> contact.announcement().isReceiverMember())) {
+      // The original runs without this node's address and without its seeds.
+      return Optional.of(stored.deriveCopy(seedsHash));
+    }
     if (contacts.stream().anyMatch(contact -> contact.hasLeaderIn(initial))) {
       return Optional.of(initial);
     }
-    if (contacts.stream()
-        .anyMatch(
-            contact ->
-                contact.hasLeaderIn(stored)
-                    && (contact.isSeed() || contact.announcement().seedsHash() == seedsHash))) {
+    if (isOriginalConfigured) {
       // The new seeds are those of the original, or other names for its nodes.
       return Optional.of(stored);
     }

@@ -95,7 +95,7 @@ final class LogComparison {
     LogSummary best = Collections.max(logs, Comparator.comparing(LogSummary::position));
     Optional<VoterId> ownId =
         best.voters().stream().filter(id -> id.nodeId() == config.nodeId()).findFirst();
-    if (ownId.isEmpty() || !replies.containsKey(config.nodeId()) || !isSufficient(best.voters())) {
+    if (ownId.isEmpty() || !replies.containsKey(config.nodeId()) || !isSufficient(best)) {
       return Optional.empty();
     }
     int highestTerm = logs.stream().mapToInt(LogSummary::term).max().orElseThrow();
@@ -140,7 +140,7 @@ final class LogComparison {
   }
 
   private boolean isFounder() {
-    return config.nodeId() == Collections.min(config.seeds().keySet())
+    return config.hasFounderId()
         && haveAllNodesReplied()
         && replies.values().stream().noneMatch(LogReply::hasJoined)
         && completeness.isWholeCluster(replies.keySet(), true);
@@ -158,7 +158,8 @@ final class LogComparison {
   /**
    * Returns whether every set of voters that can have committed includes an intact, answering one.
    */
-  private boolean isSufficient(List<VoterId> voters) {
+  private boolean isSufficient(LogSummary best) {
+    List<VoterId> voters = best.voters();
     int silentCount = 0;
     int lostCount = 0;
     for (VoterId voter : voters) {
@@ -179,6 +180,11 @@ final class LogComparison {
           && silentCount == 0
           && lostCount < voterCount
           && (replies.size() > 1 || completeness.isWholeCluster(replies.keySet(), false));
+    }
+    if (voterCount == 4 && silentCount == 1 && lostCount == 0 && best.learners().size() == 1) {
+      // VoterManager enters and leaves this configuration only through others that commit on three
+      // of the same five nodes.
+      return replies.containsKey(best.learners().getFirst().nodeId());
     }
     // For an even count this is one below the majority, as a margin for a change in flight.
     int commitQuorum = (voterCount + 1) / 2;

@@ -5,10 +5,15 @@ import dev.spillway.codec.WireWriter;
 import java.util.List;
 
 /** What restarted voters compare: a log's end, and the newest configuration in it. */
-record LogSummary(VoterId id, int term, LogPosition position, List<VoterId> voters) {
+record LogSummary(
+    VoterId id, int term, LogPosition position, List<VoterId> voters, List<VoterId> learners) {
   static LogSummary of(RaftImage image) {
     return new LogSummary(
-        image.getId(), image.getTerm(), image.getLastPosition(), image.getVoters());
+        image.getId(),
+        image.getTerm(),
+        image.getLastPosition(),
+        image.getVoters(),
+        image.listLearners());
   }
 
   static LogSummary readFrom(WireReader reader) {
@@ -16,6 +21,7 @@ record LogSummary(VoterId id, int term, LogPosition position, List<VoterId> vote
         VoterId.readFrom(reader),
         reader.readVarInt(),
         new LogPosition(reader.readVarInt(), reader.readVarLong()),
+        reader.readList(VoterId::readFrom),
         reader.readList(VoterId::readFrom));
   }
 
@@ -24,5 +30,6 @@ record LogSummary(VoterId id, int term, LogPosition position, List<VoterId> vote
 
     writer.writeVarInt(term).writeVarInt(position.term()).writeVarLong(position.index());
     writer.writeList(voters, VoterId::writeTo);
+    writer.writeList(learners, VoterId::writeTo);
   }
 }

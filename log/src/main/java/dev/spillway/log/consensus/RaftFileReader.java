@@ -17,10 +17,15 @@ import java.util.OptionalLong;
  * had been synced.
  */
 final class RaftFileReader {
-  static final int CHECKPOINT = 1;
   static final int ROLE = 2;
   static final int ENTRIES = 3;
   static final int TRUNCATION = 4;
+
+  /** An image without its entries, and its last index. Before 0.4.0, type 1 held a whole image. */
+  static final int CHECKPOINT = 5;
+
+  /** As {@link #ENTRIES}, but written before the file's first sync. */
+  static final int CHECKPOINT_ENTRIES = 6;
 
   /**
    * @param intactPrefix the image up to the first invalid record
@@ -39,17 +44,30 @@ final class RaftFileReader {
     try (DiskFile file = disk.open(name)) {
       StoredEntryLoader loader = new StoredEntryLoader();
       Optional<DiskRecord> record = DiskRecord.read(file, 0);
-      Optional<RaftImage> image =
-          record.isEmpty() ? Optional.empty() : readCheckpoint(disk, record.get(), loader);
+      Optional<RaftImage> image = Optional.empty();
+      long checkpointIndex = 0;
+      if (record.isPresent()) {
+        WireReader reader = new WireReader(record.get().getContent());
+        image = readCheckpoint(disk, reader, loader);
+        if (image.isPresent() && getType(record.get().getKey()) == CHECKPOINT) {
+          checkpointIndex = reader.readVarLong();
+        }
+      }
+      boolean isCheckpointComplete = false;
       long position = 0;
       while (image.isPresent() && record.isPresent()) {
         position += record.get().getSize();
+        isCheckpointComplete |= image.get().getLastPosition().index() >= checkpointIndex;
         record = DiskRecord.read(file, position);
-        record.ifPresent(change -> replay(change, image.get(), loader));
+        if (record.isPresent()) {
+          replay(record.get(), image.get(), loader);
+        }
       }
       boolean isDamaged =
           position < SyncedLength.readLength(disk, name) || wasSynced(file, position);
-      return new Content(image, isDamaged ? OptionalLong.of(position) : OptionalLong.empty());
+      return isDamaged
+          ? new Content(image, OptionalLong.of(position))
+          : new Content(isCheckpointComplete ? image : Optional.empty(), OptionalLong.empty());
     }
   }
 
@@ -57,7 +75,7 @@ final class RaftFileReader {
     for (long key : RecordScan.listKeysAfter(file, position)) {
       long syncedBytes = key >>> Byte.SIZE;
       // Releases before 0.3.0 wrote no length, so any later record of theirs may follow a sync.
-      if (syncedBytes > position || syncedBytes == 0) {
+      if (syncedBytes > position || (syncedBytes == 0 && getType(key) != CHECKPOINT_ENTRIES)) {
         return true;
       }
     }
@@ -65,8 +83,7 @@ final class RaftFileReader {
   }
 
   private static Optional<RaftImage> readCheckpoint(
-      Disk disk, DiskRecord checkpoint, StoredEntryLoader loader) throws IOException {
-    WireReader reader = new WireReader(checkpoint.getContent());
+      Disk disk, WireReader reader, StoredEntryLoader loader) throws IOException {
     Optional<String> baseName = reader.readOptional(WireReader::readString);
     if (baseName.isEmpty()) {
       return Optional.of(RaftImage.readWithoutBase(Optional.empty(), reader, loader::appendEntry));
@@ -77,18 +94,19 @@ final class RaftFileReader {
 
   private static void replay(DiskRecord record, RaftImage image, StoredEntryLoader loader) {
     WireReader reader = new WireReader(record.getContent());
-    switch (getType(record)) {
+    int type = getType(record.getKey());
+    switch (type) {
       case ROLE -> image.readRole(reader);
-      case ENTRIES ->
+      case ENTRIES, CHECKPOINT_ENTRIES ->
           reader
               .readList(RaftLogCodec::readEntry)
               .forEach(entry -> loader.appendEntry(image, entry));
       case TRUNCATION -> image.truncateFrom(reader.readVarLong());
-      default -> throw new FormatException("unknown Raft file record " + getType(record));
+      default -> throw new FormatException("unknown Raft file record " + type);
     }
   }
 
-  private static int getType(DiskRecord record) {
-    return (int) (record.getKey() & 0xff);
+  private static int getType(long key) {
+    return (int) (key & 0xff);
   }
 }

@@ -1,6 +1,7 @@
 package dev.spillway.log.consensus;
 
 import static dev.spillway.log.consensus.RaftFileReader.CHECKPOINT;
+import static dev.spillway.log.consensus.RaftFileReader.CHECKPOINT_ENTRIES;
 import static dev.spillway.log.consensus.RaftFileReader.ENTRIES;
 import static dev.spillway.log.consensus.RaftFileReader.ROLE;
 import static dev.spillway.log.consensus.RaftFileReader.TRUNCATION;
@@ -9,6 +10,7 @@ import dev.spillway.codec.WireWriter;
 import dev.spillway.log.storage.DiskRecord;
 import dev.spillway.transport.Disk;
 import dev.spillway.transport.DiskFile;
+import io.microraft.model.groupop.UpdateRaftGroupMembersOp;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.model.log.SnapshotChunk;
@@ -45,6 +47,7 @@ final class RaftFileStore implements RaftStore {
   private long position;
   private long syncedBytes;
   private long allocatedBytes;
+  private boolean isSoleVoter;
 
   /** Replaces whatever Raft state {@code disk} holds by {@code image}. */
   RaftFileStore(Disk disk, SnapshotFiles snapshotFiles, RaftImage image) throws IOException {
@@ -88,6 +91,13 @@ final class RaftFileStore implements RaftStore {
     return Optional.empty();
   }
 
+  /** Returns the generation in the name of the newest file. */
+  static Optional<Long> findGeneration(Disk disk) throws IOException {
+    return listFiles(disk).stream()
+        .map(name -> Long.parseLong(name, FILE_PREFIX.length(), name.lastIndexOf('-'), 16))
+        .max(Long::compare);
+  }
+
   static void deleteAll(Disk disk) throws IOException {
     for (String name : disk.listFiles()) {
       if (name.startsWith(FILE_PREFIX) || name.startsWith(SnapshotFiles.FILE_PREFIX)) {
@@ -101,6 +111,7 @@ final class RaftFileStore implements RaftStore {
   }
 
   private void writeCheckpoint() throws IOException {
+    isSoleVoter = image.isSoleVoter();
     List<String> oldNames = listFiles(disk);
     String prefix = FILE_PREFIX + "%016x-".formatted(image.getId().generation());
     long number = 0;
@@ -138,9 +149,17 @@ final class RaftFileStore implements RaftStore {
       file = disk.open(name);
       write(
           CHECKPOINT,
-          writer ->
-              image.writeWithoutBase(
-                  writer.writeOptional(baseName, (text, target) -> target.writeString(text))));
+          writer -> {
+            writer.writeOptional(baseName, (text, target) -> target.writeString(text));
+            image.writeWithoutBase(writer, List.of());
+            writer.writeVarLong(image.getLastPosition().index());
+          });
+      // With a record for each entry, a forced recovery keeps those before any damage.
+      for (LogEntry entry : image.listEntries()) {
+        write(
+            CHECKPOINT_ENTRIES,
+            writer -> writer.writeList(List.of(entry), RaftLogCodec::writeEntry));
+      }
       flush();
     } catch (IOException e) {
       close();
@@ -206,6 +225,10 @@ final class RaftFileStore implements RaftStore {
   @Override
   public void persistLogEntries(List<LogEntry> entries) throws IOException {
     entries.forEach(image::append);
+    if (entries.stream()
+        .anyMatch(entry -> entry.getOperation() instanceof UpdateRaftGroupMembersOp)) {
+      isSoleVoter = image.isSoleVoter();
+    }
     write(ENTRIES, writer -> writer.writeList(entries, RaftLogCodec::writeEntry));
   }
 
@@ -220,6 +243,7 @@ final class RaftFileStore implements RaftStore {
   @Override
   public void truncateLogEntriesFrom(long index) throws IOException {
     image.truncateFrom(index);
+    isSoleVoter = image.isSoleVoter();
     write(TRUNCATION, writer -> writer.writeVarLong(index));
   }
 
@@ -237,13 +261,15 @@ final class RaftFileStore implements RaftStore {
   public void flush() throws IOException {
     getFile().sync();
     syncedBytes = position;
+    // A power loss must not bring back the length of a deleted file of the same name. For a sole
+    // voter it must not shorten the length either, because no other log shows what has committed.
+    boolean needsSync = lengthFile == null || isSoleVoter;
     if (lengthFile == null) {
       lengthFile = disk.open(SyncedLength.FILE_NAME);
-      SyncedLength.writeLength(lengthFile, fileName, syncedBytes);
-      // A power loss must not bring back the length of a deleted file of the same name.
+    }
+    SyncedLength.writeLength(lengthFile, fileName, syncedBytes);
+    if (needsSync) {
       lengthFile.sync();
-    } else {
-      SyncedLength.writeLength(lengthFile, fileName, syncedBytes);
     }
   }
 }

@@ -8,16 +8,20 @@ import dev.spillway.codec.WireWriter;
 import dev.spillway.log.state.SequencerEntry;
 import dev.spillway.log.state.SequencerState;
 import io.microraft.MembershipChangeMode;
+import io.microraft.RaftEndpoint;
 import io.microraft.model.groupop.UpdateRaftGroupMembersOp;
 import io.microraft.model.log.BaseLogEntry;
 import io.microraft.model.log.LogEntry;
+import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.model.log.SnapshotChunk;
 import io.microraft.persistence.RestoredRaftState;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 
 /** The persistent Raft state of one {@link VoterId}, in memory. */
 final class RaftImage {
@@ -31,6 +35,29 @@ final class RaftImage {
 
   RaftImage(VoterId id) {
     this.id = id;
+  }
+
+  /** Returns a log that consists of {@code content}, and whose only voter is {@code id}. */
+  static RaftImage createFromSnapshot(VoterId id, int term, long index, Snapshot content) {
+    RaftImage image = new RaftImage(id);
+    image.term = term;
+    image.setSnapshot(
+        MODELS
+            .createSnapshotChunkBuilder()
+            .setIndex(index)
+            .setTerm(term)
+            .setGroupMembersView(
+                MODELS
+                    .createRaftGroupMembersViewBuilder()
+                    .setLogIndex(index)
+                    .setMembers(List.of(id))
+                    .setVotingMembers(List.of(id))
+                    .build())
+            .setOperation(content)
+            .setSnapshotChunkIndex(0)
+            .setSnapshotChunkCount(1)
+            .build());
+    return image;
   }
 
   VoterId getId() {
@@ -48,13 +75,33 @@ final class RaftImage {
 
   /** Returns the voters of the newest configuration in the log, committed or not. */
   List<VoterId> getVoters() {
+    return listNewestIds(
+        UpdateRaftGroupMembersOp::getVotingMembers, RaftGroupMembersView::getVotingMembers);
+  }
+
+  boolean isSoleVoter() {
+    return getVoters().equals(List.of(id));
+  }
+
+  /** Returns the members of the newest configuration that have no vote. */
+  List<VoterId> listLearners() {
+    List<VoterId> voters = getVoters();
+    return listNewestIds(UpdateRaftGroupMembersOp::getMembers, RaftGroupMembersView::getMembers)
+        .stream()
+        .filter(member -> !voters.contains(member))
+        .toList();
+  }
+
+  private List<VoterId> listNewestIds(
+      Function<UpdateRaftGroupMembersOp, Collection<RaftEndpoint>> fromChange,
+      Function<RaftGroupMembersView, Collection<RaftEndpoint>> fromSnapshot) {
     for (LogEntry entry : entries.reversed()) {
       if (entry.getOperation() instanceof UpdateRaftGroupMembersOp change) {
-        return VoterId.castAll(change.getVotingMembers());
+        return VoterId.castAll(fromChange.apply(change));
       }
     }
     return snapshot
-        .map(chunk -> VoterId.castAll(chunk.getGroupMembersView().getVotingMembers()))
+        .map(chunk -> VoterId.castAll(fromSnapshot.apply(chunk.getGroupMembersView())))
         .orElse(List.of(VoterId.NOBODY));
   }
 
@@ -102,7 +149,8 @@ final class RaftImage {
   ByteBuffer encode() {
     WireWriter writer = new WireWriter();
     writeWithoutBase(
-        writer.writeOptional(getSnapshotBase(), (base, target) -> target.writeBytes(base)));
+        writer.writeOptional(getSnapshotBase(), (base, target) -> target.writeBytes(base)),
+        entries);
     return writer.toBuffer();
   }
 
@@ -230,10 +278,15 @@ final class RaftImage {
     return image;
   }
 
-  void writeWithoutBase(WireWriter writer) {
+  List<LogEntry> listEntries() {
+    return List.copyOf(entries);
+  }
+
+  /** Writes the image as if it had only {@code includedEntries}. */
+  void writeWithoutBase(WireWriter writer, Collection<LogEntry> includedEntries) {
     id.writeTo(writer);
     writeRole(writer);
     snapshot.ifPresent(chunk -> RaftLogCodec.writeSnapshotWithoutBase(chunk, writer));
-    writer.writeList(entries, RaftLogCodec::writeEntry);
+    writer.writeList(includedEntries, RaftLogCodec::writeEntry);
   }
 }

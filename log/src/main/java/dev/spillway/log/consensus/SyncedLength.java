@@ -10,7 +10,8 @@ import java.util.List;
 
 /**
  * A file that says how much of the newest Raft file is synced, so that damage to that file's end
- * cannot erase its own evidence. It is not synced at each change, so it is a lower bound.
+ * cannot erase its own evidence. Only a sole voter syncs each change, so for the others it is a
+ * lower bound.
  */
 final class SyncedLength {
   static final String FILE_NAME = "synced-length";

@@ -3,6 +3,7 @@ package dev.spillway.log.consensus;
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.consensus.ConsensusMessage.Heartbeat;
+import dev.spillway.log.consensus.ConsensusMessage.Invitation;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.transport.PeerChannel;
@@ -11,7 +12,10 @@ import io.microraft.RaftNode;
 import io.microraft.report.RaftGroupMembers;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -23,6 +27,9 @@ import org.slf4j.LoggerFactory;
  * Keeps the Raft group at full strength, one change at a time: removes the ids of restarted nodes,
  * replaces voters that stay silent or are leaving, and promotes learners once they have caught up.
  * Each removal of a voter must pass {@link #isRemovalSafe}.
+ *
+ * <p>Beside a learner, a group of four or five voters loses none, except for the one of five that
+ * is on the learner's node. {@link LogComparison} relies on that.
  */
 final class VoterManager {
   private static final Logger LOGGER = LoggerFactory.getLogger(VoterManager.class);
@@ -39,6 +46,13 @@ final class VoterManager {
   private int invitationCount;
   private @Nullable VoterId invited;
   private long invitedMillis;
+
+  /** The learner that replaces a stale voter on the same node, until it runs. */
+  private @Nullable Invitation replacement;
+
+  /** By node id, the start time of the run that did not accept its replacement. */
+  private final Map<Integer, Long> failedStartNanos = new HashMap<>();
+
   private boolean isLearnerCaughtUp;
   private boolean isChanging;
   private boolean isSettled;
@@ -84,7 +98,8 @@ final class VoterManager {
     dismissOutsiders(all);
     settledNodeCount = replica.getState().getMembership().getPermanentCount();
     isSettled =
-        !(removeStale(all)
+        !(advanceReplacement(all)
+            || removeStale(all)
             || advanceLearner(all)
             || removeSurplus()
             || invite(all)
@@ -127,15 +142,97 @@ final class VoterManager {
             .filter(other -> !isOwn(other) && findHeartbeat(other.nodeId()).isEmpty())
             .count();
     return 2 * runningCount > others.size()
-        && (isSilent(id) || absentCount <= (others.size() >= 5 ? 1 : 0));
+        && (isSilent(id) || absentCount <= (others.size() >= 5 || isReplaceable(id) ? 1 : 0));
+  }
+
+  /** Returns whether {@code id} is a stale one of five voters, whose node is to keep its vote. */
+  private boolean isReplaceable(VoterId id) {
+    return getVoters().size() == 5
+        && getTargetCount() == 5
+        && isStale(id)
+        && !isDraining(id.nodeId())
+        && !Objects.equals(failedStartNanos.get(id.nodeId()), getStartNanos(id));
+  }
+
+  private long getStartNanos(VoterId id) {
+    return findHeartbeat(id.nodeId()).orElseThrow().voter().startNanos();
+  }
+
+  /** Adds the node's next id first, so that each configuration names all five nodes. */
+  private void startReplacement(VoterId stale) {
+    VoterId id = VoterId.create(stale.nodeId(), term, ++invitationCount);
+    replacement = new Invitation(id, getStartNanos(stale));
+    invited = null;
+    invitedMillis = environment.clock().getMonotonicMillis();
+    addLearner(id);
+  }
+
+  /** Removes the stale voter, and only then invites the learner, which deletes the voter's log. */
+  private boolean advanceReplacement(List<VoterId> members) {
+    if (replacement == null) {
+      return false;
+    }
+    VoterId id = replacement.id();
+    if (!members.contains(id) || isRunning(id)) {
+      replacement = null;
+      return false;
+    }
+    if (getInvitationAgeMillis() > REPLACEMENT_TIMEOUT_MILLIS) {
+      failedStartNanos.put(id.nodeId(), replacement.startNanos());
+      replacement = null;
+      return false;
+    }
+    Optional<VoterId> stale =
+        getVoters().stream().filter(voter -> voter.nodeId() == id.nodeId()).findFirst();
+    if (stale.isPresent()) {
+      if (isRemovalSafe(stale.get())) {
+        change(stale.get(), MembershipChangeMode.REMOVE_MEMBER);
+      }
+    } else if (findHeartbeat(id.nodeId()).filter(Heartbeat::hasLeader).isPresent()) {
+      send(id.nodeId(), replacement);
+    }
+    return true;
+  }
+
+  private void addLearner(VoterId id) {
+    // MicroRaft probes a new follower backwards one entry at a time; a snapshot shortens the way.
+    replica.takeSnapshotIfSafe();
+    change(id, MembershipChangeMode.ADD_LEARNER);
+  }
+
+  /**
+   * Removes a learner that does not run, or gives it the fifth vote as {@link #addAbsentVoter}
+   * does.
+   */
+  private void retireLearner(VoterId id) {
+    boolean isPromoted = lacksFifthVoter() && !isDraining(id.nodeId());
+    change(
+        id,
+        isPromoted
+            ? MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER
+            : MembershipChangeMode.REMOVE_MEMBER);
+  }
+
+  private boolean lacksFifthVoter() {
+    return getVoters().size() == 4 && getTargetCount() == 5;
   }
 
   /** Two voters stay two: with one, a single lost disk would lose everything. */
   private boolean removeStale(List<VoterId> members) {
     List<VoterId> voters = getVoters();
+    boolean mustKeepVoters =
+        voters.size() <= 2 || (members.size() > voters.size() && voters.size() >= 4);
     for (VoterId id : members) {
-      if (isStale(id) && (!voters.contains(id) || (voters.size() > 2 && isRemovalSafe(id)))) {
-        change(id, MembershipChangeMode.REMOVE_MEMBER);
+      if (isStale(id) && !voters.contains(id)) {
+        retireLearner(id);
+        return true;
+      }
+      if (isStale(id) && !mustKeepVoters && isRemovalSafe(id)) {
+        if (isReplaceable(id)) {
+          startReplacement(id);
+        } else {
+          change(id, MembershipChangeMode.REMOVE_MEMBER);
+        }
         return true;
       }
     }
@@ -160,7 +257,7 @@ final class VoterManager {
    * both commit with three, but four resume only if all of them return.
    */
   private boolean addAbsentVoter() {
-    if (getVoters().size() != 4 || getTargetCount() != 5) {
+    if (!lacksFifthVoter()) {
       return false;
     }
     Optional<Integer> absentId =
@@ -182,10 +279,9 @@ final class VoterManager {
     if (learner == null) {
       return false;
     }
-    if (isSilent(learner)
-        || hasDiskFailure(learner.nodeId())
-        || isDraining(learner.nodeId())
-        || getInvitationAgeMillis() > LEARNER_TIMEOUT_MILLIS) {
+    if (isSilent(learner) || hasDiskFailure(learner.nodeId())) {
+      retireLearner(learner);
+    } else if (isDraining(learner.nodeId()) || getInvitationAgeMillis() > LEARNER_TIMEOUT_MILLIS) {
       change(learner, MembershipChangeMode.REMOVE_MEMBER);
     } else if (isLearnerCaughtUp) {
       change(learner, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
@@ -252,13 +348,11 @@ final class VoterManager {
     }
     VoterId id = invited;
     if (isRunning(id)) {
-      // MicroRaft probes a new follower backwards one entry at a time; a snapshot shortens the way.
-      replica.takeSnapshotIfSafe();
-      change(id, MembershipChangeMode.ADD_LEARNER);
+      addLearner(id);
       invited = null;
     } else {
       findHeartbeat(id.nodeId())
-          .map(heartbeat -> new ConsensusMessage.Invitation(id, heartbeat.voter().startNanos()))
+          .map(heartbeat -> new Invitation(id, heartbeat.voter().startNanos()))
           .ifPresent(invitation -> send(id.nodeId(), invitation));
     }
     return true;

@@ -240,6 +240,7 @@ public final class Node implements AutoCloseable {
         startThread("snapshot-writer"),
         new FileDisk(directory.resolve(RAFT_DIRECTORY)),
         new FileDisk(directory.resolve("chunks")),
+        new HostDisk(config.dataDirectory()),
         registry);
   }
 

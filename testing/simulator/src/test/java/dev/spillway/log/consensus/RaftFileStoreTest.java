@@ -102,6 +102,7 @@ class RaftFileStoreTest {
             loop,
             disk,
             disk,
+            disk,
             new PrometheusRegistry());
     RaftFileStore store =
         new RaftFileStore(

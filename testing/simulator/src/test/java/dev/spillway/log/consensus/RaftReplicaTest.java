@@ -294,6 +294,7 @@ class RaftReplicaTest {
         loop,
         disk.mount(process, "raft"),
         disk.mount(process, "chunks"),
+        disk.mount(process, "chunks"),
         new PrometheusRegistry());
   }
 

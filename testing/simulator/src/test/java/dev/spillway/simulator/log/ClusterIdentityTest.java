@@ -54,23 +54,31 @@ class ClusterIdentityTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A2: an empty only seed cannot know of nodes that are all down",
-      withExceptions = AssertionError.class)
   void emptyOnlySeedCreatesNoClusterWhileTheOtherNodesAreDown() {
-    assertEmptySeedWaits(false);
+    assertEmptySeedWaits(false, true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A2: the only seed on a new machine cannot know of nodes that are all down",
+      withExceptions = AssertionError.class)
+  void onlySeedOnANewMachineCreatesNoClusterWhileTheOtherNodesAreDown() {
+    assertEmptySeedWaits(false, false);
   }
 
   @Test
   void emptySeedCreatesNoClusterIfItsSeedsNameAnAddedNode() {
-    assertEmptySeedWaits(true);
+    assertEmptySeedWaits(true, false);
   }
 
-  private static void assertEmptySeedWaits(boolean areSeedsExtended) {
+  private static void assertEmptySeedWaits(boolean areSeedsExtended, boolean hasHostRecord) {
     LogCluster cluster = new LogCluster(1, 2);
     addNodes(cluster, 1, 2);
     cluster.cutAllPower();
     cluster.disks.remove(0);
+    if (!hasHostRecord) {
+      cluster.hostDisks.clear();
+    }
     if (areSeedsExtended) {
       cluster.seeds.put(1, cluster.getAddress(1));
     }
@@ -80,6 +88,47 @@ class ClusterIdentityTest {
     cluster.runForMillis(10_000);
 
     assertThat(cluster.logs.get(0).isServing()).isFalse();
+    cluster.start(1);
+    cluster.start(2);
+    cluster.assertNothingLost();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void diskOfASoleNodeWaitsForTheNodesThatWereAddedSince(int firstNodeCount) {
+    LogCluster cluster = new LogCluster(firstNodeCount, 23);
+    if (firstNodeCount == 2) {
+      drainSecondNode(cluster);
+    }
+    restartAll(cluster);
+    SimulatedDisk oldDisk = cluster.disks.get(0).copyDurableContent();
+    addNodes(cluster, 2, 3);
+    cluster.cutAllPower();
+    cluster.runForMillis(1_000);
+    cluster.disks.put(0, oldDisk);
+
+    cluster.start(0);
+    cluster.runForMillis(10_000);
+
+    assertRefused(cluster, List.of("empty or outdated", "node-2", "node-3"));
+    cluster.start(2);
+    cluster.start(3);
+    cluster.assertNothingLost();
+  }
+
+  @Test
+  void grownClusterIsCreatedAgainIfAllItsDisksAreEmpty() {
+    LogCluster cluster = new LogCluster(1, 24);
+    addNodes(cluster, 1, 2);
+    String firstName = getClusterName(cluster);
+    cluster.cutAllPower();
+    cluster.runForMillis(1_000);
+    cluster.disks.clear();
+
+    IntStream.range(0, 3).forEach(cluster::start);
+    cluster.waitUntilReady();
+
+    assertThat(getClusterName(cluster)).isNotEqualTo(firstName);
   }
 
   @Test
@@ -89,6 +138,7 @@ class ClusterIdentityTest {
     String firstName = getClusterName(cluster);
     cluster.cutAllPower();
     cluster.disks.remove(0);
+    cluster.hostDisks.clear();
     cluster.start(0);
     cluster.runForMillis(10_000);
 
@@ -112,6 +162,7 @@ class ClusterIdentityTest {
     addNodes(cluster, 1, 2);
     cluster.cutPower(0);
     SimulatedDisk currentDisk = cluster.disks.put(0, oldDisk);
+    cluster.hostDisks.clear();
 
     if (startsAlone) {
       cluster.cutAllPower();
@@ -137,6 +188,7 @@ class ClusterIdentityTest {
     cluster.cutAllPower();
     cluster.runForMillis(1_000);
     cluster.disks.put(0, oldDisk);
+    cluster.hostDisks.clear();
 
     for (int nodeId = 0; nodeId < 3; nodeId++) {
       cluster.start(nodeId);
@@ -156,6 +208,7 @@ class ClusterIdentityTest {
     cluster.cutAllPower();
     cluster.runForMillis(1_000);
     cluster.disks.put(0, oldDisk);
+    cluster.hostDisks.clear();
     LegacyClusterFile.downgradeFile(cluster, 0);
 
     cluster.start(0);
@@ -173,6 +226,7 @@ class ClusterIdentityTest {
     drainSecondNode(cluster);
     cluster.append(5);
     cluster.kill(0);
+    cluster.hostDisks.clear();
     LegacyClusterFile.downgradeFile(cluster, 0);
 
     cluster.start(0);
@@ -181,9 +235,6 @@ class ClusterIdentityTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A2: a sole node cannot know that a new seed has not rejoined since its drain",
-      withExceptions = AssertionError.class)
   void soleNodeResumesWithoutANewSeedThatWasDrained() {
     LogCluster cluster = new LogCluster(1, 22);
     cluster.start(1);
@@ -192,6 +243,42 @@ class ClusterIdentityTest {
     cluster.seeds.put(1, cluster.getAddress(1));
 
     restartAll(cluster);
+
+    cluster.assertNothingLost();
+  }
+
+  @Test
+  void soleNodeResumesWithFewerSeedsThanBefore() {
+    LogCluster cluster = new LogCluster(3, 25);
+    drainSecondNode(cluster);
+    assertThat(cluster.await(cluster.logs.get(0).submit(new Command.Drain(2)))).isTrue();
+    cluster.await(cluster.logs.get(2).getRemoval());
+    cluster.kill(2);
+    cluster.seeds.remove(2);
+
+    restartAll(cluster);
+
+    cluster.assertNothingLost();
+  }
+
+  @Test
+  void emptyNodeJoinsAfterItHasTakenTheOldBranchOfADrainingNode() {
+    LogCluster cluster = new LogCluster(2, 26);
+    // Node 1 stays in the cluster for its input, which no dataflow consumes here.
+    cluster.append(4);
+    assertThat(cluster.await(cluster.logs.get(0).submit(new Command.Drain(1)))).isTrue();
+    cluster.runForMillis(2_000);
+    cluster.kill(1);
+    cluster.network.blockLink(0, 2);
+    cluster.start(2);
+    cluster.runForMillis(500);
+    cluster.cutAllPower();
+    cluster.runForMillis(1_000);
+    cluster.network.healPartitions();
+
+    IntStream.range(0, 3).forEach(cluster::start);
+    cluster.runForMillis(1_500);
+    cluster.kill(1);
 
     cluster.assertNothingLost();
   }
@@ -224,6 +311,7 @@ class ClusterIdentityTest {
     cluster.cutAllPower();
     cluster.runForMillis(1_000);
     SimulatedDisk currentDisk = cluster.disks.put(0, oldDisk);
+    cluster.hostDisks.clear();
 
     for (int nodeId : List.of(0, 2, 3)) {
       cluster.start(nodeId);
@@ -410,9 +498,6 @@ class ClusterIdentityTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A5: a copy with one unchanged address is taken for its original",
-      withExceptions = AssertionError.class)
   void copyStartsOnTheAddressOfANodeThatWasDrainedSince() {
     LogCluster original = new LogCluster(3, 19);
     LogCluster copy = new LogCluster(original, OTHER_HOST_ID);

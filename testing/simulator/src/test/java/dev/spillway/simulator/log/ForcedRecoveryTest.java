@@ -79,8 +79,8 @@ class ForcedRecoveryTest {
         .anyMatch(name -> name.matches("abandoned-.*-raft-.*"));
   }
 
-  @Test
-  void recoveryDuringAPartitionDoesNotDisturbTheOriginal() {
+  /** Returns node 0, which has forced a recovery during a partition that healed 5 s ago. */
+  private ReplicatedLog recoverDuringPartition() {
     cluster.kill(0);
     for (int nodeId : List.of(1, 2)) {
       cluster.network.blockLink(0, nodeId);
@@ -91,6 +91,12 @@ class ForcedRecoveryTest {
     cluster.waitUntil(recovered::isServing);
     cluster.network.healPartitions();
     cluster.runForMillis(5_000);
+    return recovered;
+  }
+
+  @Test
+  void recoveryDuringAPartitionDoesNotDisturbTheOriginal() {
+    var _ = recoverDuringPartition();
     cluster.append(20);
 
     cluster.cutAllPower();
@@ -102,6 +108,16 @@ class ForcedRecoveryTest {
     cluster.start(0);
 
     cluster.assertNothingLost();
+  }
+
+  @Test
+  void recoveredNodeServesOnlyWhileItHearsNoLeaderOfTheOriginal() {
+    ReplicatedLog recovered = recoverDuringPartition();
+
+    assertThat(recovered.isServing()).isFalse();
+    assertThat(recovered.getUnreadyReason().orElse("")).contains("forced recovery");
+    cluster.cutAllPower();
+    cluster.waitUntil(recovered::isServing);
   }
 
   @Test

@@ -28,6 +28,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -52,6 +53,7 @@ final class LogCluster {
   final SplittableRandom random;
   final SimulatedNetwork network;
   final Map<Integer, SimulatedDisk> disks = new TreeMap<>();
+  final Map<Address, SimulatedDisk> hostDisks = new HashMap<>();
   final Map<Integer, SimulatedProcess> processes = new TreeMap<>();
   final Map<Integer, ReplicatedLog> logs = new TreeMap<>();
   final Map<Integer, SimulatedClock> clocks = new TreeMap<>();
@@ -140,6 +142,9 @@ final class LogCluster {
                 process.createScheduler(slow),
                 raftDiskDecorator.apply(disk.mount(process, "raft")),
                 disk.mount(process, "chunks"),
+                hostDisks
+                    .computeIfAbsent(address, _ -> new SimulatedDisk(new SplittableRandom(nodeId)))
+                    .mount(process, "host"),
                 new PrometheusRegistry()));
     processes.put(nodeId, process);
     logs.put(nodeId, log);

@@ -246,6 +246,7 @@ class ResultSegmentTest {
                 process.createScheduler(delay),
                 disk.mount(process, "raft"),
                 disk.mount(process, "chunks"),
+                disk.mount(process, "chunks"),
                 new PrometheusRegistry()));
     store.start();
   }

@@ -7,13 +7,13 @@ import dev.spillway.log.state.Command;
 import dev.spillway.simulator.environment.SimulatedDisk;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No change of the voters costs the live majority, or the ability to resume after a restart. */
 class VoterChangeTest {
@@ -91,9 +91,6 @@ class VoterChangeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "H3: four voters resume only if all return",
-      withExceptions = AssertionError.class)
   void anyFourOfFiveNodesResumeWhileARestartedNodeHasNoVote() {
     LogCluster cluster = new LogCluster(5, 4);
     cluster.append(5);
@@ -103,6 +100,54 @@ class VoterChangeTest {
     cluster.cutAllPower();
     IntStream.range(0, 4).forEach(cluster::start);
     cluster.assertNothingLost();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4})
+  void anyFourOfFiveNodesResumeAtAnyTimeAfterARestartEvenWithAnOldDisk(int missingId) {
+    for (int delayMillis = 0; delayMillis < 300; delayMillis += 15) {
+      LogCluster cluster = new LogCluster(5, delayMillis);
+      cluster.append(5);
+      int oldId = (missingId + 1 + cluster.random.nextInt(4)) % 5;
+      SimulatedDisk oldDisk = cluster.disks.get(oldId).copyDurableContent();
+      if (delayMillis % 2 == 1) {
+        cluster.kill(4);
+        cluster.runForMillis(4_000);
+      }
+      cluster.append(5);
+      cluster.kill(3);
+      cluster.start(3);
+      cluster.runForMillis(delayMillis);
+      cluster.cutAllPower();
+      cluster.disks.put(oldId, oldDisk);
+
+      IntStream.range(0, 5).filter(nodeId -> nodeId != missingId).forEach(cluster::start);
+
+      cluster.assertNothingLost();
+    }
+  }
+
+  @Test
+  void nodeIsNotReadyWhileItsRaftHasStopped() {
+    LogCluster cluster = new LogCluster(3, 7);
+    fillDisk(cluster, 2);
+    cluster.runForMillis(5_000);
+
+    assertThat(cluster.logs.get(2).getUnreadyReason().orElse("")).contains("Raft log");
+    cluster.disks.get(2).setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES);
+    cluster.waitUntilReady();
+    cluster.kill(1);
+    cluster.append(5);
+  }
+
+  @Test
+  void nodeIsNotReadyWhileItsRaftIsBlocked() {
+    LogCluster cluster = new LogCluster(3, 8);
+    cluster.consensusLoops.get(2).stall(TimeUnit.SECONDS.toNanos(20));
+    cluster.runForMillis(15_000);
+
+    assertThat(cluster.logs.get(2).getUnreadyReason().orElse("")).contains("blocked");
+    cluster.waitUntilReady();
   }
 
   @Test

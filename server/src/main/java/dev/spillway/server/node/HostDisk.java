@@ -1,0 +1,40 @@
+package dev.spillway.server.node;
+
+import dev.spillway.log.config.LogConfig;
+import dev.spillway.transport.Disk;
+import dev.spillway.transport.DiskFile;
+import dev.spillway.transport.FileDisk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** A sibling of the data directory. Most nodes need none, so its first file creates it. */
+final class HostDisk implements Disk {
+  private final Path directory;
+
+  HostDisk(Path dataDirectory) {
+    directory =
+        Path.of(dataDirectory.toAbsolutePath().normalize() + LogConfig.HOST_DIRECTORY_SUFFIX);
+  }
+
+  @Override
+  public List<String> listFiles() throws IOException {
+    return Files.isDirectory(directory) ? new FileDisk(directory).listFiles() : List.of();
+  }
+
+  @Override
+  public DiskFile open(String name) throws IOException {
+    return new FileDisk(directory).open(name);
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    Files.deleteIfExists(directory.resolve(name));
+  }
+
+  @Override
+  public long getFreeBytes() {
+    return directory.toFile().getUsableSpace();
+  }
+}
