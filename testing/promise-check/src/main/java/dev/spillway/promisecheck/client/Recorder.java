@@ -21,6 +21,7 @@ import org.apache.kafka.common.TopicPartition;
  */
 public final class Recorder {
   private static final long RECOVERY_TIMEOUT_MILLIS = 60_000;
+  private static final long FINAL_TIMEOUT_MILLIS = 1_200_000;
   private static final long POLL_INTERVAL_MILLIS = 250;
   private static final int HTTP_PRODUCER_COUNT = 24;
   private static final String POLL_READER = "poll";
@@ -202,16 +203,27 @@ public final class Recorder {
     }
   }
 
-  /** Records a timeout instead of throwing, so that the rest of the history is still checked. */
+  /**
+   * Records a wait above {@link #RECOVERY_TIMEOUT_MILLIS} as an error, but continues it until
+   * {@link #FINAL_TIMEOUT_MILLIS} after the load, so that a late result is not reported as lost.
+   */
   private void waitUntil(String description, Condition condition) throws InterruptedException {
-    long deadlineMillis = System.currentTimeMillis() + RECOVERY_TIMEOUT_MILLIS;
+    if (!pollCondition(condition, System.currentTimeMillis() + RECOVERY_TIMEOUT_MILLIS)) {
+      session.record(new Entry.ClientError("recorder", "timeout while waiting for " + description));
+      if (!pollCondition(condition, session.getLoadEndMillis() + FINAL_TIMEOUT_MILLIS)) {
+        session.record(new Entry.ClientError("recorder", "stopped waiting for " + description));
+      }
+    }
+  }
+
+  private static boolean pollCondition(Condition condition, long deadlineMillis)
+      throws InterruptedException {
     while (!condition.isMet()) {
       if (System.currentTimeMillis() > deadlineMillis) {
-        session.record(
-            new Entry.ClientError("recorder", "timeout while waiting for " + description));
-        return;
+        return false;
       }
       Thread.sleep(POLL_INTERVAL_MILLIS);
     }
+    return true;
   }
 }
