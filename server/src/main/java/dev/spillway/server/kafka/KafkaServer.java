@@ -142,9 +142,7 @@ public final class KafkaServer implements AutoCloseable {
     dispatcher.addRoute(
         ApiKeys.FETCH, 12, new FetchHandler(node, cache, limits.maxResponseBytes()));
     dispatcher.addRoute(
-        ApiKeys.LIST_OFFSETS,
-        6,
-        new ConcurrencyLimiter(new ListOffsetsHandler(node.getResults(), cache)));
+        ApiKeys.LIST_OFFSETS, 6, new ConcurrencyLimiter(new ListOffsetsHandler(node, cache)));
     dispatcher.addRoute(ApiKeys.METADATA, 12, new ConcurrencyLimiter(new MetadataHandler(cache)));
     dispatcher.addImmediateRoute(ApiKeys.CREATE_TOPICS, 7, topics::createTopics);
     dispatcher.addRoute(

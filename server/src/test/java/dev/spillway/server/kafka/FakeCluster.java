@@ -217,7 +217,7 @@ final class FakeCluster implements AutoCloseable {
 
     @Override
     public CompletableFuture<?> awaitLatestCluster() {
-      return CompletableFuture.completedFuture(null);
+      return CompletableFuture.runAsync(() -> {}, valueSequencer);
     }
 
     @Override

@@ -70,6 +70,27 @@ class FetchTest {
   }
 
   @Test
+  void offsetLookupsIncludeRowsThatThisNodeHasNotAppliedYet() {
+    try (var consumer = cluster.createConsumer(Map.of())) {
+      publishAtNextBarrier(2999);
+      assertThat(consumer.offsetsForTimes(Map.of(PARTITION, 2000L)).get(PARTITION))
+          .isNotNull()
+          .returns(3L, found -> found.offset());
+      publishAtNextBarrier(3999);
+      assertThat(consumer.endOffsets(List.of(PARTITION))).containsEntry(PARTITION, 5L);
+    }
+  }
+
+  private void publishAtNextBarrier(long timestampMillis) {
+    cluster.valueSequencer =
+        barrier -> {
+          cluster.valueSequencer = Runnable::run;
+          cluster.streams.publishRows(0, timestampMillis, "late");
+          barrier.run();
+        };
+  }
+
+  @Test
   void oldClientGetsOnlyTheRowsAroundGaps() throws Exception {
     var fetch = createFetch(3, 0);
     fetch.topics().getFirst().partitions().getFirst().setPartitionMaxBytes(1);

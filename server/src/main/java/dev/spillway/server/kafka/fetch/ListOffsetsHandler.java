@@ -1,5 +1,6 @@
 package dev.spillway.server.kafka.fetch;
 
+import dev.spillway.server.api.NodeService;
 import dev.spillway.server.api.ResultStreams;
 import dev.spillway.server.api.ResultStreams.TimedOffset;
 import dev.spillway.server.kafka.metadata.ClusterMetadata;
@@ -10,31 +11,46 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 
-/** Answers ListOffsets: the earliest offset, the latest, or the first at or after a time. */
+/**
+ * Answers ListOffsets: the earliest offset, the latest, or the first at or after a time. The answer
+ * includes every row that was published before the request, also if only another node has served
+ * it.
+ */
 public final class ListOffsetsHandler implements ApiHandler {
   private static final int UNKNOWN = -1;
 
+  private final NodeService node;
   private final ResultStreams results;
   private final MetadataCache cache;
 
-  public ListOffsetsHandler(ResultStreams results, MetadataCache cache) {
-    this.results = results;
+  public ListOffsetsHandler(NodeService node, MetadataCache cache) {
+    this.node = node;
+    this.results = node.getResults();
     this.cache = cache;
   }
 
   @Override
   public CompletableFuture<ListOffsetsResponseData> handle(Request request) {
+    var topics = request.parseBody(ListOffsetsRequestData::new).topics();
+    Request.checkEntryCount(topics.stream().mapToInt(topic -> topic.partitions().size()).sum());
+    return node.awaitLatestCluster()
+        .handle((_, failure) -> failure == null)
+        .thenComposeAsync(
+            isCurrent -> listOffsets(request, topics, isCurrent), request.getEventLoop());
+  }
+
+  private CompletableFuture<ListOffsetsResponseData> listOffsets(
+      Request request, List<ListOffsetsTopic> topics, boolean isCurrent) {
     ClusterMetadata metadata = cache.getMetadata();
     var response = new ListOffsetsResponseData();
     List<CompletableFuture<?>> lookups = new ArrayList<>();
-    var topics = request.parseBody(ListOffsetsRequestData::new).topics();
-    Request.checkEntryCount(topics.stream().mapToInt(topic -> topic.partitions().size()).sum());
     for (var topic : topics) {
       var topicResponse = new ListOffsetsTopicResponse().setName(topic.name());
       response.topics().add(topicResponse);
@@ -45,7 +61,7 @@ public final class ListOffsetsHandler implements ApiHandler {
         var access = StreamAccess.resolve(metadata, request.getSession(), topic.name(), index);
         if (!access.isGranted()) {
           entry.setErrorCode(access.error().code());
-        } else if (!metadata.isServing()) {
+        } else if (!isCurrent || !metadata.isServing()) {
           entry.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
         } else {
           lookups.add(

@@ -1,0 +1,9 @@
+# N24: the interrupt status of one UDF call failed the next
+
+**Found by** the independent SQL tester. A UDF called `Thread.currentThread().interrupt()` in a catch block. The next interruptible call in that executor, for another table, threw, and its valid record became a dead letter.
+
+**Cause.** Calls share the executor's thread, and nothing cleared its status.
+
+**Fix.** `UdfInvoker` clears it after every call. The executor itself never interrupts that thread.
+
+**Test.** `DeadLetterTest.theInterruptStatusThatAUdfSetsReachesNoLaterCall`.
