@@ -42,4 +42,10 @@ public record BatchRange(
 
   /** The poison reason of a record whose dead letter is published already, and needs no other. */
   public static final String PUBLISHED_REASON = "(published)";
+
+  /**
+   * The key in {@code poisonReasons} of records for which an earlier release has committed the dead
+   * letters of the table. Each view reports such a record itself if it is invalid now.
+   */
+  public static final int FINAL_TABLE_DEAD_LETTERS = 0;
 }

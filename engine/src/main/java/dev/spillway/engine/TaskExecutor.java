@@ -235,15 +235,17 @@ public final class TaskExecutor {
       List<BatchRange> ranges, int rangeIndex, int firstValue, int batchEnd, TaskOutput output) {
     BatchRange range = ranges.get(rangeIndex);
     String tablePoisonReason = poisonReasons.get(-plan.table().id());
+    boolean isReportedByViews =
+        tablePoisonReason != null || poisonReasons.containsKey(BatchRange.FINAL_TABLE_DEAD_LETTERS);
     for (int index = 0; index < range.recordCount(); index++) {
       long text = reader.getValue(firstValue + index);
-      String reason = tablePoisonReason == null ? decodeRecord(text) : null;
+      String reason = tablePoisonReason == null ? decodeRecord(text) : tablePoisonReason;
       int recordIndex = range.firstRecord() + index;
-      if (tablePoisonReason != null) {
+      if (reason != null && isReportedByViews) {
         // Other scans and copies may precede the mark, and only a view's dead letters have a
         // digest.
         for (int viewIndex = 0; viewIndex < views.length; viewIndex++) {
-          output.rejectRecord(range, recordIndex, viewIndex, tablePoisonReason, getPayload(text));
+          output.rejectRecord(range, recordIndex, viewIndex, reason, getPayload(text));
         }
       } else if (reason != null) {
         output.rejectRecord(range, recordIndex, TaskOutput.ALL_VIEWS, reason, getPayload(text));

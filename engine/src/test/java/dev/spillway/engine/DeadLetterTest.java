@@ -23,6 +23,7 @@ import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
@@ -150,6 +151,29 @@ class DeadLetterTest {
 
     assertThat(Thread.interrupted()).isFalse();
     assertThat(pipeline.getRows(1)).containsExactly("{'k0':1}", "{'k0':2}", "{'k0':3}");
+  }
+
+  @Test
+  void viewsReportAnInvalidRecordThatTheFinalDeadLettersOfItsTableLack() {
+    BatchRange input = createRange(0, 0, List.of("{'id':1}", "{'id':"));
+    BatchRange marked =
+        new BatchRange(
+            input.batch(),
+            0,
+            0,
+            input.arrivalMillis(),
+            2,
+            0,
+            2,
+            Map.of(BatchRange.FINAL_TABLE_DEAD_LETTERS, BatchRange.PUBLISHED_REASON));
+    TablePlan plan = createPlan(new ViewBuilder(List.of(ID)));
+    Combiner combiner = new Combiner(plan);
+    combiner.add(new TaskExecutor(plan, Pipeline.UDFS).execute(List.of(marked)));
+    WindowMerger merger = new WindowMerger(-1, Optional.empty(), BatchSize.MAX_ROW_BYTES);
+
+    merger.add(combiner.split(-1, 1)[0]);
+
+    assertThat(merger.finish(0, 1000).encodeAll().rowCount()).isEqualTo(1);
   }
 
   @Test

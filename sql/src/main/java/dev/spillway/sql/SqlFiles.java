@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -44,6 +45,17 @@ public final class SqlFiles {
   /** {@code name} is for messages. */
   public record File(String name, String text, boolean isChanged) {}
 
+  /**
+   * What a cluster knows of the files that it applied last.
+   *
+   * @param statementKeys their {@link #listStatementKeys}
+   * @param unlistedTargets the {@link #listTargets} of those that were removed from the list, and
+   *     of none that was edited
+   * @param isComplete false if a changed file may be an edit of one whose statements are unknown
+   */
+  public record History(
+      Set<String> statementKeys, Set<String> unlistedTargets, boolean isComplete) {}
+
   /** In the order of their dependencies. */
   private enum Kind {
     UNSUPPORTED,
@@ -53,15 +65,24 @@ public final class SqlFiles {
   }
 
   private record Target(Kind kind, String name) {
-    /** Identifies the present text of a table or view. */
+    /** Identifies the present text of a table or view, or the method of a function. */
     Optional<String> findDefinitionKey(Catalog catalog) {
-      Optional<String> sql =
-          switch (kind) {
-            case TABLE -> catalog.findTable(name).map(TableDefinition::sql);
-            case VIEW -> catalog.findView(name).map(ViewDefinition::sql);
-            default -> Optional.empty();
-          };
-      return sql.map(text -> DEFINITION_PREFIX + UUID.nameUUIDFromBytes(text.getBytes(UTF_8)));
+      return findText(catalog)
+          .map(text -> DEFINITION_PREFIX + UUID.nameUUIDFromBytes(text.getBytes(UTF_8)));
+    }
+
+    Optional<String> findText(Catalog catalog) {
+      return switch (kind) {
+        case TABLE -> catalog.findTable(name).map(TableDefinition::sql);
+        case VIEW -> catalog.findView(name).map(ViewDefinition::sql);
+        case FUNCTION ->
+            catalog
+                .findFunction(name)
+                .map(
+                    function ->
+                        String.join(" ", name, function.className(), function.methodName()));
+        case UNSUPPORTED -> Optional.empty();
+      };
     }
 
     String formatKey() {
@@ -116,14 +137,64 @@ public final class SqlFiles {
         .collect(Collectors.toSet());
   }
 
+  /** Returns the kind and name of each definition that the selected files name. */
+  public Set<String> listTargets(IntPredicate isFileIndexSelected) {
+    return steps.stream()
+        .filter(step -> isFileIndexSelected.test(step.fileIndex))
+        .map(step -> step.target.formatKey())
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * Replaces {@link #applyTo} for applied files, and finds the definitions that still have their
+   * text.
+   */
+  public void adoptDefinitions(Catalog catalog) {
+    steps.stream()
+        .collect(Collectors.groupingBy(Step::target))
+        .forEach(
+            (target, history) -> {
+              if (matchesDefinition(catalog, target, history)) {
+                target.findDefinitionKey(catalog).ifPresent(definitionKeys::add);
+              }
+            });
+  }
+
+  private static boolean matchesDefinition(Catalog catalog, Target target, List<Step> history) {
+    if (target.kind == Kind.FUNCTION) {
+      return catalog
+          .findFunction(target.name)
+          .map(
+              function ->
+                  function.className().replace('$', '.') + "." + function.methodName() + "'")
+          .filter(
+              method ->
+                  history.stream()
+                      .anyMatch(step -> step.statement.text().replace('$', '.').contains(method)))
+          .isPresent();
+    }
+    // The text of a table is its CREATE statement and the ALTER statements since.
+    String remainder = target.findText(catalog).orElse("") + ";\n";
+    for (Step step : history) {
+      String prefix = step.statement.text() + ";\n";
+      remainder = remainder.startsWith(prefix) ? remainder.substring(prefix.length()) : remainder;
+    }
+    return remainder.isEmpty();
+  }
+
   /** The reason of a {@link SqlException} names the file and the position, if there is one. */
-  public Catalog applyTo(Catalog catalog, Set<String> previousKeys, SqlPlanner planner) {
+  public Catalog applyTo(Catalog catalog, History previous, SqlPlanner planner) {
+    Set<String> previousKeys = previous.statementKeys;
     Set<String> removedKeys = new HashSet<>(previousKeys);
     removedKeys.removeAll(listStatementKeys());
+    Set<String> changedTargets = listTargets(fileIndex -> files.get(fileIndex).isChanged);
     Set<String> resetTargets =
         removedKeys.stream()
             .filter(key -> !key.startsWith(DEFINITION_PREFIX))
             .map(key -> key.substring(0, key.lastIndexOf(KEY_SEPARATOR)))
+            .filter(
+                target ->
+                    changedTargets.contains(target) || !previous.unlistedTargets.contains(target))
             .collect(Collectors.toSet());
     List<Step> selected = new ArrayList<>();
     Set<Target> ownedTargets = new HashSet<>();
@@ -132,9 +203,7 @@ public final class SqlFiles {
         .forEach(
             (target, history) -> {
               boolean isOwned =
-                  target.kind != Kind.FUNCTION
-                      && target.findDefinitionKey(catalog).stream()
-                          .allMatch(previousKeys::contains);
+                  target.findDefinitionKey(catalog).stream().allMatch(previousKeys::contains);
               List<Step> targetSteps =
                   selectTargetSteps(history, resetTargets.contains(target.formatKey()), isOwned);
               selected.addAll(targetSteps);
@@ -143,7 +212,7 @@ public final class SqlFiles {
               }
             });
     Catalog result =
-        resetTargets.isEmpty() && hasOnlyAppendedFiles(previousKeys)
+        previous.isComplete && resetTargets.isEmpty() && hasOnlyAppendedFiles(previousKeys)
             ? applyInOrder(catalog, planner)
             : applySteps(selected, catalog, planner);
     ownedTargets.forEach(target -> target.findDefinitionKey(result).ifPresent(definitionKeys::add));

@@ -179,6 +179,9 @@ class EnvelopeTest {
       textBlock =
           """
       payload | STRING | {'schema':{},'payload':{'id':1,'payload':'x'}} | 1
+      payload | STRING | {'schema':{},'payload':{'after':{'id':1},'source':{},'op':'c'}} | 1
+      payload | STRING | {'schema':{},'payload':{'before':{'id':1},'source':{},'op':'d'}} | 1
+      payload | STRING | {'payload':{'after':{'id':1}}} | 0
       event | STRING | {'Event':{'id':1,'event':'click'}} | 1
       `value` | DOUBLE | {'key':'k','value':{'id':1}} | 1
       before | BIGINT | {'before':null,'after':{'id':1,'before':3},'op':'c'} | 1

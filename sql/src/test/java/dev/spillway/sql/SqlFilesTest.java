@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Column;
+import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -88,6 +89,22 @@ class SqlFilesTest {
   }
 
   @Test
+  void editedIfNotExistsReplacesAFunctionThatTheFilesCreated() {
+    String file =
+        "CREATE FUNCTION IF NOT EXISTS f AS 'dev.spillway.sql.%s';"
+            + TABLE
+            + "CREATE "
+            + RandomDdl.formatView("IF NOT EXISTS v", "t", "f(a)");
+    applyFiles(List.of(file.formatted("SampleFunctions.requirePositive")));
+
+    applyFiles(List.of(file.formatted("ReplacementTest.negate")));
+
+    assertThat(catalog.views().getFirst().listFunctions())
+        .extracting(FunctionDefinition::methodName)
+        .containsExactly("negate");
+  }
+
+  @Test
   void dropAndCreateInTwoNewFilesStartANewView() {
     String view = "CREATE " + RandomDdl.formatView("v", "t", "a");
     applyFiles(List.of(TABLE + view));
@@ -157,7 +174,7 @@ class SqlFilesTest {
                         new SqlFiles.File(
                             texts.indexOf(text) + ".sql", text, !appliedTexts.contains(text)))
                 .toList());
-    catalog = files.applyTo(catalog, statementKeys, PLANNER);
+    catalog = files.applyTo(catalog, new SqlFiles.History(statementKeys, Set.of(), true), PLANNER);
     appliedTexts = texts;
     statementKeys = files.listStatementKeys();
   }

@@ -130,14 +130,32 @@ final class WrapperCheck {
     if (!presentColumns.stream().allMatch(this::isAmbiguousColumn)) {
       return;
     }
+    checkDebeziumRows(name, value);
     Set<String> columns = listColumns(value);
     if (Objects.requireNonNull(root.findColumnIgnoringCase(name)).type.kind() == TypeKind.STRING
         && !columns.contains(JsonMember.foldCase(name))) {
       return;
     }
+    checkColumns(name, value, "", columns);
+  }
+
+  /** Connect's envelope can hold that of Debezium. */
+  private void checkDebeziumRows(String name, long value) {
+    JsonCursor cursor = new JsonCursor(arena);
+    if (cursor.getFirstByte(value) == '{'
+        && cursor.findMemberIgnoringCase(value, Envelope.OPERATION_NAME) >= 0
+        && cursor.findMemberIgnoringCase(value, "source") >= 0) {
+      for (String row : List.of("after", "before")) {
+        checkColumns(
+            name, value, row + ".", listColumns(cursor.findMemberIgnoringCase(value, row)));
+      }
+    }
+  }
+
+  private void checkColumns(String name, long value, String pathPrefix, Set<String> columns) {
     for (String column : columns) {
       if (!isAmbiguousColumn(column)) {
-        throw createException(name, value, column);
+        throw createException(name, value, pathPrefix + column);
       }
     }
   }

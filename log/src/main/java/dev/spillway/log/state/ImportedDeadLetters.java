@@ -17,8 +17,8 @@ import java.util.TreeMap;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * The records whose dead letters release 0.1.0 has published, in input that is aggregated again.
- * There can be many millions, so each takes two bytes or less.
+ * The records whose dead letters an earlier release has committed, in input that a view still
+ * needs. There can be many millions, so each takes two bytes or less.
  */
 public final class ImportedDeadLetters {
   /** The number of offsets that one bitmap covers. */

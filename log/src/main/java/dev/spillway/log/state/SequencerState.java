@@ -105,7 +105,7 @@ public final class SequencerState {
   }
 
   /**
-   * Returns whether input of entry version 3 must be aggregated again, and the records that are
+   * Returns whether input of an earlier release must still be aggregated, and the records that are
    * dead letters already have no marks yet. Meanwhile input is refused, and nothing may be
    * aggregated.
    */
@@ -182,8 +182,15 @@ public final class SequencerState {
     if (isReplayingVersion3() && entry.version() > 4) {
       isImportingDeadLetters = windows.reopenDeadLetters();
     }
+    boolean isUpgrade = entry.version() > Math.max(5, entryVersion);
     entryVersion = entry.version();
     advanceTime(entry.timeMillis());
+    if (isUpgrade) {
+      for (FinalDeadLetters deadLetters : FinalDeadLetters.listGroups(windows)) {
+        deadLetters.markInput(importedDeadLetters, timeMillis);
+        isImportingDeadLetters |= !deadLetters.listChunkIds().isEmpty();
+      }
+    }
     windows.closeSlices(timeMillis);
 
     int membershipEpoch = getMembership().getEpoch();

@@ -92,6 +92,23 @@ class CatalogSwitchTest {
         .containsExactly(1, expectedCount, 2);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "N76: an added column changes the wrapper check within a window",
+      withExceptions = AssertionError.class)
+  void addedColumnDoesNotReachAnOpenWindow() {
+    TableDefinition table = defineTable(TABLE_ID, "id");
+    setTable(table);
+    sequencer.append(ANONYMOUS, 1, 0);
+    List<Column> columns =
+        List.of(table.columns().getFirst(), new Column(List.of("coupon"), DataType.INT));
+    setTable(new TableDefinition(TABLE_ID, table.name(), "", false, columns, List.of()));
+    sequencer.timeMillis = START + 900;
+    sequencer.append(ANONYMOUS, 1, 0);
+
+    assertThat(windows.getSlices()).extracting(slice -> slice.plan().table()).containsOnly(table);
+  }
+
   private void setTable(TableDefinition table) {
     Catalog catalog =
         new Catalog(99, List.of(table), sequencer.state.getCatalog().views(), List.of());

@@ -54,6 +54,28 @@ class ImportedDeadLettersTest {
     assertThat(encodeState().remaining()).isLessThan(2_100_000);
   }
 
+  @Test
+  void upgradeMarksTheInputOfALateViewWhoseTableHasCommittedItsDeadLetters() {
+    SequencerFixture sequencer = new SequencerFixture(SequencerFixture.createView(2, 1_000));
+    sequencer.entryVersion = 5;
+    long startMillis = sequencer.timeMillis;
+    sequencer.append(ProducerKey.ANONYMOUS, 5, 0);
+    sequencer.advanceTo(startMillis + 1_000);
+    sequencer.commitResult(-TABLE_ID, startMillis, 1, 5);
+    sequencer.append(ProducerKey.ANONYMOUS, 3, 0);
+
+    sequencer.entryVersion = SequencerEntry.VERSION;
+    sequencer.advanceTo(startMillis + 9_000);
+
+    assertThat(sequencer.state.isImportingDeadLetters()).isTrue();
+    BatchRange range = new BatchRange(ByteBuffer.allocate(0), 0, 0, 0, 8, 0, 8, null);
+    assertThat(sequencer.state.getImportedDeadLetters().markRanges(TABLE_ID, List.of(range)))
+        .extracting(BatchRange::recordCount, BatchRange::poisonReasons)
+        .containsExactly(
+            tuple(5, Map.of(BatchRange.FINAL_TABLE_DEAD_LETTERS, PUBLISHED_REASON)),
+            tuple(3, null));
+  }
+
   private void addRun(int outputId, long firstOffset, int count) {
     imported.addRecords(
         new Command.ImportDeadLetters(

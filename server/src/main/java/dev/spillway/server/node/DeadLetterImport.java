@@ -1,14 +1,14 @@
 package dev.spillway.server.node;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.log.UnavailableException;
 import dev.spillway.log.state.Command;
+import dev.spillway.log.state.FinalDeadLetters;
 import dev.spillway.log.state.SequencerState;
+import dev.spillway.log.state.Slice;
 import dev.spillway.server.api.ChunkUnavailableException;
 import dev.spillway.server.api.ResultStreams;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.NoSuchElementException;
@@ -19,17 +19,17 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
-import org.apache.kafka.common.record.internal.MemoryRecords;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Marks the records that release 0.1.0 published as dead letters of input that must be aggregated
- * again, so that they are neither counted nor published twice. See {@link
+ * Marks the records that an earlier release made dead letters, in input that a view still needs, so
+ * that they are neither counted nor published twice. See {@link
  * SequencerState#isImportingDeadLetters}. Every node does so, and a repeated mark has no effect.
  */
 record DeadLetterImport(LogAccess log, ResultStreams results) {
-  private static final ObjectMapper JSON = new ObjectMapper();
+
   private static final long READ_TIMEOUT_SECONDS = 8;
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
@@ -40,12 +40,15 @@ record DeadLetterImport(LogAccess log, ResultStreams results) {
 
   record Input(TablePlan plan, long startMillis, long endMillis) {}
 
+  private record UnpublishedRows(List<Long> chunkIds, List<Input> slices) {}
+
   /** Blocks until any node has finished the import. */
   void importDeadLetters() throws IOException, InterruptedException {
     while (!log.isRemoved() && log.read(SequencerState::isImportingDeadLetters).join()) {
       try {
         markRecords(
             results, log.read(DeadLetterImport::listInput).join(), this::isChunkLost, log::submit);
+        markUnpublishedRecords();
         log.submit(new Command.FinishDeadLetterImport()).join();
       } catch (CompletionException e) {
         // A chunk can be archived or expire while it is read.
@@ -55,14 +58,51 @@ record DeadLetterImport(LogAccess log, ResultStreams results) {
           throw e;
         }
         LOG.info(
-            "Cannot import the dead letters of release 0.1.0 yet: {}", e.getCause().toString());
+            "Cannot import the dead letters of the earlier release yet: {}",
+            e.getCause().toString());
         Thread.sleep(RETRY_DELAY);
       }
     }
   }
 
+  private void markUnpublishedRecords() throws IOException {
+    for (UnpublishedRows rows : log.read(DeadLetterImport::listUnpublishedRows).join()) {
+      DeadLetterMarks marks = new DeadLetterMarks(rows.slices);
+      for (long chunkId : rows.chunkIds) {
+        if (!isChunkLost(chunkId)) {
+          marks.addRows(log.call(current -> current.readChunk(chunkId)).join());
+          if (!submitMarks(marks, log::submit)) {
+            return;
+          }
+        }
+      }
+    }
+  }
+
+  /** Returns false if another node has finished the import. */
+  private static boolean submitMarks(
+      DeadLetterMarks marks, Function<Command, CompletableFuture<Boolean>> submitter) {
+    List<CompletableFuture<Boolean>> commits =
+        marks.removeCommands().stream().map(submitter).toList();
+    return commits.stream().allMatch(CompletableFuture::join);
+  }
+
+  private static List<UnpublishedRows> listUnpublishedRows(SequencerState state) {
+    return FinalDeadLetters.listGroups(state.getWindows()).stream()
+        .map(
+            group ->
+                new UnpublishedRows(
+                    group.listChunkIds(), copySlices(group.window().getSlices().stream())))
+        .toList();
+  }
+
+  /** Only release 0.1.0 published dead letters before all views had aggregated their input. */
   private static List<Input> listInput(SequencerState state) {
-    return state.getWindows().getSlices().stream()
+    return copySlices(state.getWindows().getSlices().stream().filter(Slice::hasJointDeadLetters));
+  }
+
+  private static List<Input> copySlices(Stream<Slice> slices) {
+    return slices
         .map(slice -> new Input(slice.plan(), slice.startMillis(), slice.endMillis()))
         .toList();
   }
@@ -103,16 +143,8 @@ record DeadLetterImport(LogAccess log, ResultStreams results) {
         continue;
       }
       offset = Math.max(offset, fetched.get().range().startOffset());
-      for (var batch : MemoryRecords.readableRecords(fetched.get().batches()).batches()) {
-        offset = Math.max(offset, batch.nextOffset());
-        for (var row : batch) {
-          marks.addRow(JSON.readTree(StandardCharsets.UTF_8.decode(row.value()).toString()));
-        }
-      }
-      List<CompletableFuture<Boolean>> commits =
-          marks.removeCommands().stream().map(submitter).toList();
-      if (!commits.stream().allMatch(CompletableFuture::join)) {
-        // Another node has finished the import.
+      offset = Math.max(offset, marks.addRows(fetched.get().batches()));
+      if (!submitMarks(marks, submitter)) {
         return;
       }
     }

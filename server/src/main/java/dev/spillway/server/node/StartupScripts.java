@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,12 @@ public final class StartupScripts {
 
   /** Followed by the digest, the modification time and the name of a file, separated by slashes. */
   private static final String FILE_PREFIX = KEY_PREFIX + "file/";
+
+  /** Followed by the digest of a file, a slash, and a definition that it names. */
+  private static final String TARGET_PREFIX = KEY_PREFIX + "target/";
+
+  /** Is absent if a release before 0.4.0, which recorded less, applied the last files. */
+  private static final String FORMAT_KEY = KEY_PREFIX + "format/2";
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
@@ -104,7 +111,7 @@ public final class StartupScripts {
    */
   void apply(int nodeId, LogAccess log, CatalogService catalogs) throws InterruptedException {
     long takeoverNanos = System.nanoTime() + TAKEOVER_DELAY.toNanos();
-    while (!log.isRemoved() && !log.read(this::findPending).join().isEmpty()) {
+    while (!log.isRemoved() && log.read(state -> needsUpdate(listAppliedKeys(state))).join()) {
       if (System.nanoTime() - takeoverNanos > 0
           || log.read(state -> isFirstMember(state, nodeId)).join()) {
         applyPending(log, catalogs);
@@ -115,8 +122,8 @@ public final class StartupScripts {
 
   private void applyPending(LogAccess log, CatalogService catalogs) {
     try {
-      List<Script> pending = log.readLatest(this::findPending).join();
-      if (pending.isEmpty()) {
+      List<String> latestKeys = log.readLatest(StartupScripts::listAppliedKeys).join();
+      if (!needsUpdate(latestKeys)) {
         return;
       }
       catalogs
@@ -126,7 +133,10 @@ public final class StartupScripts {
                 return (planner, catalog) -> planEdit(planner, catalog, appliedKeys);
               })
           .join();
-      LOG.info("Applied {}", pending.stream().map(Script::file).toList());
+      List<Path> appliedFiles = findPending(latestKeys).stream().map(Script::file).toList();
+      if (!appliedFiles.isEmpty()) {
+        LOG.info("Applied {}", appliedFiles);
+      }
     } catch (CompletionException e) {
       if (e.getCause() instanceof ConfigurationException invalidScript) {
         throw invalidScript;
@@ -141,8 +151,20 @@ public final class StartupScripts {
     }
   }
 
-  private List<Script> findPending(SequencerState state) {
-    return findPending(listAppliedKeys(state));
+  /** Returns whether a file is pending, or these are the last applied files and lack markers. */
+  private boolean needsUpdate(List<String> appliedKeys) {
+    return !findPending(appliedKeys).isEmpty()
+        || (!scripts.isEmpty()
+            && !appliedKeys.contains(FORMAT_KEY)
+            && listLastFiles(appliedKeys).stream().allMatch(last -> hasDigest(last.digest)));
+  }
+
+  private boolean hasDigest(String digest) {
+    return scripts.stream().anyMatch(script -> script.version.digest.equals(digest));
+  }
+
+  private static List<FileVersion> listLastFiles(List<String> appliedKeys) {
+    return streamSuffixes(appliedKeys, FILE_PREFIX).map(FileVersion::parse).toList();
   }
 
   private List<Script> findPending(List<String> appliedKeys) {
@@ -157,11 +179,14 @@ public final class StartupScripts {
 
   /** Returns the change that the files make to a cluster that has {@code appliedKeys}. */
   CatalogService.Edit planEdit(SqlPlanner planner, Catalog base, List<String> appliedKeys) {
-    if (findPending(appliedKeys).isEmpty()) {
+    if (!needsUpdate(appliedKeys)) {
       return new CatalogService.Edit(new PlannedScript(base, Set.of()), Map.of());
     }
-    List<FileVersion> lastFiles =
-        streamSuffixes(appliedKeys, FILE_PREFIX).map(FileVersion::parse).toList();
+    if (findPending(appliedKeys).isEmpty()) {
+      return new CatalogService.Edit(
+          new PlannedScript(base, Set.of()), createMissingMarkers(base, appliedKeys));
+    }
+    List<FileVersion> lastFiles = listLastFiles(appliedKeys);
     List<SqlFiles.File> files = new ArrayList<>();
     for (Script script : scripts) {
       // Up to release 0.2.0, a cluster did not record which files it applied last.
@@ -176,20 +201,59 @@ public final class StartupScripts {
     }
     try {
       SqlFiles sqlFiles = new SqlFiles(files);
-      Set<String> lastStatements =
-          streamSuffixes(appliedKeys, STATEMENT_PREFIX).collect(Collectors.toSet());
+
       return new CatalogService.Edit(
-          new PlannedScript(sqlFiles.applyTo(base, lastStatements, planner), Set.of()),
+          new PlannedScript(sqlFiles.applyTo(base, readHistory(appliedKeys), planner), Set.of()),
           createMarkers(appliedKeys, sqlFiles));
     } catch (SqlException e) {
       throw new ConfigurationException("cannot apply sql.files: " + e.getReason());
     }
   }
 
+  private SqlFiles.History readHistory(List<String> appliedKeys) {
+    List<FileVersion> lastFiles = listLastFiles(appliedKeys);
+    Set<String> unlistedTargets = new HashSet<>();
+    Set<String> editedTargets = new HashSet<>();
+    for (FileVersion last : lastFiles) {
+      if (!hasDigest(last.digest)) {
+        boolean isListed =
+            scripts.stream().anyMatch(script -> script.version.name.equals(last.name));
+        streamSuffixes(appliedKeys, TARGET_PREFIX + last.digest + "/")
+            .forEach((isListed ? editedTargets : unlistedTargets)::add);
+      }
+    }
+    unlistedTargets.removeAll(editedTargets);
+    return new SqlFiles.History(
+        streamSuffixes(appliedKeys, STATEMENT_PREFIX).collect(Collectors.toSet()),
+        unlistedTargets,
+        !lastFiles.isEmpty() || streamSuffixes(appliedKeys, KEY_PREFIX).allMatch(this::hasDigest));
+  }
+
+  /** Records files that an earlier release has applied. */
+  private Map<String, String> createMissingMarkers(Catalog catalog, List<String> appliedKeys) {
+    try {
+      SqlFiles files =
+          new SqlFiles(
+              scripts.stream()
+                  .map(script -> new SqlFiles.File(script.file.toString(), script.text, false))
+                  .toList());
+      files.adoptDefinitions(catalog);
+      Map<String, String> markers = createMarkers(List.of(), files);
+      if (!listLastFiles(appliedKeys).isEmpty()) {
+        // The recorded modification times stay.
+        markers.keySet().removeIf(key -> key.startsWith(FILE_PREFIX));
+      }
+      return markers;
+    } catch (SqlException e) {
+      LOG.warn("This release cannot parse an applied SQL file: {}", e.getReason());
+      return Map.of(FORMAT_KEY, "applied");
+    }
+  }
+
   private void checkNotOlder(Script script, FileVersion last) {
     if (last.name.equals(script.version.name)
         && last.modifiedMillis > script.version.modifiedMillis
-        && scripts.stream().noneMatch(other -> other.version.digest.equals(last.digest))) {
+        && !hasDigest(last.digest)) {
       throw new ConfigurationException(
           ("%s was modified at %s, but the cluster has applied another content from %s; copy that"
                   + " file to this node, or touch this one to apply it")
@@ -203,13 +267,21 @@ public final class StartupScripts {
   private Map<String, String> createMarkers(List<String> appliedKeys, SqlFiles sqlFiles) {
     Map<String, String> markers = new HashMap<>();
     appliedKeys.stream()
-        .filter(key -> key.startsWith(FILE_PREFIX) || key.startsWith(STATEMENT_PREFIX))
+        .filter(
+            key ->
+                Stream.of(FILE_PREFIX, STATEMENT_PREFIX, TARGET_PREFIX).anyMatch(key::startsWith))
         .forEach(key -> markers.put(key, ""));
     Stream.concat(
             scripts.stream()
                 .flatMap(script -> Stream.of(script.formatKey(), script.version.formatKey())),
             sqlFiles.listStatementKeys().stream().map(key -> STATEMENT_PREFIX + key))
         .forEach(key -> markers.put(key, "applied"));
+    for (Script script : scripts) {
+      for (String target : sqlFiles.listTargets(index -> scripts.get(index).equals(script))) {
+        markers.put(TARGET_PREFIX + script.version.digest + "/" + target, "applied");
+      }
+    }
+    markers.put(FORMAT_KEY, "applied");
     return markers;
   }
 

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StartupScriptsTest {
   @TempDir Path directory;
@@ -46,6 +48,69 @@ class StartupScriptsTest {
         .hasMessageContaining("the cluster has applied another content from 1970-01-01T00:00:03Z");
 
     assertThat(listColumnNames()).containsExactly("b");
+  }
+
+  @Test
+  void editedIfNotExistsAppliesAfterAnUpgradeFromRelease2() throws IOException {
+    Path file =
+        writeFile("1.sql", "CREATE TABLE IF NOT EXISTS t (a INT); ALTER TABLE t ADD c INT", 1);
+    startAsRelease2(file);
+    startNode(file);
+
+    startNode(writeFile("1.sql", "CREATE TABLE IF NOT EXISTS t (b INT)", 2));
+
+    assertThat(listColumnNames()).containsExactly("b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void firstEditAfterAnUpgradeKeepsTheTable(boolean startsUnchangedFirst) throws IOException {
+    Path[] files = {
+      writeFile("1.sql", "DROP TABLE IF EXISTS t", 1),
+      writeFile("2.sql", "CREATE TABLE t (a INT)", 1)
+    };
+    startAsRelease2(files);
+    int expectedId = catalog.tables().getFirst().id();
+    if (startsUnchangedFirst) {
+      startNode(files);
+    }
+
+    startNode(
+        writeFile("1.sql", "DROP TABLE IF EXISTS t; -- edited", 2),
+        writeFile("2.sql", "CREATE TABLE t (b INT)", 2));
+
+    assertThat(listColumnNames()).containsExactly("b");
+    assertThat(catalog.tables().getFirst().id()).isEqualTo(expectedId);
+  }
+
+  @Test
+  void unrelatedEditKeepsTheEffectOfAFileThatIsNoLongerListed() throws IOException {
+    Path base = writeFile("base.sql", "CREATE TABLE t (a INT)", 1);
+    startNode(
+        base,
+        writeFile("fix.sql", "ALTER TABLE t ADD b INT", 1),
+        writeFile("other.sql", "CREATE TABLE u (a INT)", 1));
+
+    startNode(base, writeFile("other.sql", "CREATE TABLE u (b INT)", 2));
+    startNode(base, writeFile("other.sql", "CREATE TABLE u (c INT)", 3));
+
+    assertThat(listColumnNames()).containsExactly("a", "b");
+  }
+
+  @Test
+  void statementThatAnEditRemovesIsUndone() throws IOException {
+    Path base = writeFile("base.sql", "CREATE TABLE t (a INT)", 1);
+    startNode(base, writeFile("fix.sql", "ALTER TABLE t ADD b INT", 1));
+
+    startNode(base, writeFile("fix.sql", "CREATE TABLE u (a INT)", 2));
+
+    assertThat(listColumnNames()).containsExactly("a");
+  }
+
+  /** Release 0.2.0 recorded only the digests of the files. */
+  private void startAsRelease2(Path... files) {
+    startNode(files);
+    values.keySet().removeIf(key -> !key.matches("startup-sql/[0-9a-f]{64}"));
   }
 
   private Path writeFile(String name, String text, long modifiedSeconds) throws IOException {
