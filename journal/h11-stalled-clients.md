@@ -1,10 +1,26 @@
-# H11: librdkafka clients stall under overlapping faults (open)
+# H11: librdkafka clients stall under overlapping faults (partly open)
 
 **Found by** the independent history tester: a group stalled for 32 s and its producers for about a minute, while HTTP clients waited about 20 s.
 
-**Tried.** The same schedule ran once on each release, on ten cores of a shared machine. The longest stall of a Kafka producer was 73 s on 0.2.0 and 80 s on 0.3.0, and that of an HTTP producer 27 and 36 s.
-In the run of 0.3.0, 67,092 Kafka events had no answer at the end. On six cores that a build also used, the view with the UDF was still 116 s behind at the end, so its last windows were not checked.
-No cause was found, and no short test shows it yet.
+**Method.** The same schedule ran on 0.3.0 with librdkafka's debug log. On ten shared cores it passed, with 13 s at most. On six, a producer waited 80 s and the group 29 s.
+Two earlier runs without that log, with 73 s on 0.2.0 and 80 s on 0.3.0, had shown no cause.
 
-**A wrong lead.** The checker reported 15 violations in a table that is dropped and created repeatedly. All 15 events were acknowledged before the drop was answered, and so before the new table existed.
-The new table's view reported the start of that same second as its `effective_time`, so the checker expected them there.
+**Producers: exhausted capacity.** The view with eight UDF calls per event fell behind by about 0.8 s each second. From second 53 on the table refused input, as documented, because its results were over 30 s late,
+and admitted some whenever a window was published. librdkafka retries a refusal silently and kept queueing at the full rate, so the age of its oldest message grew.
+An HTTP producer of that test has one request pending and sends less while it is refused, which explains the difference. With 3,000 events/s instead of 22,500, the longest wait was 20 s.
+
+**The group: a sum of waits.**
+
+| Seconds | Wait |
+|---|---|
+| 4.4 | All nodes restart |
+| 7.8 | librdkafka's reconnect backoff, which reaches 6 to 9 s within 2 s of refused connections. Its session of 10 s ends meanwhile, and it joins as a new member |
+| 16.9 | The join waits for the old member's session of 10 s, through three changes of the coordinator. Each change loses up to a sixth of that session |
+
+Five groups with `reconnect.backoff.max.ms=500` and five with the default shared one run. Their longest waits were 6.8 to 18.6 s and 6.8 to 23.5 s. The manual now gives that setting for librdkafka too.
+
+**Our part, open.** A node without contact to the sequencer closes a connection at its Metadata request, so that the client asks another node. librdkafka reconnects at once, and each attempt doubles its backoff:
+after an outage of 3.3 s, a producer stayed away for 10 s from a node that had never stopped. Holding the request would avoid that, but keep clients longer on a node that is cut off. That was not tried.
+`MetadataOutageTest` shows it.
+
+**Wrong guesses.** That the backoff explained the producers too. Events that seemed to be missing from a recreated table were [N25](n25-effective-time-before-creation.md).

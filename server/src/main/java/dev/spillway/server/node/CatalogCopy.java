@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -91,12 +92,11 @@ public final class CatalogCopy {
     writer.writeList(content.scriptKeys, (key, output) -> output.writeString(key));
     Path temporaryFile = file.resolveSibling(FILE_NAME + ".new");
     try {
-      Files.write(
+      Files.deleteIfExists(temporaryFile);
+      Files.createFile(
           temporaryFile,
-          writer.toArray(),
-          StandardOpenOption.CREATE,
-          StandardOpenOption.TRUNCATE_EXISTING,
-          StandardOpenOption.SYNC);
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+      Files.write(temporaryFile, writer.toArray(), StandardOpenOption.SYNC);
       Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException e) {
       LOG.warn("Cannot write {}, so --check will use an older catalog: {}", file, e.toString());

@@ -176,13 +176,14 @@ final class CatalogService implements LogListener {
                           editors.apply(state)))
               .join();
       Edit edit = base.editor.planEdit(planner, base.catalog);
-      if (commitCatalog(base, edit)) {
+      Optional<Long> commitMillis = commitCatalog(base, edit);
+      if (commitMillis.isPresent()) {
         return log.read(
                 state ->
                     new SqlResult(
                         base.catalog,
                         edit.script.catalog(),
-                        getEffectiveMillis(state, base.catalog, edit.script),
+                        getEffectiveMillis(state, base.catalog, edit.script, commitMillis.get()),
                         Map.copyOf(discardedWindows)))
             .join();
       }
@@ -191,7 +192,8 @@ final class CatalogService implements LogListener {
         "the script was not applied: other scripts changed the catalog " + MAX_ATTEMPTS + " times");
   }
 
-  private boolean commitCatalog(Version base, Edit edit) {
+  /** Returns the time of the commit, or nothing if another script has changed the catalog. */
+  private Optional<Long> commitCatalog(Version base, Edit edit) {
     Catalog edited = edit.script.catalog();
     RequestOrder.checkDisjointChanges(base.knownCatalog, base.catalog, edited);
     budget.checkChange(base.catalog, edited);
@@ -202,12 +204,21 @@ final class CatalogService implements LogListener {
     }
     jars.storeJars(edited);
     CatalogChange change = CatalogChange.between(base.catalog, edited);
-    return log.submit(new Command.UpdateCatalog(base.number, change, edit.values)).join();
+    var command = new Command.UpdateCatalog(base.number, change, edit.values);
+    return log.call(
+            current ->
+                current
+                    .submit(command)
+                    .thenApply(
+                        isAccepted ->
+                            Optional.of(current.getState().getTimeMillis())
+                                .filter(_ -> isAccepted)))
+        .join();
   }
 
   /** A repeated statement changes nothing, but the switch of the first one may still be ahead. */
   private static long getEffectiveMillis(
-      SequencerState state, Catalog before, PlannedScript script) {
+      SequencerState state, Catalog before, PlannedScript script, long commitMillis) {
     Catalog after = script.catalog();
     WindowTable windows = state.getWindows();
     Stream<Long> changeTimes =
@@ -222,9 +233,12 @@ final class CatalogService implements LogListener {
                         .findDefinitionStart(id)
                         .orElseGet(() -> windows.getColumnSwitchMillis(id)))
             .filter(startMillis -> startMillis > state.getTimeMillis());
-    return Stream.concat(changeTimes, scheduledTimes)
-        .reduce(Math::max)
-        .orElse(state.getTimeMillis());
+    long effectiveMillis =
+        Stream.concat(changeTimes, scheduledTimes).reduce(Math::max).orElse(commitMillis);
+    // The first window of a new table starts before the table exists.
+    boolean createsTable =
+        after.tables().stream().anyMatch(table -> before.findTable(table.id()).isEmpty());
+    return createsTable ? Math.max(effectiveMillis, commitMillis) : effectiveMillis;
   }
 
   private static boolean isTableRedefined(ViewDefinition view, Catalog before, Catalog after) {

@@ -11,7 +11,9 @@ import dev.spillway.testkit.report.LoadReport;
 import dev.spillway.testkit.workload.LoadSpec;
 import dev.spillway.testkit.workload.RateProfile;
 import dev.spillway.testkit.workload.Workload;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +42,7 @@ class LiveDdlIT {
         run.sleepUntilSecond(2);
         checkViewLifecycle(cluster, windowSeconds);
         checkTableLifecycle(cluster);
+        checkCatalogCopyMode(cluster);
       }
       run.stopSending();
       LoadReport report = run.awaitReport();
@@ -107,5 +110,17 @@ class LiveDdlIT {
             Orders.sendEvents(cluster, 0, Orders.formatEvent("a", 5), "Idempotency-Key", "k")
                 .statusCode())
         .isEqualTo(404);
+
+    Instant beforeCreation = Orders.getTime(cluster.getJson(0, "/v1/status"), "time");
+    String script = Orders.SQL.replaceAll("INTERVAL '[^']*' SECOND", "INTERVAL '1' MINUTE");
+    assertThat(Orders.getTime(cluster.executeSql(0, script), "effective_time"))
+        .isAfterOrEqualTo(beforeCreation);
+  }
+
+  private static void checkCatalogCopyMode(LocalCluster cluster) throws Exception {
+    Path file = cluster.getNode(0).getDirectory().resolve("catalog");
+    await().atMost(LocalCluster.TIMEOUT).until(() -> Files.exists(file));
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+        .isEqualTo("rw-------");
   }
 }
