@@ -4,6 +4,6 @@
 
 **Cause.** Calls share the executor's thread, and nothing cleared its status.
 
-**Fix.** `UdfInvoker` clears it after every call. The executor itself never interrupts that thread.
+**Fix.** `ExecutorUdfLoader` clears it after every call. A first version did so in the engine, which may use no thread. The executor itself never interrupts that thread.
 
-**Test.** `DeadLetterTest.theInterruptStatusThatAUdfSetsReachesNoLaterCall`.
+**Test.** `UdfLoadingTest.interruptStatusEndsWithItsCall`.

@@ -39,14 +39,6 @@ class DeadLetterTest {
 
     private Functions() {}
 
-    public static long setInterrupt(long id) throws InterruptedException {
-      if (Thread.interrupted()) {
-        throw new InterruptedException();
-      }
-      Thread.currentThread().interrupt();
-      return id;
-    }
-
     public static long addLength(long id, String name) {
       CALL_COUNT.incrementAndGet();
       if (name == null) {
@@ -137,20 +129,6 @@ class DeadLetterTest {
         .satisfiesExactly(
             row -> assertThat(row).contains("'view':'v1'", "'offset':2", reason),
             row -> assertThat(row).contains("'view':'v2'", "'offset':2", reason));
-  }
-
-  @Test
-  void theInterruptStatusThatAUdfSetsReachesNoLaterCall() {
-    var function =
-        new FunctionDefinition(
-            "set_interrupt", Functions.class.getName(), "setInterrupt", List.of());
-    var view =
-        new ViewBuilder(List.of(new Expression.UdfCall(DataType.BIGINT, function, List.of(ID))));
-
-    Pipeline pipeline = new Pipeline(createPlan(view), "{'id':1}", "{'id':2}", "{'id':3}");
-
-    assertThat(Thread.interrupted()).isFalse();
-    assertThat(pipeline.getRows(1)).containsExactly("{'k0':1}", "{'k0':2}", "{'k0':3}");
   }
 
   @Test

@@ -109,8 +109,7 @@ final class UdfInvoker implements RowFunction {
     } catch (IllegalAccessException e) {
       throw new IllegalStateException("function " + name + " is not public", e);
     } finally {
-      // An interrupt status that the function has set would fail a later call on this thread.
-      var _ = Thread.interrupted();
+      udfs.finishCall();
       progress.reportStage(EvaluationProgress.NO_CALL);
     }
   }

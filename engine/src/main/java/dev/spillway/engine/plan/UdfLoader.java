@@ -9,6 +9,9 @@ public interface UdfLoader {
   /** Called before each call, on its thread, with the result of {@link #getClassLoader}. */
   default void prepareCall(ClassLoader classLoader) {}
 
+  /** Called after each call, on its thread. */
+  default void finishCall() {}
+
   /** Called for each call that throws {@code cause}. */
   default void reportFailure(FunctionDefinition function, Throwable cause) {}
 }

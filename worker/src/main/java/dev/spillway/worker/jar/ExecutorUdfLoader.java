@@ -72,6 +72,12 @@ public final class ExecutorUdfLoader implements UdfLoader {
     }
   }
 
+  /** An interrupt status that a function has set would fail a later call on this thread. */
+  @Override
+  public void finishCall() {
+    var _ = Thread.interrupted();
+  }
+
   @Override
   public void reportFailure(FunctionDefinition function, Throwable cause) {
     if (isInputReal.getAsBoolean() && failedFunctions.add(function)) {

@@ -73,7 +73,19 @@ class UdfLoadingTest {
         .isInstanceOf(ClassNotFoundException.class);
   }
 
+  @Test
+  void interruptStatusEndsWithItsCall() {
+    ExecutorUdfLoader loader = createLoader();
+    Thread.currentThread().interrupt();
+    loader.finishCall();
+    assertThat(Thread.interrupted()).isFalse();
+  }
+
   private ClassLoader loadFunction() {
+    return createLoader().getClassLoader(new FunctionDefinition("convert", "shop.Rates", "convert", hashes));
+  }
+
+  private ExecutorUdfLoader createLoader() {
     JarDownloader withoutNodes =
         new JarDownloader(
             cache,
@@ -81,8 +93,7 @@ class UdfLoadingTest {
             node -> {
               throw new IOException("unexpected node " + node);
             });
-    return new ExecutorUdfLoader(withoutNodes, () -> true)
-        .getClassLoader(new FunctionDefinition("convert", "shop.Rates", "convert", hashes));
+    return new ExecutorUdfLoader(withoutNodes, () -> true);
   }
 
   private void damageCachedJar() throws IOException {

@@ -115,6 +115,7 @@ class LiveDdlIT {
     String script = Orders.SQL.replaceAll("INTERVAL '[^']*' SECOND", "INTERVAL '1' MINUTE");
     assertThat(Orders.getTime(cluster.executeSql(0, script), "effective_time"))
         .isAfterOrEqualTo(beforeCreation);
+    cluster.executeSql(0, "DROP VIEW totals; DROP TABLE orders");
   }
 
   private static void checkCatalogCopyMode(LocalCluster cluster) throws Exception {
