@@ -3,6 +3,7 @@ package dev.spillway.engine;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.aggregate.OutputState;
+import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.batch.RecordBatchWriter;
 import dev.spillway.engine.result.RowSource;
 import java.nio.ByteBuffer;

@@ -1,5 +1,6 @@
 package dev.spillway.engine;
 
+import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.batch.RecordBatchWriter;
 import dev.spillway.engine.json.JsonOutput;
 import dev.spillway.engine.plan.Aggregate;

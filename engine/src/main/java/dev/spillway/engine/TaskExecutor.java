@@ -4,6 +4,7 @@ import dev.spillway.engine.aggregate.GroupTables;
 import dev.spillway.engine.aggregate.RecordAggregator;
 import dev.spillway.engine.aggregate.UnnestAggregator;
 import dev.spillway.engine.aggregate.ViewAggregator;
+import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.batch.RecordBatchReader;
 import dev.spillway.engine.expression.EvaluationProgress;
 import dev.spillway.engine.expression.ExpressionCompiler;

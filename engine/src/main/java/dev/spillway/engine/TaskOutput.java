@@ -1,6 +1,7 @@
 package dev.spillway.engine;
 
 import dev.spillway.engine.aggregate.GroupTables;
+import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.vector.ByteArena;
 import java.nio.ByteBuffer;

@@ -20,6 +20,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.management.ThreadMXBean;
 import dev.spillway.codec.FormatException;
 import dev.spillway.engine.Plans.ViewBuilder;
+import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;

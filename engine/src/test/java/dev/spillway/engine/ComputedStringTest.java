@@ -12,6 +12,7 @@ import static dev.spillway.engine.StateLimitTest.computeBound;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.engine.Plans.ViewBuilder;
+import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.batch.DecompressedSize;
 import dev.spillway.engine.plan.AggregateFunction;
 import dev.spillway.engine.plan.DataType;

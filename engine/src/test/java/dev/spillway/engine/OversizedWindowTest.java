@@ -3,6 +3,7 @@ package dev.spillway.engine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.engine.batch.BatchRange;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;

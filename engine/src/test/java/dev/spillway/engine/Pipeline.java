@@ -3,6 +3,7 @@ package dev.spillway.engine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.plan.Distribution;
 import dev.spillway.engine.plan.TablePlan;
 import java.nio.ByteBuffer;

@@ -10,6 +10,7 @@ import static dev.spillway.engine.Plans.createPlan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.engine.Plans.ViewBuilder;
+import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.plan.AggregateFunction;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;

@@ -2,9 +2,9 @@ package dev.spillway.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.spillway.engine.BatchRange;
 import dev.spillway.engine.StateBound;
 import dev.spillway.engine.TaskExecutor;
+import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.batch.DecompressedSize;
 import dev.spillway.engine.plan.TablePlan;
 import java.nio.ByteBuffer;

@@ -1,7 +1,7 @@
 package dev.spillway.benchmarks;
 
-import dev.spillway.engine.BatchRange;
 import dev.spillway.engine.TaskExecutor;
+import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.batch.RecordBatchReader;
 import dev.spillway.engine.vector.ByteArena;
 import java.util.List;

@@ -2,7 +2,7 @@ package dev.spillway.benchmarks;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.spillway.engine.BatchRange;
+import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.sql.SqlPlanner;

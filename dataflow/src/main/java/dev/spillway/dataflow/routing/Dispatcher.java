@@ -4,7 +4,7 @@ import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
 import static dev.spillway.dataflow.routing.Nanos.SECOND;
 
 import dev.spillway.codec.FormatException;
-import dev.spillway.engine.BatchRange;
+import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.transport.Clock;
 import dev.spillway.transport.Scheduler;
 import dev.spillway.worker.protocol.ExecutorRole;

@@ -1,6 +1,6 @@
 package dev.spillway.dataflow.routing;
 
-import dev.spillway.engine.BatchRange;
+import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.log.LogListener;
 import dev.spillway.log.ReplicatedLog;

@@ -3,8 +3,8 @@ package dev.spillway.dataflow.routing;
 import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
 import static dev.spillway.dataflow.routing.Nanos.SECOND;
 
-import dev.spillway.engine.BatchRange;
 import dev.spillway.engine.TaskExecutor;
+import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.log.state.Command;
 import dev.spillway.worker.protocol.ExitCodes;
 import dev.spillway.worker.protocol.ResidentControl;

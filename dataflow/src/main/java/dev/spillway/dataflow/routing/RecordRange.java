@@ -1,6 +1,6 @@
 package dev.spillway.dataflow.routing;
 
-import dev.spillway.engine.BatchRange;
+import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.log.state.InputBatch;
 import java.nio.ByteBuffer;
 import java.util.List;

@@ -3,7 +3,7 @@ package dev.spillway.dataflow.routing;
 import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
 
 import dev.spillway.codec.WireWriter;
-import dev.spillway.engine.BatchRange;
+import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.transport.Connection;
 import dev.spillway.transport.ConnectionListener;
 import dev.spillway.transport.WorkerIdentity;

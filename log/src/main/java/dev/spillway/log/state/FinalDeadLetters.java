@@ -1,6 +1,6 @@
 package dev.spillway.log.state;
 
-import dev.spillway.engine.BatchRange;
+import dev.spillway.engine.batch.BatchRange;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,12 +1,12 @@
 package dev.spillway.log.state;
 
-import static dev.spillway.engine.BatchRange.PUBLISHED_REASON;
+import static dev.spillway.engine.batch.BatchRange.PUBLISHED_REASON;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
-import dev.spillway.engine.BatchRange;
+import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.log.state.Command.OffsetRun;
 import java.nio.ByteBuffer;
 import java.util.List;

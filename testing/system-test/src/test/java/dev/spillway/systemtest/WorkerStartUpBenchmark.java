@@ -1,6 +1,6 @@
 package dev.spillway.systemtest;
 
-import dev.spillway.engine.BatchRange;
+import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.batch.RecordBatchWriter;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.TablePlan;

@@ -3,7 +3,7 @@ package dev.spillway.worker.protocol;
 import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
-import dev.spillway.engine.BatchRange;
+import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.plan.TablePlan;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

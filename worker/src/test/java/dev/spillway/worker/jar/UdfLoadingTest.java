@@ -82,7 +82,8 @@ class UdfLoadingTest {
   }
 
   private ClassLoader loadFunction() {
-    return createLoader().getClassLoader(new FunctionDefinition("convert", "shop.Rates", "convert", hashes));
+    return createLoader()
+        .getClassLoader(new FunctionDefinition("convert", "shop.Rates", "convert", hashes));
   }
 
   private ExecutorUdfLoader createLoader() {

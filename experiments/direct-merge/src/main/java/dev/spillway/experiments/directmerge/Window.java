@@ -1,9 +1,9 @@
 package dev.spillway.experiments.directmerge;
 
-import dev.spillway.engine.BatchRange;
 import dev.spillway.engine.Combiner;
 import dev.spillway.engine.TaskExecutor;
 import dev.spillway.engine.WindowMerger;
+import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.batch.RecordBatchWriter;
 import dev.spillway.engine.plan.Distribution;
 import dev.spillway.engine.plan.TablePlan;

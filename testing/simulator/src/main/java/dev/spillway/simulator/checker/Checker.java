@@ -1,6 +1,6 @@
 package dev.spillway.simulator.checker;
 
-import dev.spillway.engine.BatchRange;
+import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.InputChunk;
 import dev.spillway.log.state.PublishedWindows;

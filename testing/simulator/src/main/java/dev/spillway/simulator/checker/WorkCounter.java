@@ -1,6 +1,6 @@
 package dev.spillway.simulator.checker;
 
-import dev.spillway.engine.BatchRange;
+import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.log.state.SequencerState;
 import java.util.BitSet;
 import java.util.HashMap;

@@ -1,6 +1,6 @@
 package dev.spillway.simulator.cluster;
 
-import dev.spillway.engine.BatchRange;
+import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.simulator.checker.History;
 import dev.spillway.simulator.workload.Batch;

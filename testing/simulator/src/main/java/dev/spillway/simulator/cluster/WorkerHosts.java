@@ -1,6 +1,6 @@
 package dev.spillway.simulator.cluster;
 
-import dev.spillway.engine.BatchRange;
+import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.plan.UdfLoader;
 import dev.spillway.simulator.environment.Host;
 import dev.spillway.simulator.environment.SimulatedConnection;

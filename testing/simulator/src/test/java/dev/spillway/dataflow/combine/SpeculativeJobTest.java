@@ -2,8 +2,8 @@ package dev.spillway.dataflow.combine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.spillway.engine.BatchRange;
 import dev.spillway.engine.TaskExecutor;
+import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.log.state.InputBatch;

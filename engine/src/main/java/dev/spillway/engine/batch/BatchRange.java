@@ -1,4 +1,4 @@
-package dev.spillway.engine;
+package dev.spillway.engine.batch;
 
 import java.nio.ByteBuffer;
 import java.util.Map;
