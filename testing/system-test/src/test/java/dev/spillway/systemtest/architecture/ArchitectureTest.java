@@ -106,7 +106,7 @@ class ArchitectureTest {
           "sql",
           List.of(DataException.class, Decimals.class, RegexFunctions.class, Timestamps.class),
           "worker",
-          List.of(EvaluationProgress.class));
+          List.of(BatchRange.class, EvaluationProgress.class));
 
   @ParameterizedTest
   @CsvSource({
