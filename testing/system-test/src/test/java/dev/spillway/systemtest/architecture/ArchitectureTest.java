@@ -16,6 +16,7 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import dev.spillway.engine.aggregate.KeyIndex;
+import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.expression.EvaluationProgress;
 import dev.spillway.engine.expression.RegexFunctions;
 import dev.spillway.engine.vector.DataException;
