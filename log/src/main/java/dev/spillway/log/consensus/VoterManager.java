@@ -43,9 +43,11 @@ final class VoterManager {
   private final RaftNode raft;
   private final NodeSessions sessions;
   private final int term;
+  private final Map<VoterId, Long> removalDueMillisById = new HashMap<>();
   private int invitationCount;
   private @Nullable VoterId invited;
   private long invitedMillis;
+  private long learnerStartedMillis = Long.MIN_VALUE;
 
   /** The learner that replaces a stale voter on the same node, until it runs. */
   private @Nullable Invitation replacement;
@@ -96,6 +98,7 @@ final class VoterManager {
     }
     List<VoterId> all = VoterId.castAll(members.getMembers());
     dismissOutsiders(all);
+    removalDueMillisById.keySet().retainAll(all);
     settledNodeCount = replica.getState().getMembership().getPermanentCount();
     isSettled =
         !(advanceReplacement(all)
@@ -136,7 +139,11 @@ final class VoterManager {
    */
   private boolean isRemovalSafe(VoterId id) {
     List<VoterId> others = getVoters().stream().filter(other -> !other.equals(id)).toList();
-    long runningCount = others.stream().filter(other -> isOwn(other) || isRunning(other)).count();
+    // A delayed heartbeat can come from a voter that had failed before the removal became due.
+    long dueMillis =
+        removalDueMillisById.computeIfAbsent(id, _ -> environment.clock().getMonotonicMillis());
+    long runningCount =
+        others.stream().filter(other -> isOwn(other) || isRunningAfter(other, dueMillis)).count();
     long absentCount =
         others.stream()
             .filter(other -> !isOwn(other) && findHeartbeat(other.nodeId()).isEmpty())
@@ -174,6 +181,7 @@ final class VoterManager {
     }
     VoterId id = replacement.id();
     if (!members.contains(id) || isRunning(id)) {
+      learnerStartedMillis = environment.clock().getMonotonicMillis();
       replacement = null;
       return false;
     }
@@ -349,6 +357,7 @@ final class VoterManager {
     VoterId id = invited;
     if (isRunning(id)) {
       addLearner(id);
+      learnerStartedMillis = environment.clock().getMonotonicMillis();
       invited = null;
     } else {
       findHeartbeat(id.nodeId())
@@ -404,15 +413,34 @@ final class VoterManager {
         && sessions.get(nodeId).getSilenceMillis() > REPLACEMENT_TIMEOUT_MILLIS;
   }
 
+  private boolean isRunningAfter(VoterId id, long millis) {
+    return isRunning(id)
+        && findHeartbeat(id.nodeId()).filter(last -> isSentAfter(last, millis)).isPresent();
+  }
+
   private boolean isRunning(VoterId id) {
     return findHeartbeat(id.nodeId()).filter(last -> last.voter().isRunningAs(id)).isPresent();
   }
 
-  /** Returns whether the node has given up {@code id}, and could run Raft under a new one. */
+  /**
+   * Returns whether the node has given up {@code id}, and could run Raft under a new one. A delayed
+   * heartbeat from before {@code id} started does not show that.
+   */
   private boolean isStale(VoterId id) {
     return !isOwn(id)
         && !isRunning(id)
-        && findHeartbeat(id.nodeId()).filter(last -> last.voter().isDiskWritable()).isPresent();
+        && findHeartbeat(id.nodeId())
+            .filter(
+                last -> last.voter().isDiskWritable() && isSentAfter(last, learnerStartedMillis))
+            .isPresent();
+  }
+
+  /** Returns whether {@code heartbeat} was sent in this term, after the leader's {@code millis}. */
+  private boolean isSentAfter(Heartbeat heartbeat, long millis) {
+    return heartbeat
+        .receipt()
+        .filter(receipt -> receipt.term() == term && receipt.sentMillis() > millis)
+        .isPresent();
   }
 
   private boolean hasDiskFailure(int nodeId) {
