@@ -8,3 +8,6 @@
 The wait alone lowered five of eight schedules, but raised the test's to 2.18 s. With both changes it repeats 1.93 s, so some work is still done twice.
 
 **Cost.** Up to 100 ms after a restart.
+
+**The rest was not shards.** A trace of the tasks showed that speculations caused most of it. The producers' backlog arrived just before a window's end,
+and each speculation that met a dead letter was computed again. A node now does not speculate in its first second.

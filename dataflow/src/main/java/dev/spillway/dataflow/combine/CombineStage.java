@@ -53,6 +53,12 @@ public final class CombineStage {
   /** In an overload, the other views' delay is worth a further scan beside a UDF of this cost. */
   private static final double MIN_OVERLOAD_SEPARATION_NANOS_PER_RECORD = 10_000;
 
+  /**
+   * For this long after a registration, one chunk can hold seconds of the producers' backlog, and a
+   * failed speculation would compute all of it twice.
+   */
+  private static final long BACKLOG_MILLIS = 1000;
+
   private final NodeContext context;
   private final UnitJob.Dependencies dependencies;
   private final ScanPlanner scans;
@@ -109,6 +115,9 @@ public final class CombineStage {
 
   /** Offers a chunk that has not committed yet to the {@link Speculator}. */
   public void speculate(long chunkId, List<BatchDescriptor> batches) {
+    if (context.hasRegisteredWithin(BACKLOG_MILLIS)) {
+      return;
+    }
     for (UnitJob job : openJobs) {
       Slice slice = job.getSlice();
       if (!job.hasDeadLetters() && job.getScan().plan().equals(slice.plan())) {

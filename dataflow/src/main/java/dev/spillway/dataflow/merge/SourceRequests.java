@@ -160,7 +160,7 @@ final class SourceRequests {
     if (origin.filter(Member::isResponsive).isEmpty()) {
       // A new owner first gets the backups of the slices that the failed node has delivered.
       return (wait.isPushExpected || waitMillis >= MIN_HEDGE_DELAY_MILLIS)
-          && !hasRegisteredWithin(REGISTRATION_SPREAD_MILLIS);
+          && !context.hasRegisteredWithin(REGISTRATION_SPREAD_MILLIS);
     }
     if (history.isSuspected(origin.get())) {
       return true;
@@ -175,14 +175,6 @@ final class SourceRequests {
               + Math.min(leadMillis / 3, MAX_EARLY_SLICE_DELAY_MILLIS);
     }
     return context.getMonotonicMillis() >= wait.hedgeMillis;
-  }
-
-  private boolean hasRegisteredWithin(long millis) {
-    return context
-        .getMembership()
-        .findByIncarnation(context.incarnation())
-        .filter(own -> context.getTimeMillis() - own.sinceMillis() < millis)
-        .isPresent();
   }
 
   /**
@@ -214,7 +206,7 @@ final class SourceRequests {
 
   private Request assign(List<Member> producers, int attempt, Backoff backoff) {
     List<Member> ordered = new ArrayList<>(producers);
-    if (attempt > 0 || !hasRegisteredWithin(START_UP_MILLIS)) {
+    if (attempt > 0 || !context.hasRegisteredWithin(START_UP_MILLIS)) {
       ordered.sort(Comparator.comparing(history::isSuspected));
     }
     return new Request(ordered.get(attempt % ordered.size()), attempt, backoff);

@@ -43,6 +43,14 @@ public record NodeContext(
     return log.getClusterTimeMillis();
   }
 
+  /** Returns whether this incarnation registered less than {@code millis} ago. */
+  public boolean hasRegisteredWithin(long millis) {
+    return getMembership()
+        .findByIncarnation(incarnation)
+        .filter(own -> getTimeMillis() - own.sinceMillis() < millis)
+        .isPresent();
+  }
+
   /** Returns {@code trace} with {@code step} ended now, and records the step's duration. */
   public DelayTrace endStep(DelayTrace trace, DelayTrace.Step step, int responsibleNodeId) {
     DelayTrace extended = trace.append(step, responsibleNodeId, getTimeMillis());
