@@ -34,20 +34,14 @@ public final class Simulation {
   private static final long PROGRESS_TIMEOUT_MILLIS = 40_000;
   private static final long POLL_MILLIS = 100;
 
-  /** A key limit may admit only one batch per window, and producers hold up to this many. */
-  private static final int MAX_KEY_LIMITED_WINDOW_COUNT = 20;
-
   private final World world;
   private final Cluster cluster;
+  private final KeyLimitTimer keyLimitTimer;
   private final List<Producer> producers = new ArrayList<>();
   private final List<Client> clients = new ArrayList<>();
   private final List<Subscriber> subscribers = new ArrayList<>();
   private final List<Runnable> startActions = new ArrayList<>();
   private long lastArrivalMillis;
-  private boolean isKeyLimited;
-
-  /** The time of the latest new acknowledgement since the key limit first refused input. */
-  private long keyLimitedCommitMillis;
 
   /** What a run did. Equal seeds give equal summaries. */
   public record Summary(
@@ -73,6 +67,8 @@ public final class Simulation {
   public Simulation(Scenario scenario) {
     world = World.create(scenario);
     cluster = new Cluster(world);
+    keyLimitTimer = new KeyLimitTimer(world);
+    world.history().addChecker(keyLimitTimer);
     world
         .history()
         .addChecker(
@@ -80,12 +76,6 @@ public final class Simulation {
               @Override
               public void onAnswer(Batch batch, AppendResult answer, boolean isRetryOfCommitted) {
                 lastArrivalMillis = Math.max(lastArrivalMillis, answer.arrivalMillis());
-                isKeyLimited |=
-                    answer.status() == AppendResult.Status.REFUSED
-                        && answer.message().contains("keys");
-                if (isKeyLimited && answer.isAcknowledged() && !isRetryOfCommitted) {
-                  keyLimitedCommitMillis = getNowMillis();
-                }
               }
             });
   }
@@ -174,6 +164,7 @@ public final class Simulation {
   }
 
   private void waitForCompletion() {
+    keyLimitTimer.start();
     waitUntilResolved(() -> cluster.findUnreadyReason().or(this::findUnfinishedWork));
     world.history().record(Checker::checkAtEnd);
     world.history().throwIfViolated();
@@ -210,17 +201,10 @@ public final class Simulation {
     return TimeUnit.NANOSECONDS.toMillis(world.time().getNowNanos());
   }
 
-  /** Only batches that the key limit admits one by one extend the timeout, in a ready cluster. */
   private boolean isTimedOut(long waitedMillis) {
-    long windowMillis =
-        world.scenario().schema().getCatalog().views().stream()
-            .mapToLong(ViewDefinition::windowMillis)
-            .max()
-            .orElseThrow();
-    return waitedMillis >= PROGRESS_TIMEOUT_MILLIS
-        && (waitedMillis >= MAX_KEY_LIMITED_WINDOW_COUNT * windowMillis
-            || getNowMillis() - keyLimitedCommitMillis >= PROGRESS_TIMEOUT_MILLIS
-            || cluster.findUnreadyReason().isPresent());
+    long excludedMillis =
+        cluster.findUnreadyReason().isPresent() ? 0 : keyLimitTimer.getBlockedMillis();
+    return waitedMillis - excludedMillis >= PROGRESS_TIMEOUT_MILLIS;
   }
 
   private void waitUntilResolved(Supplier<Optional<String>> findProblem) {

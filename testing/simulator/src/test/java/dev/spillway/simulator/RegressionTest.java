@@ -2,6 +2,10 @@ package dev.spillway.simulator;
 
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.spillway.simulator.cluster.Fault;
+import dev.spillway.simulator.cluster.Scenario;
+import java.util.EnumSet;
+import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -11,6 +15,8 @@ import org.junit.jupiter.params.provider.CsvSource;
  * LogRecoveryTest}.
  */
 class RegressionTest {
+  private static final long LAST_SEED_WITHOUT_PACKET_LOSS = 80_326_196;
+
   @ParameterizedTest(name = "{1}")
   @CsvSource({
     "0, a founder with an empty disk elected itself",
@@ -56,5 +62,18 @@ class RegressionTest {
   })
   void seedPasses(long seed, String defect) {
     assertThatCode(() -> Simulation.runSeed(seed)).as(defect).doesNotThrowAnyException();
+    Scenario original = Scenario.fromSeed(seed, listLaterFaults(seed));
+    assertThatCode(() -> new Simulation(original).run(null))
+        .as("%s, with the original faults", defect)
+        .doesNotThrowAnyException();
+  }
+
+  /** Returns the faults that were added after {@code seed} had been recorded. */
+  private static Set<Fault> listLaterFaults(long seed) {
+    Set<Fault> faults = EnumSet.of(Fault.EMPTY_TWO_DISKS, Fault.FAIL_READS);
+    if (seed <= LAST_SEED_WITHOUT_PACKET_LOSS) {
+      faults.add(Fault.LOSE_PACKETS);
+    }
+    return faults;
   }
 }

@@ -98,6 +98,11 @@ public record Scenario(
   }
 
   public static Scenario fromSeed(long seed) {
+    return fromSeed(seed, Set.of());
+  }
+
+  /** Returns the scenario that {@code seed} had before {@code excludedFaults} were added. */
+  public static Scenario fromSeed(long seed, Set<Fault> excludedFaults) {
     RandomGenerator random = new SplittableRandom(seed);
     int nodeCount = pick(random, List.of(1, 2, 3, 3, 3, 3, 4, 4, 5, 5, 5, 6, 8));
     Set<Fault> faults =
@@ -114,6 +119,7 @@ public record Scenario(
     if (faults.contains(Fault.PARTITION)) {
       faults.add(Fault.LOSE_PACKETS);
     }
+    faults.removeAll(excludedFaults);
     return new Scenario(
         seed,
         nodeCount,
