@@ -1,10 +1,9 @@
 package dev.spillway.worker;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.spillway.codec.FormatException;
 import dev.spillway.transport.blocking.BlockingConnection;
 import dev.spillway.transport.security.Credential;
+import dev.spillway.transport.security.TicketExchange;
 import dev.spillway.worker.jar.JarCache;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -46,13 +45,14 @@ public final class StandaloneWorker {
   }
 
   private static Credential redeemTicket(String node, Credential ticket) throws IOException {
-    try (BlockingConnection socket = WorkerMain.connect(node, ticket)) {
+    TicketExchange exchange = new TicketExchange(ticket);
+    try (BlockingConnection socket = WorkerMain.connect(node, ticket, exchange.createRequest())) {
       socket.setReceiveTimeout(SharedWorker.ROUTER_TIMEOUT_MILLIS);
       ByteBuffer response = socket.receive();
       if (response == null) {
         throw new IOException("it has been used, or its launch was cancelled or has timed out");
       }
-      return Credential.decode(UTF_8.decode(response).toString()).maskKey(ticket);
+      return exchange.readResponse(response);
     } catch (IOException e) {
       throw new IOException("cannot redeem the ticket at " + node + ": " + e.getMessage(), e);
     }
@@ -63,7 +63,8 @@ public final class StandaloneWorker {
     try {
       return Credential.decode(text);
     } catch (FormatException | IllegalArgumentException e) {
-      throw new IllegalArgumentException(TICKET_VARIABLE + " is malformed", e);
+      throw new IllegalArgumentException(
+          TICKET_VARIABLE + " is malformed, or comes from a launcher of another release", e);
     }
   }
 

@@ -10,6 +10,7 @@ import dev.spillway.worker.protocol.ExitCodes;
 import dev.spillway.worker.protocol.RouterMessage;
 import dev.spillway.worker.protocol.WorkerMessage.Hello;
 import java.io.BufferedReader;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
@@ -31,10 +32,13 @@ import org.jspecify.annotations.Nullable;
  * training PLAN_FILE ADDRESS      exercises a worker's code for the AOT cache
  * </pre>
  *
- * <p>Each line on a worker's standard input lists the live nodes. It leaves a node that is missing.
+ * <p>Standard input starts with the credential, which other processes could read in the
+ * environment. Each further line lists the live nodes. A worker leaves a node that is missing.
  */
 public final class WorkerMain {
-  public static final String CREDENTIAL_VARIABLE = "SPILLWAY_WORKER_CREDENTIAL";
+  /** The credential of a training run passes the handshake, but no node admits it. */
+  public static final String TRAINING_CREDENTIAL_VARIABLE = "SPILLWAY_TRAINING_CREDENTIAL";
+
   public static final String TLS_CA_FILE_VARIABLE = "SPILLWAY_WORKER_TLS_CA_FILE";
 
   private static volatile @Nullable Credential processCredential;
@@ -47,9 +51,9 @@ public final class WorkerMain {
   }
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
-    String credential = System.getenv(CREDENTIAL_VARIABLE);
+    String credential = System.getenv(TRAINING_CREDENTIAL_VARIABLE);
     if (credential == null) {
-      throw new IllegalStateException(CREDENTIAL_VARIABLE + " is not set");
+      credential = new DataInputStream(System.in).readUTF();
     }
     runExecutor(arguments, Credential.decode(credential));
   }
@@ -133,13 +137,14 @@ public final class WorkerMain {
   }
 
   static BlockingConnection connect(String node) throws IOException {
-    return connect(node, Objects.requireNonNull(processCredential));
+    return connect(node, Objects.requireNonNull(processCredential), new byte[0]);
   }
 
-  static BlockingConnection connect(String node, Credential credential) throws IOException {
+  static BlockingConnection connect(String node, Credential credential, byte[] attachment)
+      throws IOException {
     String caFile = System.getenv(TLS_CA_FILE_VARIABLE);
     return BlockingConnection.connect(
-        Address.parse(node), credential, caFile == null ? null : Path.of(caFile));
+        Address.parse(node), credential, attachment, caFile == null ? null : Path.of(caFile));
   }
 
   /** Replaces the exit codes of SIGHUP, SIGINT and SIGTERM, which user code can use too. */

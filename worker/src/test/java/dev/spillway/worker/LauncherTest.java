@@ -12,8 +12,10 @@ import dev.spillway.worker.protocol.ExecutorRole;
 import dev.spillway.worker.protocol.LauncherReport;
 import dev.spillway.worker.protocol.LauncherRequest;
 import dev.spillway.worker.protocol.RouterMessage;
+import dev.spillway.worker.protocol.RunningWorkers;
 import dev.spillway.worker.protocol.WorkerMessage.Hello;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -103,7 +105,7 @@ class LauncherTest {
   @Test
   void dialsAgainAfterADisconnect() throws Exception {
     startLauncher(3, 0).connection.close();
-    assertThat(LauncherReport.decode(node.awaitLauncher().receive()).freeSlotCount()).isEqualTo(3);
+    assertThat(receiveReport(node.awaitLauncher()).freeSlotCount()).isEqualTo(3);
   }
 
   @Test
@@ -147,9 +149,16 @@ class LauncherTest {
     return node.awaitLauncher();
   }
 
+  private static LauncherReport receiveReport(Peer link) throws InterruptedException {
+    ByteBuffer message = link.receive();
+    return RunningWorkers.isRunningWorkers(message)
+        ? receiveReport(link)
+        : LauncherReport.decode(message);
+  }
+
   private static LauncherReport awaitEndedWorkers(Peer link) throws InterruptedException {
     while (true) {
-      LauncherReport report = LauncherReport.decode(link.receive());
+      LauncherReport report = receiveReport(link);
       if (!report.endedWorkerIds().isEmpty()) {
         return report;
       }

@@ -122,15 +122,19 @@ public final class Node implements AutoCloseable {
     log.start();
     new ResultArchiver(log, mainLoop, registry).start();
     transport.setTicketRedeemer(router::redeemTicket);
+    WorkerKeyGate keyGate = new WorkerKeyGate(System::nanoTime, residents::isRunning);
+    mainLoop.repeat(WorkerKeyGate.CHECK_INTERVAL_MILLIS, keyGate::checkConnections);
     transport.bind(
-        (connection, identity) -> {
-          if (identity.isResident() && !residents.hasStarted(identity.workerId())) {
-            LOG.warn("Disconnecting {}: this node did not start it", identity);
-            connection.close();
-          }
-          return new JarServer(log, connection, () -> router.acceptWorker(connection, identity));
-        },
-        connection -> new JarServer(log, connection, () -> router.acceptLauncher(connection)));
+        (connection, keyId) ->
+            keyGate.acceptWorker(
+                connection,
+                keyId,
+                new JarServer(
+                    log, connection, () -> router.acceptWorker(connection, keyId.identity()))),
+        connection ->
+            keyGate.acceptLauncher(
+                connection,
+                new JarServer(log, connection, () -> router.acceptLauncher(connection))));
     addResource(residents).start();
     addResource(() -> awaitShutdownStep(log::awaitFinishedUnits, mainLoop));
     addResource(() -> service.stopServing(DRAIN_TIMEOUT));

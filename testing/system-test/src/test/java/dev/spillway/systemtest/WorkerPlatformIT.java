@@ -141,7 +141,7 @@ class WorkerPlatformIT {
         .withSetting("router.max-workers", 2);
   }
 
-  private static LoadRun startBurst(LocalCluster cluster) throws Exception {
+  static LoadRun startBurst(LocalCluster cluster) throws Exception {
     return LoadRun.start(
         LoadSpec.of(Workload.FRAUD, 1, RateProfile.constant(5_000, 300)),
         cluster.getTarget(),

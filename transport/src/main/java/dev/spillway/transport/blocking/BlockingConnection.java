@@ -48,13 +48,20 @@ public final class BlockingConnection implements Closeable {
   /** Connects to a node, with TLS if {@code tlsCaFile} is given. */
   public static BlockingConnection connect(
       Address address, Credential credential, @Nullable Path tlsCaFile) throws IOException {
+    return connect(address, credential, new byte[0], tlsCaFile);
+  }
+
+  /** Connects with an {@code attachment}, which the handshake authenticates. */
+  public static BlockingConnection connect(
+      Address address, Credential credential, byte[] attachment, @Nullable Path tlsCaFile)
+      throws IOException {
     Socket socket = new Socket(Proxy.NO_PROXY);
     try {
       socket.connect(new InetSocketAddress(address.host(), address.port()), CONNECT_TIMEOUT_MILLIS);
       BlockingConnection connection =
           new BlockingConnection(
               socket, tlsCaFile == null ? socket : startClientTls(socket, address, tlsCaFile));
-      Handshake.Client handshake = new Handshake.Client(credential, new byte[0]);
+      Handshake.Client handshake = new Handshake.Client(credential, attachment);
       connection.send(handshake.getHello());
       connection.send(handshake.answerChallenge(connection.receiveHandshakeFrame()));
       socket.setSoTimeout(0);

@@ -6,7 +6,7 @@ import dev.spillway.transport.ExecutorScheduler;
 import dev.spillway.transport.PeerNetwork;
 import dev.spillway.transport.Role;
 import dev.spillway.transport.Scheduler;
-import dev.spillway.transport.WorkerIdentity;
+import dev.spillway.transport.WorkerKeyId;
 import dev.spillway.transport.security.TlsSettings;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -87,7 +87,7 @@ public final class NettyTransport implements AutoCloseable {
    * on the main loop for each process that has authenticated.
    */
   public void bind(
-      BiFunction<Connection, WorkerIdentity, ConnectionListener> workerAcceptor,
+      BiFunction<Connection, WorkerKeyId, ConnectionListener> workerAcceptor,
       Function<Connection, ConnectionListener> launcherAcceptor)
       throws IOException {
     ServerHandler.RouteFinder routeFinder =
@@ -95,16 +95,14 @@ public final class NettyTransport implements AutoCloseable {
             switch (handshake.getClientRole()) {
               case NODE -> peerNetwork.findRoute(PeerHello.readFrom(handshake.readAttachment()));
               case WORKER -> {
-                WorkerIdentity identity = handshake.getWorkerIdentity();
-                yield createMainLoopRoute(connection -> workerAcceptor.apply(connection, identity));
+                WorkerKeyId keyId = handshake.getWorkerKeyId();
+                yield createMainLoopRoute(connection -> workerAcceptor.apply(connection, keyId));
               }
               case TICKET_HOLDER -> {
-                WorkerIdentity identity = handshake.getWorkerIdentity();
-                var redemption =
-                    new TicketRedemption(
-                        settings.secret(), handshake.getClientCredential(), ticketRedeemer);
+                WorkerKeyId keyId = handshake.getWorkerKeyId();
+                var redemption = new TicketRedemption(settings.secret(), handshake, ticketRedeemer);
                 yield createMainLoopRoute(
-                    connection -> redemption.acceptConnection(connection, identity));
+                    connection -> redemption.acceptConnection(connection, keyId));
               }
               case LAUNCHER -> createMainLoopRoute(launcherAcceptor);
             };

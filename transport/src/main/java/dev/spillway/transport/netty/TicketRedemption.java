@@ -1,21 +1,24 @@
 package dev.spillway.transport.netty;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.spillway.transport.Connection;
 import dev.spillway.transport.ConnectionListener;
-import dev.spillway.transport.WorkerIdentity;
+import dev.spillway.transport.WorkerKeyId;
 import dev.spillway.transport.security.ClusterSecret;
-import dev.spillway.transport.security.Credential;
+import dev.spillway.transport.security.Handshake;
+import dev.spillway.transport.security.TicketExchange;
+import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.util.function.LongPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Answers a ticket with its worker's credential, if {@code redeemer} accepts the worker id. */
-record TicketRedemption(ClusterSecret secret, Credential ticket, LongPredicate redeemer) {
-  ConnectionListener acceptConnection(Connection connection, WorkerIdentity identity) {
-    if (redeemer.test(identity.workerId())) {
-      connection.send(
-          UTF_8.encode(secret.createWorkerCredential(identity).maskKey(ticket).encode()));
+record TicketRedemption(ClusterSecret secret, Handshake.Server handshake, LongPredicate redeemer) {
+  private static final Logger LOG = LoggerFactory.getLogger(TicketRedemption.class);
+
+  ConnectionListener acceptConnection(Connection connection, WorkerKeyId keyId) {
+    if (redeemer.test(keyId.identity().workerId())) {
+      sendCredential(connection, keyId);
     } else {
       connection.close();
     }
@@ -28,5 +31,16 @@ record TicketRedemption(ClusterSecret secret, Credential ticket, LongPredicate r
       @Override
       public void onClose() {}
     };
+  }
+
+  private void sendCredential(Connection connection, WorkerKeyId keyId) {
+    try {
+      connection.send(
+          new TicketExchange(handshake.getClientCredential())
+              .createResponse(handshake.readAttachment(), secret.createWorkerCredential(keyId)));
+    } catch (ProtocolException e) {
+      LOG.warn("Disconnecting {}: {}", keyId.identity(), e.getMessage());
+      connection.close();
+    }
   }
 }

@@ -7,6 +7,7 @@ import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.transport.Role;
 import dev.spillway.transport.WorkerIdentity;
+import dev.spillway.transport.WorkerKeyId;
 import java.net.ProtocolException;
 import java.util.HexFormat;
 
@@ -47,27 +48,31 @@ public final class ClusterSecret {
   }
 
   /** Returns a credential with which one worker can act as itself and as nothing else. */
-  public Credential createWorkerCredential(WorkerIdentity identity) {
-    return deriveCredential(Role.WORKER, createWorkerSubject(identity));
+  public Credential createWorkerCredential(WorkerKeyId keyId) {
+    return deriveCredential(Role.WORKER, createWorkerSubject(keyId));
   }
 
   /** Returns a credential that the requesting node exchanges once for that of the worker. */
-  public Credential createTicket(long workerId) {
-    return deriveCredential(
-        Role.TICKET_HOLDER, createWorkerSubject(new WorkerIdentity(workerId, false)));
+  public Credential createTicket(WorkerKeyId keyId) {
+    return deriveCredential(Role.TICKET_HOLDER, createWorkerSubject(keyId));
   }
 
-  private static String createWorkerSubject(WorkerIdentity identity) {
-    WireWriter subject = new WireWriter().writeLong(identity.workerId());
-    subject.writeBoolean(identity.isResident()).writeBytes(Hmac.generateRandomBytes(12));
+  private static String createWorkerSubject(WorkerKeyId keyId) {
+    WireWriter subject =
+        new WireWriter()
+            .writeLong(keyId.identity().workerId())
+            .writeBoolean(keyId.identity().isResident())
+            .writeLong(keyId.issuerId())
+            .writeBytes(Hmac.generateRandomBytes(12));
     return HexFormat.of().formatHex(subject.toArray());
   }
 
   /** Reverses {@link #createWorkerSubject}. */
-  static WorkerIdentity parseWorkerSubject(String subject) throws ProtocolException {
+  static WorkerKeyId parseWorkerSubject(String subject) throws ProtocolException {
     try {
       WireReader reader = new WireReader(HexFormat.of().parseHex(subject));
-      return new WorkerIdentity(reader.readLong(), reader.readBoolean());
+      WorkerIdentity identity = new WorkerIdentity(reader.readLong(), reader.readBoolean());
+      return new WorkerKeyId(reader.readLong(), identity);
     } catch (FormatException | IllegalArgumentException e) {
       throw new ProtocolException("the subject of the worker credential is malformed");
     }

@@ -8,7 +8,7 @@ import java.util.HexFormat;
 
 /** A key that proves one role and subject. The cluster secret cannot be recovered from it. */
 public final class Credential {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   final Role role;
   final String subject;
@@ -29,27 +29,10 @@ public final class Credential {
 
   /** Requires the role {@link Role#WORKER}. */
   public long getWorkerId() throws ProtocolException {
-    return ClusterSecret.parseWorkerSubject(subject).workerId();
+    return ClusterSecret.parseWorkerSubject(subject).identity().workerId();
   }
 
-  /**
-   * Encrypts the key with a pad that only a holder of {@code ticket} can compute, or decrypts it
-   * again. The subject is random, so no pad is used twice.
-   */
-  public Credential maskKey(Credential ticket) {
-    byte[] masked =
-        Hmac.sign(
-            ticket.key, new WireWriter().writeString("key mask").writeString(subject).toArray());
-    if (key.length != masked.length) {
-      throw new IllegalArgumentException("the credential's key has " + key.length + " bytes");
-    }
-    for (int index = 0; index < masked.length; index++) {
-      masked[index] ^= key[index];
-    }
-    return new Credential(role, subject, masked);
-  }
-
-  /** Returns secret text for a child's environment. Other users can read a command line. */
+  /** Returns secret text for a child process. Other users can read a command line. */
   public String encode() {
     WireWriter writer = new WireWriter().writeByte(FORMAT_VERSION);
     return HexFormat.of()

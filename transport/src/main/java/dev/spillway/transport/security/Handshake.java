@@ -4,7 +4,7 @@ import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.transport.Role;
-import dev.spillway.transport.WorkerIdentity;
+import dev.spillway.transport.WorkerKeyId;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -106,7 +106,7 @@ public final class Handshake {
     }
 
     /** Requires the role {@link Role#WORKER} or {@link Role#TICKET_HOLDER}. */
-    public WorkerIdentity getWorkerIdentity() throws ProtocolException {
+    public WorkerKeyId getWorkerKeyId() throws ProtocolException {
       return ClusterSecret.parseWorkerSubject(credential.subject);
     }
 

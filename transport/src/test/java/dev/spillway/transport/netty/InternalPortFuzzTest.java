@@ -29,7 +29,7 @@ public final class InternalPortFuzzTest {
               if (handshake.getClientRole() == Role.NODE) {
                 PeerHello.readFrom(handshake.readAttachment());
               } else if (handshake.getClientRole() == Role.WORKER) {
-                handshake.getWorkerIdentity();
+                handshake.getWorkerKeyId();
               }
               return new ServerHandler.Route(channel.eventLoop(), session);
             });

@@ -13,6 +13,7 @@ import dev.spillway.transport.PeerListener;
 import dev.spillway.transport.PeerNetwork;
 import dev.spillway.transport.Role;
 import dev.spillway.transport.WorkerIdentity;
+import dev.spillway.transport.WorkerKeyId;
 import dev.spillway.transport.blocking.BlockingConnection;
 import dev.spillway.transport.security.ClusterSecret;
 import dev.spillway.transport.security.TlsSettings;
@@ -262,7 +263,9 @@ class NettyTransportTest {
 
   private BlockingConnection connectWorker(TestNode node, ClusterSecret secret) throws IOException {
     return BlockingConnection.connect(
-        node.address, secret.createWorkerCredential(new WorkerIdentity(1, false)), getCaFile());
+        node.address,
+        secret.createWorkerCredential(new WorkerKeyId(0, new WorkerIdentity(1, false))),
+        getCaFile());
   }
 
   private Path getCaFile() {

@@ -1,13 +1,16 @@
 package dev.spillway.transport.netty;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.spillway.codec.WireReader;
 import dev.spillway.transport.Address;
 import dev.spillway.transport.ConnectionListener;
+import dev.spillway.transport.WorkerIdentity;
+import dev.spillway.transport.WorkerKeyId;
 import dev.spillway.transport.blocking.BlockingConnection;
 import dev.spillway.transport.security.ClusterSecret;
 import dev.spillway.transport.security.Credential;
+import dev.spillway.transport.security.TicketExchange;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -20,8 +23,23 @@ import org.junit.jupiter.api.Timeout;
 class WorkerKeyTest {
   private static final ClusterSecret SECRET = ClusterSecret.of(ClusterSecret.generateText());
 
+  private static final WorkerKeyId KEY_ID = new WorkerKeyId(3, new WorkerIdentity(7, false));
+
   @Test
-  void answerToATicketIsUselessWithoutTheTicket() throws IOException {
+  void answerOfAnotherVersionIsRefused() throws IOException {
+    Credential ticket = SECRET.createTicket(KEY_ID);
+    TicketExchange worker = new TicketExchange(ticket);
+    ByteBuffer response =
+        new TicketExchange(ticket)
+            .createResponse(
+                new WireReader(worker.createRequest()), SECRET.createWorkerCredential(KEY_ID));
+
+    assertThatThrownBy(() -> worker.readResponse(response.put(0, (byte) 2)))
+        .hasMessageContaining("version");
+  }
+
+  @Test
+  void answerToATicketIsUselessToAnotherHolderOfTheTicket() throws IOException {
     Address address;
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       address = new Address("127.0.0.1", socket.getLocalPort());
@@ -31,14 +49,17 @@ class WorkerKeyTest {
         new NettyTransport(settings, new PrometheusRegistry(), Throwable::printStackTrace)) {
       transport.setTicketRedeemer(_ -> true);
       transport.bind((_, _) -> new IdleListener(), _ -> new IdleListener());
-      Credential ticket = SECRET.createTicket(7);
-      Credential transmitted;
-      try (BlockingConnection connection = BlockingConnection.connect(address, ticket, null)) {
-        transmitted = Credential.decode(UTF_8.decode(connection.receive()).toString());
+      Credential ticket = SECRET.createTicket(KEY_ID);
+      TicketExchange worker = new TicketExchange(ticket);
+      ByteBuffer response;
+      try (BlockingConnection connection =
+          BlockingConnection.connect(address, ticket, worker.createRequest(), null)) {
+        response = connection.receive();
       }
+      Credential transmitted = new TicketExchange(ticket).readResponse(response.duplicate());
       assertThatThrownBy(() -> BlockingConnection.connect(address, transmitted, null).close())
           .isInstanceOf(IOException.class);
-      BlockingConnection.connect(address, transmitted.maskKey(ticket), null).close();
+      BlockingConnection.connect(address, worker.readResponse(response), null).close();
     }
   }
 

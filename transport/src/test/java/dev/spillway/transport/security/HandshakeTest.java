@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.spillway.transport.Role;
 import dev.spillway.transport.WorkerIdentity;
+import dev.spillway.transport.WorkerKeyId;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
@@ -12,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class HandshakeTest {
-  private static final WorkerIdentity WORKER = new WorkerIdentity(7, false);
+  private static final WorkerKeyId WORKER = new WorkerKeyId(3, new WorkerIdentity(7, false));
 
   private final ClusterSecret secret = ClusterSecret.of(ClusterSecret.generateText() + "\r\n");
 
@@ -25,7 +26,7 @@ class HandshakeTest {
     server.checkResponse(client.answerChallenge(server.getChallenge()));
 
     assertThat(server.getClientRole()).isEqualTo(Role.WORKER);
-    assertThat(server.getWorkerIdentity()).isEqualTo(WORKER);
+    assertThat(server.getWorkerKeyId()).isEqualTo(WORKER);
     assertThat(server.readAttachment().readByte()).isEqualTo(42);
   }
 
@@ -59,7 +60,8 @@ class HandshakeTest {
   @Test
   void aWorkerKeyProvesNoOtherIdentity() {
     byte[] key = secret.createWorkerCredential(WORKER).key;
-    String subject = secret.createWorkerCredential(new WorkerIdentity(7, true)).subject;
+    String subject =
+        secret.createWorkerCredential(new WorkerKeyId(3, new WorkerIdentity(7, true))).subject;
     Handshake.Client client = createClient(new Credential(Role.WORKER, subject, key));
     assertThatThrownBy(() -> runHandshake(client, client.getHello()))
         .isInstanceOf(ProtocolException.class);

@@ -21,8 +21,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Dials every node and starts workers on their request. It holds no state that a worker needs, so
- * its death affects only new launches.
+ * Dials every node and starts workers on their request. After its death, its workers keep their
+ * connections, but no further node accepts them.
  */
 public final class Launcher implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Launcher.class);

@@ -8,10 +8,12 @@ import dev.spillway.worker.SocketConnection;
 import dev.spillway.worker.process.WorkerCommand;
 import dev.spillway.worker.protocol.LauncherReport;
 import dev.spillway.worker.protocol.LauncherRequest;
+import dev.spillway.worker.protocol.RunningWorkers;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -89,6 +91,8 @@ final class NodeLink {
     socket.setReceiveTimeout(RECEIVE_TIMEOUT_MILLIS);
     Thread reporter =
         Thread.ofPlatform().daemon().start(() -> sendReports(new SocketConnection(socket)));
+    Thread keyReporter =
+        Thread.ofPlatform().daemon().start(() -> sendRunningWorkers(new SocketConnection(socket)));
     try {
       ByteBuffer message;
       while (!receiver.isInterrupted() && (message = socket.receive()) != null) {
@@ -96,6 +100,7 @@ final class NodeLink {
       }
     } finally {
       reporter.interrupt();
+      keyReporter.interrupt();
       configuration = LauncherRequest.Configure.EMPTY;
     }
   }
@@ -110,6 +115,18 @@ final class NodeLink {
           workerIds.forEach(id -> workers.launch(id, node, endedWorkerIds::offer));
       case LauncherRequest.Kill(long workerId) -> workers.kill(workerId, node);
       case LauncherRequest.Heartbeat _ -> {}
+    }
+  }
+
+  private void sendRunningWorkers(Connection connection) {
+    try {
+      Set<Long> workerIds = workers.awaitWorkerIds(Set.of(), 0);
+      while (true) {
+        connection.send(new RunningWorkers(command.getIssuerId(), workerIds).encode());
+        workerIds = workers.awaitWorkerIds(workerIds, REPORT_INTERVAL_MILLIS);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
   }
 

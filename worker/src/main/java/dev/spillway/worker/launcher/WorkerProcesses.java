@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
@@ -84,6 +85,16 @@ final class WorkerProcesses {
     return config.maxWorkers() - slotsByWorkerId.size();
   }
 
+  /** Returns the workers' ids once they differ from {@code knownIds}, or after the timeout. */
+  synchronized Set<Long> awaitWorkerIds(Set<Long> knownIds, long timeoutMillis)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    while (knownIds.equals(slotsByWorkerId.keySet()) && deadlineNanos - System.nanoTime() > 0) {
+      TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+    }
+    return Set.copyOf(slotsByWorkerId.keySet());
+  }
+
   /**
    * Starts a worker after the start delay.
    *
@@ -98,6 +109,7 @@ final class WorkerProcesses {
       return;
     }
     slotsByWorkerId.put(workerId, new Slot(requester, endListener));
+    notifyAll();
     long delayMillis =
         ThreadLocalRandom.current()
                 .nextLong(config.minStartDelayMillis(), config.maxStartDelayMillis() + 1)
@@ -133,6 +145,7 @@ final class WorkerProcesses {
         slot.handle.terminator().run();
       }
       slot.endListener.accept(workerId);
+      notifyAll();
     }
   }
 

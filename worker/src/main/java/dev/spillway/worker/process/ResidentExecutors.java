@@ -1,6 +1,7 @@
 package dev.spillway.worker.process;
 
 import dev.spillway.transport.Address;
+import dev.spillway.transport.WorkerKeyId;
 import dev.spillway.worker.protocol.ResidentControl;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -35,7 +36,7 @@ public final class ResidentExecutors implements ResidentControl, AutoCloseable {
 
   private final SequencedMap<Long, Integer> exitCodesByWorkerId = new LinkedHashMap<>();
 
-  /** Random, so that the credential of another node's resident executor names none of these. */
+  /** Random, so that the logs of different nodes name different executors. */
   private final long baseWorkerId = ThreadLocalRandom.current().nextLong(1L << 30) * 1_000_000;
 
   private final AtomicLong lastWorkerId = new AtomicLong(baseWorkerId);
@@ -54,9 +55,10 @@ public final class ResidentExecutors implements ResidentControl, AutoCloseable {
     supervisors.forEach(Thread::start);
   }
 
-  /** Returns whether this node has started a resident executor with {@code workerId}. */
-  public boolean hasStarted(long workerId) {
-    return workerId > baseWorkerId && workerId <= lastWorkerId.get();
+  /** Returns whether {@code keyId} belongs to a running resident executor of this node. */
+  public boolean isRunning(WorkerKeyId keyId) {
+    return keyId.issuerId() == command.getIssuerId()
+        && processesByWorkerId.containsKey(keyId.identity().workerId());
   }
 
   @Override

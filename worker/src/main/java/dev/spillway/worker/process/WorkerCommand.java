@@ -5,6 +5,7 @@ import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.transport.Address;
 import dev.spillway.transport.Role;
 import dev.spillway.transport.WorkerIdentity;
+import dev.spillway.transport.WorkerKeyId;
 import dev.spillway.transport.blocking.BlockingConnection;
 import dev.spillway.transport.security.ClusterSecret;
 import dev.spillway.worker.StandaloneWorker;
@@ -13,11 +14,13 @@ import dev.spillway.worker.WorkerMain;
 import dev.spillway.worker.jar.ExecutorUdfLoader;
 import dev.spillway.worker.jar.JarCache;
 import dev.spillway.worker.jar.JarDownloader;
+import java.io.DataOutputStream;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -62,6 +65,7 @@ public final class WorkerCommand {
   private final List<String> udfOnlyC2Options;
   private final ClusterSecret secret;
   private final @Nullable Path tlsCaFile;
+  private final long issuerId = new SecureRandom().nextLong();
   private volatile boolean hasUdfCalls;
   private final JavaRuntime runtime;
 
@@ -92,6 +96,11 @@ public final class WorkerCommand {
             "-XX:+UnlockDiagnosticVMOptions",
             "-XX:-DisplayVMOutput",
             "-XX:CompilerDirectivesFile=" + BundledFiles.unpackCompilerDirectives(directory));
+  }
+
+  /** Returns the id in the keys and tickets of these executors. */
+  public long getIssuerId() {
+    return issuerId;
   }
 
   /**
@@ -147,7 +156,8 @@ public final class WorkerCommand {
         plans,
         (planFile, outputFile) ->
             createProcess(
-                TRAINING_IDENTITY,
+                Map.of(
+                    WorkerMain.TRAINING_CREDENTIAL_VARIABLE, createCredential(TRAINING_IDENTITY)),
                 getPinning(cpus),
                 Stream.concat(
                         SHORT_LIFE_OPTIONS.stream(), Stream.of("-XX:AOTCacheOutput=" + outputFile))
@@ -188,18 +198,34 @@ public final class WorkerCommand {
     nodes.forEach(node -> arguments.add(node.toString()));
     List<String> options = new ArrayList<>(compilerOptions);
     runtime.aotCache.findFile().ifPresent(file -> options.add("-XX:AOTCache=" + file));
-    return createProcess(identity, prefix, options, arguments).start();
+    Process process = createProcess(Map.of(), prefix, options, arguments).start();
+    try {
+      DataOutputStream input = new DataOutputStream(process.getOutputStream());
+      input.writeUTF(createCredential(identity));
+      input.flush();
+    } catch (IOException e) {
+      process.destroyForcibly();
+      throw e;
+    }
+    return process;
+  }
+
+  private String createCredential(WorkerIdentity identity) {
+    return secret.createWorkerCredential(new WorkerKeyId(issuerId, identity)).encode();
   }
 
   private ProcessBuilder createProcess(
-      WorkerIdentity identity, List<String> prefix, List<String> options, List<String> arguments) {
+      Map<String, String> extraVariables,
+      List<String> prefix,
+      List<String> options,
+      List<String> arguments) {
     List<String> command = new ArrayList<>(prefix);
     command.addAll(runtime.command);
     command.addAll(options);
     command.add(WorkerMain.class.getName());
     command.addAll(arguments);
     Map<String, String> variables = createTlsEnvironment();
-    variables.put(WorkerMain.CREDENTIAL_VARIABLE, secret.createWorkerCredential(identity).encode());
+    variables.putAll(extraVariables);
     return createChildProcess(command, variables);
   }
 
@@ -210,7 +236,8 @@ public final class WorkerCommand {
     variables.put(
         StandaloneWorker.NODES_VARIABLE,
         nodes.stream().map(Address::toString).collect(Collectors.joining(",")));
-    variables.put(StandaloneWorker.TICKET_VARIABLE, secret.createTicket(workerId).encode());
+    WorkerKeyId keyId = new WorkerKeyId(issuerId, new WorkerIdentity(workerId, false));
+    variables.put(StandaloneWorker.TICKET_VARIABLE, secret.createTicket(keyId).encode());
     return variables;
   }
 

@@ -14,7 +14,7 @@ import java.util.List;
  */
 public record LauncherReport(int coreCount, int freeSlotCount, List<Long> endedWorkerIds) {
   /** The version of the launcher protocol in both directions. */
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
 
   public static LauncherReport decode(ByteBuffer message) {
     WireReader reader = new WireReader(message);

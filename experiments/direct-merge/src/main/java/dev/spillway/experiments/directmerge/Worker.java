@@ -3,6 +3,7 @@ package dev.spillway.experiments.directmerge;
 import dev.spillway.engine.Combiner;
 import dev.spillway.transport.Address;
 import dev.spillway.transport.WorkerIdentity;
+import dev.spillway.transport.WorkerKeyId;
 import dev.spillway.transport.blocking.BlockingConnection;
 import dev.spillway.transport.security.ClusterSecret;
 import dev.spillway.transport.security.Credential;
@@ -32,7 +33,8 @@ final class Worker implements AutoCloseable {
     homeNodeId = workerId % Window.NODE_COUNT;
     rankInNode = workerId / Window.NODE_COUNT;
     nodeWorkerCount = Math.ceilDiv(workerCount - homeNodeId, Window.NODE_COUNT);
-    Credential credential = secret.createWorkerCredential(new WorkerIdentity(workerId, false));
+    Credential credential =
+        secret.createWorkerCredential(new WorkerKeyId(0, new WorkerIdentity(workerId, false)));
     for (int index = 0; index < (design == Design.DIRECT ? Window.NODE_COUNT : 1); index++) {
       connections.add(BlockingConnection.connect(nodes.get(getNodeId(index)), credential, null));
     }
