@@ -36,7 +36,7 @@ final class Watchdog {
   /** Static initializers may load large models, and run inside the first call of a UDF. */
   private static final long INITIALIZER_TIMEOUT_NANOS = MILLISECONDS.toNanos(60_000);
 
-  private static final int HANG_EXIT_CODE = 3;
+  static final int FAILURE_EXIT_CODE = 3;
 
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final Thread taskThread = Thread.currentThread();
@@ -73,7 +73,17 @@ final class Watchdog {
   /** Passes {@code message} to {@code receiver} on the watched thread. */
   void deliverMessage(WorkerSession receiver, RouterMessage message) {
     session = receiver;
-    receiver.handleMessage(message);
+    SuspectMonitor monitor =
+        message instanceof RouterMessage.RunTask task && WorkerSession.isSuspect(task)
+            ? SuspectMonitor.start(receiver)
+            : null;
+    try {
+      receiver.handleMessage(message);
+    } finally {
+      if (monitor != null) {
+        monitor.stop();
+      }
+    }
   }
 
   private long getWaitNanos() {
@@ -89,7 +99,7 @@ final class Watchdog {
       if (current != null && evaluation != null && isHung(current, evaluation)) {
         String reason = "the evaluation ran longer than " + evaluation.getTimeoutMillis() + " ms";
         current.reportFailure(evaluation, reason);
-        Runtime.getRuntime().halt(HANG_EXIT_CODE);
+        Runtime.getRuntime().halt(FAILURE_EXIT_CODE);
       }
     }
   }
@@ -128,7 +138,8 @@ final class Watchdog {
           isSameStep && usedNanos == 0 ? observedStepNanos + CHECK_INTERVAL_NANOS : 0;
       if (!isSameStep) {
         initializerNanos = 0;
-      } else if (initializerNanos < INITIALIZER_TIMEOUT_NANOS && isInStaticInitializer()) {
+      } else if (initializerNanos < INITIALIZER_TIMEOUT_NANOS
+          && isInStaticInitializer(taskThread)) {
         initializerNanos += usedNanos;
       }
       stepCount = evaluation.getStepCount();
@@ -140,8 +151,8 @@ final class Watchdog {
     return true;
   }
 
-  private boolean isInStaticInitializer() {
-    return Arrays.stream(taskThread.getStackTrace())
+  static boolean isInStaticInitializer(Thread thread) {
+    return Arrays.stream(thread.getStackTrace())
         .anyMatch(frame -> frame.getMethodName().equals("<clinit>"));
   }
 

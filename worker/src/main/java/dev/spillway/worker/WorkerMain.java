@@ -149,11 +149,15 @@ public final class WorkerMain {
 
   /** Replaces the exit codes of SIGHUP, SIGINT and SIGTERM, which user code can use too. */
   private static void haltAfterSignal() {
-    if (Thread.getAllStackTraces().values().stream()
-        .flatMap(Arrays::stream)
-        .anyMatch(frame -> frame.getClassName().startsWith("java.lang.Terminator"))) {
+    if (isHandlingSignal()) {
       Runtime.getRuntime().halt(ExitCodes.SESSION_ENDED);
     }
+  }
+
+  static boolean isHandlingSignal() {
+    return Thread.getAllStackTraces().values().stream()
+        .flatMap(Arrays::stream)
+        .anyMatch(frame -> frame.getClassName().startsWith("java.lang.Terminator"));
   }
 
   /** The parent holds the other end of standard input, so the stream ends when the parent does. */

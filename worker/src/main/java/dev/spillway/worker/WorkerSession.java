@@ -84,9 +84,7 @@ public final class WorkerSession implements ConnectionListener {
     }
 
     private boolean isSingleRecord() {
-      return message instanceof RunTask task
-          && task.ranges().size() == 1
-          && task.ranges().getFirst().recordCount() == 1;
+      return message instanceof RunTask task && hasOneRecord(task);
     }
   }
 
@@ -118,6 +116,15 @@ public final class WorkerSession implements ConnectionListener {
   @Override
   public void onMessage(ByteBuffer bytes) {
     handleMessage(RouterMessage.decode(bytes));
+  }
+
+  /** Returns whether {@code task} tests one record that may have ended an executor. */
+  static boolean isSuspect(RunTask task) {
+    return task.isIsolated() && hasOneRecord(task);
+  }
+
+  private static boolean hasOneRecord(RunTask task) {
+    return task.ranges().size() == 1 && task.ranges().getFirst().recordCount() == 1;
   }
 
   boolean hasPlan() {
@@ -189,7 +196,7 @@ public final class WorkerSession implements ConnectionListener {
     executor.setCpuClock(cpuNanos);
     Evaluation running = new Evaluation(message, executor.getProgress());
     running.progress.setObserver(
-        message instanceof RunTask task && task.isIsolated() && running.isSingleRecord()
+        message instanceof RunTask task && isSuspect(task)
             ? new StageReporter(task.taskId(), this::send)
             : null);
     setEvaluation(running);

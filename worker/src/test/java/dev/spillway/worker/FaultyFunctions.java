@@ -1,5 +1,6 @@
 package dev.spillway.worker;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
@@ -16,6 +17,9 @@ public final class FaultyFunctions {
     }
     if (action.equals("exit") || (action.equals("require-plain-jvm") && !isLikePlainJvm())) {
       System.exit(0);
+    }
+    if (action.startsWith("in-thread-")) {
+      CompletableFuture.supplyAsync(() -> perform(action.substring("in-thread-".length()))).join();
     }
     if (action.startsWith("halt-")) {
       Runtime.getRuntime().halt(Integer.parseInt(action.substring("halt-".length())));

@@ -35,7 +35,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Real executor processes against a scripted router. */
 class WorkerProcessTest {
@@ -237,12 +236,16 @@ class WorkerProcessTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "N46: exit code 137 is never evidence against a record",
-      withExceptions = AssertionError.class)
-  void recordThatCausesTheExitCodeOfAKillIsBlamed() throws Exception {
-    theExitCodeShowsWhetherAResidentExecutorEndedItself("halt-137", "none", true);
+  @ParameterizedTest
+  @CsvSource({"halt-137", "halt-113", "in-thread-halt-141"})
+  void reportsAHaltWithTheExitCodeOfAKill(String action) throws Exception {
+    Peer worker = startReadyWorker();
+
+    sendTask(worker, 1, UNREACHABLE_TIMEOUT_MILLIS, true, action);
+
+    assertThat(worker.awaitClose())
+        .map(WorkerMessage::decode)
+        .contains(new TaskFailed(1, "the evaluation halted the JVM"));
   }
 
   @Test

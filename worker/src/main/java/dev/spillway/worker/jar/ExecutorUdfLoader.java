@@ -2,6 +2,7 @@ package dev.spillway.worker.jar;
 
 import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.UdfLoader;
+import dev.spillway.worker.protocol.ExitCodes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ref.WeakReference;
@@ -60,7 +61,7 @@ public final class ExecutorUdfLoader implements UdfLoader {
   /** An exception would make a valid record a dead letter. The next executor repairs the jar. */
   private static void haltForDamage(String description) {
     System.err.println("This executor exits, because " + description);
-    Runtime.getRuntime().halt(1);
+    Runtime.getRuntime().halt(ExitCodes.SESSION_ENDED);
   }
 
   /** Libraries find services and resources through the context or the system class loader. */

@@ -1,0 +1,115 @@
+package dev.spillway.worker;
+
+import dev.spillway.worker.WorkerSession.Evaluation;
+import dev.spillway.worker.jar.ExecutorUdfLoader;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
+import java.lang.management.ThreadMXBean;
+import java.lang.reflect.Field;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Watches the evaluation of one suspected record, and reports the failures whose exit code would
+ * look like a kill: a call of {@code Runtime.halt}, and the exhaustion of the host's memory.
+ *
+ * <p>Every exit of the JVM takes the lock {@code Shutdown.haltLock}. This monitor holds it, so the
+ * caller waits until its stack has been inspected.
+ */
+final class SuspectMonitor {
+  private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final Object HALT_LOCK = findHaltLock();
+
+  private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+  private final Thread taskThread = Thread.currentThread();
+  private final Thread monitorThread =
+      Thread.ofPlatform().daemon().name("suspect-monitor").unstarted(this::watchEvaluation);
+  private final CompletableFuture<Boolean> started = new CompletableFuture<>();
+  private final MemoryGrowth memory = new MemoryGrowth(Path.of("/"));
+  private final WorkerSession session;
+  private long stageNumber = -1;
+  private volatile boolean isStopped;
+
+  private SuspectMonitor(WorkerSession session) {
+    this.session = session;
+  }
+
+  /** Starts to watch the calling thread, and returns once no halt can pass unnoticed. */
+  static SuspectMonitor start(WorkerSession session) {
+    SuspectMonitor monitor = new SuspectMonitor(session);
+    monitor.monitorThread.start();
+    monitor.started.join();
+    return monitor;
+  }
+
+  void stop() {
+    isStopped = true;
+    LockSupport.unpark(monitorThread);
+  }
+
+  private void watchEvaluation() {
+    synchronized (HALT_LOCK) {
+      started.complete(true);
+      while (!isStopped) {
+        LockSupport.parkNanos(CHECK_INTERVAL_NANOS);
+        Evaluation evaluation = session.getEvaluation();
+        Optional<ThreadInfo> halting = findHaltingThread();
+        if (halting.isPresent()) {
+          if (evaluation != null && isHaltOfEvaluation(halting.get())) {
+            session.reportFailure(evaluation, "the evaluation halted the JVM");
+          }
+          return;
+        }
+        if (evaluation != null) {
+          checkMemory(evaluation);
+        }
+      }
+    }
+  }
+
+  private Optional<ThreadInfo> findHaltingThread() {
+    return Arrays.stream(threads.getThreadInfo(threads.getAllThreadIds()))
+        .filter(thread -> thread != null && thread.getLockInfo() != null)
+        .filter(
+            thread ->
+                thread.getLockInfo().getIdentityHashCode() == System.identityHashCode(HALT_LOCK))
+        .findAny()
+        .map(thread -> threads.getThreadInfo(thread.getThreadId(), Integer.MAX_VALUE));
+  }
+
+  /** Threads that are older than this evaluation belong to the executor or to other records. */
+  private boolean isHaltOfEvaluation(ThreadInfo thread) {
+    return (thread.getThreadId() == taskThread.threadId()
+            || thread.getThreadId() > monitorThread.threadId())
+        && Arrays.stream(thread.getStackTrace())
+            .noneMatch(frame -> frame.getClassName().equals(ExecutorUdfLoader.class.getName()))
+        && !WorkerMain.isHandlingSignal();
+  }
+
+  private void checkMemory(Evaluation evaluation) {
+    Optional<String> exhaustion = memory.findExhaustion();
+    // The model that a static initializer loads is needed by every record.
+    if (stageNumber != evaluation.getStageNumber() || Watchdog.isInStaticInitializer(taskThread)) {
+      stageNumber = evaluation.getStageNumber();
+      memory.resetBaseline();
+    } else if (exhaustion.isPresent()) {
+      session.reportFailure(evaluation, exhaustion.get());
+      Runtime.getRuntime().halt(Watchdog.FAILURE_EXIT_CODE);
+    }
+  }
+
+  private static Object findHaltLock() {
+    try {
+      Field field = Class.forName("java.lang.Shutdown").getDeclaredField("haltLock");
+      field.setAccessible(true);
+      return field.get(null);
+    } catch (ReflectiveOperationException e) {
+      System.err.println("This JDK does not allow the detection of Runtime.halt: " + e);
+      return new Object();
+    }
+  }
+}
