@@ -34,6 +34,7 @@ final class Dispatcher {
 
   final JobQueue jobs;
   final ExecutorSelector selector;
+  final ResidentReservations reservations;
 
   private final ClusterView cluster;
   private final Clock clock;
@@ -61,7 +62,8 @@ final class Dispatcher {
     this.mainLoop = mainLoop;
     this.pool = pool;
     this.metrics = metrics;
-    selector = new ExecutorSelector(pool);
+    reservations = new ResidentReservations(pool);
+    selector = new ExecutorSelector(pool, reservations);
     jobs = new JobQueue(clock, this::scheduleDispatch);
     poison = new PoisonIsolator(cluster, residents, metrics, task -> enqueue(task, false));
   }

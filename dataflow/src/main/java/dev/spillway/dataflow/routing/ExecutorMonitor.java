@@ -25,14 +25,17 @@ final class ExecutorMonitor {
     return residentOutageNanos > RESIDENT_TIMEOUT_NANOS;
   }
 
-  void update(long elapsedNanos, long nowNanos) {
+  void update(ResidentReservations reservations, long elapsedNanos, long nowNanos) {
     long stepNanos = Math.min(elapsedNanos, MAX_STEP_NANOS);
     boolean areUsedPlansReady = true;
     for (RoutedPlan plan : plans.getPlans()) {
       boolean hasResident = false;
       for (RemoteExecutor executor : pool.getExecutors()) {
         hasResident |=
-            executor.isResident && executor.isReady(plan) && !executor.isStalled(nowNanos);
+            executor.isResident
+                && executor.isReady(plan)
+                && !executor.isStalled(nowNanos)
+                && reservations.isAllowed(executor, plan, nowNanos);
       }
       areUsedPlansReady &= hasResident || !plan.hasInput();
     }

@@ -17,23 +17,14 @@ final class ExecutorSelector {
   private static final long TOLERANCE_NANOS = 10 * MILLISECOND;
 
   private final ExecutorPool pool;
+  private final ResidentReservations reservations;
   private double residentLimitCores = Double.POSITIVE_INFINITY;
-  private boolean isFastResidentNeeded;
-  private int maxUdfResidentCount = Integer.MAX_VALUE;
+
   private long taskSequence;
 
-  ExecutorSelector(ExecutorPool pool) {
+  ExecutorSelector(ExecutorPool pool, ResidentReservations reservations) {
     this.pool = pool;
-  }
-
-  /** While needed, one resident executor gets no task of a slow plan. */
-  void setFastResidentNeeded(boolean isNeeded) {
-    isFastResidentNeeded = isNeeded;
-  }
-
-  /** The tasks of one table that call a UDF occupy at most {@code count} resident executors. */
-  void setMaxUdfResidentCount(int count) {
-    maxUdfResidentCount = count;
+    this.reservations = reservations;
   }
 
   /**
@@ -47,7 +38,7 @@ final class ExecutorSelector {
   /** Returns how many executors have a credit for a first attempt of {@code plan}. */
   int getAvailableCount(RoutedPlan plan, long nowNanos) {
     int count = 0;
-    for (RemoteExecutor executor : listCandidates(plan, false)) {
+    for (RemoteExecutor executor : listCandidates(plan, false, nowNanos)) {
       count += executor.hasCredit(plan, nowNanos) ? 1 : 0;
     }
     return count;
@@ -61,7 +52,7 @@ final class ExecutorSelector {
   @Nullable RemoteExecutor selectExecutor(
       Task task, boolean canQueue, long timeMillis, long nowNanos) {
     RoutedPlan plan = task.ledger.plan;
-    List<RemoteExecutor> candidates = listCandidates(plan, task.totalAttemptCount > 0);
+    List<RemoteExecutor> candidates = listCandidates(plan, task.totalAttemptCount > 0, nowNanos);
     candidates.removeIf(
         executor ->
             executor.isLate(nowNanos)
@@ -112,15 +103,12 @@ final class ExecutorSelector {
         .anyMatch(executor -> executor.isResident && executor.isReady(plan));
   }
 
-  private List<RemoteExecutor> listCandidates(RoutedPlan plan, boolean isRepeated) {
+  private List<RemoteExecutor> listCandidates(RoutedPlan plan, boolean isRepeated, long nowNanos) {
     boolean canSpareResidents = !isRepeated && plan.getServiceCores() > residentLimitCores;
-    boolean mustSkipResident = isFastResidentNeeded && plan.isSlow();
     boolean hasOwnWorker = false;
     List<RemoteExecutor> candidates = new ArrayList<>();
     for (RemoteExecutor executor : pool.getExecutors()) {
-      if (executor.isResident && mustSkipResident && !executor.isBlocked()) {
-        mustSkipResident = false;
-      } else if (executor.canRun(plan)) {
+      if (executor.canRun(plan) && reservations.isAllowed(executor, plan, nowNanos)) {
         candidates.add(executor);
         hasOwnWorker |= executor.role == ExecutorRole.OWNED;
       }
@@ -128,19 +116,7 @@ final class ExecutorSelector {
     if (canSpareResidents && hasOwnWorker) {
       candidates.removeIf(executor -> executor.isResident);
     }
-    if (isAtUdfResidentLimit(plan)) {
-      candidates.removeIf(executor -> executor.isResident && !executor.hasUdfAttempt(plan));
-    }
     return candidates;
-  }
-
-  private boolean isAtUdfResidentLimit(RoutedPlan plan) {
-    return plan.callsUdf
-        && pool.getExecutors().size() > maxUdfResidentCount
-        && pool.getExecutors().stream()
-                .filter(executor -> executor.isResident && executor.hasUdfAttempt(plan))
-                .count()
-            >= maxUdfResidentCount;
   }
 
   /**

@@ -42,12 +42,6 @@ final class PlanRegistry {
     return plan.hasInput() || (plan.isDeployed && clusterDemand.hasInput(plan.getTableId()));
   }
 
-  /** Returns whether some plans can block an executor for seconds while others cannot. */
-  boolean hasSlowAndFastPlans() {
-    long slowCount = plans.values().stream().filter(RoutedPlan::isSlow).count();
-    return slowCount > 0 && slowCount < plans.size();
-  }
-
   /** A UDF can hang in any call, with real or synthetic arguments. */
   boolean canDelayOtherTable(RoutedPlan plan) {
     return plan.callsUdf

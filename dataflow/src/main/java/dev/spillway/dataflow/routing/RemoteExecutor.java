@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** The router's view of one connected worker or resident executor. */
 final class RemoteExecutor {
@@ -157,18 +158,10 @@ final class RemoteExecutor {
             && !plan.isSlow());
   }
 
-  /**
-   * Returns whether an attempt calls a UDF for the table of {@code plan}. Other slow plans do not
-   * count, so that they cannot exclude {@code plan} from the remaining executors.
-   */
-  boolean hasUdfAttempt(RoutedPlan plan) {
+  /** Returns whether the group of any attempt matches {@code filter}. */
+  boolean hasAttempt(Predicate<IsolationGroup> filter) {
     return attempts.stream()
-        .map(attempt -> attempt.task.ledger.plan)
-        .anyMatch(
-            other ->
-                other.callsUdf
-                    && other.getTableId() == plan.getTableId()
-                    && (other.id == plan.id || !other.isSlow()));
+        .anyMatch(attempt -> filter.test(attempt.task.ledger.plan.isolationGroup));
   }
 
   boolean isRunning(Task task) {

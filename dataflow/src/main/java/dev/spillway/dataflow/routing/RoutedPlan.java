@@ -34,6 +34,7 @@ final class RoutedPlan {
   final boolean callsUdf;
   final PartialValidator validator;
   int openJobCount;
+  IsolationGroup isolationGroup = new IsolationGroup(0, false);
 
   /** Whether the catalog holds this plan. */
   boolean isDeployed;

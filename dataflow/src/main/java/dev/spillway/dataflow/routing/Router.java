@@ -131,7 +131,12 @@ public final class Router implements JobRunner {
 
   @Override
   public Job openJob(TablePlan plan, long endMillis, JobListener listener) {
-    return dispatcher.jobs.openJob(plans.register(plan), endMillis, listener);
+    int planCount = plans.getPlans().size();
+    RoutedPlan routed = plans.register(plan);
+    if (plans.getPlans().size() > planCount) {
+      dispatcher.reservations.updateReservations(plans.getPlans());
+    }
+    return dispatcher.jobs.openJob(routed, endMillis, listener);
   }
 
   @Override
@@ -174,13 +179,9 @@ public final class Router implements JobRunner {
       supervisor.releaseWorkers();
     }
     supervisor.checkExecutors(elapsedNanos);
-    monitor.update(elapsedNanos, nowNanos);
-    boolean hasSlowAndFastPlans = plans.hasSlowAndFastPlans();
-    dispatcher.selector.setFastResidentNeeded(hasSlowAndFastPlans);
-    boolean needsUdfIsolation = plans.getPlans().stream().anyMatch(plans::canDelayOtherTable);
-    dispatcher.selector.setMaxUdfResidentCount(
-        needsUdfIsolation ? config.residentCount() : Integer.MAX_VALUE);
-    residents.setSpareEnabled(hasSlowAndFastPlans || needsUdfIsolation);
+    monitor.update(dispatcher.reservations, elapsedNanos, nowNanos);
+    dispatcher.reservations.updateReservations(plans.getPlans());
+    residents.setSpareCount(dispatcher.reservations.getSpareCount());
     long backlogMillis = estimateBacklogMillis(nowNanos);
     boolean canHedge = config.isHedgingEnabled() && pool.getExecutors().size() > 1;
     dispatcher.checkDeadlines(canHedge && !HedgePolicy.isOverloaded(backlogMillis));

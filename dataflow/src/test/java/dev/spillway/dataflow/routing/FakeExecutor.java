@@ -128,7 +128,8 @@ final class FakeExecutor implements Connection {
   }
 
   private void loadPlan(LoadPlan request) {
-    if (request.plan().table().equals(FakeCluster.OTHER_PLAN.table())) {
+    if (request.plan().table().equals(FakeCluster.OTHER_PLAN.table())
+        || request.plan().callsUdf()) {
       otherPlanIds.add(request.planId());
     }
     boolean isWarmingUp = request.warmUpMillis() > 0;

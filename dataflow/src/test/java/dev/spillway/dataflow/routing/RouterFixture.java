@@ -128,8 +128,8 @@ final class RouterFixture implements ResidentControl {
   }
 
   @Override
-  public void setSpareEnabled(boolean isEnabled) {
-    targetResidentCount = configuredResidentCount + (isEnabled ? 1 : 0);
+  public void setSpareCount(int count) {
+    targetResidentCount = configuredResidentCount + count;
     startMissingResident();
     if (residentCount > targetResidentCount) {
       executors.reversed().stream()

@@ -15,11 +15,11 @@ import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A plan whose UDF is slow or hangs, beside one that is cheap. All times are virtual. */
 class SlowPlanTest {
@@ -113,7 +113,7 @@ class SlowPlanTest {
     RouterFixture twoTables = new RouterFixture(RouterFixture.CONFIG, 1);
     twoTables.isUdfWarmUpFatal = true;
 
-    twoTables.openJob(createUdfPlan(), 0);
+    twoTables.openJob(createUdfPlan(2), 0);
     twoTables.time.runFor(2_000);
 
     assertThat(twoTables.exitCodesByWorkerId).isEmpty();
@@ -141,28 +141,45 @@ class SlowPlanTest {
     RouterFixture node =
         new RouterFixture(RouterConfig.forNodeCores(nodeCores).withMaxWorkers(0), 1);
     // An open job keeps the plan registered, as the catalog does.
-    node.openJob(createUdfPlan(), 0);
+    node.openJob(createUdfPlan(2), 0);
 
     assertThat(measureDelayBesideHang(node, isDryRun)).isLessThan(200);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "M10: the first UDF can hang before the spare resident executor has started",
-      withExceptions = AssertionError.class)
   void aUdfThatHangsAsSoonAsItIsDeployedDelaysNoOtherTable() {
     RouterFixture node = new RouterFixture(ONE_RESIDENT.withMaxWorkers(0), 1);
 
     assertThat(measureDelayBesideHang(node, false)).isLessThan(200);
   }
 
-  /** Returns the cheap table's worst delay in ms, if a UDF hangs just before a window's end. */
+  @ParameterizedTest
+  @CsvSource({"2, 2, false", "2, 3, true", "4, 3, true", "2, 12, true"})
+  void hangingUdfsOfSeveralTablesDelayNoOtherTable(
+      int nodeCores, int tableCount, boolean isDeployedEarly) {
+    RouterFixture node =
+        new RouterFixture(RouterConfig.forNodeCores(nodeCores).withMaxWorkers(0), 1);
+    List<TablePlan> plans =
+        IntStream.range(2, 2 + tableCount).mapToObj(SlowPlanTest::createUdfPlan).toList();
+    if (isDeployedEarly) {
+      plans.forEach(plan -> node.openJob(plan, 0));
+    }
+
+    assertThat(measureDelayBesideHang(node, false, plans)).isLessThan(200);
+  }
+
   private static long measureDelayBesideHang(RouterFixture node, boolean isDryRun) {
+    return measureDelayBesideHang(node, isDryRun, List.of(createUdfPlan(2)));
+  }
+
+  /** Returns the cheap table's worst delay in ms, if a UDF hangs just before a window's end. */
+  private static long measureDelayBesideHang(
+      RouterFixture node, boolean isDryRun, List<TablePlan> plans) {
     node.runLoad(NORMAL_RATE / 2.0, 5_950);
     node.otherNanosPerRecord = 3_600_000 * MILLISECOND;
     node.isDryRun = isDryRun;
-    for (int index = 0; index < 4; index++) {
-      Job job = node.openJob(createUdfPlan(), node.time.getWallMillis());
+    for (int index = 0; index < 4 * plans.size(); index++) {
+      Job job = node.openJob(plans.get(index % plans.size()), node.time.getWallMillis());
       job.addChunk(node.createChunk(200));
       job.close();
     }
@@ -172,7 +189,7 @@ class SlowPlanTest {
     return node.getWorstDelayMillis();
   }
 
-  private static TablePlan createUdfPlan() {
+  private static TablePlan createUdfPlan(int tableId) {
     var function = new FunctionDefinition("is_open", "Shops", "isOpen", List.of());
     var filter = new Expression.UdfCall(DataType.BOOLEAN, function, List.of());
     var view =
@@ -180,7 +197,7 @@ class SlowPlanTest {
             3,
             "open",
             "",
-            2,
+            tableId,
             1_000,
             Optional.empty(),
             filter,
@@ -189,6 +206,7 @@ class SlowPlanTest {
             Expression.Literal.TRUE,
             Optional.empty(),
             List.of());
-    return new TablePlan(FakeCluster.OTHER_PLAN.table(), List.of(view));
+    return new TablePlan(
+        new TableDefinition(tableId, "shops", "", false, List.of(), List.of()), List.of(view));
   }
 }

@@ -13,7 +13,6 @@ import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +30,7 @@ public final class ResidentExecutors implements ResidentControl, AutoCloseable {
   private final WorkerCommand command;
   private final Address node;
   private final List<Thread> supervisors = new ArrayList<>();
-  private @Nullable Thread spareSupervisor;
+  private final List<Thread> spareSupervisors = new ArrayList<>();
   private final Map<Long, Process> processesByWorkerId = new ConcurrentHashMap<>();
 
   private final SequencedMap<Long, Integer> exitCodesByWorkerId = new LinkedHashMap<>();
@@ -62,12 +61,13 @@ public final class ResidentExecutors implements ResidentControl, AutoCloseable {
   }
 
   @Override
-  public synchronized void setSpareEnabled(boolean isEnabled) {
-    if (isEnabled && spareSupervisor == null) {
-      spareSupervisor = Thread.ofPlatform().daemon().name("resident-spare").start(this::supervise);
-    } else if (!isEnabled && spareSupervisor != null) {
-      spareSupervisor.interrupt();
-      spareSupervisor = null;
+  public synchronized void setSpareCount(int count) {
+    while (spareSupervisors.size() < count) {
+      spareSupervisors.add(
+          Thread.ofPlatform().daemon().name("resident-spare").start(this::supervise));
+    }
+    while (spareSupervisors.size() > count) {
+      spareSupervisors.removeLast().interrupt();
     }
   }
 
@@ -94,7 +94,7 @@ public final class ResidentExecutors implements ResidentControl, AutoCloseable {
 
   @Override
   public void close() {
-    setSpareEnabled(false);
+    setSpareCount(0);
     supervisors.forEach(Thread::interrupt);
     processesByWorkerId.values().forEach(Process::destroyForcibly);
   }

@@ -7,8 +7,8 @@ public interface ResidentControl {
   /** Kills the executor with {@code workerId}, if it is running. A new one replaces it. */
   void kill(long workerId);
 
-  /** Starts or stops one executor beyond the configured count. Idempotent. */
-  void setSpareEnabled(boolean isEnabled);
+  /** Starts or stops executors until {@code count} run beyond the configured count. Idempotent. */
+  void setSpareCount(int count);
 
   /** Returns the exit code of the executor with {@code workerId}, if it has recently ended. */
   OptionalInt findExitCode(long workerId);

@@ -8,14 +8,14 @@ import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 
-/** Keeps a node's resident executor running, and a spare one on request. */
+/** Keeps a node's resident executor running, and spare ones on request. */
 final class SimulatedResidents implements ResidentControl {
   private final NodeProcess node;
   private final WorkerHosts hosts;
   private final BiConsumer<SimulatedProcess, Runnable> restartOnExit;
   private final Map<Long, SimulatedProcess> processesByWorkerId = new TreeMap<>();
   private long lastWorkerId;
-  private boolean isSpareEnabled;
+  private int spareCount;
 
   SimulatedResidents(
       NodeProcess node, WorkerHosts hosts, BiConsumer<SimulatedProcess, Runnable> restartOnExit) {
@@ -25,7 +25,7 @@ final class SimulatedResidents implements ResidentControl {
   }
 
   void startMissingExecutors() {
-    while (processesByWorkerId.size() < (isSpareEnabled ? 2 : 1)) {
+    while (processesByWorkerId.size() < 1 + spareCount) {
       long workerId = --lastWorkerId;
       SimulatedProcess process = hosts.startWorker(node, workerId, true);
       processesByWorkerId.put(workerId, process);
@@ -43,13 +43,18 @@ final class SimulatedResidents implements ResidentControl {
   }
 
   @Override
-  public void setSpareEnabled(boolean isEnabled) {
-    if (isEnabled != isSpareEnabled) {
-      isSpareEnabled = isEnabled;
-      if (isEnabled) {
+  public void setSpareCount(int count) {
+    if (count != spareCount) {
+      boolean isIncrease = count > spareCount;
+      spareCount = count;
+      if (isIncrease) {
         startMissingExecutors();
-      } else if (processesByWorkerId.size() > 1) {
-        kill(lastWorkerId);
+      } else {
+        // The ids decrease, so the newest executors come first.
+        processesByWorkerId.keySet().stream()
+            .limit(Math.max(0, processesByWorkerId.size() - 1 - count))
+            .toList()
+            .forEach(this::kill);
       }
     }
   }
