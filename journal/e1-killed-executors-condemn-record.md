@@ -11,5 +11,4 @@ takes a starved thread for a deadlocked one.
 **Test.** `PoisonTest.neverMarksARecordWhoseExecutorsAreKilledWhileTheyRunIt`, `WorkerProcessTest.theExitCodeShowsWhetherAResidentExecutorEndedItself`. On real
 processes the record was counted after 51 kills.
 
-**Cost.** A record that makes the kernel kill its executor, or that halts with 113 or the exit code of a kill, stalls its view instead of becoming a dead
-letter. A crash signal such as `SIGABRT` counts even if another process sent it.
+**Cost.** A record whose UDF ends its executor in a way that looks like a kill stalls its view instead of becoming a dead letter; see N46. A crash signal such as `SIGABRT` counts even if another process sent it.

@@ -34,5 +34,15 @@ On one real node with busy cores, in one run each, the other table's worst delay
 
 **Cost.** One more JVM on each node of such a cluster.
 
-**Open.** A hang still delays other tables if it comes before the spare has started, which `aUdfThatHangsAsSoonAsItIsDeployedDelaysNoOtherTable` shows. Holding UDF
-tasks until then would delay every correct UDF instead. By the code, UDFs of two tables that hang at once can also take all resident executors.
+## A hang before the spare has started, or in two tables
+
+**Cause.** The limit counted executors that did not exist yet, and applied to each table alone, so two tables could take all of them.
+
+**Fix.** `ResidentReservations` replaces that limit and the one for slow plans. Each group of plans keeps one resident executor, and may share only those that no group needs. A new group, or one whose
+executor has ended, waits for a start itself. When a group disappears, the router retires an executor that is not reserved; killing the newest, as the first version did, could hit a healthy table.
+
+**Test.** `SlowPlanTest.aUdfThatHangsAsSoonAsItIsDeployedDelaysNoOtherTable`, `hangingUdfsOfSeveralTablesDelayNoOtherTable` and `eachOfEightTablesWithUdfsHasAnExecutor`.
+
+**Cost.** One JVM per node for each table with UDFs. Beside other tables, a table's first UDF waits for that JVM's start.
+
+**Open.** To bound the memory, more than eight tables with UDFs share groups: `eachOfNineTablesWithUdfsHasAnExecutor`. Views without UDFs are isolated from any number of them.

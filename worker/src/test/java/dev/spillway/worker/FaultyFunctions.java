@@ -1,5 +1,7 @@
 package dev.spillway.worker;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -24,10 +26,24 @@ public final class FaultyFunctions {
     if (action.startsWith("halt-")) {
       Runtime.getRuntime().halt(Integer.parseInt(action.substring("halt-".length())));
     }
+    if (action.equals("send-sigkill")) {
+      sendKillSignal();
+    }
     if (action.equals("sleep")) {
       LockSupport.parkNanos(600_000_000);
     }
     return !action.equals("initialize") || SlowModel.IS_LOADED;
+  }
+
+  private static void sendKillSignal() {
+    try {
+      new ProcessBuilder("sh", "-c", "kill -9 " + ProcessHandle.current().pid())
+          .start()
+          .onExit()
+          .join();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static final class SlowModel {

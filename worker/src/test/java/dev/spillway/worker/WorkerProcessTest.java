@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Real executor processes against a scripted router. */
 class WorkerProcessTest {
@@ -246,6 +247,14 @@ class WorkerProcessTest {
     assertThat(worker.awaitClose())
         .map(WorkerMessage::decode)
         .contains(new TaskFailed(1, "the evaluation halted the JVM"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "N46: a signal that a UDF sends to its own process is no evidence",
+      withExceptions = AssertionError.class)
+  void recordThatKillsItsExecutorIsBlamed() throws Exception {
+    theExitCodeShowsWhetherAResidentExecutorEndedItself("send-sigkill", "none", true);
   }
 
   @Test

@@ -54,6 +54,21 @@ final class ResidentReservations {
     groups.forEach(group -> reserveResident(group, _ -> true));
   }
 
+  /** Retires the newest executor that is not reserved, if there are more than needed. */
+  void retireSurplusResident(int configuredCount) {
+    int residentCount = 0;
+    RemoteExecutor unreserved = null;
+    for (RemoteExecutor executor : pool.getExecutors()) {
+      if (executor.isResident && !executor.isRetiring) {
+        residentCount++;
+        unreserved = residentsByGroup.containsValue(executor) ? unreserved : executor;
+      }
+    }
+    if (unreserved != null && residentCount > configuredCount + getSpareCount()) {
+      unreserved.isRetiring = true;
+    }
+  }
+
   /** Returns whether a task of {@code plan} may go to {@code executor}. */
   boolean isAllowed(RemoteExecutor executor, RoutedPlan plan, long nowNanos) {
     if (!executor.isResident || groups.size() <= 1) {

@@ -182,6 +182,7 @@ public final class Router implements JobRunner {
     monitor.update(dispatcher.reservations, elapsedNanos, nowNanos);
     dispatcher.reservations.updateReservations(plans.getPlans());
     residents.setSpareCount(dispatcher.reservations.getSpareCount());
+    dispatcher.reservations.retireSurplusResident(config.residentCount());
     long backlogMillis = estimateBacklogMillis(nowNanos);
     boolean canHedge = config.isHedgingEnabled() && pool.getExecutors().size() > 1;
     dispatcher.checkDeadlines(canHedge && !HedgePolicy.isOverloaded(backlogMillis));

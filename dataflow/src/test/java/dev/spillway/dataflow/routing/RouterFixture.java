@@ -131,12 +131,6 @@ final class RouterFixture implements ResidentControl {
   public void setSpareCount(int count) {
     targetResidentCount = configuredResidentCount + count;
     startMissingResident();
-    if (residentCount > targetResidentCount) {
-      executors.reversed().stream()
-          .filter(executor -> executor.isResident)
-          .findFirst()
-          .ifPresent(FakeExecutor::close);
-    }
   }
 
   private void startMissingResident() {

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A plan whose UDF is slow or hangs, beside one that is cheap. All times are virtual. */
 class SlowPlanTest {
@@ -166,6 +167,35 @@ class SlowPlanTest {
     }
 
     assertThat(measureDelayBesideHang(node, false, plans)).isLessThan(200);
+  }
+
+  @Test
+  void eachOfEightTablesWithUdfsHasAnExecutor() {
+    assertHangsRunConcurrently(8);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "M10: more than eight tables with UDFs share resident executors",
+      withExceptions = AssertionError.class)
+  void eachOfNineTablesWithUdfsHasAnExecutor() {
+    assertHangsRunConcurrently(9);
+  }
+
+  private static void assertHangsRunConcurrently(int tableCount) {
+    RouterFixture node = new RouterFixture(ONE_RESIDENT.withMaxWorkers(0), 1);
+    node.otherNanosPerRecord = 3_600_000 * MILLISECOND;
+    for (int tableId = 2; tableId < 2 + tableCount; tableId++) {
+      Job job = node.openJob(createUdfPlan(tableId), node.time.getWallMillis());
+      job.addChunk(node.createChunk(1));
+      job.close();
+    }
+
+    node.time.runFor(1_000);
+
+    assertThat(node.getExecutors())
+        .filteredOn(FakeExecutor::isBusyWithOtherPlan)
+        .hasSize(tableCount);
   }
 
   private static long measureDelayBesideHang(RouterFixture node, boolean isDryRun) {

@@ -63,7 +63,7 @@ class PoisonRecordIT {
   @CsvSource({
     "throw, requested failure",
     "exit, System.exit",
-    "halt, without a report",
+    "halt, halted the JVM",
     "hang, longer than 8000 ms"
   })
   void deadLettersOnlyTheRecordThatFails(String command, String expectedReason) throws Exception {

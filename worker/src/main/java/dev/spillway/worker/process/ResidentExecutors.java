@@ -30,7 +30,9 @@ public final class ResidentExecutors implements ResidentControl, AutoCloseable {
   private final WorkerCommand command;
   private final Address node;
   private final List<Thread> supervisors = new ArrayList<>();
-  private final List<Thread> spareSupervisors = new ArrayList<>();
+  private final int configuredCount;
+  private int spareCount;
+  private boolean isActive;
   private final Map<Long, Process> processesByWorkerId = new ConcurrentHashMap<>();
 
   private final SequencedMap<Long, Integer> exitCodesByWorkerId = new LinkedHashMap<>();
@@ -44,14 +46,12 @@ public final class ResidentExecutors implements ResidentControl, AutoCloseable {
   public ResidentExecutors(WorkerCommand command, Address node, int count) {
     this.command = command;
     this.node = node;
-    for (int index = 0; index < count; index++) {
-      supervisors.add(
-          Thread.ofPlatform().daemon().name("resident-" + index).unstarted(this::supervise));
-    }
+    configuredCount = count;
   }
 
-  public void start() {
-    supervisors.forEach(Thread::start);
+  public synchronized void start() {
+    isActive = true;
+    startMissingSupervisors();
   }
 
   /** Returns whether {@code keyId} belongs to a running resident executor of this node. */
@@ -62,13 +62,20 @@ public final class ResidentExecutors implements ResidentControl, AutoCloseable {
 
   @Override
   public synchronized void setSpareCount(int count) {
-    while (spareSupervisors.size() < count) {
-      spareSupervisors.add(
-          Thread.ofPlatform().daemon().name("resident-spare").start(this::supervise));
+    spareCount = count;
+    startMissingSupervisors();
+  }
+
+  private void startMissingSupervisors() {
+    while (isActive && supervisors.size() < configuredCount + spareCount) {
+      supervisors.add(Thread.ofPlatform().daemon().name("resident").start(this::supervise));
     }
-    while (spareSupervisors.size() > count) {
-      spareSupervisors.removeLast().interrupt();
-    }
+  }
+
+  /** Returns whether the calling supervisor was no longer needed. */
+  private synchronized boolean removeSurplusSupervisor() {
+    return supervisors.size() > configuredCount + spareCount
+        && supervisors.remove(Thread.currentThread());
   }
 
   @Override
@@ -93,8 +100,8 @@ public final class ResidentExecutors implements ResidentControl, AutoCloseable {
   }
 
   @Override
-  public void close() {
-    setSpareCount(0);
+  public synchronized void close() {
+    isActive = false;
     supervisors.forEach(Thread::interrupt);
     processesByWorkerId.values().forEach(Process::destroyForcibly);
   }
@@ -104,6 +111,9 @@ public final class ResidentExecutors implements ResidentControl, AutoCloseable {
       while (true) {
         try {
           int exitCode = runExecutor(lastWorkerId.incrementAndGet());
+          if (removeSurplusSupervisor()) {
+            return;
+          }
           Thread.sleep(RESTART_DELAY_MILLIS);
           LOG.warn("A resident executor exited with code {}; restarting it", exitCode);
         } catch (IOException e) {

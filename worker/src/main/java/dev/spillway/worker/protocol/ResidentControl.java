@@ -7,7 +7,10 @@ public interface ResidentControl {
   /** Kills the executor with {@code workerId}, if it is running. A new one replaces it. */
   void kill(long workerId);
 
-  /** Starts or stops executors until {@code count} run beyond the configured count. Idempotent. */
+  /**
+   * Keeps {@code count} executors running beyond the configured ones. It ends none, because only
+   * the router knows which it no longer needs. Idempotent.
+   */
   void setSpareCount(int count);
 
   /** Returns the exit code of the executor with {@code workerId}, if it has recently ended. */

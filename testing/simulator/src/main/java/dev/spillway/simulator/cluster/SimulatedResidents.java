@@ -49,12 +49,6 @@ final class SimulatedResidents implements ResidentControl {
       spareCount = count;
       if (isIncrease) {
         startMissingExecutors();
-      } else {
-        // The ids decrease, so the newest executors come first.
-        processesByWorkerId.keySet().stream()
-            .limit(Math.max(0, processesByWorkerId.size() - 1 - count))
-            .toList()
-            .forEach(this::kill);
       }
     }
   }
