@@ -26,11 +26,15 @@ import dev.spillway.server.http.results.WindowCache;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** Every operation, with the right that it requires. A test compares it with openapi.yaml. */
 final class RouteTable {
   private static final int MAX_IGNORED_BODY_BYTES = 1024;
+  private static final long QUEUE_TIMEOUT_SECONDS = 10;
 
   private final NodeService node;
   private final HttpThreads threads;
@@ -91,7 +95,7 @@ final class RouteTable {
         forGet(
                 "/v1/tables/{name}",
                 PRODUCE,
-                CatalogLookup.withLatestCatalog(node, runBlocking(catalog::getTable)))
+                CatalogLookup.withLatestCatalog(node, runSerially(catalog::getTable)))
             .allowLimitedRight(),
         forGet(
                 "/v1/views/{name}/stream",
@@ -136,18 +140,18 @@ final class RouteTable {
         forGet(
                 "/v1/catalog",
                 READ,
-                CatalogLookup.withLatestCatalog(node, runBlocking(catalog::getCatalog)))
+                CatalogLookup.withLatestCatalog(node, runSerially(catalog::getCatalog)))
             .allowLimitedRight(),
         forPost("/v1/explain", READ, CatalogApi.MAX_SQL_BYTES, catalog::explain),
         forPost("/v1/sql", ADMIN, CatalogApi.MAX_SQL_BYTES, catalog::executeSql),
         forGet("/v1/status", READ, status::getStatus),
-        forGet("/v1/activity", READ, runBlocking(_ -> activity.getActivity())),
+        forGet("/v1/activity", READ, runSerially(_ -> activity.getActivity())),
         forPost("/v1/nodes/{id}/drain", ADMIN, MAX_IGNORED_BODY_BYTES, status::drainNode),
         Route.forDelete("/v1/nodes/{id}/drain", ADMIN, status::readmitNode),
         forGet("/v1/retention", READ, retention::getRetention),
         forPost("/v1/retention", ADMIN, RetentionApi.MAX_BODY_BYTES, retention::setRetention),
-        forGet("/v1/consumer-groups", READ, consumerGroups::getLags),
-        forGet("/metrics", READ, runBlocking(_ -> metrics.getMetrics())),
+        forGet("/v1/consumer-groups", READ, runSerially(consumerGroups::getLags)),
+        forGet("/metrics", READ, runSerially(_ -> metrics.getMetrics())),
         forGet("/healthz", null, _ -> status.checkLiveness()),
         forGet("/readyz", null, _ -> CompletableFuture.completedFuture(status.checkReadiness())),
         forGet("/openapi.yaml", null, runBlocking(_ -> StaticFiles.getOpenApi())),
@@ -169,6 +173,30 @@ final class RouteTable {
             return handler.apply(request);
           } finally {
             startingReads.release(1);
+          }
+        });
+  }
+
+  /**
+   * Builds one response of a route at a time. Its size grows with the cluster's state, and counts
+   * against the memory of connections only once it is complete.
+   */
+  private Route.Handler runSerially(Function<Request, Response> handler) {
+    Semaphore permit = new Semaphore(1, true);
+    return runBlocking(
+        request -> {
+          try {
+            if (!permit.tryAcquire(QUEUE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+              throw ApiException.forOverload(
+                  "the request waited " + QUEUE_TIMEOUT_SECONDS + " s for others of its route");
+            }
+          } catch (InterruptedException e) {
+            throw new CompletionException(e);
+          }
+          try {
+            return handler.apply(request);
+          } finally {
+            permit.release();
           }
         });
   }

@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /** A node with the real SQL planner, which records appends and answers them as told. */
 final class FakeNode implements NodeService {
@@ -57,6 +58,8 @@ final class FakeNode implements NodeService {
   volatile CompletableFuture<AppendResult> outcome =
       completedFuture(
           new AppendResult(AppendResult.Status.COMMITTED, 5, FakeResults.ORIGIN_MILLIS + 250, ""));
+  volatile Supplier<CompletableFuture<Map<RetentionService.Subscription, RetentionService.Lag>>>
+      groupLagLoader = () -> completedFuture(Map.of());
   volatile boolean isServing = true;
   volatile Catalog catalog = INITIAL_CATALOG;
 
@@ -139,7 +142,7 @@ final class FakeNode implements NodeService {
   @Override
   public CompletableFuture<Map<RetentionService.Subscription, RetentionService.Lag>> loadGroupLags(
       Executor executor) {
-    return CompletableFuture.completedFuture(Map.of());
+    return groupLagLoader.get();
   }
 
   @Override

@@ -160,6 +160,22 @@ class ConnectionTest {
     assertClosedAfterLength(100);
   }
 
+  @Test
+  void closesStalledSendersWhoseMemoryAProducerNeeds() throws Exception {
+    cluster.sequencer = _ -> CompletableFuture.completedFuture(FakeCluster.commitAt(0));
+    try (var first = new RawClient(cluster.getPort(0));
+        var second = new RawClient(cluster.getPort(0))) {
+      for (RawClient stalled : List.of(first, second)) {
+        stalled.negotiateVersions();
+        stalled.sendBytes(ByteBuffer.allocate(4).putInt(MAX_FRAME_BYTES));
+      }
+      client.negotiateVersions();
+      client.send(createProduce(createBatch(0, 0, 1, "a".repeat(4000))), 9);
+      waitUntil(() -> cluster.appends.size() == 1);
+      assertThat(client.receiveProduce().getFirst().errorCode()).isZero();
+    }
+  }
+
   private void assertClosedAfterLength(int length) throws IOException {
     client.sendBytes(ByteBuffer.allocate(4).putInt(length));
     assertThat(client.isClosedByServer()).isTrue();

@@ -1,15 +1,16 @@
 package dev.spillway.server.http.cluster;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import dev.spillway.server.api.NodeService;
 import dev.spillway.server.api.RetentionService.Lag;
 import dev.spillway.server.api.RetentionService.Subscription;
 import dev.spillway.server.http.protocol.Json;
 import dev.spillway.server.http.protocol.Request;
 import dev.spillway.server.http.protocol.Response;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 
 /** Shows how far each Kafka consumer group of the cluster is behind. */
 public final class ConsumerGroupApi {
@@ -19,23 +20,34 @@ public final class ConsumerGroupApi {
     this.node = node;
   }
 
-  public CompletableFuture<Response> getLags(Request request) {
+  /** Blocks. Writes no JSON tree, which would take several times the memory of the text. */
+  public Response getLags(Request request) {
     CatalogLookup.checkServing(node.getCluster());
-    return node.loadGroupLags(request.getEventLoop()).thenApply(ConsumerGroupApi::describeLags);
+    ByteArrayBuilder text = new ByteArrayBuilder();
+    try (JsonGenerator json = Json.FACTORY.createGenerator(text)) {
+      writeLags(json, node.loadGroupLags(request.getEventLoop()).join());
+      json.writeRaw('\n');
+      json.flush();
+      return Response.ofBytes(Response.JSON_TYPE, text.toByteArray());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
-  private static Response describeLags(Map<Subscription, Lag> lags) {
-    ObjectNode json = Json.createObject();
-    ArrayNode array = json.putArray("lags");
-    lags.forEach(
-        (subscription, lag) ->
-            array
-                .addObject()
-                .put("group", subscription.groupId())
-                .put("topic", subscription.topicName())
-                .put("lag_rows", lag.rowCount())
-                .put("lost_rows", lag.lostCount())
-                .put("retention_use", lag.retentionUse()));
-    return Response.ofJson(200, json);
+  private static void writeLags(JsonGenerator json, Map<Subscription, Lag> lags)
+      throws IOException {
+    json.writeStartObject();
+    json.writeArrayFieldStart("lags");
+    for (Map.Entry<Subscription, Lag> entry : lags.entrySet()) {
+      json.writeStartObject();
+      json.writeStringField("group", entry.getKey().groupId());
+      json.writeStringField("topic", entry.getKey().topicName());
+      json.writeNumberField("lag_rows", entry.getValue().rowCount());
+      json.writeNumberField("lost_rows", entry.getValue().lostCount());
+      json.writeNumberField("retention_use", entry.getValue().retentionUse());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+    json.writeEndObject();
   }
 }

@@ -1,5 +1,6 @@
 package dev.spillway.server.http.protocol;
 
+import dev.spillway.server.api.ClientSecurity.Right;
 import dev.spillway.server.api.ClientSecurity.User;
 import dev.spillway.server.api.StallDetector;
 import io.netty.buffer.ByteBuf;
@@ -41,6 +42,15 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final String UNMATCHED_ROUTE = "unmatched";
   private static final int MAX_QUEUED_MESSAGES = 4096;
 
+  /** A request that is complete this soon after the previous response was not delayed for long. */
+  private static final Duration MAX_UNSUSPECTED_DELAY = Duration.ofSeconds(1);
+
+  /** The FIN follows a retransmitted request after at most a delayed ACK and a round trip. */
+  private static final Duration LONG_FIN_TIMEOUT = Duration.ofMillis(500);
+
+  /** A connection also looks new if the last packet of its handshake was delayed. */
+  private static final Duration SHORT_FIN_TIMEOUT = Duration.ofMillis(5);
+
   private enum State {
     READING,
     RESPONDING,
@@ -68,6 +78,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private String routePath = UNMATCHED_ROUTE;
   private long requestStartNanos;
   private long lastReadNanos;
+  private long idleStartNanos = System.nanoTime();
 
   private HttpConnection(ServerContext server, Channel channel, @Nullable SslContext tls) {
     this.server = server;
@@ -214,10 +225,40 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     state = State.RESPONDING;
     cancelClose();
     server.pendingRequestCount.incrementAndGet();
+    CompletableFuture<Response> outcome =
+        exchange.match().route().right() == Right.ADMIN
+            ? callHandlerUnlessAbandoned(context, exchange)
+            : callHandler(context, exchange);
     var _ =
-        callHandler(context, exchange)
+        outcome
             .exceptionally(failure -> ApiException.from(failure).toResponse())
             .thenAcceptAsync(response -> respond(context, exchange, response), context.executor());
+  }
+
+  /**
+   * After a partition, TCP delivers the requests of clients that have timed out and closed their
+   * connections. Such a request must not override what its client has done since.
+   */
+  private CompletableFuture<Response> callHandlerUnlessAbandoned(
+      ChannelHandlerContext context, Exchange exchange) {
+    boolean mayBeDelayed = System.nanoTime() - idleStartNanos > MAX_UNSUSPECTED_DELAY.toNanos();
+    Duration timeout = mayBeDelayed ? LONG_FIN_TIMEOUT : SHORT_FIN_TIMEOUT;
+    CompletableFuture<Boolean> connectionCheck = new CompletableFuture<>();
+    var _ =
+        context
+            .executor()
+            .schedule(
+                () -> connectionCheck.complete(context.channel().isActive()),
+                timeout.toNanos(),
+                TimeUnit.NANOSECONDS);
+    return connectionCheck.thenCompose(
+        isOpen -> {
+          if (!isOpen) {
+            throw ApiException.forUnavailableNode(
+                "the request was not applied: its client has closed the connection");
+          }
+          return callHandler(context, exchange);
+        });
   }
 
   private static CompletableFuture<Response> callHandler(
@@ -303,6 +344,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     state = State.READING;
+    idleStartNanos = System.nanoTime();
     unsentBytes = 0;
     decoder.finishRequest();
     if (closeTimer == null) {

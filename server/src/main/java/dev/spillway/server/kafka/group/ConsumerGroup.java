@@ -305,7 +305,9 @@ final class ConsumerGroup {
   private Errors renewSession(String memberId, @Nullable String instanceId, int generation) {
     GroupMember member = members.get(memberId);
     if (member == null) {
-      return getUnknownMemberError(instanceId);
+      // librdkafka clears its member id when its session times out, and then commits. An empty id
+      // is not that of a replaced instance.
+      return memberId.isEmpty() ? Errors.UNKNOWN_MEMBER_ID : getUnknownMemberError(instanceId);
     }
     if (generation != generationId) {
       return Errors.ILLEGAL_GENERATION;

@@ -8,6 +8,9 @@ import dev.spillway.server.kafka.metadata.MetadataCache;
 import io.netty.channel.EventLoop;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -19,6 +22,11 @@ import org.slf4j.LoggerFactory;
 public final class GroupLagMetrics implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(GroupLagMetrics.class);
   private static final long REFRESH_INTERVAL_SECONDS = 5;
+
+  /** The text of one gauge. It suffices for about 10,000 pairs of a group and a topic. */
+  private static final int MAX_GAUGE_CHARS = 1 << 20;
+
+  private static final int SERIES_OVERHEAD_CHARS = 70;
 
   private final NodeService node;
   private final MetadataCache cache;
@@ -73,6 +81,27 @@ public final class GroupLagMetrics implements AutoCloseable {
         .register(registry);
   }
 
+  /** Returns the lags that fit into {@link #MAX_GAUGE_CHARS}, those closest to a loss first. */
+  private static Map<Subscription, Lag> selectWorstLags(Map<Subscription, Lag> allLags) {
+    Comparator<Lag> severity =
+        Comparator.comparingLong(Lag::lostCount)
+            .thenComparingDouble(Lag::retentionUse)
+            .thenComparingLong(Lag::rowCount);
+    var entries = new ArrayList<>(allLags.entrySet());
+    entries.sort(Map.Entry.comparingByValue(severity.reversed()));
+    Map<Subscription, Lag> selected = new HashMap<>();
+    int charCount = 0;
+    for (Map.Entry<Subscription, Lag> entry : entries) {
+      Subscription key = entry.getKey();
+      charCount += SERIES_OVERHEAD_CHARS + key.groupId().length() + key.topicName().length();
+      if (charCount > MAX_GAUGE_CHARS) {
+        break;
+      }
+      selected.put(key, entry.getValue());
+    }
+    return selected;
+  }
+
   private void refreshLags() {
     ClusterMetadata metadata = cache.getMetadata();
     var _ =
@@ -80,7 +109,7 @@ public final class GroupLagMetrics implements AutoCloseable {
             .loadLags(groupId -> metadata.isLocal(metadata.getCoordinator(groupId)), eventLoop)
             .whenComplete(
                 (latest, failure) -> {
-                  lags = failure == null ? latest : Map.of();
+                  lags = failure == null ? selectWorstLags(latest) : Map.of();
                   if (failure != null) {
                     LOG.debug("Cannot read the offsets of consumer groups", failure);
                   }

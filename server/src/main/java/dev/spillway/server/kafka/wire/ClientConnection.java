@@ -46,6 +46,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   /** One such frame per connection needs no free memory, so producers cannot delay a Fetch. */
   private static final int MAX_EXEMPT_FRAME_BYTES = 2048;
 
+  /** Less input than this is no progress, so that a trickle cannot keep a large reservation. */
+  private static final int MIN_READ_PROGRESS_BYTES = 16 << 10;
+
   private static final Set<ApiKeys> WRITING_APIS =
       EnumSet.of(ApiKeys.PRODUCE, ApiKeys.OFFSET_COMMIT, ApiKeys.DELETE_GROUPS);
 
@@ -63,6 +66,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private final long openedNanos = System.nanoTime();
   private long frameStartNanos = openedNanos;
   private long writeProgressNanos = openedNanos;
+  private long readProgressNanos = openedNanos;
+  private long bytesSinceReadProgress;
+  private int awaitedFrameLength;
   private long unsentBytes;
   private boolean waitingForMemory;
   private boolean closing;
@@ -91,6 +97,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     if (closing) {
       bytes.release();
       return;
+    }
+    bytesSinceReadProgress += bytes.readableBytes();
+    if (bytesSinceReadProgress >= MIN_READ_PROGRESS_BYTES) {
+      bytesSinceReadProgress = 0;
+      readProgressNanos = System.nanoTime();
     }
     frames.addInput(bytes);
     startRequests();
@@ -125,6 +136,16 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   void resumeAfterMemoryWait() {
     waitingForMemory = false;
     startRequests();
+  }
+
+  int getAwaitedFrameLength() {
+    return awaitedFrameLength;
+  }
+
+  /** Returns the length of an incomplete frame without progress for {@code timeout}, or 0. */
+  int getStalledFrameLength(long nowNanos, Duration timeout) {
+    long stalledNanos = Math.min(nowNanos - frameStartNanos, nowNanos - readProgressNanos);
+    return stalledNanos > timeout.toNanos() ? frames.getPartialFrameLength() : 0;
   }
 
   void closeIfExpired(long nowNanos, Duration writeTimeout) {
@@ -184,6 +205,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
     if (!connections.hasRequestMemory() && (last != null || length > MAX_EXEMPT_FRAME_BYTES)) {
       waitingForMemory = true;
+      awaitedFrameLength = length;
       connections.awaitRequestBytes(this);
       return false;
     }

@@ -3,12 +3,14 @@ package dev.spillway.server.kafka.wire;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 
 /** The connections of one event loop and their share of the memory limits. Single-threaded. */
 final class ConnectionSet {
@@ -116,6 +118,32 @@ final class ConnectionSet {
     for (ClientConnection connection : List.copyOf(connections)) {
       connection.closeIfExpired(nowNanos, getWriteTimeout());
     }
+    if (!waitingConnections.isEmpty()) {
+      closeStalledSenders(nowNanos);
+    }
+  }
+
+  /**
+   * Frees the reservations of stalled frames if they exceed a quarter of the limit. The smallest
+   * waiting frames then go first, because more stalled senders may be waiting with large ones.
+   */
+  private void closeStalledSenders(long nowNanos) {
+    ToLongFunction<ClientConnection> stalledBytes =
+        connection -> connection.getStalledFrameLength(nowNanos, STALL_TIMEOUT_UNDER_PRESSURE);
+    List<ClientConnection> stalled =
+        connections.stream()
+            .filter(connection -> stalledBytes.applyAsLong(connection) > 0)
+            .toList();
+    if (stalled.stream().mapToLong(stalledBytes).sum() <= maxRequestBytes / 4) {
+      return;
+    }
+    List<ClientConnection> waiting =
+        waitingConnections.stream()
+            .sorted(Comparator.comparingInt(ClientConnection::getAwaitedFrameLength))
+            .toList();
+    waitingConnections.clear();
+    waitingConnections.addAll(waiting);
+    stalled.forEach(connection -> connection.abort("the node needs the memory of a stalled frame"));
   }
 
   /** Stalled readers are disconnected before their memory shrinks the responses of others. */

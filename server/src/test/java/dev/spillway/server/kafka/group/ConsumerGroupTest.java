@@ -68,6 +68,14 @@ class ConsumerGroupTest {
   }
 
   @Test
+  void doesNotFenceAStaticMemberThatHasClearedItsMemberId() {
+    int generation =
+        startStableGroup(createJoin("", "range").setGroupInstanceId("i")).generationId();
+    assertThat(group.validateCommit("", "i", generation)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    assertThat(group.heartbeat("", "i", generation)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+  }
+
+  @Test
   void refusesAnIncompatibleAssignorAndACommitFromOutside() {
     startStableGroup(createJoin("", "range"));
     assertThat(joinGroup(createJoin("", "sticky")).getNow(null).errorCode())
