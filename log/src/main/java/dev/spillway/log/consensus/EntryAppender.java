@@ -149,7 +149,12 @@ final class EntryAppender {
     if (offsetMillis.isEmpty() || needsMoreClocks(offsetMillis.getAsLong(), nowNanos)) {
       return;
     }
-    long medianMillis = Math.floorDiv(nowNanos, 1_000_000) + offsetMillis.getAsLong();
+    long medianMillis =
+        Math.floorDiv(nowNanos, 1_000_000)
+            + sessions.selectClockOffsetMillis(
+                offsetMillis.getAsLong(),
+                getNodeCount(),
+                replica.getStateMachine().getClockOffsetMillis());
     long timeMillis = clusterClock.getTimeMillis(nowNanos, medianMillis);
     long waitNanos = Math.max(getWaitNanos(nowNanos, timeMillis), earliestAppendNanos - nowNanos);
     if (waitNanos <= 0) {
@@ -166,12 +171,14 @@ final class EntryAppender {
    */
   private boolean needsMoreClocks(long offsetMillis, long nowNanos) {
     clockPollStartNanos = OptionalLong.of(clockPollStartNanos.orElse(nowNanos));
-    SequencerState state = replica.getState();
     return nowNanos - clockPollStartNanos.getAsLong() < CLOCK_POLL_NANOS
         && sessions.isClockDisputed(
-            offsetMillis,
-            state.getClusterId() == 0 ? seedCount : state.getMembership().getMembers().size(),
-            replica.getStateMachine().getClockOffsetMillis());
+            offsetMillis, getNodeCount(), replica.getStateMachine().getClockOffsetMillis());
+  }
+
+  private int getNodeCount() {
+    SequencerState state = replica.getState();
+    return state.getClusterId() == 0 ? seedCount : state.getMembership().getMembers().size();
   }
 
   private long getWaitNanos(long nowNanos, long timeMillis) {

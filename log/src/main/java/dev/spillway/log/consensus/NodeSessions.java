@@ -4,10 +4,12 @@ import dev.spillway.log.consensus.ConsensusMessage.Heartbeat;
 import dev.spillway.log.state.Member;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /** The leader's sessions, and the cluster time that it derives from their clocks. */
 final class NodeSessions {
@@ -61,10 +63,7 @@ final class NodeSessions {
    */
   boolean isClockDisputed(long offsetMillis, int nodeCount, OptionalLong previousOffset) {
     long[] distances =
-        sessions.values().stream()
-            .filter(session -> session.findHeartbeat(CLOCK_SAMPLE_TIMEOUT_MILLIS).isPresent())
-            .mapToLong(session -> Math.abs(session.getClockOffsetMillis() - offsetMillis))
-            .toArray();
+        streamClockOffsets().map(offset -> Math.abs(offset - offsetMillis)).toArray();
     long confirmingCount =
         Arrays.stream(distances).filter(distance -> distance <= CLOCK_TOLERANCE_MILLIS).count();
     boolean isContinuous =
@@ -72,5 +71,27 @@ final class NodeSessions {
             && offsetMillis - previousOffset.getAsLong() <= CLOCK_TOLERANCE_MILLIS;
     return confirmingCount <= nodeCount / 2
         && (confirmingCount < distances.length || !isContinuous);
+  }
+
+  /**
+   * Returns {@code medianMillis}, unless it is far from {@code previousOffset} and disputed. Then
+   * the result is the offset of the clock that is nearest to {@code previousOffset}.
+   */
+  long selectClockOffsetMillis(long medianMillis, int nodeCount, OptionalLong previousOffset) {
+    long previousMillis = previousOffset.orElse(medianMillis);
+    if (Math.abs(medianMillis - previousMillis) <= CLOCK_TOLERANCE_MILLIS
+        || !isClockDisputed(medianMillis, nodeCount, previousOffset)) {
+      return medianMillis;
+    }
+    return streamClockOffsets()
+        .boxed()
+        .min(Comparator.comparingLong(offset -> Math.abs(offset - previousMillis)))
+        .orElse(medianMillis);
+  }
+
+  private LongStream streamClockOffsets() {
+    return sessions.values().stream()
+        .filter(session -> session.findHeartbeat(CLOCK_SAMPLE_TIMEOUT_MILLIS).isPresent())
+        .mapToLong(NodeSession::getClockOffsetMillis);
   }
 }

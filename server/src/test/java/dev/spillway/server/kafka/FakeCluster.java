@@ -62,6 +62,13 @@ final class FakeCluster implements AutoCloseable {
   /** The metrics of the node that started last. */
   PrometheusRegistry registry;
 
+  private static final String VIEW_SQL =
+      """
+      CREATE VIEW totals AS SELECT window_start, k, COUNT(*) AS n
+      FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(t), INTERVAL '1' SECOND))
+      GROUP BY window_start, window_end, k;
+      """;
+
   private static final Catalog CATALOG =
       new SqlPlanner(FakeCluster.class.getClassLoader())
           .apply(
@@ -69,10 +76,8 @@ final class FakeCluster implements AutoCloseable {
               """
               CREATE TABLE events (k STRING, t AS PROCTIME());
               CREATE TABLE logs (k STRING) WITH ('delivery' = 'at-least-once');
-              CREATE VIEW totals AS SELECT window_start, k, COUNT(*) AS n
-              FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(t), INTERVAL '1' SECOND))
-              GROUP BY window_start, window_end, k;
-              """);
+              """
+                  + VIEW_SQL);
 
   record Append(int nodeId, ProducerBatch batch) {}
 
@@ -95,6 +100,7 @@ final class FakeCluster implements AutoCloseable {
   private final Map<Integer, Member> members = new HashMap<>();
   private final AtomicLong nextProducerId = new AtomicLong();
   private final List<Runnable> clusterListeners = new CopyOnWriteArrayList<>();
+  private volatile Catalog currentCatalog = CATALOG;
   private volatile Leadership leadership = new Leadership(0, 0);
   private volatile Membership membership = Membership.EMPTY;
 
@@ -162,6 +168,13 @@ final class FakeCluster implements AutoCloseable {
     clusterListeners.forEach(Runnable::run);
   }
 
+  /** Drops {@link #VIEW}, and creates it with a new id in a second script. */
+  void recreateView() {
+    var planner = new SqlPlanner(FakeCluster.class.getClassLoader());
+    currentCatalog = planner.apply(planner.apply(currentCatalog, "DROP VIEW totals"), VIEW_SQL);
+    clusterListeners.forEach(Runnable::run);
+  }
+
   void electLeader(int nodeId) {
     leadership = new Leadership(nodeId, leadership.term() + 1);
     clusterListeners.forEach(Runnable::run);
@@ -207,12 +220,13 @@ final class FakeCluster implements AutoCloseable {
     @Override
     public ClusterView getCluster() {
       var settings = new ClusterSettings(PARTITION_COUNT, PARTITION_COUNT, 60_000, 1 << 20);
+      Catalog catalog = currentCatalog;
       boolean isServing = !isolatedNodeIds.contains(nodeId);
       Map<Integer, Integer> partitionCounts =
-          CATALOG.views().stream()
+          catalog.views().stream()
               .collect(Collectors.toMap(ViewDefinition::id, settings::getResultGroupCount));
       return new ClusterView(
-          nodeId, 42, isServing, leadership, settings, membership, CATALOG, partitionCounts);
+          nodeId, 42, isServing, leadership, settings, membership, catalog, partitionCounts);
     }
 
     @Override

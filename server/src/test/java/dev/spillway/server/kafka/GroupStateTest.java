@@ -20,6 +20,7 @@ import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartition;
+import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -115,6 +116,103 @@ class GroupStateTest {
   }
 
   @Test
+  void commitOnAnAbandonedConnectionDoesNotOverrideALaterOne() throws IOException {
+    try (var abandoned = new RawClient(cluster.getPort(0)).negotiateVersions();
+        var replacement = new RawClient(cluster.getPort(0))) {
+      sendCommit(replacement, 1000, "");
+      assertThat(receiveCommitError(replacement)).isEqualTo(Errors.NONE);
+      sendCommit(abandoned, 100, "");
+      sendCommit(abandoned, 101, "");
+      abandoned.shutdownOutput();
+      assertThat(abandoned.isClosedByServer()).isTrue();
+    }
+    // This commit to another group waits for the same timeout, which starts later.
+    try (var newer = new RawClient(cluster.getPort(0))) {
+      for (RawClient sender : List.of(newer, client)) {
+        sender.send(createCommit(1, "").setGroupId("other"), 7);
+        assertThat(receiveCommitError(sender)).isEqualTo(Errors.NONE);
+      }
+    }
+    assertThat(fetchOffsets(1).getFirst().committedOffset()).isEqualTo(1000);
+  }
+
+  @Test
+  void memberCannotCommitOnAConnectionThatItHasReplaced() throws IOException {
+    client.send(createJoin(GROUP, 10), 2);
+    String memberId = ((JoinGroupResponseData) client.receive()).memberId();
+    client.send(
+        new SyncGroupRequestData().setGroupId(GROUP).setMemberId(memberId).setGenerationId(1), 2);
+    client.receive();
+    try (RawClient replaced = client) {
+      client = new RawClient(cluster.getPort(0));
+      client.send(createCommit(1000, "").setMemberId(memberId).setGenerationIdOrMemberEpoch(1), 7);
+      assertThat(receiveCommitError(client)).isEqualTo(Errors.NONE);
+      replaced.send(createCommit(100, "").setMemberId(memberId).setGenerationIdOrMemberEpoch(1), 7);
+      assertThat(receiveCommitError(replaced)).isEqualTo(Errors.NOT_COORDINATOR);
+      assertThat(replaced.isClosedByServer()).isTrue();
+    }
+    assertThat(fetchOffsets(1).getFirst().committedOffset()).isEqualTo(1000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "N132: a commit without a member id applies if its connection's FIN is late",
+      withExceptions = AssertionError.class)
+  void abandonedCommitWithALateFinDoesNotOverrideALaterOne() throws IOException {
+    try (var abandoned = new RawClient(cluster.getPort(0)).negotiateVersions();
+        var replacement = new RawClient(cluster.getPort(0))) {
+      sendCommit(replacement, 1000, "");
+      replacement.receive();
+      sendCommit(abandoned, 100, "");
+      abandoned.receive();
+    }
+    assertThat(fetchOffsets(1).getFirst().committedOffset()).isEqualTo(1000);
+  }
+
+  @Test
+  void olderConnectionThatStaysOpenRewindsOffsetsInRequestOrder() throws IOException {
+    client.negotiateVersions();
+    try (var newer = new RawClient(cluster.getPort(0))) {
+      sendCommit(newer, 1000, "");
+      assertThat(receiveCommitError(newer)).isEqualTo(Errors.NONE);
+    }
+    sendCommit(client, 100, "");
+    sendCommit(client, 50, "");
+    assertThat(receiveCommitError(client)).isEqualTo(Errors.NONE);
+    assertThat(receiveCommitError(client)).isEqualTo(Errors.NONE);
+    assertThat(fetchOffsets(1).getFirst().committedOffset()).isEqualTo(50);
+  }
+
+  @Test
+  void runningGroupStartsARecreatedViewAtItsFirstRow() throws IOException {
+    client.send(createJoin(GROUP, 10), 2);
+    client.receive();
+    assertThat(fetchOffsets(1).getFirst().committedOffset()).isEqualTo(-1);
+    assertThat(fetchOffsets(1).getFirst().committedOffset()).isEqualTo(-1);
+    cluster.recreateView();
+    cluster.streams.publishRows(0, 1_000, "first", "second");
+    assertThat(fetchOffsets(1).getFirst().committedOffset()).isZero();
+  }
+
+  @Test
+  void groupThatNeverHadAMemberHasNoOffsetInARecreatedView() throws IOException {
+    assertThat(fetchOffsets(1).getFirst().committedOffset()).isEqualTo(-1);
+    cluster.recreateView();
+    assertThat(fetchOffsets(1).getFirst().committedOffset()).isEqualTo(-1);
+  }
+
+  @Test
+  void firstFetchOfARecreatedViewMakesTheConsumerRefreshItsMetadata() throws IOException {
+    client.send(RawClient.createFetch(0, 0), 11);
+    assertThat(client.receiveFetch().errorCode()).isZero();
+    cluster.recreateView();
+    for (Errors expected : List.of(Errors.NOT_LEADER_OR_FOLLOWER, Errors.NONE)) {
+      client.send(RawClient.createFetch(0, 0), 11);
+      assertThat(Errors.forCode(client.receiveFetch().errorCode())).isEqualTo(expected);
+    }
+  }
+
+  @Test
   void commitHasTheTimeOfTheCluster() throws Exception {
     sendCommit(client, 1, "");
     assertThat(receiveCommitError(client)).isEqualTo(Errors.NONE);
@@ -154,12 +252,16 @@ class GroupStateTest {
 
   private static void sendCommit(RawClient sender, long offset, String metadata)
       throws IOException {
+    sender.send(createCommit(offset, metadata), 7);
+  }
+
+  private static OffsetCommitRequestData createCommit(long offset, String metadata) {
     var partition =
         new OffsetCommitRequestPartition()
             .setCommittedOffset(offset)
             .setCommittedMetadata(metadata);
     var topic = new OffsetCommitRequestTopic().setName(VIEW).setPartitions(List.of(partition));
-    sender.send(new OffsetCommitRequestData().setGroupId(GROUP).setTopics(List.of(topic)), 7);
+    return new OffsetCommitRequestData().setGroupId(GROUP).setTopics(List.of(topic));
   }
 
   private static Errors receiveCommitError(RawClient sender) throws IOException {

@@ -121,6 +121,10 @@ final class RawClient implements AutoCloseable {
     return ((FetchResponseData) receive()).responses().getFirst().partitions().getFirst();
   }
 
+  void shutdownOutput() throws IOException {
+    socket.shutdownOutput();
+  }
+
   /** Blocks until the server sends a byte or disconnects. */
   boolean isClosedByServer() throws IOException {
     try {

@@ -4,9 +4,11 @@ import dev.spillway.server.api.NodeService;
 import dev.spillway.server.kafka.metadata.ClusterMetadata;
 import dev.spillway.server.kafka.metadata.MetadataCache;
 import dev.spillway.server.kafka.wire.ApiHandler;
+import dev.spillway.server.kafka.wire.ClientSession;
 import dev.spillway.server.kafka.wire.Request;
 import io.netty.util.Attribute;
 import io.netty.util.AttributeKey;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,10 @@ public final class FetchHandler implements ApiHandler {
   /** For a consumer that sends no leader epoch: the one at its first fetch or its last redirect. */
   private static final AttributeKey<Integer> ASSUMED_EPOCH =
       AttributeKey.valueOf(FetchHandler.class, "assumedEpoch");
+
+  /** The stream id of each topic at the connection's latest fetch of it. */
+  private static final AttributeKey<Map<String, Integer>> FETCHED_STREAM_IDS =
+      AttributeKey.valueOf(FetchHandler.class, "fetchedStreamIds");
 
   private final PublicationWaiters waiters = new PublicationWaiters();
   private final ResponseBudget budget = new ResponseBudget(System.nanoTime());
@@ -58,7 +64,7 @@ public final class FetchHandler implements ApiHandler {
             new PartitionRead(
                 topic.topic(),
                 index,
-                StreamAccess.resolve(metadata, request.getSession(), topic.topic(), index),
+                resolveAccess(metadata, request.getSession(), topic.topic(), index),
                 partition.currentLeaderEpoch() < 0
                     ? assumedEpoch.get()
                     : partition.currentLeaderEpoch(),
@@ -77,6 +83,26 @@ public final class FetchHandler implements ApiHandler {
               }
             });
     return response;
+  }
+
+  /**
+   * A recreated view may have more partitions, so its first fetch on a connection that read the
+   * dropped view gets an error on which the consumer refreshes its metadata.
+   */
+  private static StreamAccess resolveAccess(
+      ClusterMetadata metadata, ClientSession session, String topicName, int partition) {
+    StreamAccess access = StreamAccess.resolve(metadata, session, topicName, partition);
+    if (!access.isGranted()) {
+      return access;
+    }
+    Attribute<Map<String, Integer>> streamIds = session.getAttribute(FETCHED_STREAM_IDS);
+    if (streamIds.get() == null) {
+      streamIds.set(new HashMap<>());
+    }
+    Integer previousId = streamIds.get().put(topicName, access.streamId());
+    return previousId == null || previousId == access.streamId()
+        ? access
+        : new StreamAccess(Errors.NOT_LEADER_OR_FOLLOWER, 0, access.user());
   }
 
   private static boolean hasRedirect(FetchResponseData response) {

@@ -207,6 +207,11 @@ final class ConsumerGroup {
         - protocolType.length();
   }
 
+  /** Returns a copy, with the oldest member first. */
+  List<String> listMemberIds() {
+    return List.copyOf(members.keySet());
+  }
+
   boolean hasMembers() {
     return !members.isEmpty();
   }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.server.api.NodeService;
+import dev.spillway.server.api.ResultStreams;
 import dev.spillway.server.kafka.metadata.ClusterMetadata;
 import dev.spillway.server.kafka.metadata.MetadataCache;
 import dev.spillway.server.kafka.wire.ClientSession;
@@ -87,6 +88,10 @@ public final class GroupCoordinator implements AutoCloseable {
 
   GroupStore getStore() {
     return store;
+  }
+
+  ResultStreams getResults() {
+    return node.getResults();
   }
 
   long getClusterTimeMillis() {

@@ -21,7 +21,8 @@ import java.util.stream.Collectors;
  * <p>Under {@code kafka/v1/GROUP/}, the key {@code state} holds the last stable generation in
  * Base64, and {@code STREAM/PARTITION} holds {@code OFFSET,COMMIT_MILLIS,METADATA}. Offsets are
  * stored by stream id, so a view that is dropped and created again does not inherit them. While the
- * group has no member, {@code empty-since} holds the time at which that began.
+ * group has no member, {@code empty-since} holds the time at which that began. {@code topic-STREAM}
+ * holds {@code MEMBER,NAME} for each view that the group has consumed.
  *
  * <p>Each write names the membership epoch in which this node was the group's coordinator, and
  * commits in that epoch or never. So the writes of two coordinators cannot interleave.
@@ -30,11 +31,18 @@ final class GroupStore {
   private static final String PREFIX = "kafka/v1/";
   private static final String STATE_KEY = "state";
   private static final String EMPTY_SINCE_KEY = "empty-since";
+  private static final String TOPIC_KEY_PREFIX = "topic-";
   private static final String DELETED = "";
 
   record StreamPartition(int streamId, int partition) {}
 
   record CommittedOffset(long offset, long commitMillis, String metadata) {}
+
+  /** A view's name, and the oldest member at the time when the group read its offsets. */
+  record ConsumedTopic(String memberId, String name) {}
+
+  record Positions(
+      Map<StreamPartition, CommittedOffset> offsets, Map<Integer, ConsumedTopic> topicsById) {}
 
   /**
    * All that is stored for a group.
@@ -98,9 +106,39 @@ final class GroupStore {
         : OptionalLong.of(Math.max(lastCommit.getAsLong(), Long.parseLong(emptySince)));
   }
 
-  CompletableFuture<Map<StreamPartition, CommittedOffset>> loadOffsets(String groupId) {
+  CompletableFuture<Positions> loadPositions(String groupId) {
     String prefix = getPrefix(groupId);
-    return node.getValues(prefix).thenApply(values -> parseOffsets(prefix, values));
+    return node.getValues(prefix)
+        .thenApply(
+            values ->
+                new Positions(
+                    parseOffsets(prefix, values),
+                    parseConsumedTopics(prefix + TOPIC_KEY_PREFIX, values)));
+  }
+
+  /** Completes with false if the store is full. */
+  CompletableFuture<Boolean> saveConsumedTopics(
+      int epoch, String groupId, Map<Integer, ConsumedTopic> topicsById) {
+    String prefix = getPrefix(groupId) + TOPIC_KEY_PREFIX;
+    Map<String, String> values = new HashMap<>();
+    topicsById.forEach(
+        (id, topic) -> values.put(prefix + id, topic.memberId() + "," + topic.name()));
+    return node.putValues(epoch, values);
+  }
+
+  private static Map<Integer, ConsumedTopic> parseConsumedTopics(
+      String prefix, Map<String, String> values) {
+    Map<Integer, ConsumedTopic> topicsById = new HashMap<>();
+    values.forEach(
+        (key, value) -> {
+          if (key.startsWith(prefix)) {
+            String[] fields = value.split(",", 2);
+            topicsById.put(
+                Integer.parseInt(key.substring(prefix.length())),
+                new ConsumedTopic(fields[0], fields[1]));
+          }
+        });
+    return topicsById;
   }
 
   /** Returns the offsets of every group by its id. They are parsed on {@code executor}. */

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
@@ -37,10 +38,13 @@ public final class OffsetHandler {
 
   private final GroupCoordinator coordinator;
   private final MetadataCache cache;
+  private final InitialOffsets initialOffsets;
+  private final CommitOrder commitOrder = new CommitOrder();
 
   public OffsetHandler(GroupCoordinator coordinator, MetadataCache cache) {
     this.coordinator = coordinator;
     this.cache = cache;
+    this.initialOffsets = new InitialOffsets(coordinator.getStore(), coordinator.getResults());
   }
 
   public CompletableFuture<OffsetCommitResponseData> commitOffsets(Request request) {
@@ -67,12 +71,17 @@ public final class OffsetHandler {
         topicResponse.partitions().add(entry.setErrorCode(error.code()));
       }
     }
-    return coordinator
-        .updateGroup(
+    return commitOrder
+        .runCommit(
             request,
-            body.groupId(),
-            (group, epoch) -> saveOffsets(group, epoch, body, offsets),
-            error -> error)
+            body,
+            offsets.keySet(),
+            () ->
+                coordinator.updateGroup(
+                    request,
+                    body.groupId(),
+                    (group, epoch) -> saveOffsets(group, epoch, body, offsets),
+                    error -> error))
         .thenApply(error -> applyGroupError(response, error));
   }
 
@@ -85,14 +94,27 @@ public final class OffsetHandler {
     return coordinator.accessGroup(
         request.getSession(),
         body.groupId(),
-        (_, _) ->
-            coordinator
-                .getStore()
-                .loadOffsets(body.groupId())
+        (group, epoch) ->
+            initialOffsets
+                .resolveOffsets(
+                    epoch, body.groupId(), group.listMemberIds(), listRequestedViews(request, body))
                 .thenApplyAsync(
                     offsets -> createFetchResponse(body, offsets, Errors.NONE),
                     request.getEventLoop()),
         error -> createFetchResponse(body, Map.of(), error));
+  }
+
+  /** Returns the views that {@code body} names and that the user may read. */
+  private List<Topic> listRequestedViews(Request request, OffsetFetchRequestData body) {
+    ClusterMetadata metadata = cache.getMetadata();
+    return Stream.ofNullable(body.topics())
+        .flatMap(List::stream)
+        .map(OffsetFetchRequestTopic::name)
+        .distinct()
+        .filter(name -> StreamAccess.resolve(metadata, request.getSession(), name, 0).isGranted())
+        .map(name -> Objects.requireNonNull(metadata.findTopic(name)))
+        .filter(topic -> topic.id() > 0)
+        .toList();
   }
 
   private CompletableFuture<Errors> saveOffsets(

@@ -103,6 +103,10 @@ public final class ClientSession {
     var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> task.run());
   }
 
+  public boolean isOpen() {
+    return channel.isActive();
+  }
+
   public String getHost() {
     return channel.remoteAddress() instanceof InetSocketAddress address
         ? address.getHostString()

@@ -22,6 +22,22 @@ class ClusterTimeTest {
         .isLessThanOrEqualTo(cluster.clocks.get(1).getWallMillis());
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {SKEW_MILLIS, -SKEW_MILLIS})
+  void twoWrongClocksOfFiveDoNotMoveTheTimeWhileTwoOtherNodesAreDown(long skewMillis) {
+    LogCluster cluster = new LogCluster(5, 1);
+    int leaderId = cluster.getAnyLog().getLeaderId();
+    cluster.clocks.get((leaderId + 1) % 5).setSkewMillis(skewMillis);
+    cluster.clocks.get((leaderId + 2) % 5).setSkewMillis(skewMillis);
+    cluster.runForMillis(2_000);
+    cluster.cutPower(leaderId);
+    cluster.cutPower((leaderId + 3) % 5);
+    cluster.runForMillis(30_000);
+    long arrivalMillis = cluster.appendNext().arrivalMillis();
+    long expectedMillis = cluster.clocks.get((leaderId + 4) % 5).getWallMillis();
+    assertThat(arrivalMillis).isBetween(expectedMillis - 1_000, expectedMillis);
+  }
+
   @Test
   void wrongClocksThatANewLeaderHearsFirstDoNotMoveTheTime() {
     LogCluster cluster = new LogCluster(9, 1);
