@@ -1,14 +1,27 @@
-# W14: a crash of Kafka Connect counts records twice
+# W14: a crash of Kafka Connect counted records twice
 
-**Found by** the independent review of the second release, in the documents. It is still open: `KafkaConnectIT.crashRepeatsNothing` shows it.
+**Found by** the independent review of the second release, in the documents.
 
 **Cause.** Connect saves its source offsets at intervals. After a crash it reads the later records again, and sends them with a new producer id, in other batches and to other partitions.
-In Kafka 4.4, `MirrorSourceTask.convertRecord` puts no source offset into the record. So a node cannot tell a repeated record from a new one with equal content, and no setting changes that.
+`MirrorSourceTask.convertRecord` puts no source offset into the record, so a node could not tell a repeated record from a new one.
 
-**Designs.** None was built.
+**Fix.** The transformation `AddSourceOffset` labels each record with its source partition and offset. A node splits such a batch by source partition, and the sequencer keeps one number for each:
+the offset below which all is stored. A batch below it is acknowledged, and one across it is cut by its node and appended again. Four details keep that number from skipping new records:
 
-| Design | Obstacle |
+- Each record names its predecessor, so a batch that overtakes another, or follows a failed one, is not stored. Offsets alone would not do, because compaction and transactions leave gaps.
+  A task's first record needs none: Connect saves only offsets up to which all is acknowledged.
+- The source's id covers the topic id, because a topic that is created again starts at offset 0.
+- A source without state, as after `DROP TABLE` or 7 idle days, resumes at the lowest batch that arrives three times. The Java producer retries only its oldest unacknowledged batch.
+- A task fails if a partition's offsets go backward within one topic id.
+
+**Tests.** `KafkaConnectIT.crashRepeatsNothing` kills a real worker twice with SIGKILL, and creates the topic again. `DeduplicationTest` and `SourceOffsetTest` cover the rules and the splitting.
+
+**Cost.** A node decompresses and compresses Connect's batches; other producers pay one comparison. One source partition uses one node at a time. Entry version 6 has a new kind of producer key, and snapshot version 7 its table.
+A configuration with `ClearPartition` works as before, at least once.
+
+| Rejected | Why |
 |---|---|
 | Connect's exactly-once mode | It needs transactions, and an offsets topic in the target cluster |
-| A transformation adds the source offset as a header, and nodes skip what they have seen | The sequencer commits whole batches without reading their records, and a repeated batch can overlap a stored one in part |
-| A sink connector sends ranges of offsets over HTTP, with `Producer-Id` and `Producer-Sequence` | It must store each range before sending it, so that a restart repeats the same request. This needs no change of the nodes, and is the best candidate |
+| A sink connector over HTTP, the earlier favorite | It must store each range of offsets before sending it, and compaction can change a range before its retry |
+| Source offsets as Kafka sequences | Sequences may have no gaps |
+| Recognizing the batches by a client id | A forgotten setting would silently count twice. The marker is the timestamp, which the batch header shows |

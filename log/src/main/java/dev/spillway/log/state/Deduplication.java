@@ -15,7 +15,7 @@ public final class Deduplication {
   /**
    * What is remembered for one table.
    *
-   * @param kafkaStateCount the pairs of Kafka producer and partition
+   * @param kafkaStateCount the pairs of Kafka producer and partition, and the source partitions
    * @param refusalReason why new producers or idempotency keys are refused now
    */
   public record Usage(
@@ -31,7 +31,9 @@ public final class Deduplication {
       new ProducerTable(Kind.SEQUENCED, "HTTP producer states", 50_000, MAX_AGE, memory);
   private final ProducerTable keyed =
       new ProducerTable(Kind.KEYED, "idempotency keys", 300_000, ProducerTable.MIN_AGE, memory);
-  private final List<ProducerTable> tables = List.of(kafka, sequenced, keyed);
+  private final ProducerTable sources =
+      new ProducerTable(Kind.SOURCE, "source partitions", 300_000, MAX_AGE, memory);
+  private final List<ProducerTable> tables = List.of(kafka, sequenced, keyed, sources);
 
   Deduplication() {}
 
@@ -41,7 +43,7 @@ public final class Deduplication {
 
   public Usage getUsage(int tableId, long nowMillis) {
     return new Usage(
-        kafka.getHistoryCount(tableId),
+        kafka.getHistoryCount(tableId) + sources.getHistoryCount(tableId),
         sequenced.getHistoryCount(tableId),
         keyed.getHistoryCount(tableId),
         tables.stream()
@@ -58,6 +60,7 @@ public final class Deduplication {
           case KAFKA -> kafka;
           case SEQUENCED -> sequenced;
           case KEYED -> keyed;
+          case SOURCE -> sources;
         };
     return table == null
         ? ProducerTable.admit(batch, nextOffset, nowMillis)
@@ -69,7 +72,10 @@ public final class Deduplication {
   }
 
   void restore(WireReader reader) {
-    tables.forEach(table -> table.restore(reader));
+    List.of(kafka, sequenced, keyed).forEach(table -> table.restore(reader));
+    if (reader.getVersion() > 5) {
+      sources.restore(reader);
+    }
     if (reader.getVersion() > 4) {
       memory.restore(reader);
     }

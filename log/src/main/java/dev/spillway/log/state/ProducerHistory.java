@@ -77,7 +77,7 @@ final class ProducerHistory {
         switch (kind) {
           case KAFKA -> KAFKA_BATCH_COUNT;
           case SEQUENCED -> SEQUENCED_BATCH_COUNT;
-          case KEYED, ANONYMOUS -> 1;
+          case KEYED, SOURCE, ANONYMOUS -> 1;
         };
     maxRingLength = capacity * FIELD_COUNT;
   }
@@ -109,6 +109,9 @@ final class ProducerHistory {
       BatchDescriptor batch, long nowMillis, boolean isPossiblyExpired, int entryVersion) {
     lastUsedMillis = nowMillis;
     ProducerKey key = batch.key();
+    if (key.kind() == ProducerKey.Kind.SOURCE) {
+      return judgeSourceRange(key, nowMillis);
+    }
     long[] batches = ring;
     int slot = findSlot(KEY, pack(key));
     if (slot < 0) {
@@ -130,6 +133,28 @@ final class ProducerHistory {
     }
     gapCount = 0;
     return key.epoch() > epoch || !isEpochConfirmed ? judgeRenumbered(batch, entryVersion) : null;
+  }
+
+  /** Every source offset below the end of the one remembered batch counts as stored. */
+  private @Nullable AppendResult judgeSourceRange(ProducerKey key, long nowMillis) {
+    SourceRange range = key.getSourceRange();
+    long nextOffset = isUnused() ? 0 : ring[KEY];
+    if (nextOffset < range.requiredOffset()) {
+      return isUnused() && judgeGap(key, 0, nowMillis, true) == null
+          ? null
+          : AppendResult.reject(
+              Status.SEQUENCE_GAP,
+              "source offset %d is not stored yet; if this persists, restart the connector's task"
+                  .formatted(range.requiredOffset() - 1));
+    }
+    gapCount = 0;
+    if (nextOffset >= range.endOffset()) {
+      return acknowledge(ring, 0);
+    }
+    return nextOffset > range.firstOffset()
+        ? AppendResult.forOverlap(
+            Math.clamp(nextOffset - range.firstOffset(), 1, Integer.MAX_VALUE))
+        : null;
   }
 
   /** Judges a batch that starts at the same sequence as the remembered one in {@code slot}. */
@@ -290,7 +315,9 @@ final class ProducerHistory {
   }
 
   private static long pack(ProducerKey key) {
-    return (long) key.epoch() << 32 | Integer.toUnsignedLong(key.sequence());
+    return key.kind() == ProducerKey.Kind.SOURCE
+        ? key.getSourceRange().endOffset()
+        : (long) key.epoch() << 32 | Integer.toUnsignedLong(key.sequence());
   }
 
   private static String describeConflict(ProducerKey key) {

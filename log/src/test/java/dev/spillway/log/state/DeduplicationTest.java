@@ -190,6 +190,38 @@ class DeduplicationTest {
     assertThat(appendValues(forKafka(1, 1, 0), 13, 7)).isEqualTo(Status.COMMITTED);
   }
 
+  @Test
+  void storesEachSourceOffsetOnceAndInOrder() {
+    assertThat(appendRange(10, 10, 20).status()).isEqualTo(Status.SEQUENCE_GAP);
+    assertThat(appendRange(0, 5, 10).status()).isEqualTo(Status.COMMITTED);
+    for (int attempt = 0; attempt < 10; attempt++) {
+      sequencer.timeMillis += 6_000;
+      assertThat(appendRange(20, 20, 30).status()).isEqualTo(Status.SEQUENCE_GAP);
+    }
+    assertThat(appendRange(10, 12, 20).status()).isEqualTo(Status.COMMITTED);
+
+    assertThat(appendRange(0, 5, 7).status()).isEqualTo(Status.DUPLICATE);
+    assertThat(appendRange(7, 7, 20).status()).isEqualTo(Status.DUPLICATE);
+    assertThat(appendRange(7, 7, 21)).isEqualTo(AppendResult.forOverlap(13));
+    assertThat(appendRange(20, 20, 1L << 40).status()).isEqualTo(Status.COMMITTED);
+    assertThat(appendRange(0, 5, 1L << 41)).isEqualTo(AppendResult.forOverlap(Integer.MAX_VALUE));
+    assertThat(sequencer.state.getEventCount()).isEqualTo(6);
+  }
+
+  @Test
+  void sourceWithoutStateResumesAtTheBatchThatIsRetried() {
+    for (long offset : List.of(20L, 10L, 30L, 10L)) {
+      assertThat(appendRange(offset, offset, offset + 10).status()).isEqualTo(Status.SEQUENCE_GAP);
+    }
+    assertThat(appendRange(10, 10, 20).status()).isEqualTo(Status.COMMITTED);
+    assertThat(appendRange(20, 20, 30).status()).isEqualTo(Status.COMMITTED);
+  }
+
+  private AppendResult appendRange(long requiredOffset, long firstOffset, long endOffset) {
+    var range = new SourceRange(requiredOffset, firstOffset, endOffset);
+    return sequencer.append(ProducerKey.forSource(-1, range), 2, 0);
+  }
+
   private Status getStatus(ProducerKey key, int recordCount) {
     return sequencer.append(key, recordCount, key.sequence()).status();
   }

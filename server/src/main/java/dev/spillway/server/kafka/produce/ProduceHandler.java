@@ -2,6 +2,7 @@ package dev.spillway.server.kafka.produce;
 
 import dev.spillway.log.OverlapResolver;
 import dev.spillway.log.ProducerBatch;
+import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.ProducerKey;
 import dev.spillway.server.api.ClientSecurity.Right;
 import dev.spillway.server.api.NodeService;
@@ -38,7 +39,8 @@ public final class ProduceHandler {
   private static final AttributeKey<Boolean> REJECTION_LOGGED =
       AttributeKey.valueOf(ProduceHandler.class, "rejectionLogged");
 
-  private record ValidBatch(ProducerBatch batch, RetryBehavior retries, Entry entry) {}
+  /** {@code parts} has one element, unless the batch has several source partitions. */
+  private record ValidBatch(List<ProducerBatch> parts, RetryBehavior retries, Entry entry) {}
 
   private final NodeService node;
   private final MetadataCache cache;
@@ -94,11 +96,13 @@ public final class ProduceHandler {
         var entry = new Entry(topic.name(), records.buffer(), response);
         try {
           batches.add(validateBatch(metadata, request, entry));
+          entryCount += batches.getLast().parts().size() - 1;
         } catch (ApiException e) {
           rejection = e;
           operation.setOutcome(entry, Errors.forException(e), String.valueOf(e.getMessage()));
           logRejection(request, e);
         }
+        Request.checkEntryCount(entryCount);
       }
     }
     // kafkajs rewinds the sequences of a whole request after an error on any of its partitions.
@@ -120,23 +124,27 @@ public final class ProduceHandler {
       Request request,
       boolean isResponseExpected) {
     ClientSession session = request.getSession();
-    var overlapResolver = new OverlapResolver(node::append, request.getEventLoop());
     for (ValidBatch valid : batches) {
-      int partition = valid.batch().partition();
+      int partition = valid.entry().response().index();
       if (isResponseExpected && RedirectPolicy.tryRedirect(session, metadata, partition)) {
         operation.redirectPartition(
             valid.entry().response(),
             metadata.getTableLeader(partition),
             metadata.getLeaderEpoch());
       } else {
-        operation.awaitOutcome(
-            valid.entry(),
-            valid.retries(),
-            valid.retries() == RetryBehavior.SAME_SEQUENCES
-                ? overlapResolver.append(valid.batch())
-                : node.append(valid.batch()));
+        operation.awaitOutcome(valid.entry(), valid.retries(), appendBatch(valid, request));
       }
     }
+  }
+
+  private CompletableFuture<AppendResult> appendBatch(ValidBatch valid, Request request) {
+    ProducerBatch first = valid.parts().getFirst();
+    if (first.key().kind() == ProducerKey.Kind.SOURCE) {
+      return new SourceAppender(node::append, request.getEventLoop()).appendBatches(valid.parts());
+    }
+    return valid.retries() == RetryBehavior.SAME_SEQUENCES
+        ? new OverlapResolver(node::append, request.getEventLoop()).append(first)
+        : node.append(first);
   }
 
   private ValidBatch validateBatch(ClusterMetadata metadata, Request request, Entry entry) {
@@ -170,14 +178,19 @@ public final class ProduceHandler {
     }
     ProducerKey key = batch.getProducerKey();
     RetryBehavior retries = RetryBehavior.identify(session, key);
+    if (batch.isIdempotent() && SourceBatches.hasSourceOffsets(entry.batch())) {
+      return new ValidBatch(
+          SourceBatches.splitBatch(topic.id(), partition, batch, 0), retries, entry);
+    }
     return new ValidBatch(
-        ProducerBatch.forKafka(
-            topic.id(),
-            partition,
-            key,
-            batch.getRecordCount(),
-            entry.batch(),
-            retries != RetryBehavior.SAME_BYTES),
+        List.of(
+            ProducerBatch.forKafka(
+                topic.id(),
+                partition,
+                key,
+                batch.getRecordCount(),
+                entry.batch(),
+                retries != RetryBehavior.SAME_BYTES)),
         retries,
         entry);
   }

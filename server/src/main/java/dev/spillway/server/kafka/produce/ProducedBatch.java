@@ -8,21 +8,28 @@ import dev.spillway.log.state.ProducerKey;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.DefaultRecord;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.apache.kafka.common.utils.internals.ByteBufferInputStream;
 
-/** The header of a record batch from a producer. The records are not parsed here. */
+/** A record batch from a producer. Its records are parsed only on demand. */
 final class ProducedBatch {
   static final String NO_TRANSACTIONS =
       "Spillway does not support transactions: remove transactional.id and keep idempotence on";
 
   private static final int TRANSACTIONAL_AND_CONTROL_FLAGS = 0x30;
+
+  /** Bounds the objects of {@link #readRecords}. */
+  private static final int MAX_PARSED_RECORD_COUNT = 100_000;
 
   private final ByteBuffer bytes;
 
@@ -63,6 +70,47 @@ final class ProducedBatch {
         : ProducerKey.ANONYMOUS;
   }
 
+  /**
+   * Decompresses and parses the records.
+   *
+   * @throws ApiException if they are too large or malformed
+   */
+  List<SimpleRecord> readRecords() {
+    try (InputStream input = openRecords()) {
+      ByteBuffer payload = ByteBuffer.wrap(input.readNBytes(ProducerBatch.MAX_BYTES));
+      if (input.read() < 0 && getRecordCount() <= MAX_PARSED_RECORD_COUNT) {
+        return parseRecords(payload);
+      }
+    } catch (IOException | RuntimeException e) {
+      throw Errors.INVALID_RECORD.exception("cannot read the records of the batch: " + e);
+    }
+    throw Errors.MESSAGE_TOO_LARGE.exception(
+        "a batch with source offsets may have %d records and %d bytes when decompressed"
+            .formatted(MAX_PARSED_RECORD_COUNT, ProducerBatch.MAX_BYTES));
+  }
+
+  private List<SimpleRecord> parseRecords(ByteBuffer payload) throws IOException {
+    long baseTimestamp = bytes.getLong(BatchFormat.BASE_TIMESTAMP);
+    List<SimpleRecord> records = new ArrayList<>();
+    while (records.size() < getRecordCount()) {
+      records.add(new SimpleRecord(DefaultRecord.readFrom(payload, 0, baseTimestamp, 0, null)));
+    }
+    if (payload.hasRemaining()) {
+      throw new IOException(payload.remaining() + " bytes follow the last declared record");
+    }
+    return records;
+  }
+
+  private InputStream openRecords() throws IOException {
+    int codec = bytes.getShort(BatchFormat.ATTRIBUTES) & BatchFormat.CODEC_MASK;
+    ByteBuffer payload = bytes.duplicate().position(BatchFormat.HEADER_BYTES);
+    return codec == BatchFormat.CODEC_GZIP
+        ? new IterativeGzipInputStream(new ByteBufferInputStream(payload))
+        : Compression.of(CompressionType.forId(codec))
+            .build()
+            .wrapForInput(payload, RecordBatch.MAGIC_VALUE_V2, BufferSupplier.NO_CACHING);
+  }
+
   private static void validateAttributes(short attributes) {
     if ((attributes & TRANSACTIONAL_AND_CONTROL_FLAGS) != 0) {
       throw Errors.INVALID_RECORD.exception(NO_TRANSACTIONS);
@@ -76,17 +124,18 @@ final class ProducedBatch {
     }
   }
 
-  private void validateCounts() {
-    int recordCount = getRecordCount();
-    if (recordCount > ProducerBatch.MAX_RECORD_COUNT || bytes.limit() > ProducerBatch.MAX_BYTES) {
+  static void checkSize(int recordCount, int byteCount) {
+    if (recordCount > ProducerBatch.MAX_RECORD_COUNT || byteCount > ProducerBatch.MAX_BYTES) {
       throw Errors.MESSAGE_TOO_LARGE.exception(
           "the batch has %d records and %d bytes; the limits are %d and %d"
               .formatted(
-                  recordCount,
-                  bytes.limit(),
-                  ProducerBatch.MAX_RECORD_COUNT,
-                  ProducerBatch.MAX_BYTES));
+                  recordCount, byteCount, ProducerBatch.MAX_RECORD_COUNT, ProducerBatch.MAX_BYTES));
     }
+  }
+
+  private void validateCounts() {
+    int recordCount = getRecordCount();
+    checkSize(recordCount, bytes.limit());
     int lastOffsetDelta = bytes.getInt(BatchFormat.LAST_OFFSET_DELTA);
     if (recordCount < 1 || lastOffsetDelta != recordCount - 1) {
       throw Errors.INVALID_RECORD.exception(
@@ -105,14 +154,7 @@ final class ProducedBatch {
     if (!DecompressedSize.mayExceedLimit(bytes)) {
       return;
     }
-    int codec = bytes.getShort(BatchFormat.ATTRIBUTES) & BatchFormat.CODEC_MASK;
-    ByteBuffer payload = bytes.duplicate().position(BatchFormat.HEADER_BYTES);
-    try (InputStream records =
-        codec == BatchFormat.CODEC_GZIP
-            ? new IterativeGzipInputStream(new ByteBufferInputStream(payload))
-            : Compression.of(CompressionType.forId(codec))
-                .build()
-                .wrapForInput(payload, RecordBatch.MAGIC_VALUE_V2, BufferSupplier.NO_CACHING)) {
+    try (InputStream records = openRecords()) {
       records.skipNBytes(DecompressedSize.MAX_BYTES + 1L);
     } catch (IOException | KafkaException _) {
       // It ends within the limit, or it is corrupt and becomes a dead letter.

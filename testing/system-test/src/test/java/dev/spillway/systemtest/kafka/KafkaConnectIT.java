@@ -19,12 +19,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An Apache Kafka broker feeds a table through Kafka Connect and the example's connector. */
 class KafkaConnectIT {
@@ -63,37 +63,26 @@ class KafkaConnectIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "W14: after a crash, Connect sends its unsaved records again",
-      withExceptions = AssertionError.class)
   void crashRepeatsNothing() throws Exception {
     try (PortBlock ports = PortBlock.reserve();
         ClientProcess _ = startBroker(ports.getPort(0), ports.getPort(1));
         LocalCluster cluster = EventTable.defineCluster(directory).withNodes(1).start()) {
       String broker = "127.0.0.1:" + ports.getPort(0);
       List<String> connectCommand = configureConnect(broker, cluster, ports.getPort(2));
-      for (String run : List.of("killed", "after")) {
+      List<String> runs = List.of("killed", "after", "recreated");
+      for (String run : runs) {
+        if (run.equals("recreated")) {
+          try (Admin admin = Admin.create(Map.of("bootstrap.servers", broker))) {
+            admin.deleteTopics(List.of(TABLE)).all().get();
+          }
+        }
         sendEvents(broker, run);
         try (ClientProcess _ = ClientProcess.start(directory, connectCommand, List.of())) {
           awaitRun(cluster, run);
         }
       }
       List<JsonNode> rows = EventTable.readView(cluster);
-      checkNothingLost(rows, "killed");
-      EventTable.assertIds(rows, "killed", EVENT_COUNT);
-    }
-  }
-
-  /** Throws no {@link AssertionError}, which would pass for the expected failure. */
-  private static void checkNothingLost(List<JsonNode> rows, String run) {
-    long idCount =
-        rows.stream()
-            .filter(row -> row.path("run").asText().equals(run))
-            .map(row -> row.path("id").asInt())
-            .distinct()
-            .count();
-    if (idCount != EVENT_COUNT) {
-      throw new IllegalStateException(idCount + " of " + EVENT_COUNT + " events are counted");
+      runs.forEach(run -> EventTable.assertIds(rows, run, EVENT_COUNT));
     }
   }
 

@@ -1,0 +1,134 @@
+package dev.spillway.connect;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.errors.RetriableException;
+import org.apache.kafka.connect.header.ConnectHeaders;
+import org.apache.kafka.connect.source.SourceRecord;
+import org.apache.kafka.connect.transforms.Transformation;
+
+/**
+ * Labels each record of MirrorSourceConnector with its source offset, by which Spillway recognizes
+ * it when Connect sends it again. The settings are those of an admin client of the source cluster.
+ *
+ * <p>The timestamp becomes a marker, which a node sees without decompressing the batch. The key
+ * becomes the 8-byte id of the source partition, which also keeps its records in order. The only
+ * header has two 8-byte numbers: the offset after the previous record that this task has sent from
+ * that partition, or 0, and the record's own offset.
+ */
+public final class AddSourceOffset implements Transformation<SourceRecord> {
+  /** "SPILLWAY" in ASCII. */
+  private static final long MARKER_TIMESTAMP = 0x5350494C4C574159L;
+
+  private record Position(long sourceId, long requiredOffset, long offset) {}
+
+  private final Map<Map<String, ?>, Position> positionsByPartition = new HashMap<>();
+  private final Map<String, Object> adminSettings = new HashMap<>();
+
+  @Override
+  public SourceRecord apply(SourceRecord record) {
+    Position position = computePosition(record);
+    positionsByPartition.put(record.sourcePartition(), position);
+    ByteBuffer offsets = ByteBuffer.allocate(2 * Long.BYTES);
+    offsets.putLong(position.requiredOffset()).putLong(position.offset());
+    return record.newRecord(
+        record.topic(),
+        null,
+        Schema.BYTES_SCHEMA,
+        ByteBuffer.allocate(Long.BYTES).putLong(position.sourceId()).array(),
+        record.valueSchema(),
+        record.value(),
+        MARKER_TIMESTAMP,
+        new ConnectHeaders().addBytes("offsets", offsets.array()));
+  }
+
+  private Position computePosition(SourceRecord record) {
+    Map<String, ?> partition = record.sourcePartition();
+    long offset = ((Number) getMember(record.sourceOffset(), "offset")).longValue();
+    Position previous = positionsByPartition.get(partition);
+    if (previous != null && offset == previous.offset()) {
+      // Connect transforms a record again after a retriable failure of send().
+      return previous;
+    }
+    if (previous != null && offset > previous.offset()) {
+      return new Position(previous.sourceId(), previous.offset() + 1, offset);
+    }
+    long sourceId = fetchSourceId(partition);
+    if (previous != null && sourceId == previous.sourceId()) {
+      throw new ConnectException(
+          "the source partition %s was truncated: offset %d follows %d"
+              .formatted(partition, offset, previous.offset()));
+    }
+    return new Position(sourceId, 0, offset);
+  }
+
+  /** The id covers the topic's id, because a topic that is created again reuses its offsets. */
+  private long fetchSourceId(Map<String, ?> partition) {
+    Uuid topicId = fetchTopicId(getMember(partition, "topic").toString());
+    String name =
+        getMember(partition, "cluster")
+            + "/"
+            + getMember(partition, "topic")
+            + "/"
+            + topicId
+            + "/"
+            + getMember(partition, "partition");
+    UUID hash = UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8));
+    return hash.getMostSignificantBits() ^ hash.getLeastSignificantBits();
+  }
+
+  private Uuid fetchTopicId(String topic) {
+    try (Admin admin = Admin.create(adminSettings)) {
+      var descriptions = admin.describeTopics(List.of(topic)).allTopicNames().get();
+      return Objects.requireNonNull(descriptions.get(topic)).topicId();
+    } catch (ExecutionException e) {
+      String message = "cannot read the id of the source topic " + topic;
+      throw e.getCause() instanceof TimeoutException
+          ? new RetriableException(message, e)
+          : new ConnectException(message, e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new ConnectException("interrupted while reading the id of the topic " + topic, e);
+    }
+  }
+
+  private static Object getMember(Map<String, ?> members, String name) {
+    Object value = members == null ? null : members.get(name);
+    if (value == null) {
+      throw new ConnectException(
+          "the record has no source " + name + "; AddSourceOffset needs MirrorSourceConnector");
+    }
+    return value;
+  }
+
+  @Override
+  public ConfigDef config() {
+    return new ConfigDef()
+        .define(
+            AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG,
+            ConfigDef.Type.LIST,
+            ConfigDef.Importance.HIGH,
+            "The addresses of the source cluster");
+  }
+
+  @Override
+  public void configure(Map<String, ?> settings) {
+    adminSettings.putAll(settings);
+  }
+
+  @Override
+  public void close() {}
+}

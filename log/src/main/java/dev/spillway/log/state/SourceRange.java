@@ -1,0 +1,21 @@
+package dev.spillway.log.state;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+
+/**
+ * The offsets that the records of a batch have in the Kafka partition from which they are copied.
+ *
+ * @param requiredOffset the end offset of the sender's previous batch, or 0 for its first
+ * @param firstOffset that of the first record. Offsets may have gaps, as after compaction
+ * @param endOffset that of the last record, plus 1
+ */
+public record SourceRange(long requiredOffset, long firstOffset, long endOffset) {
+  static SourceRange readFrom(WireReader reader) {
+    return new SourceRange(reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
+  }
+
+  void writeTo(WireWriter writer) {
+    writer.writeVarLong(requiredOffset).writeVarLong(firstOffset).writeVarLong(endOffset);
+  }
+}
