@@ -39,7 +39,7 @@
     <dependency>
       <groupId>org.simdjson</groupId>
       <artifactId>simdjson-java</artifactId>
-      <version>0.5.0</version>
+      <version>0.4.0</version>
     </dependency>
   </dependencies>
 
