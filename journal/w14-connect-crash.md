@@ -16,7 +16,7 @@ the offset below which all is stored. A batch below it is acknowledged, and one 
 
 **Tests.** `KafkaConnectIT.crashRepeatsNothing` kills a real worker twice with SIGKILL, and creates the topic again. `DeduplicationTest` and `SourceOffsetTest` cover the rules and the splitting.
 
-**Cost.** A node decompresses and compresses Connect's batches; other producers pay one comparison. One source partition uses one node at a time. Entry version 6 has a new kind of producer key, and snapshot version 7 its table.
+**Cost.** A node decompresses and compresses Connect's batches; other producers pay one comparison. One source partition uses one node at a time. Entry version 7 has a new kind of producer key, and snapshot version 8 its table.
 A configuration with `ClearPartition` works as before, at least once.
 
 | Rejected | Why |

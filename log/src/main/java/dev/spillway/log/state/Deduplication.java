@@ -73,7 +73,7 @@ public final class Deduplication {
 
   void restore(WireReader reader) {
     List.of(kafka, sequenced, keyed).forEach(table -> table.restore(reader));
-    if (reader.getVersion() > 5) {
+    if (reader.getVersion() > 6) {
       sources.restore(reader);
     }
     if (reader.getVersion() > 4) {

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  */
 public final class SequencerState {
   private static final int MIN_SNAPSHOT_VERSION = 4;
-  private static final int SNAPSHOT_VERSION = 7;
+  private static final int SNAPSHOT_VERSION = 8;
 
   /** A longer gap between entries is an outage, or a step of the clocks. */
   private static final long OUTAGE_MILLIS = 10_000;
@@ -182,7 +182,7 @@ public final class SequencerState {
     if (isReplayingVersion3() && entry.version() > 4) {
       isImportingDeadLetters = windows.reopenDeadLetters();
     }
-    boolean isUpgrade = entry.version() > Math.max(5, entryVersion);
+    boolean isUpgrade = entryVersion <= 5 && entry.version() > 5;
     entryVersion = entry.version();
     advanceTime(entry.timeMillis());
     if (isUpgrade) {
