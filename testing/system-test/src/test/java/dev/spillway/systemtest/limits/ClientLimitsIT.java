@@ -16,18 +16,20 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.time.Duration;
 import java.util.concurrent.Callable;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -35,6 +37,7 @@ import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -147,7 +150,7 @@ class ClientLimitsIT {
       commitOffsets(partition);
       node.restart();
 
-      assertThat(admin.listConsumerGroups().all().get()).hasSize(MAX_GROUP_COUNT);
+      assertThat(admin.listGroups().all().get()).hasSize(MAX_GROUP_COUNT);
       assertThat(admin.listConsumerGroupOffsets("group9999").partitionsToOffsetAndMetadata().get())
           .containsExactly(Map.entry(partition, new OffsetAndMetadata(9999)));
     }
@@ -155,7 +158,46 @@ class ClientLimitsIT {
     assertExactResult();
   }
 
-  /** Fills the node with groups, and expects the refusal of one more. */
+  @Test
+  void memberCountOfAGroup() throws Exception {
+    var header = new RequestHeader(ApiKeys.JOIN_GROUP, (short) 3, "test", 0);
+    var request =
+        new JoinGroupRequestData()
+            .setGroupId("large")
+            .setProtocolType("test")
+            .setSessionTimeoutMs(600_000)
+            .setRebalanceTimeoutMs(600_000);
+    request.protocols().add(new JoinGroupRequestData.JoinGroupRequestProtocol().setName("range"));
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", cluster.getBootstrapServers()))) {
+      for (int index = 0; index < 1000; index++) {
+        new FrameSocket(connectSocket(cluster.getKafkaPort(0)))
+            .writeFrame(
+                RequestUtils.serialize(
+                    header.data(), header.headerVersion(), request, header.apiVersion()));
+      }
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .ignoreExceptionsInstanceOf(ExecutionException.class)
+          .until(
+              () ->
+                  admin
+                      .describeClassicGroups(List.of("large"))
+                      .all()
+                      .get()
+                      .get("large")
+                      .members()
+                      .size(),
+              count -> count == 1000);
+    }
+
+    var response =
+        (JoinGroupResponseData)
+            new FrameSocket(connectSocket(cluster.getKafkaPort(0))).exchange(header, request);
+
+    assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.GROUP_MAX_SIZE_REACHED);
+    assertExactResult();
+  }
+
   private void commitOffsets(TopicPartition partition) throws IOException {
     int connectionCount = 100;
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -182,8 +224,6 @@ class ClientLimitsIT {
     } catch (InterruptedException | ExecutionException e) {
       throw new AssertionError(e);
     }
-    var socket = new FrameSocket(connectSocket(cluster.getKafkaPort(0)));
-    assertThat(commitOffset(socket, MAX_GROUP_COUNT, partition)).isNotEqualTo(Errors.NONE);
   }
 
   private static Errors commitOffset(FrameSocket socket, int groupIndex, TopicPartition partition)

@@ -106,16 +106,11 @@ final class MinimumHeapNode implements AutoCloseable {
 
   JsonNode awaitWindow(String view, Instant arrivalTime) {
     long windowStart = arrivalTime.getEpochSecond() * 1000;
-    String path = "/v1/views/%s/windows?from=%d&to=%d";
+    String path =
+        "/v1/views/%s/windows?from=%d&to=%d".formatted(view, windowStart, windowStart + 1000);
     return await("the window of " + arrivalTime)
         .atMost(TestCluster.TIMEOUT)
-        .until(
-            () ->
-                cluster
-                    .getJson(0, path.formatted(view, windowStart, windowStart + 1000))
-                    .required("windows")
-                    .path(0),
-            JsonNode::isObject);
+        .until(() -> cluster.getJson(0, path).required("windows").path(0), JsonNode::isObject);
   }
 
   static Instant getArrivalTime(HttpResponse<String> acknowledgement) throws IOException {
