@@ -1,6 +1,8 @@
 package dev.spillway.engine;
 
 import dev.spillway.engine.aggregate.OutputState;
+import dev.spillway.engine.batch.RecordBatchWriter;
+import dev.spillway.engine.json.JsonOutput;
 import dev.spillway.engine.plan.Distribution;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.LengthBound;
@@ -8,7 +10,9 @@ import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.SortKey;
 import dev.spillway.engine.plan.TopK;
 import dev.spillway.engine.plan.ViewDefinition;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -18,11 +22,15 @@ import java.util.stream.Stream;
  * @param memory for ranking
  * @param disk for the output columns. A result is never in memory as a whole
  * @param candidateLimit the groups of one top-k partition that each key group passes on, or 0
+ * @param maxRowCount the most rows of one window
  */
-record ResultBound(Cost memory, Cost disk, int candidateLimit) {
-  static final ResultBound NONE = new ResultBound(new Cost(0, 0), new Cost(0, 0), 0);
+record ResultBound(Cost memory, Cost disk, int candidateLimit, long maxRowCount) {
+  static final ResultBound NONE = new ResultBound(new Cost(0, 0), new Cost(0, 0), 0, 0);
 
   private static final int COMPRESSED_NUMBER_BYTES = 10;
+
+  /** The punctuation of a JSON member, and the text of a number or a timestamp. */
+  private static final int MEMBER_BYTES = 32;
 
   /** A group can be a top-k partition of its own, with a heap and an entry. */
   private static final int PARTITION_BYTES = 96;
@@ -51,16 +59,59 @@ record ResultBound(Cost memory, Cost disk, int candidateLimit) {
             .map(SortKey::expression)
             .filter(Expression.Call.class::isInstance)
             .toList();
-    List<Expression> columns =
-        Stream.concat(view.outputs().stream(), view.listKeyOutputs().stream())
+    boolean isOverallTopK = view.getDistribution() == Distribution.TOP_K;
+    boolean hasPartitions = view.topK().isPresent() && !isOverallTopK;
+    int candidateLimit =
+        view.getDistribution().isRanked() ? view.topK().map(TopK::limit).orElseThrow() : 0;
+    return new ResultBound(
+        Cost.of(sortKeys, hasPartitions ? PARTITION_BYTES : 0),
+        computeDiskCost(view),
+        candidateLimit,
+        isOverallTopK ? candidateLimit : Long.MAX_VALUE);
+  }
+
+  /**
+   * Names and literals are the same in each row, so a compressed batch stores them once. The longer
+   * the rows are, the fewer of them share that copy.
+   */
+  private static Cost computeDiskCost(ViewDefinition view) {
+    List<NamedExpression> members =
+        Stream.concat(view.outputs().stream(), view.listKeyOutputs().stream()).toList();
+    List<Expression> values =
+        members.stream()
             .map(NamedExpression::expression)
             .filter(value -> !(value instanceof Expression.Literal))
             .toList();
-    boolean hasPartitions = view.topK().isPresent() && view.getDistribution() != Distribution.TOP_K;
-    return new ResultBound(
-        Cost.of(sortKeys, hasPartitions ? PARTITION_BYTES : 0),
-        Cost.of(columns, 0),
-        view.getDistribution().isRanked() ? view.topK().map(TopK::limit).orElseThrow() : 0);
+    // The table covers the first output of each key and aggregate.
+    List<Expression> references =
+        view.outputs().stream()
+            .map(NamedExpression::expression)
+            .filter(value -> value.arguments().isEmpty() && !(value instanceof Expression.Literal))
+            .toList();
+    int repeatedCount = references.size() - Set.copyOf(references).size();
+    Cost variable = Cost.of(values, COMPRESSED_NUMBER_BYTES * repeatedCount);
+    double constantBytes = members.stream().mapToDouble(ResultBound::countConstantBytes).sum();
+    double rowBytes = constantBytes + MEMBER_BYTES * members.size() + variable.bytesPerGroup;
+    double batchBytes = RecordBatchWriter.TARGET_BATCH_BYTES;
+    return new Cost(
+        variable.bytesPerGroup + constantBytes * Math.min(1, rowBytes / batchBytes),
+        variable.tableFactor
+            + LengthBound.sum(values).getMaxFactor() * Math.min(1, constantBytes / batchBytes));
+  }
+
+  /**
+   * Returns the length in a row of {@code member}'s name, and of its value if that is a literal.
+   */
+  private static long countConstantBytes(NamedExpression member) {
+    String text =
+        member.expression() instanceof Expression.Literal(_, String value)
+            ? member.name() + value
+            : member.name();
+    long byteCount = 0;
+    for (byte character : text.getBytes(StandardCharsets.UTF_8)) {
+      byteCount += JsonOutput.countEscapedBytes(character);
+    }
+    return byteCount;
   }
 
   /** Includes the candidates that one owner receives, if all key groups are like this table. */
@@ -75,6 +126,7 @@ record ResultBound(Cost memory, Cost disk, int candidateLimit) {
   /** Returns the size of a table and its result, with {@code otherBytes} of memory. */
   StateSize computeSize(long tableBytes, long groupCount, long otherBytes) {
     long memoryBytes = tableBytes + otherBytes + memory.computeBytes(tableBytes, groupCount);
-    return new StateSize(memoryBytes, memoryBytes, disk.computeBytes(tableBytes, groupCount));
+    return new StateSize(
+        memoryBytes, memoryBytes, disk.computeBytes(tableBytes, Math.min(groupCount, maxRowCount)));
   }
 }

@@ -10,7 +10,6 @@ import dev.spillway.log.state.AppendResult.Status;
 import dev.spillway.log.state.BatchDescriptor;
 import dev.spillway.log.state.ChunkDescriptor;
 import dev.spillway.log.state.Command;
-import dev.spillway.log.state.InputBatch;
 import dev.spillway.log.state.Membership;
 import dev.spillway.log.state.ProposalKind;
 import dev.spillway.log.state.Refusal;
@@ -238,8 +237,7 @@ final class InputAppender {
       if (length > 0) {
         parts.add(batch.batch());
         tableIds.add(batch.tableId());
-        queuedRecordCount.addAndGet(
-            InputBatch.getPlausibleRecordCount(batch.recordCount(), length));
+        queuedRecordCount.addAndGet(batch.getPlausibleRecordCount());
       }
     }
     pendingChunks.put(slot.id, chunk);

@@ -3,6 +3,7 @@ package dev.spillway.log;
 import dev.spillway.codec.BatchFormat;
 import dev.spillway.engine.batch.RecordValues;
 import dev.spillway.log.state.BatchDescriptor;
+import dev.spillway.log.state.InputBatch;
 import dev.spillway.log.state.ProducerKey;
 import java.nio.ByteBuffer;
 
@@ -68,6 +69,17 @@ public record ProducerBatch(
             : recordsCrc;
     // The lowest bit keeps it from being NO_VALUE_DIGEST.
     return new ProducerBatch(tableId, partition, key, recordCount, digest, valueDigest | 1, batch);
+  }
+
+  /** Returns the record count for estimates of work. A node has counted the lines of a batch. */
+  public int getPlausibleRecordCount() {
+    boolean hasLines =
+        batch.remaining() > BatchFormat.HEADER_BYTES
+            && (batch.getShort(batch.position() + BatchFormat.ATTRIBUTES) & BatchFormat.LINES_FLAG)
+                != 0;
+    return hasLines
+        ? recordCount
+        : InputBatch.getPlausibleRecordCount(recordCount, batch.remaining());
   }
 
   /** {@code length} is 0 if the batch is refused. */

@@ -253,11 +253,18 @@ public final class ReplicatedLog {
    * take half of the reserved space, which enough nodes have whenever input is accepted.
    */
   public long computeDiskQuotaBytes() {
+    return computeDiskQuotaBytes(getState().getNodes().computeMajorityFreeDiskBytes());
+  }
+
+  /** Returns what {@link #computeDiskQuotaBytes()} would be with empty disks. */
+  public long computeMaxDiskQuotaBytes() {
+    return computeDiskQuotaBytes(
+        getState().getResults().computeMajorityDiskBytes(getState().getMembership()));
+  }
+
+  private long computeDiskQuotaBytes(long freeBytes) {
     long halfReserveBytes = config.reservedDiskBytes() / 2;
-    long usableBytes =
-        Math.max(
-            halfReserveBytes,
-            getState().getNodes().computeMajorityFreeDiskBytes() - halfReserveBytes);
+    long usableBytes = Math.max(halfReserveBytes, freeBytes - halfReserveBytes);
     // A disk also holds replicas of other nodes' results.
     return usableBytes
         / Math.clamp(getState().getMembership().getPermanentCount(), 1, ChunkTable.REPLICA_COUNT);

@@ -11,7 +11,6 @@ import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.BatchDescriptor;
-import dev.spillway.log.state.InputBatch;
 import dev.spillway.log.state.InputPlans;
 import dev.spillway.log.state.NodeReport;
 import dev.spillway.log.state.PendingWindow;
@@ -210,12 +209,13 @@ public final class AdmissionController implements Admission {
 
   private Decision reserveMemory(
       long chunkId, ProducerBatch batch, TableLoad load, BatchSize batchSize) {
-    Optional<String> oversizeReason = limits.findOversizeReason(batchSize);
+    StateSize size = batchSize.getReservation();
+    Optional<String> oversizeReason =
+        limits.findOversizeReason(batchSize).or(() -> findDiskOversizeReason(size));
     if (oversizeReason.isPresent()) {
       return new Decision.Rejected(
           AppendResult.reject(AppendResult.Status.TOO_LARGE, oversizeReason.get()));
     }
-    StateSize size = batchSize.getReservation();
     Optional<Refusal> refusal =
         limits
             .findLargeBatchRefusal(load, size)
@@ -225,11 +225,20 @@ public final class AdmissionController implements Admission {
     }
     reservations.reserve(chunkId, batch.tableId(), size);
     memory.add(batch.tableId(), TableSize.forReservation(size));
-    backlog.addBatch(
-        chunkId,
-        batch.tableId(),
-        InputBatch.getPlausibleRecordCount(batch.recordCount(), batch.batch().remaining()));
+    backlog.addBatch(chunkId, batch.tableId(), batch.getPlausibleRecordCount());
     return Decision.ADMITTED;
+  }
+
+  /** Returns why the results of a batch of {@code size} would not fit empty disks. */
+  private Optional<String> findDiskOversizeReason(StateSize size) {
+    long byteCount = TableSize.forReservation(size).getDiskBytes();
+    // A disk can have grown since its node reported the size.
+    if (byteCount <= diskQuotaBytes || byteCount <= log.computeMaxDiskQuotaBytes()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "the results of the batch could need %d bytes, above the quota of %d on empty disks; send smaller batches or add disk space"
+            .formatted(byteCount, log.computeMaxDiskQuotaBytes()));
   }
 
   private Decision refuse(Refusal refusal) {

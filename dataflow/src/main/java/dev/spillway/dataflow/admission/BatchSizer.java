@@ -8,7 +8,6 @@ import dev.spillway.engine.batch.DecompressedSize;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.log.ProducerBatch;
-import dev.spillway.log.state.InputBatch;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -115,8 +114,9 @@ final class BatchSizer {
    */
   private CompletableFuture<BatchSize> computePlanSize(
       ProducerBatch batch, Table table, Cluster cluster) {
+    // Compressed records can take less than a byte each, so only the decompressed size bounds them.
     int recordCount =
-        InputBatch.getPlausibleRecordCount(batch.recordCount(), batch.batch().remaining());
+        Math.clamp(DecompressedSize.readFormatBound(batch.batch()), 1, batch.recordCount());
     UnaryOperator<BatchSize> includeNodes =
         size -> size.withState(includeOtherNodes(size.state(), recordCount, table, cluster));
     BatchSize worstCase =

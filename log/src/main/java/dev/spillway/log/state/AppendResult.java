@@ -29,7 +29,10 @@ public record AppendResult(
     OVERLAP,
     /** Not stored, because capacity is exhausted. Retry later. */
     REFUSED,
-    /** Not stored, and never will be: it could need too much memory. Send smaller batches. */
+    /**
+     * Not stored, and never will be: it could need too much memory or disk space. Send smaller
+     * batches.
+     */
     TOO_LARGE,
     /** Not stored, because an earlier batch of the producer is missing. Retry after that one. */
     SEQUENCE_GAP,

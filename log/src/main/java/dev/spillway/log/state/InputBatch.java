@@ -11,8 +11,8 @@ public record InputBatch(
 
   /**
    * Bounds the unverified {@code declaredCount} of a batch of {@code length} bytes, for estimates
-   * of work. Each record has its own offset delta, so even equal records take about a byte after
-   * compression. A denser batch is still processed in full.
+   * of work. Most records take a byte or more after compression. A denser batch is still processed
+   * in full, so this is no bound on memory.
    */
   public static int getPlausibleRecordCount(int declaredCount, int length) {
     return Math.min(declaredCount, length);

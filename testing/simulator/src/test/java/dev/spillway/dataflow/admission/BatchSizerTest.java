@@ -1,12 +1,16 @@
 package dev.spillway.dataflow.admission;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.github.luben.zstd.Zstd;
+import dev.spillway.codec.BatchFormat;
 import dev.spillway.dataflow.DataflowConfig;
 import dev.spillway.dataflow.routing.Job;
 import dev.spillway.dataflow.routing.JobListener;
 import dev.spillway.dataflow.routing.JobRunner;
 import dev.spillway.dataflow.routing.RouterStatus;
+import dev.spillway.engine.BatchSize;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.log.ProducerBatch;
@@ -19,6 +23,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BatchSizerTest {
 
@@ -100,6 +105,43 @@ class BatchSizerTest {
     assertThat(runner.isCancelled).isTrue();
     assertThat(measurement).isDone();
     assertThat(sizer.computeSize(batch, cluster)).isDone();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBatchWithMoreRecordsThanBytesCountsEachRecord(boolean hasLines) {
+    String script =
+        """
+        CREATE TABLE events (n BIGINT, arrival AS PROCTIME());
+        CREATE VIEW totals AS SELECT n, SUM(n + 1) AS total
+        FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival), INTERVAL '1' SECOND))
+        GROUP BY window_start, n;
+        """;
+    Catalog catalog = new SqlPlanner(getClass().getClassLoader()).apply(Catalog.EMPTY, script);
+    TablePlan plan = catalog.getTablePlan(catalog.tables().getFirst());
+    int recordCount = ProducerBatch.MAX_RECORD_COUNT;
+    // A Kafka record of 16 bytes, whose offset delta no node checks.
+    String record = hasLines ? "{\"n\":\"x\"}\n" : "\036\0\0\0\1\022{\"n\":\"x\"}\0";
+    byte[] payload = Zstd.compress(record.repeat(recordCount).getBytes(UTF_8));
+    ByteBuffer bytes = ByteBuffer.allocate(BatchFormat.HEADER_BYTES + payload.length);
+    int attributes = BatchFormat.CODEC_ZSTD | (hasLines ? BatchFormat.LINES_FLAG : 0);
+    bytes
+        .putShort(BatchFormat.ATTRIBUTES, (short) attributes)
+        .put(BatchFormat.HEADER_BYTES, payload);
+    var batch =
+        new ProducerBatch(plan.table().id(), 0, ProducerKey.ANONYMOUS, recordCount, 0, bytes);
+    BatchSizer sizer =
+        new BatchSizer(
+            DataflowConfig.DEFAULT.withMaxMemoryBytes(1 << 30).getAdmissionLimits(),
+            null,
+            _ -> List.of(plan));
+
+    BatchSize size =
+        sizer
+            .computeSize(batch, new BatchSizer.Cluster(catalog, 1, 1, 0, Long.MAX_VALUE))
+            .resultNow();
+
+    assertThat(size.state().totalBytes()).isGreaterThan(2L * Long.BYTES * recordCount);
   }
 
   private static final class StalledRunner implements JobRunner, Job {

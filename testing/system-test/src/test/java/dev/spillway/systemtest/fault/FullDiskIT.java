@@ -117,14 +117,16 @@ class FullDiskIT {
       run.start();
 
       run.awaitValue(
-          "a refusal that names the disk space",
+          "a permanent rejection that names the disk space",
           () -> {
             HttpResponse<String> response =
                 cluster.send(WideView.createRequest(cluster, 8_000, WideView::createRandomContent));
-            assertThat(response.statusCode()).as(response.body()).isIn(429, 503);
+            assertThat(response.statusCode()).as(response.body()).isIn(413, 429, 503);
             return response.body();
           },
-          body -> body.contains("send smaller batches or add disk space"));
+          body ->
+              body.contains("too_large")
+                  && body.contains("send smaller batches or add disk space"));
 
       WideView.publishWindow(run, 20, WideView::createRandomContent);
       run.assertExact();
