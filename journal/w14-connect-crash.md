@@ -5,8 +5,8 @@
 **Cause.** Connect saves its source offsets at intervals. After a crash it reads the later records again, and sends them with a new producer id, in other batches and to other partitions.
 `MirrorSourceTask.convertRecord` puts no source offset into the record, so a node could not tell a repeated record from a new one.
 
-**Fix.** The transformation `AddSourceOffset` labels each record with its source partition and offset. A node splits such a batch by source partition, and the sequencer keeps one number for each:
-the offset below which all is stored. A batch below it is acknowledged, and one across it is cut by its node and appended again. Four details keep that number from skipping new records:
+**Fix.** The transformation `AddSourceOffset` labels each record with its source partition and offset. A node splits such a batch by source partition, and the sequencer keeps the stored intervals of offsets for each (`SourceOffsets`).
+A batch inside one is acknowledged, and one across a border is split by its node and appended again. Four details keep this from skipping new records:
 
 - Each record names its predecessor, so a batch that overtakes another, or follows a failed one, is not stored. Offsets alone would not do, because compaction and transactions leave gaps.
   A task's first record needs none: Connect saves only offsets up to which all is acknowledged.
@@ -14,7 +14,18 @@ the offset below which all is stored. A batch below it is acknowledged, and one 
 - A source without state, as after `DROP TABLE` or 7 idle days, resumes at the lowest batch that arrives three times. The Java producer retries only its oldest unacknowledged batch.
 - A task fails if a partition's offsets go backward within one topic id.
 
-**Tests.** `KafkaConnectIT.crashRepeatsNothing` kills a real worker twice with SIGKILL, and creates the topic again. `DeduplicationTest` and `SourceOffsetTest` cover the rules and the splitting.
+**The first version could drop records**, as a developer's review found before its release:
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| Connect's offsets are reset to fill a recreated or restored table, after a task has sent later records | One number stood for all lower offsets | Intervals. Past 32, one is forgotten, which can only repeat records |
+| The source is truncated, or recreated without topic ids | Offsets are reused | A record with a later timestamp than all stored ones is new, and cuts off the intervals. A batch also names the highest timestamp before it, because otherwise a later batch could raise that bound first |
+| A recreated topic's first offset equals the old one's last | The transformation took it for a repeated call | It compares the identity of the record's offset map |
+| Two clusters without topic ids have the same alias | Equal source ids | The id covers the cluster id |
+
+Records at reused offsets whose timestamps are not later are still skipped. Only a digest per record could tell them apart.
+
+**Tests.** `AddSourceOffsetTest` covers the labels. `KafkaConnectIT.crashRepeatsNothing` kills a real worker twice with SIGKILL, and creates the topic again. `DeduplicationTest` and `SourceOffsetTest` cover the rules and the splitting.
 
 **Cost.** A node decompresses and compresses Connect's batches; other producers pay one comparison. One source partition uses one node at a time. Entry version 7 has a new kind of producer key, and snapshot version 8 its table.
 A configuration with `ClearPartition` works as before, at least once.

@@ -8,9 +8,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
+import java.util.function.UnaryOperator;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.connect.data.Schema;
@@ -26,24 +26,41 @@ import org.apache.kafka.connect.transforms.Transformation;
  *
  * <p>The timestamp becomes a marker, which a node sees without decompressing the batch. The key
  * becomes the 8-byte id of the source partition, which also keeps its records in order. The only
- * header has two 8-byte numbers: the offset after the previous record that this task has sent from
- * that partition, or 0, and the record's own offset.
+ * header has four 8-byte numbers: the offset after the previous record that this task has sent from
+ * that partition, or 0; the record's own offset; and the highest source timestamp that the task has
+ * sent from that partition, without and with this record.
  */
 public final class AddSourceOffset implements Transformation<SourceRecord> {
   /** "SPILLWAY" in ASCII. */
   private static final long MARKER_TIMESTAMP = 0x5350494C4C574159L;
 
-  private record Position(long sourceId, long requiredOffset, long offset) {}
+  private record Position(
+      Map<String, ?> sourceOffset,
+      long sourceId,
+      long requiredOffset,
+      long offset,
+      long requiredTimestamp,
+      long maxTimestamp) {}
 
   private final Map<Map<String, ?>, Position> positionsByPartition = new HashMap<>();
   private final Map<String, Object> adminSettings = new HashMap<>();
+  private final UnaryOperator<String> topicIdReader;
+
+  public AddSourceOffset() {
+    topicIdReader = this::fetchTopicId;
+  }
+
+  AddSourceOffset(UnaryOperator<String> topicIdReader) {
+    this.topicIdReader = topicIdReader;
+  }
 
   @Override
   public SourceRecord apply(SourceRecord record) {
     Position position = computePosition(record);
     positionsByPartition.put(record.sourcePartition(), position);
-    ByteBuffer offsets = ByteBuffer.allocate(2 * Long.BYTES);
+    ByteBuffer offsets = ByteBuffer.allocate(4 * Long.BYTES);
     offsets.putLong(position.requiredOffset()).putLong(position.offset());
+    offsets.putLong(position.requiredTimestamp()).putLong(position.maxTimestamp());
     return record.newRecord(
         record.topic(),
         null,
@@ -55,29 +72,37 @@ public final class AddSourceOffset implements Transformation<SourceRecord> {
         new ConnectHeaders().addBytes("offsets", offsets.array()));
   }
 
+  @SuppressWarnings("ReferenceEquality") // a recreated topic can have an equal offset
   private Position computePosition(SourceRecord record) {
     Map<String, ?> partition = record.sourcePartition();
     long offset = ((Number) getMember(record.sourceOffset(), "offset")).longValue();
     Position previous = positionsByPartition.get(partition);
-    if (previous != null && offset == previous.offset()) {
+    if (previous != null && record.sourceOffset() == previous.sourceOffset()) {
       // Connect transforms a record again after a retriable failure of send().
       return previous;
     }
+    long timestamp = Math.max(0, Objects.requireNonNullElse(record.timestamp(), 0L));
     if (previous != null && offset > previous.offset()) {
-      return new Position(previous.sourceId(), previous.offset() + 1, offset);
+      return new Position(
+          record.sourceOffset(),
+          previous.sourceId(),
+          previous.offset() + 1,
+          offset,
+          previous.maxTimestamp(),
+          Math.max(timestamp, previous.maxTimestamp()));
     }
     long sourceId = fetchSourceId(partition);
     if (previous != null && sourceId == previous.sourceId()) {
       throw new ConnectException(
-          "the source partition %s was truncated: offset %d follows %d"
+          "the source partition %s was truncated: offset %d follows %d; restart the task"
               .formatted(partition, offset, previous.offset()));
     }
-    return new Position(sourceId, 0, offset);
+    return new Position(record.sourceOffset(), sourceId, 0, offset, 0, timestamp);
   }
 
   /** The id covers the topic's id, because a topic that is created again reuses its offsets. */
   private long fetchSourceId(Map<String, ?> partition) {
-    Uuid topicId = fetchTopicId(getMember(partition, "topic").toString());
+    String topicId = topicIdReader.apply(getMember(partition, "topic").toString());
     String name =
         getMember(partition, "cluster")
             + "/"
@@ -90,10 +115,13 @@ public final class AddSourceOffset implements Transformation<SourceRecord> {
     return hash.getMostSignificantBits() ^ hash.getLeastSignificantBits();
   }
 
-  private Uuid fetchTopicId(String topic) {
+  /** Includes the cluster id, because all topics of a broker before Kafka 2.8 have the same id. */
+  private String fetchTopicId(String topic) {
     try (Admin admin = Admin.create(adminSettings)) {
       var descriptions = admin.describeTopics(List.of(topic)).allTopicNames().get();
-      return Objects.requireNonNull(descriptions.get(topic)).topicId();
+      return admin.describeCluster().clusterId().get()
+          + "/"
+          + Objects.requireNonNull(descriptions.get(topic)).topicId();
     } catch (ExecutionException e) {
       String message = "cannot read the id of the source topic " + topic;
       throw e.getCause() instanceof TimeoutException

@@ -6,8 +6,8 @@ package dev.spillway.log.state;
  * @param baseOffset the offset of the first commit, or -1
  * @param arrivalMillis the time of the first commit, or -1
  * @param message the cause, unless the batch is acknowledged
- * @param storedRecordCount for {@link Status#OVERLAP}, how many of the first records, or source
- *     offsets, are stored
+ * @param storedRecordCount for {@link Status#OVERLAP}, how many of the first records are stored, or
+ *     after how many source offsets the batch must be split
  * @param retryAfterMillis for {@link Status#REFUSED}, how long the cause lasts, or 0 if unknown
  */
 public record AppendResult(

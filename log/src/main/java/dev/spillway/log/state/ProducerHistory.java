@@ -4,6 +4,7 @@ import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.log.state.AppendResult.Status;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** The latest batches of one producer in one partition, and the rules that judge its next one. */
@@ -40,6 +41,7 @@ final class ProducerHistory {
   private static final int VERSION_3_FIELD_COUNT = 4;
 
   private final int maxRingLength;
+  private final @Nullable SourceOffsets sourceOffsets;
 
   /** It grows on demand, because a short-lived producer sends one batch. */
   private long[] ring = NO_BATCHES;
@@ -80,11 +82,13 @@ final class ProducerHistory {
           case KEYED, SOURCE, ANONYMOUS -> 1;
         };
     maxRingLength = capacity * FIELD_COUNT;
+    sourceOffsets = kind == ProducerKey.Kind.SOURCE ? new SourceOffsets() : null;
   }
 
   /** Estimates the heap that this history and its map entry take. */
   long getByteCount() {
     return OBJECT_BYTES
+        + (sourceOffsets == null ? 0 : sourceOffsets.getByteCount())
         + ((long) rememberedCount * FIELD_COUNT + earlierBatches.length) * Long.BYTES;
   }
 
@@ -109,8 +113,8 @@ final class ProducerHistory {
       BatchDescriptor batch, long nowMillis, boolean isPossiblyExpired, int entryVersion) {
     lastUsedMillis = nowMillis;
     ProducerKey key = batch.key();
-    if (key.kind() == ProducerKey.Kind.SOURCE) {
-      return judgeSourceRange(key, nowMillis);
+    if (sourceOffsets != null) {
+      return judgeSourceRange(sourceOffsets, key, nowMillis);
     }
     long[] batches = ring;
     int slot = findSlot(KEY, pack(key));
@@ -135,26 +139,24 @@ final class ProducerHistory {
     return key.epoch() > epoch || !isEpochConfirmed ? judgeRenumbered(batch, entryVersion) : null;
   }
 
-  /** Every source offset below the end of the one remembered batch counts as stored. */
-  private @Nullable AppendResult judgeSourceRange(ProducerKey key, long nowMillis) {
+  private @Nullable AppendResult judgeSourceRange(
+      SourceOffsets offsets, ProducerKey key, long nowMillis) {
     SourceRange range = key.getSourceRange();
-    long nextOffset = isUnused() ? 0 : ring[KEY];
-    if (nextOffset < range.requiredOffset()) {
+    if (!offsets.hasPredecessor(range)) {
       return isUnused() && judgeGap(key, 0, nowMillis, true) == null
           ? null
           : AppendResult.reject(
               Status.SEQUENCE_GAP,
-              "source offset %d is not stored yet; if this persists, restart the connector's task"
+              "source offset %d is not stored; if this persists, stop the connector and reset its offsets"
                   .formatted(range.requiredOffset() - 1));
     }
     gapCount = 0;
-    if (nextOffset >= range.endOffset()) {
-      return acknowledge(ring, 0);
+    OptionalLong splitOffset = offsets.findSplitOffset(range);
+    if (splitOffset.isPresent()) {
+      return AppendResult.forOverlap(
+          Math.clamp(splitOffset.getAsLong() - range.firstOffset(), 1, Integer.MAX_VALUE));
     }
-    return nextOffset > range.firstOffset()
-        ? AppendResult.forOverlap(
-            Math.clamp(nextOffset - range.firstOffset(), 1, Integer.MAX_VALUE))
-        : null;
+    return offsets.isStored(range) ? acknowledge(ring, 0) : null;
   }
 
   /** Judges a batch that starts at the same sequence as the remembered one in {@code slot}. */
@@ -253,6 +255,9 @@ final class ProducerHistory {
     if (batch.key().kind() == ProducerKey.Kind.KAFKA) {
       updateEarlierBatches(incarnation, arrivalMillis);
     }
+    if (sourceOffsets != null) {
+      sourceOffsets.addRange(batch.key().getSourceRange());
+    }
     if (nextSlot == ring.length) {
       ring = Arrays.copyOf(ring, Math.clamp(2L * ring.length, FIELD_COUNT, maxRingLength));
     }
@@ -344,6 +349,9 @@ final class ProducerHistory {
     lastIncarnation = reader.readVarInt();
     nodeChangeMillis = reader.readVarLong();
     earlierBatches = readBatches(reader, reader.readCount() / fieldCount);
+    if (sourceOffsets != null) {
+      sourceOffsets.restore(reader);
+    }
   }
 
   private long[] readBatches(WireReader reader, int batchCount) {
@@ -366,6 +374,9 @@ final class ProducerHistory {
     writeBatches(writer, ring, rememberedCount * FIELD_COUNT);
     writer.writeVarInt(lastIncarnation).writeVarLong(nodeChangeMillis);
     writeBatches(writer.writeVarInt(earlierBatches.length), earlierBatches, earlierBatches.length);
+    if (sourceOffsets != null) {
+      sourceOffsets.writeTo(writer);
+    }
   }
 
   private void writeBatches(WireWriter writer, long[] batches, int length) {

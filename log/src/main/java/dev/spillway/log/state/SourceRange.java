@@ -9,13 +9,26 @@ import dev.spillway.codec.WireWriter;
  * @param requiredOffset the end offset of the sender's previous batch, or 0 for its first
  * @param firstOffset that of the first record. Offsets may have gaps, as after compaction
  * @param endOffset that of the last record, plus 1
+ * @param requiredTimestamp the {@code maxTimestamp} of the sender's previous batch, or 0
+ * @param maxTimestamp the highest source timestamp of this batch and the sender's previous ones
  */
-public record SourceRange(long requiredOffset, long firstOffset, long endOffset) {
+public record SourceRange(
+    long requiredOffset,
+    long firstOffset,
+    long endOffset,
+    long requiredTimestamp,
+    long maxTimestamp) {
   static SourceRange readFrom(WireReader reader) {
-    return new SourceRange(reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
+    return new SourceRange(
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong());
   }
 
   void writeTo(WireWriter writer) {
     writer.writeVarLong(requiredOffset).writeVarLong(firstOffset).writeVarLong(endOffset);
+    writer.writeVarLong(requiredTimestamp).writeVarLong(maxTimestamp);
   }
 }

@@ -217,8 +217,43 @@ class DeduplicationTest {
     assertThat(appendRange(20, 20, 30).status()).isEqualTo(Status.COMMITTED);
   }
 
+  /** As after a restore or a recreated table, and then a reset of the connector's offsets. */
+  @Test
+  void storesSourceOffsetsThatAnEarlierTaskHasSkipped() {
+    assertThat(appendRange(0, 10, 20).status()).isEqualTo(Status.COMMITTED);
+    assertThat(appendRange(0, 40, 50).status()).isEqualTo(Status.COMMITTED);
+
+    assertThat(appendRange(0, 0, 50)).isEqualTo(AppendResult.forOverlap(10));
+    assertThat(appendRange(0, 0, 10).status()).isEqualTo(Status.COMMITTED);
+    assertThat(appendRange(10, 10, 50)).isEqualTo(AppendResult.forOverlap(10));
+    assertThat(appendRange(10, 10, 20).status()).isEqualTo(Status.DUPLICATE);
+    assertThat(appendRange(20, 20, 40).status()).isEqualTo(Status.COMMITTED);
+    assertThat(appendRange(0, 0, 50).status()).isEqualTo(Status.DUPLICATE);
+  }
+
+  /** The source has lost the offsets from 6 on, and has new records with timestamp 200 there. */
+  @Test
+  void storesNewerRecordsAtTheOffsetsOfATruncatedSource() {
+    assertThat(appendRange(new SourceRange(0, 0, 10, 0, 100)).status()).isEqualTo(Status.COMMITTED);
+
+    assertThat(appendRange(new SourceRange(0, 4, 8, 0, 200))).isEqualTo(AppendResult.forOverlap(2));
+    assertThat(appendRange(new SourceRange(10, 10, 12, 200, 200)).status())
+        .isEqualTo(Status.SEQUENCE_GAP);
+    assertThat(appendRange(new SourceRange(0, 4, 6, 0, 100)).status()).isEqualTo(Status.DUPLICATE);
+    assertThat(appendRange(new SourceRange(6, 6, 8, 100, 200)))
+        .isEqualTo(AppendResult.forOverlap(1));
+    assertThat(appendRange(new SourceRange(6, 6, 7, 100, 200)).status())
+        .isEqualTo(Status.COMMITTED);
+    assertThat(appendRange(new SourceRange(7, 7, 10, 200, 200)).status())
+        .isEqualTo(Status.COMMITTED);
+    assertThat(appendRange(new SourceRange(0, 0, 10, 0, 200)).status()).isEqualTo(Status.DUPLICATE);
+  }
+
   private AppendResult appendRange(long requiredOffset, long firstOffset, long endOffset) {
-    var range = new SourceRange(requiredOffset, firstOffset, endOffset);
+    return appendRange(new SourceRange(requiredOffset, firstOffset, endOffset, 0, 0));
+  }
+
+  private AppendResult appendRange(SourceRange range) {
     return sequencer.append(ProducerKey.forSource(-1, range), 2, 0);
   }
 

@@ -8,6 +8,7 @@ import dev.spillway.log.state.ProducerKey;
 import dev.spillway.log.state.SourceRange;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Collections;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
@@ -31,8 +32,8 @@ class SourceOffsetTest {
   }
 
   @Test
-  void appendsEachSourceAloneAndWithoutItsStoredRecords() throws IOException {
-    ProducerKey overlapping = ProducerKey.forSource(1, new SourceRange(0, 10, 21));
+  void appendsEachSourceAloneAndSplitsAnOverlappingBatch() throws IOException {
+    ProducerKey overlapping = ProducerKey.forSource(1, new SourceRange(0, 10, 21, 0, 21));
     cluster.sequencer =
         batch ->
             completedFuture(
@@ -52,8 +53,9 @@ class SourceOffsetTest {
         .map(append -> append.batch().key())
         .containsExactly(
             overlapping,
-            ProducerKey.forSource(2, new SourceRange(7, 7, 8)),
-            ProducerKey.forSource(1, new SourceRange(15, 15, 21)));
+            ProducerKey.forSource(2, new SourceRange(7, 7, 8, 7, 8)),
+            ProducerKey.forSource(1, new SourceRange(0, 10, 15, 0, 15)),
+            ProducerKey.forSource(1, new SourceRange(15, 15, 21, 15, 21)));
     assertThat(MemoryRecords.readableRecords(cluster.appends.getLast().batch().batch()).records())
         .map(record -> Utils.utf8(record.value()))
         .containsExactly("d", "e");
@@ -76,6 +78,11 @@ class SourceOffsetTest {
     SimpleRecord valid = createRecord(1, 0, 5, "a");
     assertThat(sendRecords(valid, new SimpleRecord(1, Utils.utf8("b"))))
         .isEqualTo(Errors.INVALID_RECORD);
+    Header[] headers =
+        Collections.nCopies(3_000_000, new RecordHeader("", new byte[0])).toArray(Header[]::new);
+    assertThat(
+            sendRecords(new SimpleRecord(valid.timestamp(), valid.key(), valid.value(), headers)))
+        .isEqualTo(Errors.INVALID_RECORD);
     assertThat(sendRecords(valid, valid)).isEqualTo(Errors.INVALID_RECORD);
     assertThat(sendRecords(valid, createRecord(2, -1, 0, "b"))).isEqualTo(Errors.INVALID_RECORD);
     assertThat(sendRecords(valid, createRecord(2, 0, 0, "b".repeat(16 << 20))))
@@ -96,7 +103,13 @@ class SourceOffsetTest {
 
   private static SimpleRecord createRecord(
       long sourceId, long requiredOffset, long offset, String value) {
-    byte[] offsets = ByteBuffer.allocate(16).putLong(requiredOffset).putLong(offset).array();
+    byte[] offsets =
+        ByteBuffer.allocate(32)
+            .putLong(requiredOffset)
+            .putLong(offset)
+            .putLong(requiredOffset)
+            .putLong(offset + 1)
+            .array();
     return new SimpleRecord(
         ByteBuffer.wrap(Utils.utf8("SPILLWAY")).getLong(),
         ByteBuffer.allocate(8).putLong(sourceId).array(),

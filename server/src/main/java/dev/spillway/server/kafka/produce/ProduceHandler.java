@@ -180,7 +180,7 @@ public final class ProduceHandler {
     RetryBehavior retries = RetryBehavior.identify(session, key);
     if (batch.isIdempotent() && SourceBatches.hasSourceOffsets(entry.batch())) {
       return new ValidBatch(
-          SourceBatches.splitBatch(topic.id(), partition, batch, 0), retries, entry);
+          SourceBatches.splitBySource(topic.id(), partition, batch), retries, entry);
     }
     return new ValidBatch(
         List.of(

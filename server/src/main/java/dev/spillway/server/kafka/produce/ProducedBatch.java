@@ -20,6 +20,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.apache.kafka.common.utils.internals.ByteBufferInputStream;
+import org.apache.kafka.common.utils.internals.ByteUtils;
 
 /** A record batch from a producer. Its records are parsed only on demand. */
 final class ProducedBatch {
@@ -93,12 +94,35 @@ final class ProducedBatch {
     long baseTimestamp = bytes.getLong(BatchFormat.BASE_TIMESTAMP);
     List<SimpleRecord> records = new ArrayList<>();
     while (records.size() < getRecordCount()) {
+      checkHeaderCount(payload.duplicate());
       records.add(new SimpleRecord(DefaultRecord.readFrom(payload, 0, baseTimestamp, 0, null)));
     }
     if (payload.hasRemaining()) {
       throw new IOException(payload.remaining() + " bytes follow the last declared record");
     }
     return records;
+  }
+
+  /** A header of 2 bytes is parsed into objects of 100, so the count is checked first. */
+  private static void checkHeaderCount(ByteBuffer record) throws IOException {
+    ByteUtils.readVarint(record); // length
+    record.get(); // attributes
+    ByteUtils.readVarlong(record); // timestamp delta
+    ByteUtils.readVarint(record); // offset delta
+    skipBytesField(record); // key
+    skipBytesField(record); // value
+    int headerCount = ByteUtils.readVarint(record);
+    if (headerCount > 1) {
+      throw new IOException(
+          "a record has "
+              + headerCount
+              + " headers; AddSourceOffset must be the last transformation");
+    }
+  }
+
+  private static void skipBytesField(ByteBuffer record) {
+    int length = Math.max(0, ByteUtils.readVarint(record));
+    record.position(record.position() + length);
   }
 
   private InputStream openRecords() throws IOException {

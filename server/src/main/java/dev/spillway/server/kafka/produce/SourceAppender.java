@@ -42,14 +42,16 @@ final class SourceAppender {
             outcome ->
                 outcome.status() == Status.OVERLAP
                     ? completedFuture(outcome.storedRecordCount())
-                        .thenComposeAsync(count -> appendSuffix(batch, count), executor)
+                        .thenComposeAsync(count -> appendParts(batch, count), executor)
                     : completedFuture(outcome));
   }
 
-  private CompletableFuture<AppendResult> appendSuffix(ProducerBatch batch, int storedOffsetCount) {
-    long minOffset = batch.key().getSourceRange().firstOffset() + storedOffsetCount;
-    return appendBatches(
-        SourceBatches.splitBatch(
-            batch.tableId(), batch.partition(), new ProducedBatch(batch.batch()), minOffset));
+  private CompletableFuture<AppendResult> appendParts(ProducerBatch batch, int prefixOffsetCount) {
+    long splitOffset = batch.key().getSourceRange().firstOffset() + prefixOffsetCount;
+    List<ProducerBatch> parts = SourceBatches.splitAtOffset(batch, splitOffset);
+    return appendBatch(parts.getFirst())
+        .thenCompose(
+            outcome ->
+                outcome.isAcknowledged() ? appendBatch(parts.getLast()) : completedFuture(outcome));
   }
 }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.header.Header;
@@ -23,8 +24,9 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
  */
 final class SourceBatches {
   private static final long MARKER_TIMESTAMP = 0x5350494C4C574159L;
+  private static final int POSITION_BYTES = 4 * Long.BYTES;
 
-  private record CopiedRecord(long sourceId, long requiredOffset, long offset, SimpleRecord data) {}
+  private record CopiedRecord(long sourceId, SourceRange range, SimpleRecord data) {}
 
   private SourceBatches() {}
 
@@ -33,26 +35,38 @@ final class SourceBatches {
   }
 
   /**
-   * Omits the records whose source offset is below {@code minOffset}.
+   * Returns one batch per source partition.
    *
    * @throws ApiException if {@code batch} is too large or malformed
    */
-  static List<ProducerBatch> splitBatch(
-      int tableId, int partition, ProducedBatch batch, long minOffset) {
-    Map<Long, List<CopiedRecord>> recordsBySource = new LinkedHashMap<>();
+  static List<ProducerBatch> splitBySource(int tableId, int partition, ProducedBatch batch) {
+    return splitBatch(tableId, partition, batch, CopiedRecord::sourceId);
+  }
+
+  /** Returns the records of one source below {@code splitOffset}, and then the others. */
+  static List<ProducerBatch> splitAtOffset(ProducerBatch batch, long splitOffset) {
+    return splitBatch(
+        batch.tableId(),
+        batch.partition(),
+        new ProducedBatch(batch.batch()),
+        record -> record.range().firstOffset() < splitOffset);
+  }
+
+  private static <T> List<ProducerBatch> splitBatch(
+      int tableId, int partition, ProducedBatch batch, Function<CopiedRecord, T> classifier) {
+    Map<T, List<CopiedRecord>> parts = new LinkedHashMap<>();
     for (SimpleRecord data : batch.readRecords()) {
       CopiedRecord record = parseRecord(data);
-      if (record.offset() >= minOffset) {
-        var records = recordsBySource.computeIfAbsent(record.sourceId(), _ -> new ArrayList<>());
-        if (!records.isEmpty() && record.offset() <= records.getLast().offset()) {
-          throw Errors.INVALID_RECORD.exception(
-              "source offset " + record.offset() + " follows " + records.getLast().offset());
-        }
-        records.add(record);
+      var records = parts.computeIfAbsent(classifier.apply(record), _ -> new ArrayList<>());
+      long offset = record.range().firstOffset();
+      if (!records.isEmpty() && offset < records.getLast().range().endOffset()) {
+        throw Errors.INVALID_RECORD.exception(
+            "source offset " + offset + " follows " + records.getLast().range().firstOffset());
       }
+      records.add(record);
     }
-    Request.checkEntryCount(recordsBySource.size());
-    return recordsBySource.values().stream()
+    Request.checkEntryCount(parts.size());
+    return parts.values().stream()
         .map(records -> encodeBatch(tableId, partition, records))
         .toList();
   }
@@ -64,12 +78,20 @@ final class SourceBatches {
     if (key != null
         && key.remaining() == Long.BYTES
         && value != null
-        && value.length == 2 * Long.BYTES) {
-      ByteBuffer offsets = ByteBuffer.wrap(value);
-      long requiredOffset = offsets.getLong();
-      long offset = offsets.getLong();
-      if (requiredOffset >= 0 && requiredOffset <= offset && offset < Long.MAX_VALUE) {
-        return new CopiedRecord(key.getLong(key.position()), requiredOffset, offset, data);
+        && value.length == POSITION_BYTES) {
+      ByteBuffer position = ByteBuffer.wrap(value);
+      long requiredOffset = position.getLong();
+      long offset = position.getLong();
+      long requiredTimestamp = position.getLong();
+      long maxTimestamp = position.getLong();
+      if (requiredOffset >= 0
+          && requiredOffset <= offset
+          && offset < Long.MAX_VALUE
+          && requiredTimestamp >= 0
+          && requiredTimestamp <= maxTimestamp) {
+        var range =
+            new SourceRange(requiredOffset, offset, offset + 1, requiredTimestamp, maxTimestamp);
+        return new CopiedRecord(key.getLong(key.position()), range, data);
       }
     }
     throw Errors.INVALID_RECORD.exception(
@@ -78,9 +100,15 @@ final class SourceBatches {
   }
 
   private static ProducerBatch encodeBatch(int tableId, int partition, List<CopiedRecord> records) {
-    CopiedRecord first = records.getFirst();
+    SourceRange first = records.getFirst().range();
+    SourceRange last = records.getLast().range();
     var range =
-        new SourceRange(first.requiredOffset(), first.offset(), records.getLast().offset() + 1);
+        new SourceRange(
+            first.requiredOffset(),
+            first.firstOffset(),
+            last.endOffset(),
+            first.requiredTimestamp(),
+            last.maxTimestamp());
     ByteBuffer encoded =
         MemoryRecords.withRecords(
                 Compression.zstd().level(1).build(),
@@ -89,7 +117,7 @@ final class SourceBatches {
     ProducedBatch.checkSize(records.size(), encoded.remaining());
     // The encoder's buffer has the size of the uncompressed records.
     ByteBuffer batch = ByteBuffer.allocate(encoded.remaining()).put(encoded).flip();
-    ProducerKey key = ProducerKey.forSource(first.sourceId(), range);
+    ProducerKey key = ProducerKey.forSource(records.getFirst().sourceId(), range);
     return new ProducerBatch(tableId, partition, key, records.size(), 0, batch);
   }
 }
