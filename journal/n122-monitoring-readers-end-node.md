@@ -1,6 +1,6 @@
 # N122: concurrent readers of monitoring routes ended a node
 
-**Found by** the independent limits tester. With 10,000 groups on 35 views, two scrapes of `/metrics` exhausted a heap of 768 MiB.
+**Found by** the independent limits tester. With 10,000 groups on 35 views, two scrapes of `/metrics` exhausted a heap of 768 MiB. The README of release 0.4.0 listed it as a half of N29.
 
 **Cause.** A response counted against a bound only once it was complete, any number were built at once, and the lag series had no limit.
 

@@ -19,7 +19,6 @@
 
 **Cost.** Kafka readers of large rows wait for each other. HTTP readers of more distinct large rows than the cache holds decode them repeatedly, and are slow.
 
-**Left.** A parsed Kafka request counts with the size of its frame, although its objects are several times larger. `ConnectionTest.requestWaitsWhileParsedRequestsExceedTheMemoryLimit` is expected to fail.
-A factor does not suffice: a frame is admitted before its API is known, and waiting fetches would then take the memory of producers.
+**Parsed requests** counted only with the size of their frames. That was [fixed later](n29-request-parsed-before-it-is-counted.md).
 
 **Runs.** The node survives the tester's script with both protocols and both payloads. With a heap of 768 MiB, 48 HTTP and 48 Kafka readers each got their part of 24 rows of 7 MiB within 8 s, beside 30 stalled Kafka readers.

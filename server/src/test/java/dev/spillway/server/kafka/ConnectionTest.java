@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
@@ -25,11 +26,14 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.utils.Utils;
@@ -39,7 +43,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class ConnectionTest {
@@ -316,23 +319,65 @@ class ConnectionTest {
     }
   }
 
-  /** The Fetch has a frame of 7 KB, and its objects exceed MAX_REQUEST_BYTES. */
+  /** Each Fetch has a frame of 3 KB, and its objects exceed MAX_REQUEST_BYTES. */
   @Test
-  @ExpectedToFail(
-      value = "X2: a parsed request counts only with its frame size",
-      withExceptions = AssertionError.class)
   void requestWaitsWhileParsedRequestsExceedTheMemoryLimit() throws Exception {
-    Duration maxWait = Duration.ofSeconds(20);
-    var fetch = RawClient.createFetch(0, (int) maxWait.toMillis());
-    var topic = fetch.topics().getFirst();
-    topic.setPartitions(Collections.nCopies(250, topic.partitions().getFirst()));
+    Duration maxWait = Duration.ofSeconds(2);
     long startNanos = System.nanoTime();
-    client.send(fetch, 11);
+    client.send(createWideFetch(maxWait), 11);
     waitUntil(() -> cluster.streams.fetchCount.get() > 0);
-    try (var producer = new RawClient(cluster.getPort(0))) {
-      producer.send(createProduce(createBatch(0, 0, 1, "a".repeat(4000))), 9);
-      waitUntil(() -> outcomes.size() == 1);
+    try (var other = new RawClient(cluster.getPort(0))) {
+      other.send(createWideFetch(Duration.ZERO), 11);
+      assertThat(other.receiveFetch().errorCode()).isZero();
     }
     assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(maxWait);
+  }
+
+  @Test
+  void waitingFetchDelaysNoProducerAndFreesItsObjectsAtADisconnect() throws Exception {
+    try (var consumer = new RawClient(cluster.getPort(0))) {
+      consumer.send(createWideFetch(Duration.ofSeconds(30)), 11);
+      waitUntil(() -> cluster.streams.fetchCount.get() > 0);
+      client.negotiateVersions().send(createWideProduce(0), 9);
+      waitUntil(() -> outcomes.size() == 1);
+      assertThat(cluster.streams.fetchCount).hasValue(1);
+    }
+    outcomes.getFirst().complete(FakeCluster.commitAt(0));
+    client.receive();
+    client.send(createWideFetch(Duration.ZERO), 11);
+    assertThat(client.receiveFetch().errorCode()).isZero();
+  }
+
+  @Test
+  void produceKeepsItsPositionWhileItWaitsForTheMemoryOfItsObjects() throws Exception {
+    client.negotiateVersions();
+    client.send(createWideProduce(0), 9);
+    client.send(createWideProduce(1), 9);
+    client.send(createProduce(createBatch(0, 2, 1, "a")), 9);
+    waitUntil(() -> !outcomes.isEmpty());
+    try (var other = new RawClient(cluster.getPort(0)).negotiateVersions()) {
+      other.negotiateVersions();
+      assertThat(outcomes).hasSize(1);
+    }
+    outcomes.getFirst().complete(FakeCluster.commitAt(0));
+    waitUntil(() -> outcomes.size() == 3);
+    assertThat(cluster.appends)
+        .map(append -> append.batch().key().sequence())
+        .containsExactly(0, 1, 2);
+  }
+
+  private static FetchRequestData createWideFetch(Duration maxWait) {
+    var fetch = RawClient.createFetch(0, (int) maxWait.toMillis());
+    var topic = fetch.topics().getFirst();
+    topic.setPartitions(Collections.nCopies(100, topic.partitions().getFirst()));
+    return fetch;
+  }
+
+  /** Only the first of its partitions has a batch. */
+  private static ProduceRequestData createWideProduce(int sequence) {
+    var batches = new MemoryRecords[400];
+    Arrays.fill(batches, MemoryRecords.EMPTY);
+    batches[0] = createBatch(0, sequence, 1, "a");
+    return createProduce(batches);
   }
 }

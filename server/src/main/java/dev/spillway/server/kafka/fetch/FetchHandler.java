@@ -49,8 +49,7 @@ public final class FetchHandler implements ApiHandler {
   public CompletableFuture<FetchResponseData> handle(Request request) {
     FetchRequestData body = request.parseBody(FetchRequestData::new);
     ClusterMetadata metadata = cache.getMetadata();
-    int partitionCount = body.topics().stream().mapToInt(topic -> topic.partitions().size()).sum();
-    Request.checkEntryCount(partitionCount);
+    int partitionCount = Request.checkPartitionCount(body.topics(), topic -> topic.partitions());
     int totalBytes = Math.min(body.maxBytes(), FetchOperation.MAX_RESPONSE_BYTES);
     int bytesPerPartition = Math.max(1, totalBytes / Math.max(1, partitionCount));
     Attribute<Integer> assumedEpoch = request.getSession().getAttribute(ASSUMED_EPOCH);

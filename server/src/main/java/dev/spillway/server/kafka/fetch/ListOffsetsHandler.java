@@ -39,7 +39,7 @@ public final class ListOffsetsHandler implements ApiHandler {
   @Override
   public CompletableFuture<ListOffsetsResponseData> handle(Request request) {
     var topics = request.parseBody(ListOffsetsRequestData::new).topics();
-    Request.checkEntryCount(topics.stream().mapToInt(topic -> topic.partitions().size()).sum());
+    Request.checkPartitionCount(topics, ListOffsetsTopic::partitions);
     return node.awaitLatestCluster()
         .handle((_, failure) -> failure == null)
         .thenComposeAsync(

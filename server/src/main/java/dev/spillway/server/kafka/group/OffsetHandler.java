@@ -49,6 +49,7 @@ public final class OffsetHandler {
 
   public CompletableFuture<OffsetCommitResponseData> commitOffsets(Request request) {
     var body = request.parseBody(OffsetCommitRequestData::new);
+    Request.checkPartitionCount(body.topics(), topic -> topic.partitions());
     ClusterMetadata metadata = cache.getMetadata();
     var response = new OffsetCommitResponseData();
     Map<StreamPartition, CommittedOffset> offsets = new HashMap<>();
@@ -88,8 +89,7 @@ public final class OffsetHandler {
   public CompletableFuture<OffsetFetchResponseData> fetchOffsets(Request request) {
     var body = request.parseBody(OffsetFetchRequestData::new);
     if (body.topics() != null) {
-      Request.checkEntryCount(
-          body.topics().stream().mapToInt(topic -> topic.partitionIndexes().size()).sum());
+      Request.checkPartitionCount(body.topics(), OffsetFetchRequestTopic::partitionIndexes);
     }
     return coordinator.accessGroup(
         request.getSession(),

@@ -83,10 +83,8 @@ public final class ProduceHandler {
     var operation = new ProduceOperation(request, body.acks() != 0, throttleMillis, metrics);
     List<ValidBatch> batches = new ArrayList<>();
     ApiException rejection = null;
-    int entryCount = 0;
+    int entryCount = Request.checkPartitionCount(body.topicData(), topic -> topic.partitionData());
     for (var topic : body.topicData()) {
-      entryCount += topic.partitionData().size();
-      Request.checkEntryCount(entryCount);
       var partitionResponses = operation.addTopic(topic.name()).partitionResponses();
       for (PartitionProduceData partition : topic.partitionData()) {
         var response = new PartitionProduceResponse().setIndex(partition.index()).setBaseOffset(-1);
@@ -179,8 +177,9 @@ public final class ProduceHandler {
     ProducerKey key = batch.getProducerKey();
     RetryBehavior retries = RetryBehavior.identify(session, key);
     if (batch.isIdempotent() && SourceBatches.hasSourceOffsets(entry.batch())) {
-      return new ValidBatch(
-          SourceBatches.splitBySource(topic.id(), partition, batch), retries, entry);
+      List<ProducerBatch> parts = SourceBatches.splitBySource(topic.id(), partition, batch);
+      parts.forEach(part -> request.addDerivedBytes(part.batch().capacity()));
+      return new ValidBatch(parts, retries, entry);
     }
     return new ValidBatch(
         List.of(

@@ -25,6 +25,7 @@ import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,13 +53,16 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private static final Set<ApiKeys> WRITING_APIS =
       EnumSet.of(ApiKeys.PRODUCE, ApiKeys.OFFSET_COMMIT, ApiKeys.DELETE_GROUPS);
 
-  private record Exchange(Request request, CompletableFuture<? extends ApiMessage> response) {}
+  /** {@code parsedBytes} is what the request holds of {@link ParsedMemory}. */
+  private record Exchange(
+      Request request, long parsedBytes, CompletableFuture<? extends ApiMessage> response) {}
 
   private final Channel channel;
   private final ClientSession session;
   private final ApiHandler handler;
   private final ConnectionSet connections;
   private final ConnectionLimits limits;
+  private final ParsedMemory parsedMemory;
   private final FrameReader frames = new FrameReader(this::admitFrame);
   private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>();
   private final AtomicBoolean writeScheduled = new AtomicBoolean();
@@ -73,17 +77,22 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private boolean waitingForMemory;
   private boolean closing;
 
+  /** Present while a complete frame waits for {@link ParsedMemory}. */
+  private @Nullable CompletableFuture<Void> parseGrant;
+
   ClientConnection(
       Channel channel,
       ClientSession session,
       ApiHandler handler,
       ConnectionSet connections,
-      ConnectionLimits limits) {
+      ConnectionLimits limits,
+      ParsedMemory parsedMemory) {
     this.channel = channel;
     this.session = session;
     this.handler = handler;
     this.connections = connections;
     this.limits = limits;
+    this.parsedMemory = parsedMemory;
   }
 
   @Override
@@ -126,10 +135,13 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     long reservedBytes = frames.getPartialFrameLength();
     frames.releaseBuffers();
     for (Exchange exchange : exchanges) {
-      reservedBytes += exchange.request().getFrameLength();
+      reservedBytes += releaseExchange(exchange);
       exchange.response().cancel(false);
     }
     exchanges.clear();
+    if (parseGrant != null) {
+      parseGrant.cancel(false);
+    }
     connections.releaseRequestBytes(reservedBytes);
   }
 
@@ -192,6 +204,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private boolean admitFrame(int length) {
     Exchange last = exchanges.peekLast();
     if (waitingForMemory
+        || parseGrant != null
         || !channel.isWritable()
         || exchanges.size() >= MAX_PIPELINED_REQUESTS
         || (last != null && last.request().getApiKey() != ApiKeys.PRODUCE)) {
@@ -220,7 +233,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       while (!closing && (frame = frames.readFrame()) != null) {
         var tokenHandler = session.findSaslTokenHandler();
         if (tokenHandler == null) {
-          startRequest(frame);
+          admitRequest(frame);
         } else {
           answerSaslToken(frame, tokenHandler);
         }
@@ -249,21 +262,76 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
             () -> close("authentication failed"));
   }
 
-  private void startRequest(ByteBuffer frame) {
-    Exchange exchange;
+  private void admitRequest(ByteBuffer frame) {
+    Request request;
+    long parsedBytes;
     try {
-      var request = new Request(frame, session);
-      if (WRITING_APIS.contains(request.getApiKey()) && StallDetector.isStale(channel)) {
-        throw new InvalidRequestException(
-            request.getApiKey().name + " may have waited through a pause of this node");
-      }
-      exchange = new Exchange(request, handler.handle(request));
+      request = new Request(frame, session);
+      boolean isExempt = exchanges.isEmpty() && frame.capacity() <= MAX_EXEMPT_FRAME_BYTES;
+      parsedBytes = isExempt ? 0 : ParsedMemory.estimateBytes(request);
     } catch (RuntimeException e) {
       connections.releaseRequestBytes(frame.capacity());
       throw e;
     }
+    if (parsedBytes == 0 || parsedMemory.getPool(request).tryAcquire(parsedBytes)) {
+      startRequest(request, parsedBytes);
+      return;
+    }
+    parseGrant = parsedMemory.getPool(request).acquire(parsedBytes);
+    var _ =
+        parseGrant.whenCompleteAsync(
+            (_, cancellation) -> resumeRequest(request, cancellation == null ? parsedBytes : 0),
+            channel.eventLoop());
+  }
+
+  private void resumeRequest(Request request, long parsedBytes) {
+    parseGrant = null;
+    if (closing) {
+      releaseRequest(request, parsedBytes);
+      return;
+    }
+    try {
+      startRequest(request, parsedBytes);
+    } catch (RuntimeException e) {
+      closeAfterFailure(e);
+    }
+    startRequests();
+  }
+
+  private void startRequest(Request request, long parsedBytes) {
+    Exchange exchange;
+    try {
+      if (WRITING_APIS.contains(request.getApiKey()) && StallDetector.isStale(channel)) {
+        throw new InvalidRequestException(
+            request.getApiKey().name + " may have waited through a pause of this node");
+      }
+      exchange = new Exchange(request, parsedBytes, handler.handle(request));
+    } catch (RuntimeException e) {
+      releaseRequest(request, parsedBytes);
+      throw e;
+    }
+    connections.reserveRequestBytes(request.getDerivedBytes());
     exchanges.add(exchange);
     var _ = exchange.response().whenComplete((_, _) -> scheduleWrite());
+  }
+
+  /** For a request that has no exchange. */
+  private void releaseRequest(Request request, long parsedBytes) {
+    releaseParsedBytes(request, parsedBytes);
+    connections.releaseRequestBytes(request.getFrameLength());
+  }
+
+  /** Returns the request bytes, which the caller must release. */
+  private long releaseExchange(Exchange exchange) {
+    Request request = exchange.request();
+    releaseParsedBytes(request, exchange.parsedBytes());
+    return request.getFrameLength() + request.getDerivedBytes();
+  }
+
+  private void releaseParsedBytes(Request request, long parsedBytes) {
+    if (parsedBytes > 0) {
+      parsedMemory.getPool(request).release(parsedBytes);
+    }
   }
 
   /** Any thread. Responses that complete together share one task and one flush. */
@@ -279,7 +347,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     try {
       while (!closing && !exchanges.isEmpty() && exchanges.element().response().isDone()) {
         Exchange exchange = exchanges.remove();
-        releasedBytes += exchange.request().getFrameLength();
+        releasedBytes += releaseExchange(exchange);
         writeResponse(exchange.request(), exchange.response().join());
         if (exchange.request().isLastOfConnection()) {
           closing = true;

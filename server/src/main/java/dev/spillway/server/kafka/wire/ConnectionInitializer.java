@@ -27,6 +27,7 @@ public final class ConnectionInitializer extends ChannelInitializer<Channel> {
   private final List<Future<?>> timeoutChecks = new ArrayList<>();
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final ConnectionLimits limits;
+  private final ParsedMemory parsedMemory;
   private final ClientSecurity security;
   private final @Nullable SslContext tls;
   private final ApiHandler handler;
@@ -38,6 +39,7 @@ public final class ConnectionInitializer extends ChannelInitializer<Channel> {
       @Nullable SslContext tls,
       ApiHandler handler) {
     this.limits = limits;
+    this.parsedMemory = new ParsedMemory(limits.maxRequestBytes());
     this.security = security;
     this.tls = tls;
     this.handler = handler;
@@ -85,6 +87,7 @@ public final class ConnectionInitializer extends ChannelInitializer<Channel> {
     var session = new ClientSession(channel, connections, security.getAnonymousUser().orElse(null));
     channel
         .pipeline()
-        .addLast(new ClientConnection(channel, session, handler, connections, limits));
+        .addLast(
+            new ClientConnection(channel, session, handler, connections, limits, parsedMemory));
   }
 }

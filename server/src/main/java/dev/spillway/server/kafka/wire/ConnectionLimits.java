@@ -8,7 +8,7 @@ import java.time.Duration;
  * @param maxConnections further connections are closed at once
  * @param maxFrameBytes a larger request closes its connection
  * @param maxRequestBytes total size of unanswered requests; at the limit producers' sockets are not
- *     read
+ *     read. It also sizes {@link ParsedMemory}
  * @param maxResponseBytes total size of unsent responses; above a quarter of it, stalled readers
  *     are disconnected, and above twice as much, those that have held memory longest
  * @param stallTimeout time allowed to authenticate, to send one frame or to read more of a response

@@ -85,7 +85,7 @@ final class ConnectionSet {
     return requestBytes < maxRequestBytes;
   }
 
-  void reserveRequestBytes(int length) {
+  void reserveRequestBytes(long length) {
     requestBytes += length;
   }
 

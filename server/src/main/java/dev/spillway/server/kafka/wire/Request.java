@@ -2,10 +2,12 @@ package dev.spillway.server.kafka.wire;
 
 import io.netty.channel.EventLoop;
 import java.nio.ByteBuffer;
+import java.util.Collection;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Readable;
 import org.apache.kafka.common.requests.RequestHeader;
 
@@ -13,25 +15,54 @@ import org.apache.kafka.common.requests.RequestHeader;
 public final class Request {
   private static final int MAX_ENTRY_COUNT = 8192;
 
+  /** A topic with one partition has up to 12 fields. */
+  private static final int MAX_FIELD_COUNT = 16 * MAX_ENTRY_COUNT;
+
+  private static final int MAX_HEADER_FIELD_COUNT = 64;
+  private static final long MAX_DERIVED_BYTES = 16 << 20;
+
   private final RequestHeader header;
   private final ApiKeys apiKey;
   private final ByteBuffer body;
   private final ClientSession session;
   private boolean responseExpected = true;
   private boolean lastOfConnection;
+  private long derivedBytes;
 
   Request(ByteBuffer frame, ClientSession session) {
-    this.header = RequestHeader.parse(frame);
+    this.header = parseHeader(frame);
     this.apiKey = header.apiKey();
     this.body = frame;
     this.session = session;
   }
 
-  /** Parses the body with the constructor of a message class. Call it once. */
+  private static RequestHeader parseHeader(ByteBuffer frame) {
+    short headerVersion =
+        ApiKeys.forId(frame.getShort(0)).requestHeaderVersion(frame.getShort(Short.BYTES));
+    var data = new RequestHeaderData(new FieldReader(frame, MAX_HEADER_FIELD_COUNT), headerVersion);
+    return new RequestHeader(data.clientId() == null ? data.setClientId("") : data, headerVersion);
+  }
+
+  /** Parses the body with the constructor of a message class. */
   public <T> T parseBody(BiFunction<Readable, Short, T> parser) {
-    ByteBuffer bytes =
-        OffsetCommitVersion1.matches(header) ? OffsetCommitVersion1.convertBody(body) : body;
-    return parser.apply(new ByteBufferAccessor(bytes), getVersion());
+    return parser.apply(openBody(), getVersion());
+  }
+
+  /** Parses the body and discards it. Returns 0 for an unknown version, which is never parsed. */
+  int countFields() {
+    if (!apiKey.isVersionSupported(getVersion())) {
+      return 0;
+    }
+    FieldReader reader = openBody();
+    apiKey.messageType.newRequest().read(reader, getVersion());
+    return reader.getFieldCount();
+  }
+
+  private FieldReader openBody() {
+    ByteBuffer bytes = body.duplicate();
+    return new FieldReader(
+        OffsetCommitVersion1.matches(header) ? OffsetCommitVersion1.convertBody(bytes) : bytes,
+        MAX_FIELD_COUNT);
   }
 
   /** Bounds the entries of a request in which each causes work or enlarges the response. */
@@ -40,6 +71,35 @@ public final class Request {
       throw new InvalidRequestException(
           "a request may name at most " + MAX_ENTRY_COUNT + " topics, partitions or groups");
     }
+  }
+
+  /**
+   * As {@link #checkEntryCount}, for the topics and their partitions. Returns the partition count.
+   */
+  public static <T> int checkPartitionCount(
+      Collection<T> topics, Function<T, Collection<?>> getPartitions) {
+    checkEntryCount(topics.size());
+    int partitionCount = 0;
+    for (T topic : topics) {
+      partitionCount += getPartitions.apply(topic).size();
+    }
+    checkEntryCount(partitionCount);
+    return partitionCount;
+  }
+
+  /** Counts a buffer that the handler makes before it returns, and keeps until the response. */
+  public void addDerivedBytes(int byteCount) {
+    if (derivedBytes + byteCount > getFrameLength() + MAX_DERIVED_BYTES) {
+      throw new InvalidRequestException(
+          "re-encoding enlarges the batches of a request by more than "
+              + MAX_DERIVED_BYTES
+              + " bytes");
+    }
+    derivedBytes += byteCount;
+  }
+
+  long getDerivedBytes() {
+    return derivedBytes;
   }
 
   public ApiKeys getApiKey() {
