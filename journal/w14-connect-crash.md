@@ -14,16 +14,19 @@ A batch inside one is acknowledged, and one across a border is split by its node
 - A source without state, as after `DROP TABLE` or 7 idle days, resumes at the lowest batch that arrives three times. The Java producer retries only its oldest unacknowledged batch.
 - A task fails if a partition's offsets go backward within one topic id.
 
-**The first version could drop records**, as a developer's review found before its release:
+**The first version could drop records**, as a developer's review and the independent client and operator testers found before its release:
 
 | Trigger | Cause | Fix |
 |---|---|---|
 | Connect's offsets are reset to fill a recreated or restored table, after a task has sent later records | One number stood for all lower offsets | Intervals. Past 32, one is forgotten, which can only repeat records |
-| The source is truncated, or recreated without topic ids | Offsets are reused | A record with a later timestamp than all stored ones is new, and cuts off the intervals. A batch also names the highest timestamp before it, because otherwise a later batch could raise that bound first |
+| The source is truncated | Offsets are reused | A record with a later timestamp than all stored ones is new, and cuts off the intervals. A batch also names the highest timestamp before it, because otherwise a later batch could raise that bound first |
 | A recreated topic's first offset equals the old one's last | The transformation took it for a repeated call | It compares the identity of the record's offset map |
-| Two clusters without topic ids have the same alias | Equal source ids | The id covers the cluster id |
+| A source has no topic ids | A recreated topic, or another cluster with the same alias, has the same source id | The task refuses such a source |
 
-Records at reused offsets whose timestamps are not later are still skipped. Only a digest per record could tell them apart.
+The client tester also stopped a task with one value of 1.5 MB. The example now raises `max.request.size`, and has the default `buffer.memory`, which was small only to shorten a clean stop.
+
+**Open (N220).** After the source itself has lost records, new ones at stored offsets are skipped while their timestamps are not later than all stored ones: `DeduplicationTest.storesOlderRecordsAtTheOffsetsOfATruncatedSource` is expected to fail.
+The leader epoch would identify a record, but `MirrorSourceTask` does not pass it on. The fix stays, because without it every crash counts a minute twice, and Connect skips the reused offsets below its saved position anyway.
 
 **Tests.** `AddSourceOffsetTest` covers the labels. `KafkaConnectIT.crashRepeatsNothing` kills a real worker twice with SIGKILL, and creates the topic again. `DeduplicationTest` and `SourceOffsetTest` cover the rules and the splitting.
 

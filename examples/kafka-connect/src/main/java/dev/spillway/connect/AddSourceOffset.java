@@ -8,9 +8,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.connect.data.Schema;
@@ -44,13 +45,13 @@ public final class AddSourceOffset implements Transformation<SourceRecord> {
 
   private final Map<Map<String, ?>, Position> positionsByPartition = new HashMap<>();
   private final Map<String, Object> adminSettings = new HashMap<>();
-  private final UnaryOperator<String> topicIdReader;
+  private final Function<String, Uuid> topicIdReader;
 
   public AddSourceOffset() {
     topicIdReader = this::fetchTopicId;
   }
 
-  AddSourceOffset(UnaryOperator<String> topicIdReader) {
+  AddSourceOffset(Function<String, Uuid> topicIdReader) {
     this.topicIdReader = topicIdReader;
   }
 
@@ -102,7 +103,12 @@ public final class AddSourceOffset implements Transformation<SourceRecord> {
 
   /** The id covers the topic's id, because a topic that is created again reuses its offsets. */
   private long fetchSourceId(Map<String, ?> partition) {
-    String topicId = topicIdReader.apply(getMember(partition, "topic").toString());
+    Uuid topicId = topicIdReader.apply(getMember(partition, "topic").toString());
+    if (topicId == null || topicId.equals(Uuid.ZERO_UUID)) {
+      throw new ConnectException(
+          "the source partition %s has no topic id, which AddSourceOffset needs; use ClearPartition instead"
+              .formatted(partition));
+    }
     String name =
         getMember(partition, "cluster")
             + "/"
@@ -115,13 +121,10 @@ public final class AddSourceOffset implements Transformation<SourceRecord> {
     return hash.getMostSignificantBits() ^ hash.getLeastSignificantBits();
   }
 
-  /** Includes the cluster id, because all topics of a broker before Kafka 2.8 have the same id. */
-  private String fetchTopicId(String topic) {
+  private Uuid fetchTopicId(String topic) {
     try (Admin admin = Admin.create(adminSettings)) {
       var descriptions = admin.describeTopics(List.of(topic)).allTopicNames().get();
-      return admin.describeCluster().clusterId().get()
-          + "/"
-          + Objects.requireNonNull(descriptions.get(topic)).topicId();
+      return Objects.requireNonNull(descriptions.get(topic)).topicId();
     } catch (ExecutionException e) {
       String message = "cannot read the id of the source topic " + topic;
       throw e.getCause() instanceof TimeoutException

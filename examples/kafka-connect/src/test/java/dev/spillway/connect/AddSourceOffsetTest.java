@@ -5,12 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
 import java.util.Map;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.junit.jupiter.api.Test;
 
 class AddSourceOffsetTest {
-  private String topicId = "old";
-  private final AddSourceOffset transformation = new AddSourceOffset(topic -> topic + topicId);
+  private Uuid topicId = Uuid.randomUuid();
+  private final AddSourceOffset transformation = new AddSourceOffset(topic -> topicId);
 
   @Test
   void recordNamesItsPredecessorAlsoWhenItIsTransformedAgain() {
@@ -24,7 +25,7 @@ class AddSourceOffsetTest {
   @Test
   void recreatedTopicIsANewSourceAlsoAtAnEqualOffset() {
     Object oldKey = transformation.apply(createRecord(0, 100)).key();
-    topicId = "new";
+    topicId = Uuid.randomUuid();
 
     assertThat(transformation.apply(createRecord(0, 100)).key()).isNotEqualTo(oldKey);
   }
@@ -35,6 +36,14 @@ class AddSourceOffsetTest {
 
     assertThatThrownBy(() -> transformation.apply(createRecord(5, 200)))
         .hasMessageContaining("truncated");
+  }
+
+  @Test
+  void refusesATopicWithoutAnId() {
+    topicId = Uuid.ZERO_UUID;
+
+    assertThatThrownBy(() -> transformation.apply(createRecord(0, 100)))
+        .hasMessageContaining("no topic id");
   }
 
   private static long[] readPosition(SourceRecord record) {

@@ -249,6 +249,19 @@ class DeduplicationTest {
     assertThat(appendRange(new SourceRange(0, 0, 10, 0, 200)).status()).isEqualTo(Status.DUPLICATE);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "N220: a reused source offset with an older timestamp counts as stored",
+      withExceptions = AssertionError.class)
+  void storesOlderRecordsAtTheOffsetsOfATruncatedSource() {
+    ProducerKey lost = ProducerKey.forSource(1, new SourceRange(0, 0, 1, 0, 100));
+    ProducerKey replacing = ProducerKey.forSource(1, new SourceRange(0, 0, 1, 0, 90));
+    sequencer.append(describeBatch(lost, "a"));
+    sequencer.append(describeBatch(replacing, "b"));
+
+    assertThat(sequencer.state.getEventCount()).isEqualTo(2);
+  }
+
   private AppendResult appendRange(long requiredOffset, long firstOffset, long endOffset) {
     return appendRange(new SourceRange(requiredOffset, firstOffset, endOffset, 0, 0));
   }
