@@ -13,16 +13,17 @@
 Release 0.3.0 still stalled for 113, the codes of other signals, and the kernel's OOM killer. Counting 137 would bring E1 back.
 
 **Fix.** The executor reports the cause before it ends. While it runs one suspected record, `SuspectMonitor` holds `Shutdown.haltLock`, which every exit of the JVM takes. If the task thread, or a thread
-that this evaluation started, waits for that lock, the UDF has called `halt`. The monitor also reads the resident memory every 5 ms. It reports a call that has taken at least 256 MiB
-and left less than an eighth of that to the host or cgroup. A kill is still no evidence.
+that this evaluation started, waits for that lock, the UDF has called `halt`. A kill is still no evidence.
 
 Reading found a twin: an executor that halted for a damaged jar had exit code 1, which counted against the record. It now has 113.
 
-**Test.** `WorkerProcessTest.reportsAHaltWithTheExitCodeOfAKill`, `MemoryGrowthTest`.
+**Test.** `WorkerProcessTest.reportsAHaltWithTheExitCodeOfAKill`.
 
 **Rejected.** A fixed bound on a call's memory would dead-letter the record that lazily loads a large model on a host that can hold it. Counting a kill that follows large growth would blame a valid record for
 someone else's kill. Java does not expose a child's wait status.
 
-**Cost and limits.** One thread per suspected record, and nothing for other tasks. The lock is a private field of the JDK; without it, only exit codes count. The memory rule was not run under a real OOM killer.
-A signal that a UDF sends to its own process cannot be told from another's, so `recordThatKillsItsExecutorIsBlamed` is expected to fail. The same stall remains for these exit codes from native code or an older thread,
-for cgroups of version 1, and when less than about 290 MiB was free.
+A first version also reported a call that had taken 256 MiB and left less than an eighth of that to the host. It was removed before its release: see [N281](n281-memory-pressure-condemns-record.md).
+
+**Cost and limits.** One thread per suspected record, and nothing for other tasks. The lock is a private field of the JDK; without it, only exit codes count.
+The stall remains for these exit codes from native code or an older thread, for the OOM killer, and for a signal that a UDF has sent to its own process: `recordThatKillsItsExecutorIsBlamed` is expected to fail.
+For `SIGKILL` no sound fix exists. It has no handler, the parent's wait status names no sender, and a `kill` that the UDF runs is the same system call as an operator's. Any rule that counts it brings E1 back, and a stall loses nothing.

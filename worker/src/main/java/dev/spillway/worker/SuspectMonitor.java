@@ -6,7 +6,6 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.lang.management.ThreadMXBean;
 import java.lang.reflect.Field;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -14,8 +13,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Watches the evaluation of one suspected record, and reports the failures whose exit code would
- * look like a kill: a call of {@code Runtime.halt}, and the exhaustion of the host's memory.
+ * Watches the evaluation of one suspected record, and reports a call of {@code Runtime.halt}, whose
+ * exit code can look like a kill.
  *
  * <p>Every exit of the JVM takes the lock {@code Shutdown.haltLock}. This monitor holds it, so the
  * caller waits until its stack has been inspected.
@@ -29,9 +28,7 @@ final class SuspectMonitor {
   private final Thread monitorThread =
       Thread.ofPlatform().daemon().name("suspect-monitor").unstarted(this::watchEvaluation);
   private final CompletableFuture<Boolean> started = new CompletableFuture<>();
-  private final MemoryGrowth memory = new MemoryGrowth(Path.of("/"));
   private final WorkerSession session;
-  private long stageNumber = -1;
   private volatile boolean isStopped;
 
   private SuspectMonitor(WorkerSession session) {
@@ -40,6 +37,7 @@ final class SuspectMonitor {
 
   /** Starts to watch the calling thread, and returns once no halt can pass unnoticed. */
   static SuspectMonitor start(WorkerSession session) {
+    ExitSignals.installHandlers();
     SuspectMonitor monitor = new SuspectMonitor(session);
     monitor.monitorThread.start();
     monitor.started.join();
@@ -64,9 +62,6 @@ final class SuspectMonitor {
           }
           return;
         }
-        if (evaluation != null) {
-          checkMemory(evaluation);
-        }
       }
     }
   }
@@ -87,19 +82,7 @@ final class SuspectMonitor {
             || thread.getThreadId() > monitorThread.threadId())
         && Arrays.stream(thread.getStackTrace())
             .noneMatch(frame -> frame.getClassName().equals(ExecutorUdfLoader.class.getName()))
-        && !WorkerMain.isHandlingSignal();
-  }
-
-  private void checkMemory(Evaluation evaluation) {
-    Optional<String> exhaustion = memory.findExhaustion();
-    // The model that a static initializer loads is needed by every record.
-    if (stageNumber != evaluation.getStageNumber() || Watchdog.isInStaticInitializer(taskThread)) {
-      stageNumber = evaluation.getStageNumber();
-      memory.resetBaseline();
-    } else if (exhaustion.isPresent()) {
-      session.reportFailure(evaluation, exhaustion.get());
-      Runtime.getRuntime().halt(Watchdog.FAILURE_EXIT_CODE);
-    }
+        && !ExitSignals.hasReceivedSignal();
   }
 
   private static Object findHaltLock() {

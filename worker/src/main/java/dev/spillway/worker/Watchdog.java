@@ -36,7 +36,7 @@ final class Watchdog {
   /** Static initializers may load large models, and run inside the first call of a UDF. */
   private static final long INITIALIZER_TIMEOUT_NANOS = MILLISECONDS.toNanos(60_000);
 
-  static final int FAILURE_EXIT_CODE = 3;
+  private static final int FAILURE_EXIT_CODE = 3;
 
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final Thread taskThread = Thread.currentThread();
@@ -73,6 +73,10 @@ final class Watchdog {
   /** Passes {@code message} to {@code receiver} on the watched thread. */
   void deliverMessage(WorkerSession receiver, RouterMessage message) {
     session = receiver;
+    if (message instanceof RouterMessage.LoadPlan request && request.plan().callsUdf()) {
+      // A starting worker must not wait for this.
+      Thread.ofPlatform().daemon().name("signal-installer").start(ExitSignals::installHandlers);
+    }
     SuspectMonitor monitor =
         message instanceof RouterMessage.RunTask task && WorkerSession.isSuspect(task)
             ? SuspectMonitor.start(receiver)
@@ -138,8 +142,7 @@ final class Watchdog {
           isSameStep && usedNanos == 0 ? observedStepNanos + CHECK_INTERVAL_NANOS : 0;
       if (!isSameStep) {
         initializerNanos = 0;
-      } else if (initializerNanos < INITIALIZER_TIMEOUT_NANOS
-          && isInStaticInitializer(taskThread)) {
+      } else if (initializerNanos < INITIALIZER_TIMEOUT_NANOS && isInStaticInitializer()) {
         initializerNanos += usedNanos;
       }
       stepCount = evaluation.getStepCount();
@@ -151,12 +154,12 @@ final class Watchdog {
     return true;
   }
 
-  static boolean isInStaticInitializer(Thread thread) {
-    return Arrays.stream(thread.getStackTrace())
+  private boolean isInStaticInitializer() {
+    return Arrays.stream(taskThread.getStackTrace())
         .anyMatch(frame -> frame.getMethodName().equals("<clinit>"));
   }
 
-  /** Signals run shutdown hooks too, so only an exit from the task thread is reported. */
+  /** Other threads run shutdown hooks too, so only an exit from the task thread is reported. */
   private void reportExit() {
     WorkerSession current = session;
     Evaluation evaluation = current == null ? null : current.getEvaluation();

@@ -85,7 +85,6 @@ public final class WorkerMain {
 
   private void runResident(long workerId, String node) {
     Thread.ofPlatform().daemon().name("parent-monitor").start(WorkerMain::haltAtEndOfInput);
-    Runtime.getRuntime().addShutdownHook(new Thread(WorkerMain::haltAfterSignal, "signal-check"));
     try (BlockingConnection socket = connect(node)) {
       WorkerSession session =
           watchdog.createSession(
@@ -145,19 +144,6 @@ public final class WorkerMain {
     String caFile = System.getenv(TLS_CA_FILE_VARIABLE);
     return BlockingConnection.connect(
         Address.parse(node), credential, attachment, caFile == null ? null : Path.of(caFile));
-  }
-
-  /** Replaces the exit codes of SIGHUP, SIGINT and SIGTERM, which user code can use too. */
-  private static void haltAfterSignal() {
-    if (isHandlingSignal()) {
-      Runtime.getRuntime().halt(ExitCodes.SESSION_ENDED);
-    }
-  }
-
-  static boolean isHandlingSignal() {
-    return Thread.getAllStackTraces().values().stream()
-        .flatMap(Arrays::stream)
-        .anyMatch(frame -> frame.getClassName().startsWith("java.lang.Terminator"));
   }
 
   /** The parent holds the other end of standard input, so the stream ends when the parent does. */

@@ -2,6 +2,9 @@ package dev.spillway.worker;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.ValueLayout;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -29,10 +32,43 @@ public final class FaultyFunctions {
     if (action.equals("send-sigkill")) {
       sendKillSignal();
     }
+    if (action.startsWith("native-")) {
+      callNativeFunction(action.substring("native-".length()));
+    }
+    if (action.equals("fail-after-shutdown-hook")) {
+      failAfterShutdownHook();
+    }
     if (action.equals("sleep")) {
       LockSupport.parkNanos(600_000_000);
     }
     return !action.equals("initialize") || SlowModel.IS_LOADED;
+  }
+
+  /** Calls {@code name} of the C library with the argument 1, which is no valid address. */
+  private static void callNativeFunction(String name) {
+    Linker linker = Linker.nativeLinker();
+    try {
+      linker
+          .downcallHandle(
+              linker.defaultLookup().findOrThrow(name),
+              FunctionDescriptor.ofVoid(ValueLayout.JAVA_LONG))
+          .invokeExact(1L);
+    } catch (Throwable e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /** Imitates a library whose shutdown hook closes the resource that a call is using. */
+  private static void failAfterShutdownHook() {
+    CompletableFuture<Void> resource = new CompletableFuture<>();
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> {
+                  resource.cancel(true);
+                  perform("sleep");
+                }));
+    resource.join();
   }
 
   private static void sendKillSignal() {

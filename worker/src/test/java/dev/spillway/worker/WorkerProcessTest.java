@@ -26,6 +26,7 @@ import dev.spillway.worker.protocol.WorkerMessage.TaskFailed;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.spi.ToolProvider;
@@ -137,6 +138,20 @@ class WorkerProcessTest {
   }
 
   @Test
+  void terminationSignalRunsNoShutdownHookThatFailsTheCurrentCall() throws Exception {
+    Peer worker = startReadyWorker();
+    sendTask(worker, 1, UNREACHABLE_TIMEOUT_MILLIS, false, "fail-after-shutdown-hook");
+    while (!(WorkerMessage.decode(worker.receive()) instanceof WorkerMessage.TaskRunning running
+        && running.isCallSlow())) {}
+
+    process.destroy();
+
+    assertThat(worker.awaitClose())
+        .map(WorkerMessage::decode)
+        .allMatch(WorkerMessage.TaskRunning.class::isInstance);
+  }
+
+  @Test
   void doesNotBlameARecordForAPause() throws Exception {
     Peer worker = startReadyWorker();
     sendTask(worker, 1, 1_000, true, "sleep");
@@ -204,6 +219,12 @@ class WorkerProcessTest {
     "halt-0, none, true",
     "halt-130, none, true",
     "halt-143, none, true",
+    "native-abort, none, true",
+    "native-strlen, none, true",
+    "native-_exit, none, true",
+    "block, SIGABRT, false",
+    "block, SIGSEGV, false",
+    "block, SIGBUS, false",
     "block, terminate, false",
     "block, kill, false",
     "sleep, disconnect, false"
@@ -227,6 +248,12 @@ class WorkerProcessTest {
             .children()
             .filter(child -> !otherChildren.contains(child))
             .forEach(ProcessHandle::destroy);
+      } else if (fault.startsWith("SIG")) {
+        List<ProcessHandle> children = new ArrayList<>(ProcessHandle.current().children().toList());
+        children.removeAll(otherChildren);
+        String signalCommand =
+            "kill -%s %d".formatted(fault.substring(3), children.getFirst().pid());
+        assertThat(new ProcessBuilder("sh", "-c", signalCommand).start().waitFor()).isZero();
       } else if (fault.equals("disconnect")) {
         executor.connection.close();
       }

@@ -2,6 +2,7 @@ package dev.spillway.worker.process;
 
 import dev.spillway.transport.Address;
 import dev.spillway.transport.WorkerKeyId;
+import dev.spillway.worker.protocol.ExitCodes;
 import dev.spillway.worker.protocol.ResidentControl;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -131,7 +132,10 @@ public final class ResidentExecutors implements ResidentControl, AutoCloseable {
     processesByWorkerId.put(workerId, process);
     try {
       int exitCode = process.waitFor();
-      recordExitCode(workerId, exitCode);
+      boolean isExternal =
+          ExitCodes.isCausedByEvaluation(exitCode)
+              && command.getCrashReport(workerId).allowsExternalCause();
+      recordExitCode(workerId, isExternal ? ExitCodes.KILLED : exitCode);
       return exitCode;
     } finally {
       process.destroyForcibly();

@@ -131,9 +131,15 @@ public final class WorkerCommand {
   Process startResident(long workerId, Address node) throws IOException {
     return startExecutor(
         List.of("nice", "-n", "2"),
-        RESIDENT_OPTIONS,
+        Stream.concat(
+                RESIDENT_OPTIONS.stream(), Stream.of(getCrashReport(workerId).getJavaOption()))
+            .toList(),
         new WorkerIdentity(workerId, true),
         List.of(node));
+  }
+
+  CrashReport getCrashReport(long residentId) {
+    return new CrashReport(directory.resolve("hs_err_resident" + residentId + ".log"));
   }
 
   /**

@@ -5,7 +5,8 @@ import java.util.Set;
 /** Tells the executors that ended themselves from those that something else ended. */
 public final class ExitCodes {
   /**
-   * A resident executor was retired or terminated, lost its node, or failed outside an evaluation.
+   * An executor was terminated, or a resident one was retired, lost its node, or failed outside an
+   * evaluation.
    */
   public static final int SESSION_ENDED = 113;
 
@@ -14,7 +15,10 @@ public final class ExitCodes {
 
   private static final int MAX_SIGNAL = 64;
 
-  /** SIGILL, SIGABRT, SIGBUS, SIGFPE and SIGSEGV, which a process's own code raises. */
+  /**
+   * SIGILL, SIGABRT, SIGBUS, SIGFPE and SIGSEGV, which a process's own code raises. Those from
+   * other processes do not show in the exit code: see {@link ResidentControl#findExitCode}.
+   */
   private static final Set<Integer> CRASH_SIGNALS = Set.of(4, 6, 7, 8, 11);
 
   /** SIGHUP, SIGINT and SIGTERM, after which a resident executor exits with SESSION_ENDED. */

@@ -13,6 +13,9 @@ public interface ResidentControl {
    */
   void setSpareCount(int count);
 
-  /** Returns the exit code of the executor with {@code workerId}, if it has recently ended. */
+  /**
+   * Returns the exit code of the executor with {@code workerId}, if it has recently ended. It is
+   * {@link ExitCodes#KILLED} for a crash that may have had an external cause.
+   */
   OptionalInt findExitCode(long workerId);
 }
