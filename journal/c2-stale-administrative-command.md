@@ -10,4 +10,4 @@ Of the other commands, `Register`, `Fence`, `SetRampStep` and `Report` name an i
 
 **Test.** `AdministrativeCommandTest`, `RequestOrderTest`, and `DelayedCommandTest` in the simulator.
 
-**Cost.** Each such request takes one more commit. Just after a stall, a new request can get 503 too. A delay in the network before the node's host cannot be detected.
+**Cost.** Each such request takes one more commit. Just after a stall, a new request can get 503 too. For a delay in the network, see [N120](n120-abandoned-request-applies-late.md).

@@ -1,15 +1,28 @@
-# N120: an abandoned request applied after a partition
+# N120 (C2): an abandoned request applied after a partition
 
 **Found by** the independent history tester. A `DROP VIEW` and a retention of 5 s timed out during a partition. TCP delivered them after it, and they deleted the results of later, acknowledged changes.
 
-**Cause.** `RequestOrder` sees no delay before the node's host.
+**Cause.** `RequestOrder` dated a request from when the node read it, so it saw no delay before the node's host.
 
-**Fix.** An administrative request starts only if its connection is still open after a wait for the client's FIN: 500 ms on a connection that was idle for over a second, otherwise 5 ms.
+**Fix.** A request is dated from the last event that provably preceded it: the previous response on its connection, or the handshake. If that is over a second ago, the request may change
+only subjects that no other request has named since. Each script stores its subjects in the key-value store, so that every node also learns of a statement that changed nothing, such as
+`CREATE VIEW IF NOT EXISTS`. This replaces the comparison of catalogs and the separate rule for long stalls. `sql`, `drain` and `autoscale` send a GET first, which dates their requests exactly.
 
-**Test.** `AbandonedRequestTest`.
+**Test.** `DelayedRequestIT` and `RequestOrderTest`. The tester's script passes with a real partition.
 
-**Cost.** That wait, which also adds to the second within which `RequestOrder` takes requests for concurrent. The request of a client that half-closes its connection is not applied.
+**Cost.** A request on an idle pooled connection gets one 503 if another connection has named the same subject meanwhile: the node cannot tell it from a delayed one. Each administrative request waits 5 ms for a FIN, and each command makes one more round trip.
 
-**Not covered.** The request still applies if the FIN is later than the wait, if a proxy or the client keeps the connection open, or if a pipelined request hides the FIN.
+## What remains
 
-**Rejected.** A 503 whenever the subject has changed since the connection's last response would also refuse ordinary requests from a connection pool.
+A proxy can accept a request, hold it, and pass it on over a connection that it opens or uses later. The node then receives the same bytes at the same times as from a client that has just sent the request,
+which it must apply. So no rule on the node can separate the two. The same holds if a partition begins between the last two packets of a handshake.
+Such a request is still dropped if the client's FIN follows within 5 ms. Only a token that every client must fetch first would close the gap, and it would break every `curl` command in the docs.
+
+## Failed attempts
+
+| Attempt | Why it failed |
+|---|---|
+| Wait 500 ms for the client's FIN on an idle connection | A client that times out need not close, and the FIN can be later. It was on main briefly, with a weaker sentence in the docs |
+| Send an interim response and wait for a reset | Silence proves nothing, and a proxy acknowledges it |
+| Close idle connections at each change | It breaks producers and readers that have nothing to do with the change |
+| Refuse after any other script | Sound, but administrators of unrelated views would get 503 all the time |

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -76,7 +77,7 @@ final class ApiClient implements AutoCloseable {
         HttpRequest.newBuilder()
             .header("Content-Type", "text/plain; charset=utf-8")
             .POST(HttpRequest.BodyPublishers.ofString(text));
-    return readJson(send(path, request, idempotency));
+    return readJson(sendAfterRoundTrip(path, request, idempotency));
   }
 
   /**
@@ -85,6 +86,21 @@ final class ApiClient implements AutoCloseable {
    */
   InputStream send(String path, HttpRequest.Builder request, Idempotency idempotency)
       throws CommandException, InterruptedException {
+    return sendWithRetries(path, request, idempotency, false);
+  }
+
+  /**
+   * As {@link #send}, but each attempt follows a response on its connection. From that response the
+   * node can tell whether an administrative request was delayed.
+   */
+  InputStream sendAfterRoundTrip(String path, HttpRequest.Builder request, Idempotency idempotency)
+      throws CommandException, InterruptedException {
+    return sendWithRetries(path, request, idempotency, true);
+  }
+
+  private InputStream sendWithRetries(
+      String path, HttpRequest.Builder request, Idempotency idempotency, boolean needsRoundTrip)
+      throws CommandException, InterruptedException {
     long startNanos = System.nanoTime();
     long backoffMillis = MIN_BACKOFF_MILLIS;
     Set<String> reportedReasons = new HashSet<>();
@@ -92,7 +108,18 @@ final class ApiClient implements AutoCloseable {
       int index = nodeIndex.get();
       URI node = nodes.get(index);
       Failure failure;
+      boolean isSent = false;
       try {
+        if (needsRoundTrip) {
+          URI probe = URI.create(node + "/readyz");
+          try (InputStream body =
+              new IdleTimeoutInputStream(
+                  sendOnce(probe, HttpRequest.newBuilder(), Idempotency.IDEMPOTENT).body(),
+                  BODY_IDLE_TIMEOUT)) {
+            body.transferTo(OutputStream.nullOutputStream());
+          }
+        }
+        isSent = true;
         HttpResponse<InputStream> response =
             sendOnce(URI.create(node + path), request, idempotency);
         hasConnected = true;
@@ -105,7 +132,7 @@ final class ApiClient implements AutoCloseable {
         failure = describeFailure(node, e);
         hasConnected |= failure.mayBeApplied();
       }
-      if (failure.mayBeApplied() && idempotency == Idempotency.NOT_IDEMPOTENT) {
+      if (isSent && failure.mayBeApplied() && idempotency == Idempotency.NOT_IDEMPOTENT) {
         throw new CommandException(
             EXIT_UNAVAILABLE,
             failure.reason() + "; the request may have been applied: check with spillway status");

@@ -76,7 +76,7 @@ public final class AutoscaleCommand extends ClientCommand {
     String path = "/v1/nodes/" + nodeId + "/drain";
     var request = HttpRequest.newBuilder().method(method, HttpRequest.BodyPublishers.noBody());
     try {
-      client.send(path, request, Idempotency.IDEMPOTENT).close();
+      client.sendAfterRoundTrip(path, request, Idempotency.IDEMPOTENT).close();
     } catch (CommandException | IOException e) {
       printDiagnostic(method + " " + path + " failed: " + e.getMessage());
     } catch (InterruptedException e) {

@@ -15,6 +15,9 @@ import java.util.concurrent.Executor;
  * thread. Futures may complete on the node's main loop, so callers must move real work to their own
  * thread. A future that needs the sequencer fails with {@link UnavailableException} when this node
  * cannot learn the outcome.
+ *
+ * <p>An administrative request was sent no earlier than {@code sentAfterMillis}, on this node's
+ * monotonic clock. It fails in the same way instead of overriding a request that may be later.
  */
 public interface NodeService {
   /**
@@ -61,16 +64,16 @@ public interface NodeService {
       Executor executor);
 
   /** Applies all statements or none. Fails with the planner's {@code SqlException} if invalid. */
-  CompletableFuture<SqlResult> executeSql(String script);
+  CompletableFuture<SqlResult> executeSql(String script, long sentAfterMillis);
 
   /** Describes both plan shapes of a view, given by name or by its SQL. */
   CompletableFuture<String> explain(String viewNameOrSql);
 
   /** Starts the removal of a node. Completes with false if it is unknown or the last one. */
-  CompletableFuture<Boolean> drainNode(int nodeId);
+  CompletableFuture<Boolean> drainNode(int nodeId, long sentAfterMillis);
 
   /** Lets a node join under a drained id. Completes with false if no drain has removed that id. */
-  CompletableFuture<Boolean> readmitNode(int nodeId);
+  CompletableFuture<Boolean> readmitNode(int nodeId, long sentAfterMillis);
 
   /** Returns the time of the latest entry that this node has applied. No single clock moves it. */
   long getClusterTimeMillis();

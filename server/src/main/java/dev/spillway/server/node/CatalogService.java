@@ -10,14 +10,18 @@ import dev.spillway.log.state.Command;
 import dev.spillway.log.state.DiscardedWindows;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.WindowTable;
+import dev.spillway.server.api.NodeService;
 import dev.spillway.server.api.NodeService.SqlResult;
 import dev.spillway.sql.PlannedScript;
 import dev.spillway.sql.SqlException;
+import dev.spillway.sql.SqlFiles;
 import dev.spillway.sql.SqlPlanner;
+import dev.spillway.transport.Clock;
 import dev.spillway.worker.jar.JarCache;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,6 +36,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,15 +51,24 @@ final class CatalogService implements LogListener {
   private static final int MAX_ATTEMPTS = 32;
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
-  /** A change of the catalog, and the entries of the key-value store that commit with it. */
-  record Edit(PlannedScript script, Map<String, String> values) {}
+  /**
+   * A change of the catalog, and the entries of the key-value store that commit with it.
+   *
+   * @param statedSubjects the definitions that a client's script names, changed or not
+   */
+  record Edit(PlannedScript script, Map<String, String> values, Set<String> statedSubjects) {
+    Edit(PlannedScript script, Map<String, String> values) {
+      this(script, values, Set.of());
+    }
+  }
 
   interface Editor {
     Edit planEdit(SqlPlanner planner, Catalog catalog);
   }
 
-  /** For {@code knownCatalog}, see {@link RequestOrder#getKnownCatalog}. */
-  private record Version(long number, Catalog catalog, Catalog knownCatalog, Editor editor) {}
+  /** For {@code isConflict}, see {@link RequestOrder#findConflicts}. */
+  private record Version(
+      long number, Catalog catalog, Predicate<String> isConflict, Editor editor) {}
 
   private final LogAccess log;
   private final JarStore jars;
@@ -96,14 +110,31 @@ final class CatalogService implements LogListener {
 
   /** {@code editors} runs on the main loop, with the state whose catalog its result then edits. */
   CompletableFuture<SqlResult> updateWithValues(Function<SequencerState, Editor> editors) {
-    return log.read(log.getRequestOrder()::observeState)
+    return updateInOrder(editors, Clock.SYSTEM.getMonotonicMillis());
+  }
+
+  /** See {@link NodeService#executeSql}. */
+  CompletableFuture<SqlResult> executeScript(String script, long sentAfterMillis) {
+    Editor editor =
+        (planner, catalog) ->
+            new Edit(
+                planner.planScript(catalog, script),
+                Map.of(),
+                new SqlFiles(List.of(new SqlFiles.File("the script", script, true)))
+                    .listTargets(_ -> true));
+    return updateInOrder(_ -> editor, sentAfterMillis);
+  }
+
+  private CompletableFuture<SqlResult> updateInOrder(
+      Function<SequencerState, Editor> editors, long sentAfterMillis) {
+    return log.read(_ -> log.getRequestOrder().getEarliestSendMillis(sentAfterMillis))
         .thenCompose(
-            arrival ->
+            sendMillis ->
                 runPlanner(
                     planner -> {
                       isEditing = true;
                       try {
-                        return commitEdit(planner, arrival, editors);
+                        return commitEdit(planner, sendMillis, editors);
                       } finally {
                         isEditing = false;
                         discardedWindows.clear();
@@ -164,7 +195,7 @@ final class CatalogService implements LogListener {
 
   /** A script that changes nothing commits too, so that no earlier one can apply after it. */
   private SqlResult commitEdit(
-      SqlPlanner planner, RequestOrder.Arrival arrival, Function<SequencerState, Editor> editors) {
+      SqlPlanner planner, long earliestSendMillis, Function<SequencerState, Editor> editors) {
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       Version base =
           log.readLatest(
@@ -172,7 +203,7 @@ final class CatalogService implements LogListener {
                       new Version(
                           state.getCatalogVersion(),
                           state.getCatalog(),
-                          log.getRequestOrder().getKnownCatalog(arrival, state),
+                          log.findConflicts(earliestSendMillis),
                           editors.apply(state)))
               .join();
       Edit edit = base.editor.planEdit(planner, base.catalog);
@@ -195,7 +226,8 @@ final class CatalogService implements LogListener {
   /** Returns the time of the commit, or nothing if another script has changed the catalog. */
   private Optional<Long> commitCatalog(Version base, Edit edit) {
     Catalog edited = edit.script.catalog();
-    RequestOrder.checkDisjointChanges(base.knownCatalog, base.catalog, edited);
+    Set<String> changedSubjects = RequestOrder.listChangedSubjects(base.catalog, edited);
+    RequestOrder.checkSubjects(changedSubjects, base.isConflict);
     budget.checkChange(base.catalog, edited);
     Optional<String> refusalReason =
         log.read(state -> state.findCatalogRefusalReason(edited)).join();
@@ -204,7 +236,9 @@ final class CatalogService implements LogListener {
     }
     jars.storeJars(edited);
     CatalogChange change = CatalogChange.between(base.catalog, edited);
-    var command = new Command.UpdateCatalog(base.number, change, edit.values);
+    Map<String, String> values = new HashMap<>(edit.values);
+    values.putAll(RequestOrder.encodeSubjects(changedSubjects, edit.statedSubjects));
+    var command = new Command.UpdateCatalog(base.number, change, values);
     return log.call(
             current ->
                 current

@@ -1,5 +1,6 @@
 package dev.spillway.server.node;
 
+import dev.spillway.log.LogListener;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.UnavailableException;
 import dev.spillway.log.state.Command;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Uses the log, which belongs to the main loop, from any thread. */
@@ -30,6 +32,13 @@ final class LogAccess {
     this.mainLoop = mainLoop;
     mainLoop.repeat(
         RequestOrder.OBSERVATION_INTERVAL_MILLIS, () -> requestOrder.observeState(log.getState()));
+    log.addListener(
+        new LogListener() {
+          @Override
+          public void onEntryApplied() {
+            requestOrder.observeState(log.getState());
+          }
+        });
   }
 
   /** Returns whether this node has been drained, after which no command can commit. */
@@ -41,17 +50,23 @@ final class LogAccess {
     return requestOrder;
   }
 
+  /** As {@link RequestOrder#findConflicts}, for the current state. Main loop only. */
+  Predicate<String> findConflicts(long earliestSendMillis) {
+    requestOrder.observeState(log.getState());
+    return requestOrder.findConflicts(earliestSendMillis);
+  }
+
   /**
    * As {@link #submit}, but fails with {@link UnavailableException} instead of overriding a later
    * command with the same {@code subject}.
    */
-  CompletableFuture<Boolean> submitInOrder(String subject, Command command) {
-    return read(requestOrder::observeState)
+  CompletableFuture<Boolean> submitInOrder(String subject, Command command, long sentAfterMillis) {
+    return read(_ -> requestOrder.getEarliestSendMillis(sentAfterMillis))
         .thenCompose(
-            arrival ->
+            sendMillis ->
                 readLatest(
                     state -> {
-                      requestOrder.checkRevision(arrival, subject, state.getRevision(subject));
+                      RequestOrder.checkSubjects(List.of(subject), findConflicts(sendMillis));
                       return new Command.ApplyAtRevision(
                           subject, state.getRevision(subject), List.of(command));
                     }))

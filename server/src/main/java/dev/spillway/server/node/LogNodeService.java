@@ -159,8 +159,8 @@ final class LogNodeService implements NodeService, LogListener {
   }
 
   @Override
-  public CompletableFuture<SqlResult> executeSql(String script) {
-    return catalogs.update((planner, catalog) -> planner.planScript(catalog, script));
+  public CompletableFuture<SqlResult> executeSql(String script, long sentAfterMillis) {
+    return catalogs.executeScript(script, sentAfterMillis);
   }
 
   @Override
@@ -169,13 +169,13 @@ final class LogNodeService implements NodeService, LogListener {
   }
 
   @Override
-  public CompletableFuture<Boolean> drainNode(int nodeId) {
-    return access.submitInOrder("node " + nodeId, new Command.Drain(nodeId));
+  public CompletableFuture<Boolean> drainNode(int nodeId, long sentAfterMillis) {
+    return access.submitInOrder("node " + nodeId, new Command.Drain(nodeId), sentAfterMillis);
   }
 
   @Override
-  public CompletableFuture<Boolean> readmitNode(int nodeId) {
-    return access.submitInOrder("node " + nodeId, new Command.Readmit(nodeId));
+  public CompletableFuture<Boolean> readmitNode(int nodeId, long sentAfterMillis) {
+    return access.submitInOrder("node " + nodeId, new Command.Readmit(nodeId), sentAfterMillis);
   }
 
   @Override

@@ -45,8 +45,8 @@ final class LogRetentionService implements RetentionService {
   }
 
   @Override
-  public CompletableFuture<?> setRetention(Command.SetRetention change) {
-    return access.submitInOrder(SUBJECT, change);
+  public CompletableFuture<?> setRetention(Command.SetRetention change, long sentAfterMillis) {
+    return access.submitInOrder(SUBJECT, change, sentAfterMillis);
   }
 
   @Override

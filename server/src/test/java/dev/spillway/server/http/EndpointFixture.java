@@ -90,7 +90,8 @@ abstract class EndpointFixture {
             "CREATE OR REPLACE VIEW sales AS SELECT "
                 + outputs
                 + " FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(t), INTERVAL '1' SECOND))"
-                + " GROUP BY window_start, window_end, product, country")
+                + " GROUP BY window_start, window_end, product, country",
+            0)
         .join();
   }
 

@@ -63,7 +63,7 @@ class EventStreamTest extends EndpointFixture {
   }
 
   private void dropView() {
-    node.executeSql("DROP VIEW sales").join();
+    node.executeSql("DROP VIEW sales", 0).join();
     node.results.dropView();
   }
 

@@ -86,7 +86,7 @@ final class FakeNode implements NodeService {
   @Override
   public CompletableFuture<?> awaitLatestCluster() {
     String script = unseenScripts.poll();
-    return script == null ? CompletableFuture.completedFuture(null) : executeSql(script);
+    return script == null ? CompletableFuture.completedFuture(null) : executeSql(script, 0);
   }
 
   @Override
@@ -156,7 +156,7 @@ final class FakeNode implements NodeService {
   }
 
   @Override
-  public CompletableFuture<SqlResult> executeSql(String script) {
+  public CompletableFuture<SqlResult> executeSql(String script, long sentAfterMillis) {
     return supplyAsync(
         () -> {
           Catalog before = catalog;
@@ -171,12 +171,12 @@ final class FakeNode implements NodeService {
   }
 
   @Override
-  public CompletableFuture<Boolean> readmitNode(int nodeId) {
+  public CompletableFuture<Boolean> readmitNode(int nodeId, long sentAfterMillis) {
     throw new UnsupportedOperationException();
   }
 
   @Override
-  public CompletableFuture<Boolean> drainNode(int nodeId) {
+  public CompletableFuture<Boolean> drainNode(int nodeId, long sentAfterMillis) {
     return completedFuture(false);
   }
 

@@ -309,7 +309,7 @@ final class FakeCluster implements AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<SqlResult> executeSql(String script) {
+    public CompletableFuture<SqlResult> executeSql(String script, long sentAfterMillis) {
       throw new UnsupportedOperationException();
     }
 
@@ -319,12 +319,12 @@ final class FakeCluster implements AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Boolean> readmitNode(int nodeId) {
+    public CompletableFuture<Boolean> readmitNode(int nodeId, long sentAfterMillis) {
       throw new UnsupportedOperationException();
     }
 
     @Override
-    public CompletableFuture<Boolean> drainNode(int drainedNodeId) {
+    public CompletableFuture<Boolean> drainNode(int drainedNodeId, long sentAfterMillis) {
       throw new UnsupportedOperationException();
     }
   }

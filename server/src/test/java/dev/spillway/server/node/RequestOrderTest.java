@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.log.UnavailableException;
+import dev.spillway.log.state.CatalogChange;
 import dev.spillway.log.state.Command;
 import dev.spillway.log.state.Proposal;
 import dev.spillway.log.state.ProposalId;
 import dev.spillway.log.state.SequencerEntry;
 import dev.spillway.log.state.SequencerState;
+import dev.spillway.sql.SqlFiles;
 import dev.spillway.sql.SqlPlanner;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class RequestOrderTest {
@@ -21,46 +24,104 @@ class RequestOrderTest {
 
   @Test
   void requestYieldsToAnotherChangeOnlyOnceItIsDelayed() {
-    RequestOrder.Arrival arrival = order.observeState(state);
-    nowMillis += 100;
-    order.checkRevision(arrival, "the retention", 1);
+    long sendMillis = order.getEarliestSendMillis(nowMillis);
+    advanceClock(100);
+    applyCommand(new Command.ApplyAtRevision("the retention", 0, List.of()));
+    assertThat(order.findConflicts(sendMillis)).rejects("the retention");
 
-    nowMillis += 2_000;
+    advanceClock(2_000);
 
-    order.checkRevision(arrival, "the retention", 0);
-    assertThatThrownBy(() -> order.checkRevision(arrival, "the retention", 1))
+    assertThat(order.findConflicts(sendMillis)).accepts("the retention").rejects("node 1");
+    assertThatThrownBy(
+            () ->
+                RequestOrder.checkSubjects(
+                    List.of("node 1", "the retention"), order.findConflicts(sendMillis)))
         .isInstanceOf(UnavailableException.class)
         .hasMessageContaining("another request changed the retention");
+  }
+
+  @Test
+  void requestIsAsOldAsTheLastResponseOnItsConnection() {
+    advanceClock(100);
+    restateTable("a");
+    advanceClock(5_000);
+
+    assertThat(order.findConflicts(order.getEarliestSendMillis(0))).accepts("TABLE a");
+    assertThat(order.findConflicts(order.getEarliestSendMillis(100))).rejects("TABLE a");
   }
 
   @Test
   void requestThatIsReadJustAfterAStallCountsAsDelayed() {
     order.observeState(state);
     nowMillis += 7_000;
-    Proposal restatement =
-        Proposal.create(ProposalId.LEADER, new Command.UpdateCatalog(0, Catalog.EMPTY));
-    state.applyEncoded(new SequencerEntry(1, List.of(restatement)).encode());
-    order.observeState(state);
+    restateTable("a");
 
-    assertThatThrownBy(() -> order.getKnownCatalog(order.observeState(state), state))
-        .isInstanceOf(UnavailableException.class);
-    for (int count = 0; count < 3; count++) {
-      nowMillis += 500;
-      order.observeState(state);
-    }
-    assertThat(order.getKnownCatalog(order.observeState(state), state)).isEqualTo(Catalog.EMPTY);
+    assertThat(order.findConflicts(order.getEarliestSendMillis(nowMillis))).accepts("TABLE a");
+    advanceClock(1_500);
+    assertThat(order.findConflicts(order.getEarliestSendMillis(nowMillis))).rejects("TABLE a");
   }
 
   @Test
-  void delayedScriptChangesOnlyWhatNoOtherHasChanged() {
-    SqlPlanner planner = new SqlPlanner(getClass().getClassLoader());
-    Catalog known = planner.apply(Catalog.EMPTY, "CREATE TABLE a (x INT); CREATE TABLE b (x INT)");
-    Catalog base = planner.apply(known, "ALTER TABLE a ADD y INT");
+  void requestYieldsToScriptsWhoseSubjectsAreUnknown() {
+    advanceClock(100);
+    for (int version = 0; version < 2; version++) {
+      applyUnobserved(new Command.UpdateCatalog(version, Catalog.EMPTY));
+    }
+    advanceClock(2_000);
 
-    RequestOrder.checkDisjointChanges(known, base, planner.apply(base, "DROP TABLE b"));
-    assertThatThrownBy(
-            () ->
-                RequestOrder.checkDisjointChanges(known, base, planner.apply(base, "DROP TABLE a")))
-        .hasMessageContaining("another request changed table a");
+    assertThat(order.findConflicts(0)).accepts("TABLE a");
+  }
+
+  @Test
+  void requestYieldsToAChangeThatHasLeftTheHistory() {
+    advanceClock(100);
+    restateTable("a");
+    advanceClock(700_000);
+    restateTable("b");
+
+    assertThat(order.findConflicts(0)).accepts("TABLE a");
+    assertThat(order.findConflicts(nowMillis - 2_000)).accepts("TABLE b").rejects("TABLE a");
+  }
+
+  @Test
+  void changedDefinitionsHaveTheNamesOfTheirStatements() {
+    SqlPlanner planner = new SqlPlanner(getClass().getClassLoader());
+    Catalog base = planner.apply(Catalog.EMPTY, "CREATE TABLE a (x INT); CREATE TABLE b (x INT)");
+    String script =
+        """
+        DROP TABLE b; CREATE TABLE c (x INT, t AS PROCTIME());
+        CREATE VIEW v AS SELECT COUNT(*) AS n
+        FROM TABLE(TUMBLE(TABLE c, DESCRIPTOR(t), INTERVAL '1' SECOND)) GROUP BY window_start;
+        """;
+
+    assertThat(RequestOrder.listChangedSubjects(base, planner.apply(base, script)))
+        .containsExactlyInAnyOrder("TABLE b", "TABLE c", "VIEW v")
+        .isEqualTo(
+            new SqlFiles(List.of(new SqlFiles.File("", script, true))).listTargets(_ -> true));
+  }
+
+  private void restateTable(String name) {
+    applyCommand(
+        new Command.UpdateCatalog(
+            state.getCatalogVersion(),
+            CatalogChange.between(Catalog.EMPTY, Catalog.EMPTY),
+            RequestOrder.encodeSubjects(Set.of(), Set.of("TABLE " + name))));
+  }
+
+  private void applyCommand(Command command) {
+    applyUnobserved(command);
+    order.observeState(state);
+  }
+
+  private void applyUnobserved(Command command) {
+    Proposal proposal = Proposal.create(ProposalId.LEADER, command);
+    state.applyEncoded(new SequencerEntry(1, List.of(proposal)).encode());
+  }
+
+  private void advanceClock(long millis) {
+    for (long endMillis = nowMillis + millis; nowMillis < endMillis; ) {
+      nowMillis += RequestOrder.OBSERVATION_INTERVAL_MILLIS;
+      order.observeState(state);
+    }
   }
 }

@@ -34,7 +34,7 @@ public final class CatalogApi {
 
   public CompletableFuture<Response> executeSql(Request request) {
     CatalogLookup.checkServing(node.getCluster());
-    return node.executeSql(readSql(request))
+    return node.executeSql(readSql(request), request.getSentAfterMillis())
         .thenApplyAsync(
             result -> {
               ObjectNode json =

@@ -62,7 +62,7 @@ public final class RetentionApi {
             ? Optional.of(ClusterSettings.RETENTION_BYTES_FROM_DISKS)
             : findLimit(body, BYTES_MEMBER, 1, Long.MAX_VALUE);
     return node.getRetention()
-        .setRetention(new Command.SetRetention(millis, bytes))
+        .setRetention(new Command.SetRetention(millis, bytes), request.getSentAfterMillis())
         .thenCompose(_ -> getRetention(request));
   }
 

@@ -57,7 +57,7 @@ public final class StatusApi {
     if (cluster.membership().findByNodeId(nodeId).isEmpty()) {
       throw new ApiException(404, "unknown_node", "the cluster has no node " + nodeId);
     }
-    return node.drainNode(nodeId)
+    return node.drainNode(nodeId, request.getSentAfterMillis())
         .thenApply(
             isDraining -> {
               if (!isDraining) {
@@ -70,7 +70,7 @@ public final class StatusApi {
 
   public CompletableFuture<Response> readmitNode(Request request) {
     int nodeId = parseNodeId(request);
-    return node.readmitNode(nodeId)
+    return node.readmitNode(nodeId, request.getSentAfterMillis())
         .thenApply(
             isReadmitted -> {
               if (!isReadmitted) {

@@ -3,6 +3,7 @@ package dev.spillway.server.http.protocol;
 import dev.spillway.server.api.ClientSecurity.Right;
 import dev.spillway.server.api.ClientSecurity.User;
 import dev.spillway.server.api.StallDetector;
+import dev.spillway.transport.Clock;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -42,14 +43,8 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final String UNMATCHED_ROUTE = "unmatched";
   private static final int MAX_QUEUED_MESSAGES = 4096;
 
-  /** A request that is complete this soon after the previous response was not delayed for long. */
-  private static final Duration MAX_UNSUSPECTED_DELAY = Duration.ofSeconds(1);
-
-  /** The FIN follows a retransmitted request after at most a delayed ACK and a round trip. */
-  private static final Duration LONG_FIN_TIMEOUT = Duration.ofMillis(500);
-
-  /** A connection also looks new if the last packet of its handshake was delayed. */
-  private static final Duration SHORT_FIN_TIMEOUT = Duration.ofMillis(5);
+  /** The FIN of a client that has given up follows its retransmitted request closely. */
+  private static final Duration FIN_TIMEOUT = Duration.ofMillis(5);
 
   private enum State {
     READING,
@@ -78,7 +73,9 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private String routePath = UNMATCHED_ROUTE;
   private long requestStartNanos;
   private long lastReadNanos;
-  private long idleStartNanos = System.nanoTime();
+
+  /** A client sends a request only after the handshake, or after the previous response. */
+  private long sentAfterMillis = Clock.SYSTEM.getMonotonicMillis();
 
   private HttpConnection(ServerContext server, Channel channel, @Nullable SslContext tls) {
     this.server = server;
@@ -236,20 +233,18 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   /**
-   * After a partition, TCP delivers the requests of clients that have timed out and closed their
-   * connections. Such a request must not override what its client has done since.
+   * {@link #sentAfterMillis} is too late if the end of the handshake was delayed, or if a proxy
+   * connected late. Then only a closed connection reveals that the client has given up.
    */
   private CompletableFuture<Response> callHandlerUnlessAbandoned(
       ChannelHandlerContext context, Exchange exchange) {
-    boolean mayBeDelayed = System.nanoTime() - idleStartNanos > MAX_UNSUSPECTED_DELAY.toNanos();
-    Duration timeout = mayBeDelayed ? LONG_FIN_TIMEOUT : SHORT_FIN_TIMEOUT;
     CompletableFuture<Boolean> connectionCheck = new CompletableFuture<>();
     var _ =
         context
             .executor()
             .schedule(
                 () -> connectionCheck.complete(context.channel().isActive()),
-                timeout.toNanos(),
+                FIN_TIMEOUT.toNanos(),
                 TimeUnit.NANOSECONDS);
     return connectionCheck.thenCompose(
         isOpen -> {
@@ -261,7 +256,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
         });
   }
 
-  private static CompletableFuture<Response> callHandler(
+  private CompletableFuture<Response> callHandler(
       ChannelHandlerContext context, Exchange exchange) {
     RouteMatcher.Match match = exchange.match();
     byte[] body = exchange.body().toArray();
@@ -276,7 +271,8 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
                   match.query(),
                   exchange.head().headers(),
                   body,
-                  context.executor()));
+                  context.executor(),
+                  sentAfterMillis));
     } catch (RuntimeException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -307,6 +303,10 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
         HttpUtil.isKeepAlive(head)
             && (isChunkable || !isStreamed)
             && !StallDetector.isStale(context.channel());
+    // A pipelined request was sent before this response.
+    if (queuedMessages.isEmpty()) {
+      sentAfterMillis = Clock.SYSTEM.getMonotonicMillis();
+    }
     Future<?> sent;
     if (isStreamed) {
       sent =
@@ -344,7 +344,6 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     state = State.READING;
-    idleStartNanos = System.nanoTime();
     unsentBytes = 0;
     decoder.finishRequest();
     if (closeTimer == null) {

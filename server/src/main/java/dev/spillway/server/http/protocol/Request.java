@@ -24,6 +24,7 @@ public final class Request {
   private final HttpHeaders headers;
   private final byte[] body;
   private final Executor eventLoop;
+  private final long sentAfterMillis;
 
   Request(
       User user,
@@ -31,7 +32,9 @@ public final class Request {
       Map<String, List<String>> query,
       HttpHeaders headers,
       byte[] body,
-      Executor eventLoop) {
+      Executor eventLoop,
+      long sentAfterMillis) {
+    this.sentAfterMillis = sentAfterMillis;
     this.user = user;
     this.eventLoop = eventLoop;
     this.pathParameter = pathParameter;
@@ -42,6 +45,11 @@ public final class Request {
 
   public long getCreationNanos() {
     return creationNanos;
+  }
+
+  /** Returns the monotonic time of the last sign that the client had not sent this request yet. */
+  public long getSentAfterMillis() {
+    return sentAfterMillis;
   }
 
   public User getUser() {

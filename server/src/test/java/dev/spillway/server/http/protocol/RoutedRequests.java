@@ -20,6 +20,7 @@ public final class RoutedRequests {
         match.query(),
         head.headers(),
         new byte[0],
-        Runnable::run);
+        Runnable::run,
+        0);
   }
 }
