@@ -51,7 +51,8 @@ function createEntry(row) {
     formatValue(row.reason));
   const caption = `Table ${row.table}, partition ${row.partition}, offset ${row.offset}`
     + ` · ${row.payload_truncated ? "the start of " : ""}${formatCount(String(row.payload_length), "byte")}`
-    + (row.payload_encoding === "base64" ? " · shown in base64, since it is not UTF-8" : "");
+    + (row.payload_encoding === "base64" ? " · shown in base64, since it is not UTF-8" : "")
+    + (row.payload_encoding === "record-batch" ? " · shown as its compressed Kafka batch, in base64" : "");
   return createElement("details", "", summary,
     createElement("p", "code", formatValue(row.payload)), createElement("p", "caption", caption));
 }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes the dead letters of one task as JSON rows, in one compressed block per range. */
 final class DeadLetterEncoder {
-  /** Covers any HTTP event, and any batch as it is sent. A row states the length before the cut. */
+  /** Covers any HTTP event, and any batch as it is sent. */
   private static final int MAX_PAYLOAD_BYTES = 16 << 20;
 
   // The limits of a record's further rows: of each, of all together, and of each beyond that.
@@ -86,7 +86,11 @@ final class DeadLetterEncoder {
     appendNumber(",\"record_count\":", recordCount);
     text.append(blockMembers);
     appendText(",\"reason\":", reason);
-    appendPayload(payload, keptLength);
+    if (payload != null && keptLength == MAX_PAYLOAD_BYTES && payload.remaining() > keptLength) {
+      appendBatch(range.batch(), recordIndex, payload.remaining());
+    } else {
+      appendPayload(payload, keptLength);
+    }
     text.appendByte('}');
     writer.appendRecord(text);
   }
@@ -115,6 +119,18 @@ final class DeadLetterEncoder {
       blocks.addBlock(blockPartition, blockOffset, writer.finish());
       writer = new RecordBatchWriter(0);
     }
+  }
+
+  /**
+   * A value above {@link #MAX_PAYLOAD_BYTES} has arrived compressed, in a batch that is smaller.
+   */
+  private void appendBatch(ByteBuffer batch, int recordIndex, int valueLength) {
+    payloadBytes.setSize(0);
+    payloadBytes.append(batch.slice());
+    appendNumber(",\"record_index\":", recordIndex);
+    appendNumber(",\"payload_length\":", valueLength);
+    appendText(",\"payload_encoding\":", "record-batch");
+    appendText(",\"payload\":", Base64.getEncoder().encodeToString(payloadBytes.toArray()));
   }
 
   private void appendPayload(@Nullable ByteBuffer payload, int keptLength) {

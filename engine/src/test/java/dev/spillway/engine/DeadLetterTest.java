@@ -224,7 +224,7 @@ class DeadLetterTest {
   }
 
   @Test
-  void deadLettersStayCompressedAndLongPayloadsAreCut() {
+  void deadLettersStayCompressedAndLongPayloadsAreBounded() {
     List<String> events = new ArrayList<>(Collections.nCopies(5000, "not JSON ".repeat(400)));
     events.add("x".repeat(17 << 20));
     List<BatchRange> ranges = List.of(createRange(0, 0, events));
@@ -236,8 +236,8 @@ class DeadLetterTest {
     List<String> rows = new Pipeline(COUNT_PLAN, ranges, 0).getRows(DEAD_LETTERS);
     assertThat(rows).hasSize(5001);
     assertThat(rows.getLast())
-        .contains("'payload_length':17825792")
-        .hasSizeBetween(16 << 20, (16 << 20) + 500);
+        .contains("'record_index':5000,'payload_length':17825792")
+        .hasSizeLessThan(2 * ranges.getFirst().batch().remaining());
   }
 
   private static void checkCounts(

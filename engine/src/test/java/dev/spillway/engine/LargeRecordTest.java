@@ -24,7 +24,6 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One record's partial, dead letters and result rows have bounds, whatever the views are. */
 class LargeRecordTest {
@@ -47,16 +46,23 @@ class LargeRecordTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "W16: a dead letter keeps only 16 MiB of its record",
-      withExceptions = AssertionError.class)
   void aDeadLetterKeepsAllOfARecordAbove16Mib() {
-    int length = 20 * MEBIBYTE;
+    String value = "x".repeat(20 * MEBIBYTE) + "end";
 
-    List<String> rows =
-        new Pipeline(createWidePlan(0), "x".repeat(length)).getRows(Plans.DEAD_LETTERS);
+    String row =
+        new Pipeline(createWidePlan(0), "{}", value).getRows(Plans.DEAD_LETTERS).getFirst();
 
-    assertThat(rows.getFirst().length()).isGreaterThan(length);
+    String prefix =
+        "'record_index':1,'payload_length':"
+            + value.length()
+            + ",'payload_encoding':'record-batch','payload':'";
+    assertThat(row.contains(prefix)).isTrue();
+    byte[] batch =
+        Base64.getDecoder()
+            .decode(row.substring(row.indexOf(prefix) + prefix.length(), row.length() - 2));
+    assertThat(MemoryRecords.readableRecords(ByteBuffer.wrap(batch)).records())
+        .map(record -> Utils.utf8(record.value()).equals(value))
+        .containsExactly(false, true);
   }
 
   @Test

@@ -38,6 +38,12 @@ final class DroppedOffsets {
     }
   }
 
+  /** Returns 0 if the name is new or forgotten. */
+  long getOffset(String name, int partition) {
+    List<Long> offsets = getOffsets(name);
+    return partition < offsets.size() ? offsets.get(partition) : 0;
+  }
+
   private List<Long> getOffsets(String name) {
     return offsetsByName.getOrDefault(name, List.of());
   }

@@ -82,6 +82,13 @@ public final class WindowTable {
     return findOutput(outputId).map(OutputState::getNextWindowStart);
   }
 
+  /** Returns the offset at which a view's partition began. Lower ones belong to dropped views. */
+  public long getInitialOffset(int viewId, int partition) {
+    return findOutput(viewId)
+        .map(output -> droppedOffsets.getOffset(output.getName(), partition))
+        .orElse(0L);
+  }
+
   /** Returns the end of an output's first window that is not published. */
   public Optional<Long> findNextWindowEnd(int outputId) {
     return findOutput(outputId).map(output -> output.getWindowEnd(output.getNextWindowStart()));

@@ -58,6 +58,9 @@ public interface ResultStreams {
 
   CompletableFuture<OffsetRange> getOffsetRange(int streamId, int partition);
 
+  /** Returns the offset at which a view's partition began. Lower ones belong to dropped views. */
+  CompletableFuture<Long> getInitialOffset(int viewId, int partition);
+
   /** Describes a system stream. {@code isReadable} is as for {@link #fetch}. */
   CompletableFuture<Retention> getRetention(int streamId, Predicate<String> isReadable);
 

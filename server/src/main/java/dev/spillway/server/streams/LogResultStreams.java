@@ -56,6 +56,12 @@ public final class LogResultStreams implements ResultStreams {
   }
 
   @Override
+  public CompletableFuture<Long> getInitialOffset(int viewId, int partition) {
+    return CompletableFuture.supplyAsync(
+        () -> log.getState().getWindows().getInitialOffset(viewId, partition), mainLoop);
+  }
+
+  @Override
   public CompletableFuture<Retention> getRetention(int streamId, Predicate<String> isReadable) {
     return CompletableFuture.supplyAsync(
         () ->
@@ -168,7 +174,10 @@ public final class LogResultStreams implements ResultStreams {
         partition,
         stream -> {
           OffsetRange range = getRange(streamId, partition);
-          if (offset < range.startOffset()) {
+          if (offset < range.startOffset()
+              && (streamId < 0
+                  || range.startOffset()
+                      > log.getState().getWindows().getInitialOffset(streamId, partition))) {
             expiredReads.inc();
           }
           if (offset < range.startOffset() || offset >= range.endOffset()) {

@@ -109,6 +109,11 @@ final class FakeResults implements ResultStreams {
   }
 
   @Override
+  public CompletableFuture<Long> getInitialOffset(int viewId, int partition) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public synchronized CompletableFuture<Retention> getRetention(
       int streamId, Predicate<String> isReadable) {
     return completedFuture(

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.spillway.codec.WireWriter;
 import dev.spillway.log.UnavailableException;
+import dev.spillway.log.state.DeletedRows.Deletion;
 import dev.spillway.server.api.ResultStreams;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -30,6 +31,8 @@ final class FakeStreams implements ResultStreams {
   final AtomicInteger fetchCount = new AtomicInteger();
   final AtomicInteger copyCount = new AtomicInteger();
   volatile int unavailablePartition = -1;
+  volatile long initialOffset;
+  volatile List<Deletion> deletions = List.of();
 
   /** Fetches of partition 0 complete after this. */
   volatile CompletableFuture<Void> delivery = completedFuture(null);
@@ -69,6 +72,10 @@ final class FakeStreams implements ResultStreams {
         false,
         false);
     batches.add(new Batch(0, new OffsetRange(offset, offset + 1), -1, gap.flip()));
+  }
+
+  synchronized void deleteBatch(int index) {
+    batches.remove(index);
   }
 
   synchronized void deleteOldestBatch() {
@@ -128,7 +135,12 @@ final class FakeStreams implements ResultStreams {
 
   @Override
   public CompletableFuture<Retention> getRetention(int streamId, Predicate<String> isReadable) {
-    throw new UnsupportedOperationException();
+    return completedFuture(new Retention(getRange(0), deletions, 0));
+  }
+
+  @Override
+  public CompletableFuture<Long> getInitialOffset(int viewId, int partition) {
+    return completedFuture(initialOffset);
   }
 
   @Override

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.spillway.log.Leadership;
+import dev.spillway.log.state.DeletedRows.Deletion;
 import dev.spillway.server.kafka.wire.ConnectionLimits;
 import java.io.IOException;
 import java.time.Duration;
@@ -104,6 +105,44 @@ class FetchTest {
     assertThat(((MemoryRecords) client.receiveFetch().records()).records())
         .map(record -> record.offset())
         .containsExactly(5L);
+  }
+
+  @Test
+  void consumerThatIsBehindInADroppedViewContinuesAtTheFirstRowOfItsSuccessor() throws Exception {
+    cluster.streams.publishRows(0, 5999, "first");
+    long initialOffset = cluster.streams.getOffsetRange(0, 0).join().endOffset() - 1;
+    while (cluster.streams.getOffsetRange(0, 0).join().startOffset() < initialOffset) {
+      cluster.streams.deleteOldestBatch();
+    }
+    cluster.streams.initialOffset = initialOffset;
+    try (var consumer = cluster.createConsumer(Map.of())) {
+      consumer.assign(List.of(PARTITION));
+      consumer.seek(PARTITION, 1);
+      assertThat(consumer.poll(TIMEOUT)).map(ConsumerRecord::value).containsExactly("first");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "earliest", "latest"})
+  void consumerOfDeadLettersLearnsOfDeletedRowsAndSkipsNoRetainedOne(String resetPolicy)
+      throws Exception {
+    cluster.streams.publishRows(0, 2999, "deleted");
+    cluster.streams.publishRows(0, 3999, "d");
+    cluster.streams.publishGap();
+    cluster.streams.publishRows(0, 4999, "e");
+    cluster.streams.deleteBatch(2);
+    cluster.streams.deletions = List.of(new Deletion(4, 3000, 0));
+    var partition = new TopicPartition("dead_letters", 0);
+    List<String> rows = new ArrayList<>();
+    try (var consumer = cluster.createConsumer(Map.of("auto.offset.reset", resetPolicy))) {
+      consumer.assign(List.of(partition));
+      consumer.seek(partition, 2);
+      while (!rows.contains("e")) {
+        consumer.poll(TIMEOUT).forEach(record -> rows.add(record.value()));
+      }
+    }
+    assertThat(rows).hasSize(4).startsWith("c").endsWith("d", "e");
+    assertThat(rows.get(1)).contains("deleted dead letters between offsets 3 and 3");
   }
 
   @Test

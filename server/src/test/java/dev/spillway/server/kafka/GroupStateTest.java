@@ -194,6 +194,19 @@ class GroupStateTest {
     assertThat(fetchOffsets(1).getFirst().committedOffset()).isZero();
   }
 
+  /** The consumer then gets OFFSET_OUT_OF_RANGE, which auto.offset.reset=none reports. */
+  @Test
+  void groupOfAssignedConsumersStartsARecreatedViewAtItsFirstRowAlsoIfThatIsDeleted()
+      throws IOException {
+    sendCommit(client, 7, "");
+    assertThat(receiveCommitError(client)).isEqualTo(Errors.NONE);
+    cluster.recreateView();
+    cluster.streams.publishRows(0, 1_000, "deleted");
+    cluster.streams.publishRows(0, 2_000, "retained");
+    cluster.streams.deleteOldestBatch();
+    assertThat(fetchOffsets(1).getFirst().committedOffset()).isZero();
+  }
+
   @Test
   void groupThatNeverHadAMemberHasNoOffsetInARecreatedView() throws IOException {
     assertThat(fetchOffsets(1).getFirst().committedOffset()).isEqualTo(-1);
@@ -216,7 +229,8 @@ class GroupStateTest {
   void commitHasTheTimeOfTheCluster() throws Exception {
     sendCommit(client, 1, "");
     assertThat(receiveCommitError(client)).isEqualTo(Errors.NONE);
-    assertThat(cluster.values.values()).containsExactly("1," + cluster.clusterTimeMillis + ",");
+    assertThat(cluster.values.values())
+        .containsExactlyInAnyOrder("1," + cluster.clusterTimeMillis + ",", "," + VIEW);
   }
 
   @Test

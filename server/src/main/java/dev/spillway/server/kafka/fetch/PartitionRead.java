@@ -33,8 +33,8 @@ final class PartitionRead {
   final StreamAccess access;
   private final int partition;
   private final int leaderEpoch;
-  private final long offset;
   private final int requestedBytes;
+  private long offset;
 
   /** The limit of the latest read. */
   private int maxBytes;
@@ -96,6 +96,7 @@ final class PartitionRead {
     }
     Predicate<List<ByteBuffer>> admission = batches -> tryReserve(memory, batches, decompress);
     return fetchBatches(node, offset, admission)
+        .thenCompose(first -> skipDroppedView(node, first, admission))
         .thenCompose(first -> confirmEndOffset(node, first, admission))
         .handle(
             (fetched, failure) -> {
@@ -231,6 +232,8 @@ final class PartitionRead {
             access::canRead,
             admission)
         .thenCompose(
+            fetched -> DeletionNotices.reportGap(node.getResults(), access, startOffset, fetched))
+        .thenCompose(
             fetched ->
                 omitsGaps && fetched.batches().remaining() == BatchFormat.HEADER_BYTES
                     ? fetchBatches(
@@ -240,6 +243,27 @@ final class PartitionRead {
                             .nextOffset(),
                         admission)
                     : CompletableFuture.completedFuture(fetched));
+  }
+
+  /**
+   * A consumer that had not finished a dropped view continues at the first row of the view with its
+   * name, unless retention has deleted that. OFFSET_OUT_OF_RANGE would make it skip retained rows.
+   */
+  private CompletableFuture<FetchResult> skipDroppedView(
+      NodeService node, FetchResult first, Predicate<List<ByteBuffer>> admission) {
+    if (access.streamId() < 0 || offset < 0 || offset >= first.range().startOffset()) {
+      return CompletableFuture.completedFuture(first);
+    }
+    return node.getResults()
+        .getInitialOffset(access.streamId(), partition)
+        .thenCompose(
+            initialOffset -> {
+              if (initialOffset != first.range().startOffset()) {
+                return CompletableFuture.completedFuture(first);
+              }
+              offset = initialOffset;
+              return fetchBatches(node, offset, admission);
+            });
   }
 
   /**

@@ -38,7 +38,10 @@ final class GroupStore {
 
   record CommittedOffset(long offset, long commitMillis, String metadata) {}
 
-  /** A view's name, and the oldest member at the time when the group read its offsets. */
+  /**
+   * A view's name, and the oldest member at the time when the group read its offsets, if it had
+   * one.
+   */
   record ConsumedTopic(String memberId, String name) {}
 
   record Positions(
@@ -119,11 +122,16 @@ final class GroupStore {
   /** Completes with false if the store is full. */
   CompletableFuture<Boolean> saveConsumedTopics(
       int epoch, String groupId, Map<Integer, ConsumedTopic> topicsById) {
+    return node.putValues(epoch, encodeConsumedTopics(groupId, topicsById));
+  }
+
+  private static Map<String, String> encodeConsumedTopics(
+      String groupId, Map<Integer, ConsumedTopic> topicsById) {
     String prefix = getPrefix(groupId) + TOPIC_KEY_PREFIX;
     Map<String, String> values = new HashMap<>();
     topicsById.forEach(
         (id, topic) -> values.put(prefix + id, topic.memberId() + "," + topic.name()));
-    return node.putValues(epoch, values);
+    return values;
   }
 
   private static Map<Integer, ConsumedTopic> parseConsumedTopics(
@@ -164,9 +172,12 @@ final class GroupStore {
 
   /** Completes with false if the store is full. */
   CompletableFuture<Boolean> saveOffsets(
-      int epoch, String groupId, Map<StreamPartition, CommittedOffset> offsets) {
+      int epoch,
+      String groupId,
+      Map<StreamPartition, CommittedOffset> offsets,
+      Map<Integer, ConsumedTopic> topicsById) {
     String prefix = getPrefix(groupId);
-    Map<String, String> values = new HashMap<>();
+    Map<String, String> values = encodeConsumedTopics(groupId, topicsById);
     offsets.forEach(
         (key, value) ->
             values.put(

@@ -15,7 +15,8 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Starts a group at the first row of a view if it consumed a dropped view with the same name.
- * Without an offset, a consumer starts at the end of each partition that it is newly assigned.
+ * Without an offset, a consumer starts at the end of each partition that it is newly assigned. If
+ * retention has deleted that row, the consumer learns of it as from any outdated offset.
  */
 final class InitialOffsets {
   private final GroupStore store;
@@ -67,10 +68,9 @@ final class InitialOffsets {
         if (!offsets.containsKey(partition)) {
           lookups.add(
               results
-                  .getOffsetRange(topic.id(), index)
+                  .getInitialOffset(topic.id(), index)
                   .thenAccept(
-                      range ->
-                          offsets.put(partition, new CommittedOffset(range.startOffset(), 0, ""))));
+                      offset -> offsets.put(partition, new CommittedOffset(offset, 0, ""))));
         }
       }
     }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.spillway.server.kafka.fetch.StreamAccess;
 import dev.spillway.server.kafka.group.GroupStore.CommittedOffset;
+import dev.spillway.server.kafka.group.GroupStore.ConsumedTopic;
 import dev.spillway.server.kafka.group.GroupStore.StreamPartition;
 import dev.spillway.server.kafka.metadata.ClusterMetadata;
 import dev.spillway.server.kafka.metadata.MetadataCache;
@@ -53,6 +54,7 @@ public final class OffsetHandler {
     ClusterMetadata metadata = cache.getMetadata();
     var response = new OffsetCommitResponseData();
     Map<StreamPartition, CommittedOffset> offsets = new HashMap<>();
+    Map<Integer, ConsumedTopic> topicsById = new HashMap<>();
     for (var topic : body.topics()) {
       var topicResponse = new OffsetCommitResponseTopic().setName(topic.name());
       response.topics().add(topicResponse);
@@ -67,6 +69,10 @@ public final class OffsetHandler {
               new StreamPartition(access.streamId(), index),
               new CommittedOffset(
                   partition.committedOffset(), coordinator.getClusterTimeMillis(), text));
+          // The views of members are recorded when they read their offsets.
+          if (body.memberId().isEmpty() && access.streamId() > 0) {
+            topicsById.put(access.streamId(), new ConsumedTopic("", topic.name()));
+          }
         }
         var entry = new OffsetCommitResponsePartition().setPartitionIndex(index);
         topicResponse.partitions().add(entry.setErrorCode(error.code()));
@@ -81,7 +87,7 @@ public final class OffsetHandler {
                 coordinator.updateGroup(
                     request,
                     body.groupId(),
-                    (group, epoch) -> saveOffsets(group, epoch, body, offsets),
+                    (group, epoch) -> saveOffsets(group, epoch, body, offsets, topicsById),
                     error -> error))
         .thenApply(error -> applyGroupError(response, error));
   }
@@ -121,7 +127,8 @@ public final class OffsetHandler {
       ConsumerGroup group,
       int epoch,
       OffsetCommitRequestData body,
-      Map<StreamPartition, CommittedOffset> offsets) {
+      Map<StreamPartition, CommittedOffset> offsets,
+      Map<Integer, ConsumedTopic> topicsById) {
     Errors error =
         group.validateCommit(
             body.memberId(), body.groupInstanceId(), body.generationIdOrMemberEpoch());
@@ -130,7 +137,7 @@ public final class OffsetHandler {
     }
     return coordinator
         .getStore()
-        .saveOffsets(epoch, body.groupId(), offsets)
+        .saveOffsets(epoch, body.groupId(), offsets, topicsById)
         .thenApply(stored -> stored ? Errors.NONE : Errors.INVALID_COMMIT_OFFSET_SIZE);
   }
 
