@@ -9,12 +9,29 @@ kafkajs asks only connected nodes for metadata, so its leader must not be its se
 
 **Cost.** One such producer uses one node at a time. After a failover it may change nodes at each refresh of its metadata.
 
-**Open: messages without a key.** The partitioner runs again for each attempt, and is round-robin. The retry of [a] is [a] in the next partition, with that partition's sequence and a new create time.
-A second send of an equal message has exactly the same bytes. `KafkaJsIT.messageWithoutAKeyIsStoredOnceAfterALostResponse` is expected to fail.
-Overlapping sends are as ambiguous, because a failed one returns its sequences and later takes new ones.
+**Fixed: messages without a key, after a fault that a node can see.** The partitioner runs again for each attempt, and is round-robin. The retry of [a] is [a] in the next partition, with that partition's sequence and a new create time.
+A second send of an equal message has exactly the same bytes, from which we first concluded that no fix is possible. But the node can ask again: each retriable error moves the message on,
+and back in its first partition a retry has the old sequence, because `sendMessages.js` rewinds it, and a second send has the next one.
+
+So a connection's first Produce, and one after an error or a response that took over 1 s, reads the producer's latest batches behind a barrier. If their values are now in other partitions, `RepartitionedRetries` refuses the request
+until they are back, or until its layout repeats, as it does at once with a key or a partition. Tests: `RepartitionedRetryTest`, and two in `KafkaJsIT` with the real client.
+
+The cost is one barrier per connection of a client without ApiVersions 3, and up to one retry per partition: 6 s with 12 partitions and the manual's settings, and minutes with the default backoff.
+It also hits a producer that repeats equal messages, after each reconnection. `KafkaJsIT` now has the manual's retry settings.
+
+**Open.** These need the client's view of what failed, which no request carries.
+
+| Case | Why it stays |
+|---|---|
+| A prompt response that the network delays past the client's timeout. kafkajs keeps the connection | The node sees a healthy connection. Checking there too would cost a producer of equal messages a rotation for each one |
+| The first attempt commits after the check, or the retry comes after 9 minutes | The first has nothing to compare yet. The second equals a reconnection after the idle timeout |
+| A send mixes messages with and without keys | Its batches get other members at each attempt, and the sequencer has only digests of batches |
+| Overlapping sends | A failed one returns its sequences and later takes new ones, so a sequence no longer names a record |
 
 | Rejected after reading the client | Why |
 |---|---|
 | Advertise one partition | `findLeaderForPartitions` silently drops messages that name another |
 | Advertise the other partitions without a leader | Keyed messages for them are never sent |
 | A broker id per partition | kafkajs tracks answers by connection, and shares the seed's among all ids with its address |
+| A negative broker id for all partitions but one, which the round-robin then skips | A send is two requests again, and a retry after a move repeats the one that was answered |
+| Refuse all records without a key | One that names its partition has the same bytes, and the manual allows it |

@@ -100,6 +100,12 @@ final class ProducerHistory {
     return lastUsedMillis;
   }
 
+  /** Returns the values of the latest batch. The history must not be unused. */
+  StoredValues getLatestValues(int partition) {
+    int slot = Math.floorMod(nextSlot - FIELD_COUNT, maxRingLength);
+    return new StoredValues(partition, (int) ring[slot + VALUES], ring[slot + ARRIVAL]);
+  }
+
   boolean isUnused() {
     return rememberedCount == 0;
   }

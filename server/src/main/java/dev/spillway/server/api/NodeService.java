@@ -4,6 +4,8 @@ import dev.spillway.engine.plan.Catalog;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.DiscardedWindows;
+import dev.spillway.log.state.StoredValues;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -51,6 +53,12 @@ public interface NodeService {
 
   /** Never fails. Batches that one thread appends are sequenced in that order. */
   CompletableFuture<AppendResult> append(ProducerBatch batch);
+
+  /**
+   * Returns a Kafka producer's latest batches in a table, among all that committed before this
+   * call.
+   */
+  CompletableFuture<List<StoredValues>> getLatestValues(int tableId, long producerId);
 
   /** Records for the status that a batch was rejected because a retry could be counted twice. */
   void countNonIdempotentBatch(int tableId, String clientId);

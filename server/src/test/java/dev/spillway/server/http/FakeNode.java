@@ -14,6 +14,7 @@ import dev.spillway.log.state.Membership;
 import dev.spillway.log.state.NodeAddresses;
 import dev.spillway.log.state.NodeReport;
 import dev.spillway.log.state.Refusal;
+import dev.spillway.log.state.StoredValues;
 import dev.spillway.server.api.ClusterStatus;
 import dev.spillway.server.api.ClusterView;
 import dev.spillway.server.api.NodeService;
@@ -178,6 +179,11 @@ final class FakeNode implements NodeService {
   @Override
   public CompletableFuture<Boolean> drainNode(int nodeId, long sentAfterMillis) {
     return completedFuture(false);
+  }
+
+  @Override
+  public CompletableFuture<List<StoredValues>> getLatestValues(int tableId, long producerId) {
+    throw new UnsupportedOperationException();
   }
 
   @Override

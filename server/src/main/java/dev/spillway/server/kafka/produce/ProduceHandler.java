@@ -40,7 +40,11 @@ public final class ProduceHandler {
       AttributeKey.valueOf(ProduceHandler.class, "rejectionLogged");
 
   /** {@code parts} has one element, unless the batch has several source partitions. */
-  private record ValidBatch(List<ProducerBatch> parts, RetryBehavior retries, Entry entry) {}
+  private record ValidBatch(List<ProducerBatch> parts, RetryBehavior retries, Entry entry) {
+    boolean isIdempotent() {
+      return parts.getFirst().key().kind() == ProducerKey.Kind.KAFKA;
+    }
+  }
 
   private final NodeService node;
   private final MetadataCache cache;
@@ -103,16 +107,40 @@ public final class ProduceHandler {
         Request.checkEntryCount(entryCount);
       }
     }
+    boolean isResponseExpected = body.acks() != 0;
     // kafkajs rewinds the sequences of a whole request after an error on any of its partitions.
     if (rejection != null && !session.isModernClient()) {
-      for (ValidBatch batch : batches) {
-        operation.setOutcome(
-            batch.entry().response(), Errors.forException(rejection), "another batch was rejected");
-      }
+      rejectBatches(
+          operation, batches, Errors.forException(rejection), "another batch was rejected");
+    } else if (session.isModernClient()
+        || !isResponseExpected
+        || batches.stream().noneMatch(ValidBatch::isIdempotent)) {
+      submitBatches(operation, batches, metadata, request, isResponseExpected);
     } else {
-      submitBatches(operation, batches, metadata, request, body.acks() != 0);
+      RepartitionedRetries.getOrCreate(node, request)
+          .checkRequest(
+              request,
+              batches.stream().map(valid -> valid.parts().getFirst()).toList(),
+              operation.getResponse(),
+              isAccepted -> {
+                if (isAccepted) {
+                  submitBatches(operation, batches, metadata, request, true);
+                } else {
+                  rejectBatches(
+                      operation,
+                      batches,
+                      Errors.NOT_ENOUGH_REPLICAS,
+                      "the request may repeat messages that another partition has stored");
+                }
+              });
     }
-    return operation.finishSubmission();
+    return operation.getResponse();
+  }
+
+  private static void rejectBatches(
+      ProduceOperation operation, List<ValidBatch> batches, Errors error, String message) {
+    batches.forEach(batch -> operation.setOutcome(batch.entry().response(), error, message));
+    operation.finishSubmission();
   }
 
   private void submitBatches(
@@ -133,6 +161,7 @@ public final class ProduceHandler {
         operation.awaitOutcome(valid.entry(), valid.retries(), appendBatch(valid, request));
       }
     }
+    operation.finishSubmission();
   }
 
   private CompletableFuture<AppendResult> appendBatch(ValidBatch valid, Request request) {

@@ -115,9 +115,12 @@ final class ProduceOperation {
     }
   }
 
-  CompletableFuture<ProduceResponseData> finishSubmission() {
-    completeOne();
+  CompletableFuture<ProduceResponseData> getResponse() {
     return future;
+  }
+
+  void finishSubmission() {
+    completeOne();
   }
 
   private void completeOne() {

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** kafkajs retries a {@code send()} whose messages name no partition. */
 class KafkaJsIT {
@@ -28,7 +27,8 @@ class KafkaJsIT {
       const [brokers, topic, hasKeys] = process.argv.slice(2);
       const { Kafka } = require(process.argv[1]);
       const producer = new Kafka({ brokers: brokers.split(','), requestTimeout: 5000 })
-        .producer({ idempotent: true, metadataMaxAge: 2000 });
+        .producer({ idempotent: true, metadataMaxAge: 2000,
+          retry: { retries: Number.MAX_SAFE_INTEGER, maxRetryTime: 500 } });
       const messages = require('node:fs').readFileSync(0, 'utf8').trim().split('\\n')
         .map((value) => ({ key: hasKeys === 'true' ? value : null, value }));
       producer.connect().then(() => producer.send({ topic, messages })).then(() => process.exit());
@@ -70,9 +70,6 @@ class KafkaJsIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "W11: kafkajs moves a message without a key to another partition",
-      withExceptions = AssertionError.class)
   void messageWithoutAKeyIsStoredOnceAfterALostResponse() throws Exception {
     var attemptCount = new AtomicInteger();
     try (var proxy =
@@ -82,6 +79,18 @@ class KafkaJsIT {
 
       assertThat(proxy.acknowledgedAttempts.stream().map(Attempt::partition).distinct()).hasSize(1);
     }
+    assertCountedOnce(cluster, "unkeyed", 1);
+  }
+
+  @Test
+  void messagesWithoutKeysAreCountedOnceAfterALostResponse() throws Exception {
+    var attemptCount = new AtomicInteger();
+    try (var proxy =
+        new FaultProxy(
+            cluster, _ -> attemptCount.getAndIncrement() == 0 ? Fault.LOSE_RESPONSE : Fault.NONE)) {
+      sendEvents(proxy, false, createEvents("rotated", 29));
+    }
+    assertCountedOnce(cluster, "rotated", 29);
   }
 
   private static void sendEvents(FaultProxy proxy, boolean hasKeys, List<String> events)
