@@ -79,6 +79,10 @@ public final class WorkerSession implements ConnectionListener {
       return progress.getStageNumber();
     }
 
+    long getWorkNumber() {
+      return progress.getWorkNumber();
+    }
+
     long getStepCount() {
       return progress.getStepCount();
     }

@@ -3,6 +3,7 @@ package dev.spillway.dataflow.combine;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.engine.plan.Unnest;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.state.Slice;
 import dev.spillway.transport.Clock;
@@ -102,9 +103,11 @@ final class ScanPlanner {
     return new Scan(plan, outputIds, expensiveViewIds);
   }
 
+  /** The collection of an UNNEST counts as such a call. */
   private static List<Expression> listExpensiveCalls(ViewDefinition view) {
-    return view.listRecordExpressions().stream()
-        .flatMap(ScanPlanner::streamExpensiveCalls)
+    return Stream.concat(
+            view.unnest().map(Unnest::collection).stream(),
+            view.listRecordExpressions().stream().flatMap(ScanPlanner::streamExpensiveCalls))
         .distinct()
         .toList();
   }

@@ -2,6 +2,7 @@ package dev.spillway.engine.aggregate;
 
 import dev.spillway.engine.expression.Evaluator;
 import dev.spillway.engine.expression.ExpressionCompiler;
+import dev.spillway.engine.expression.RecordScope;
 import dev.spillway.engine.json.CollectionCursor;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
@@ -15,8 +16,10 @@ import dev.spillway.engine.vector.RowFailures;
 import dev.spillway.engine.vector.Selection;
 import dev.spillway.engine.vector.ValueVector;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Expands each record into one row per element, in vectors of its own, and aggregates those.
@@ -27,6 +30,9 @@ import java.util.Map;
 public final class UnnestAggregator implements RecordAggregator {
   /** Bounds the bytes of record columns that the rows of a vector repeat, and may each copy. */
   private static final int MAX_REPEATED_BYTES = 1 << 20;
+
+  /** The work of one row without its functions of text, in the unit of one copied byte. */
+  private static final long ROW_WORK = 64;
 
   /** The element of the row that an outer UNNEST yields for a NULL or empty collection. */
   private static final long NO_ELEMENT = -1;
@@ -44,6 +50,10 @@ public final class UnnestAggregator implements RecordAggregator {
   private final LengthBound storedStrings;
   private final long[] allowedBytesByRecord;
 
+  /** The text columns of the record that its rows read. */
+  private final Set<ValueVector> repeatedTexts = new HashSet<>();
+
+  private final RecordScope recordScope;
   private final ExpressionCompiler rowCompiler;
   private final ViewAggregator aggregator;
   private final Map<ValueVector, ValueVector> copyByRecordVector = new LinkedHashMap<>();
@@ -82,7 +92,12 @@ public final class UnnestAggregator implements RecordAggregator {
     rows = new Selection(capacity);
     recordByRow = new int[capacity];
     storedBytesByRow = new long[capacity];
-    rowCompiler = recordCompiler.createSibling(capacity, this::bindInput);
+    recordScope =
+        new RecordScope(
+            recordCompiler.createSibling(capacity, this::bindRecordInput, null),
+            arena,
+            recordByRow);
+    rowCompiler = recordCompiler.createSibling(capacity, this::bindInput, recordScope);
     aggregator = new ViewAggregator(view, rowCompiler, capacity);
   }
 
@@ -95,8 +110,15 @@ public final class UnnestAggregator implements RecordAggregator {
       };
     }
     return copyByRecordVector.computeIfAbsent(
-        recordCompiler.compile(reference).getResult(),
-        source -> new ValueVector(source.type, arena, capacity));
+        bindRecordInput(reference), source -> new ValueVector(source.type, arena, capacity));
+  }
+
+  private ValueVector bindRecordInput(Expression reference) {
+    ValueVector source = recordCompiler.compile(reference).getResult();
+    if (source.isText()) {
+      repeatedTexts.add(source);
+    }
+    return source;
   }
 
   @Override
@@ -113,6 +135,8 @@ public final class UnnestAggregator implements RecordAggregator {
       addRecord(records.rows[index], addRows);
     }
     flushRows(addRows);
+    recordScope.releaseValues();
+    recordScope.releaseIndexes();
     return recordFailures;
   }
 
@@ -136,12 +160,17 @@ public final class UnnestAggregator implements RecordAggregator {
     } else if (elementCount <= maxRowCount) {
       appendElements(record, Integer.MAX_VALUE, addRows);
     } else {
+      int sharedBytes = retainedBytes;
       appendElements(record, maxRowCount, () -> {});
       flushRows(() -> {});
       if (recordFailures.getReason(record) == null) {
         allowedBytesByRecord[record] = allowedBytes;
         appendElements(record, maxRowCount, addRows);
+        flushRows(addRows);
       }
+      recordScope.releaseValues();
+      retainedBytes = sharedBytes;
+      truncateArena();
     }
   }
 
@@ -152,9 +181,8 @@ public final class UnnestAggregator implements RecordAggregator {
 
   private int getMaxRowCount(int record) {
     long repeatedBytes = 1;
-    for (ValueVector source : copyByRecordVector.keySet()) {
-      TypeKind kind = source.type.kind();
-      if ((kind == TypeKind.STRING || kind.isJsonText()) && !source.isAbsent(record)) {
+    for (ValueVector source : repeatedTexts) {
+      if (!source.isAbsent(record)) {
         repeatedBytes += ByteArena.getLength(source.values[record]);
       }
     }
@@ -167,6 +195,8 @@ public final class UnnestAggregator implements RecordAggregator {
     for (int ordinal = 1; recordFailures.getReason(record) == null && cursor.advance(); ordinal++) {
       if (rowCount == maxRowCount) {
         flushRows(addRows);
+        recordScope.retainValues(record);
+        retainedBytes = arena.getSize();
       }
       appendRow(record, cursor.getValue(), ordinal);
     }
@@ -228,7 +258,13 @@ public final class UnnestAggregator implements RecordAggregator {
       }
     }
     addRows.run();
+    rowCompiler.getProgress().addWork(rowCount * ROW_WORK);
     rowCount = 0;
+    truncateArena();
+  }
+
+  private void truncateArena() {
     arena.setSize(retainedBytes);
+    recordScope.startBatch();
   }
 }

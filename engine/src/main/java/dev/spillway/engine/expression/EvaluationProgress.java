@@ -16,12 +16,21 @@ public final class EvaluationProgress {
   /** The call id of code outside UDFs. */
   public static final int NO_CALL = 0;
 
+  /**
+   * Built-in functions count as progress up to this much work of one view on one vector of records.
+   * Beyond it the timeout applies, so that a record whose cost is quadratic cannot stall its table.
+   */
+  private static final long MAX_WORK = 10_000_000_000L;
+
   private final AtomicLong stepCount = new AtomicLong();
   private final AtomicLong stageCount = new AtomicLong();
+  private final AtomicLong workCount = new AtomicLong();
   private volatile boolean isAborted;
   private @Nullable Observer observer;
   private Map<Integer, String> poisonReasons = Map.of();
   private int viewId;
+  private long work;
+  private long viewStartWork;
 
   /** Learns what runs next, so that the end of the process can be attributed to it. */
   public interface Observer {
@@ -41,11 +50,30 @@ public final class EvaluationProgress {
   /** Starts the work of one view, or with {@link #NO_VIEW} that of all. Evaluating thread only. */
   public void startView(int startedViewId) {
     viewId = startedViewId;
+    viewStartWork = work;
     stageCount.lazySet(stageCount.get() + 1);
     reportStage(NO_CALL);
   }
 
-  /** Returns a number that changes with each step and view. Timeouts apply between changes. */
+  /** Reports built-in work, in the unit of one copied byte. Evaluating thread only. */
+  public void addWork(long amount) {
+    work += amount;
+    if (work - viewStartWork <= MAX_WORK) {
+      workCount.lazySet(workCount.get() + 1);
+    }
+  }
+
+  /** Returns the sum of all reported work. Evaluating thread only. */
+  public long getWork() {
+    return work;
+  }
+
+  /** Returns a number that changes as long as built-in functions advance within a stage. */
+  public long getWorkNumber() {
+    return workCount.get();
+  }
+
+  /** Returns a number that changes with each step and view. */
   public long getStageNumber() {
     return stepCount.get() + stageCount.get();
   }

@@ -5,6 +5,7 @@ import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.LengthBound;
 import dev.spillway.engine.plan.ScalarFunction;
+import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.plan.UdfLoader;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.Selection;
@@ -13,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compiles the expressions that run over the same batches of rows. A call that occurs more than
@@ -25,6 +27,7 @@ public final class ExpressionCompiler {
   private final int capacity;
   private final UdfLoader udfs;
   private final EvaluationProgress progress;
+  private final @Nullable RecordScope recordScope;
   private final Function<Expression, ValueVector> inputs;
 
   /** Keyed by encoding, because the first hashCode of a record class costs a new JVM tens of ms. */
@@ -39,7 +42,7 @@ public final class ExpressionCompiler {
    */
   public ExpressionCompiler(
       ByteArena arena, int capacity, UdfLoader udfs, Function<Expression, ValueVector> inputs) {
-    this(arena, capacity, udfs, inputs, new EvaluationProgress());
+    this(arena, capacity, udfs, inputs, new EvaluationProgress(), null);
   }
 
   private ExpressionCompiler(
@@ -47,7 +50,9 @@ public final class ExpressionCompiler {
       int capacity,
       UdfLoader udfs,
       Function<Expression, ValueVector> inputs,
-      EvaluationProgress progress) {
+      EvaluationProgress progress,
+      @Nullable RecordScope recordScope) {
+    this.recordScope = recordScope;
     this.progress = progress;
     this.arena = arena;
     this.capacity = capacity;
@@ -59,10 +64,16 @@ public final class ExpressionCompiler {
     return progress;
   }
 
-  /** Returns a compiler with the same arena, functions and progress, for other rows. */
+  /**
+   * Returns a compiler with the same arena, functions and progress, for other rows.
+   *
+   * @param rowScope is null unless the rows are those of an UNNEST
+   */
   public ExpressionCompiler createSibling(
-      int rowCapacity, Function<Expression, ValueVector> rowInputs) {
-    return new ExpressionCompiler(arena, rowCapacity, udfs, rowInputs, progress);
+      int rowCapacity,
+      Function<Expression, ValueVector> rowInputs,
+      @Nullable RecordScope rowScope) {
+    return new ExpressionCompiler(arena, rowCapacity, udfs, rowInputs, progress, rowScope);
   }
 
   /** Discards cached results. Call it whenever the input vectors change. */
@@ -115,7 +126,7 @@ public final class ExpressionCompiler {
     return compile(expression, Demand.VALUE);
   }
 
-  private Evaluator compile(Expression expression, Demand consumerDemand) {
+  Evaluator compile(Expression expression, Demand consumerDemand) {
     if (expression instanceof Expression.Literal literal) {
       ValueVector vector = createVector(literal.type());
       vector.setObject(0, literal.value());
@@ -139,6 +150,9 @@ public final class ExpressionCompiler {
   }
 
   private Evaluator compileCall(Expression expression, Demand demand) {
+    if (recordScope != null && RecordScope.isShared(expression)) {
+      return recordScope.compileShared(expression, demand);
+    }
     ValueVector result = createVector(expression.type());
     if (expression instanceof Expression.UdfCall call) {
       Evaluator[] arguments = compileArguments(call, call.arguments().size(), demand);
@@ -157,11 +171,23 @@ public final class ExpressionCompiler {
           new CallEvaluator(
               arguments,
               result,
-              bindFunction(call, CallEvaluator.getResults(arguments), result),
+              bindMeteredFunction(call, CallEvaluator.getResults(arguments), result),
               function != ScalarFunction.IS_NULL
                   && function != ScalarFunction.CONCAT_WS
                   && function != ScalarFunction.ARRAY_CONTAINS);
     };
+  }
+
+  private RowFunction bindMeteredFunction(
+      Expression.Call call, ValueVector[] arguments, ValueVector result) {
+    if (recordScope != null
+        && call.function() == ScalarFunction.ITEM
+        && arguments[0].type.kind() != TypeKind.ELEMENT_ROW) {
+      RowFunction lookup =
+          JsonFunctions.bindIndexedItem(arguments, result, recordScope.collections);
+      return MeteredFunction.wrap(call, lookup, new ValueVector[] {arguments[1], result}, progress);
+    }
+    return MeteredFunction.wrap(call, bindFunction(call, arguments, result), arguments, progress);
   }
 
   private static RowFunction bindFunction(

@@ -1,11 +1,13 @@
 package dev.spillway.engine.expression;
 
 import dev.spillway.engine.json.CollectionCursor;
+import dev.spillway.engine.json.CollectionIndex;
 import dev.spillway.engine.json.JsonCursor;
 import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.vector.DataException;
 import dev.spillway.engine.vector.ValueVector;
+import java.util.function.LongBinaryOperator;
 
 /** The functions of JSON text: that of an ARRAY, a MAP or an ELEMENT_ROW, or any in a string. */
 final class JsonFunctions {
@@ -25,7 +27,7 @@ final class JsonFunctions {
       case ITEM ->
           arguments[0].type.kind() == TypeKind.ELEMENT_ROW
               ? functions.bindField()
-              : functions::readItem;
+              : functions.bindItem(functions.cursor::findElement, functions.cursor::findMember);
       case CARDINALITY -> functions.bindCardinality();
       case ARRAY_CONTAINS -> functions.bindSearch();
       default -> functions::readScalar;
@@ -37,13 +39,25 @@ final class JsonFunctions {
     return row -> result.setRaw(row, elements.countValues(arguments[0].values[row]));
   }
 
-  private void readItem(int row) {
+  /** Binds ITEM of an ARRAY or a MAP that many rows read. */
+  static RowFunction bindIndexedItem(
+      ValueVector[] arguments, ValueVector result, CollectionIndex index) {
+    return new JsonFunctions(arguments, result).bindItem(index::findElement, index::findMember);
+  }
+
+  private RowFunction bindItem(LongBinaryOperator findElement, LongBinaryOperator findMember) {
+    return row -> readItem(row, findElement, findMember);
+  }
+
+  private void readItem(int row, LongBinaryOperator findElement, LongBinaryOperator findMember) {
     long collection = arguments[0].values[row];
     long key = arguments[1].values[row];
     boolean isArray = arguments[0].type.kind() == TypeKind.ARRAY;
     try {
       cursor.decode(
-          isArray ? cursor.findElement(collection, key - 1) : cursor.findMember(collection, key),
+          isArray
+              ? findElement.applyAsLong(collection, key - 1)
+              : findMember.applyAsLong(collection, key),
           result,
           row);
     } catch (DataException e) {

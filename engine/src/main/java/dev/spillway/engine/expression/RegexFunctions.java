@@ -1,5 +1,6 @@
 package dev.spillway.engine.expression;
 
+import com.google.re2j.Pattern;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.vector.DataException;
@@ -21,6 +22,12 @@ public final class RegexFunctions {
   public static void validateReplacement(String pattern, String replacement) {
     // The added alternative matches the empty input, and has no group.
     new Regex("|" + pattern, /* mayBacktrack= */ false).replaceAll("", replacement);
+  }
+
+  static int countInstructions(Expression.Call call) {
+    return call.arguments().get(1) instanceof Expression.Literal(var _, String regex)
+        ? Pattern.compile(regex).programSize()
+        : 0;
   }
 
   private static RowFunction bindMatcher(

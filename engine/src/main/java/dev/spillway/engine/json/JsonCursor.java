@@ -44,6 +44,16 @@ public sealed class JsonCursor permits CollectionCursor {
     isObject = arena.getArray()[position - 1] == '{';
   }
 
+  /** Moves to a {@link #getPosition position} that this cursor had in {@code container}. */
+  void openAt(long container, int earlierPosition) {
+    open(container);
+    position = earlierPosition;
+  }
+
+  int getPosition() {
+    return position;
+  }
+
   /** Moves to the next value, and returns false if there is none. */
   public boolean advance() {
     byte[] bytes = arena.getArray();

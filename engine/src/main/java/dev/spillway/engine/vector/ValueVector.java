@@ -60,8 +60,12 @@ public final class ValueVector {
 
   /** Returns whether the row's value is stored in the arena. */
   public boolean isSlice(int row) {
-    return states[row] == WIDE
-        || (!isAbsent(row) && (type.kind() == TypeKind.STRING || type.kind().isJsonText()));
+    return states[row] == WIDE || (!isAbsent(row) && isText());
+  }
+
+  /** Returns whether the values are strings or JSON text. */
+  public boolean isText() {
+    return type.kind() == TypeKind.STRING || type.kind().isJsonText();
   }
 
   public boolean isTrue(int row) {
