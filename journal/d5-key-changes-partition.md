@@ -10,4 +10,8 @@
 
 **Cost.** Such a result commits up to one chunk per partition, one after the other, and its rows are in rank order only within a partition. Other views are not affected.
 
-**After the fix.** Its tester found that HTTP's `limit` no longer gave the first ranks; it now sorts by the rank column, if the view has one. A `DECIMAL` key that is widened past 18 digits still moves, because its encoding changes.
+**After the fix.** Its tester found that HTTP's `limit` no longer gave the first ranks; it now sorts by the rank column, if the view has one.
+
+**Key types.** A single `DECIMAL` key that was widened past 18 digits still moved, because another key index hashes it. So did any key whose scale changed, and a `BIGINT` that became a wide `DECIMAL`.
+A version now also inherits the types as which its predecessors hashed exact numbers, from entry version 7 on, and `ConvertedKeyHash` converts each key. That costs the chunks above, and decimal arithmetic for each row.
+Refusing the replacement was rejected, because widening a column is a documented change. Tests: `PartitioningTest.widenedDecimalKeyKeepsItsPartition` and `CatalogSwitchTest.keyIsHashedAsItsFirstTypeAfterItIsWidened`.

@@ -87,7 +87,7 @@ final class Types {
   }
 
   static boolean isExact(DataType type) {
-    return isInteger(type) || type.kind() == TypeKind.DECIMAL;
+    return type.kind().isExactNumber();
   }
 
   static boolean isNumeric(DataType type) {

@@ -93,7 +93,8 @@ final class MergeTable {
 
   /** Ends the merge in rows or a pane. {@code onEncoded} runs before the last chunk is sent. */
   ResultSender.Result finish(int partitionCount, Runnable onEncoded) {
-    Partitioning partitioning = new Partitioning(window.getPartitionKeys(), partitionCount);
+    Partitioning partitioning =
+        new Partitioning(window.getPartitionKeys(), window.getPartitionKeyTypes(), partitionCount);
     long expectedCount = window.getRecordCount(target.group());
     return new ResultSender.Result(
         target,

@@ -6,6 +6,7 @@ import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.Partitioning;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.vector.DataException;
 import dev.spillway.engine.vector.Selection;
@@ -13,6 +14,8 @@ import dev.spillway.engine.vector.ValueVector;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
 
 /**
  * The groups of one view with their partial aggregates. Executors, combiners and mergers all use
@@ -213,8 +216,13 @@ public final class GroupTable implements OutputState {
         : reduceHash(keys.computeDistributionHash(group), resultGroupCount);
   }
 
-  public int computePartition(int group, List<Integer> keyIndexes, int partitionCount) {
-    return reduceHash(keys.computePartitionHash(group, keyIndexes), partitionCount);
+  /** Returns a function from a group to its partition. */
+  public IntUnaryOperator createPartitioner(Partitioning partitioning) {
+    IntToLongFunction computeHash =
+        partitioning.keyTypes().isEmpty()
+            ? group -> keys.computePartitionHash(group, partitioning.keyIndexes())
+            : new ConvertedKeyHash(keys, keyTypes, partitioning);
+    return group -> reduceHash(computeHash.applyAsLong(group), partitioning.partitionCount());
   }
 
   private static int reduceHash(long hash, int bucketCount) {

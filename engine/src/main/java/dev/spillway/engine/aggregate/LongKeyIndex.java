@@ -97,7 +97,11 @@ final class LongKeyIndex implements KeyIndex {
 
   @Override
   public long computeKeyHash(int group) {
-    return Bytes.mixBits(Bytes.mixBits(keyByGroup[group]));
+    return hashKey(keyByGroup[group]);
+  }
+
+  static long hashKey(long key) {
+    return Bytes.mixBits(Bytes.mixBits(key));
   }
 
   @Override

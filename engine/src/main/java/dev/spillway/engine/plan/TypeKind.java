@@ -28,4 +28,8 @@ public enum TypeKind {
   public boolean isJsonText() {
     return this == ARRAY || this == MAP || this == ELEMENT_ROW;
   }
+
+  public boolean isExactNumber() {
+    return this == INT || this == BIGINT || this == DECIMAL;
+  }
 }

@@ -36,6 +36,7 @@ public final class ViewFinalizer {
   private final RowFailures failures;
   private int evaluatedGroupCount;
   private Partitioning partitioning = Partitioning.NONE;
+  private IntUnaryOperator partitioner = _ -> 0;
 
   /** The index of the group in the cursor's first row. */
   private int loadedStart;
@@ -101,6 +102,7 @@ public final class ViewFinalizer {
    */
   public RowSource openRows(long unlistedOmissionCount, Partitioning rowPartitioning) {
     partitioning = rowPartitioning;
+    partitioner = partitioning.splitsRows() ? table.createPartitioner(partitioning) : partitioner;
     RowEncoder encoder = new RowEncoder(view, cursor);
     if (view.topK().isEmpty()) {
       int[] groups = applyHaving();
@@ -133,19 +135,16 @@ public final class ViewFinalizer {
     }
     int[] unsorted = groups.clone();
     long[] order = new long[groups.length];
-    Arrays.setAll(order, index -> (long) computePartition(groups[index]) << Integer.SIZE | index);
+    Arrays.setAll(
+        order, index -> (long) partitioner.applyAsInt(groups[index]) << Integer.SIZE | index);
     Arrays.sort(order);
     Arrays.setAll(groups, index -> unsorted[(int) order[index]]);
     return index -> (int) order[index];
   }
 
-  private int computePartition(int group) {
-    return table.computePartition(group, partitioning.keyIndexes(), partitioning.partitionCount());
-  }
-
   /** The first row of {@code writer} sets the partition of all its rows. */
   private boolean canAppendGroup(RecordBatchWriter writer, int group) {
-    int partition = computePartition(group);
+    int partition = partitioner.applyAsInt(group);
     if (writer.getRecordCount() == 0) {
       writtenPartition = partition;
     }

@@ -111,7 +111,9 @@ final class CatalogSwitch {
         output.switchVersion(
             switchMillis,
             switchMillis,
-            output.getVersion(switchMillis - 1).createSuccessor(change.view, settings));
+            output
+                .getVersion(switchMillis - 1)
+                .createSuccessor(change.view, settings, entryVersion));
       } else {
         output.switchVersion(
             change.earliestMillis,

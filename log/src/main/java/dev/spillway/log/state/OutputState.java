@@ -3,6 +3,7 @@ package dev.spillway.log.state;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.PlanEncoding;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
@@ -35,19 +36,22 @@ final class OutputState {
    * One definition of an output. Dead letters have a single one, without a {@code view}.
    *
    * @param partitionKeys see {@link PendingWindow#getPartitionKeys}
+   * @param partitionKeyTypes see {@link PendingWindow#getPartitionKeyTypes}
    */
   record Version(
       int tableId,
       long windowMillis,
       int groupCount,
       Optional<ViewDefinition> view,
-      List<Integer> partitionKeys) {
+      List<Integer> partitionKeys,
+      List<DataType> partitionKeyTypes) {
     static Version forView(ViewDefinition view, ClusterSettings settings) {
       return new Version(
           view.tableId(),
           view.windowMillis(),
           settings.getResultGroupCount(view),
           Optional.of(view),
+          List.of(),
           List.of());
     }
 
@@ -57,11 +61,12 @@ final class OutputState {
           DEAD_LETTER_WINDOW_MILLIS,
           settings.keyGroupCount(),
           Optional.empty(),
+          List.of(),
           List.of());
     }
 
     /** Returns the version of {@code next}, in which an unchanged key keeps its partition. */
-    Version createSuccessor(ViewDefinition next, ClusterSettings settings) {
+    Version createSuccessor(ViewDefinition next, ClusterSettings settings, int entryVersion) {
       ViewDefinition current = view.orElseThrow();
       List<Integer> currentKeys =
           partitionKeys.isEmpty() && groupCount > 1
@@ -69,13 +74,21 @@ final class OutputState {
               : partitionKeys;
       List<Integer> keys = PartitionKeys.translateKeys(currentKeys, current, next);
       int nextGroupCount = settings.getResultGroupCount(next);
-      boolean isDefault = nextGroupCount > 1 && keys.equals(PartitionKeys.listDefaultKeys(next));
+      List<DataType> currentTypes =
+          partitionKeyTypes.isEmpty()
+              ? PartitionKeys.listTypes(currentKeys, current)
+              : partitionKeyTypes;
+      List<DataType> types =
+          entryVersion > 6 ? PartitionKeys.listRetainedTypes(currentTypes, keys, next) : List.of();
+      boolean isDefault =
+          nextGroupCount > 1 && types.isEmpty() && keys.equals(PartitionKeys.listDefaultKeys(next));
       return new Version(
           next.tableId(),
           next.windowMillis(),
           nextGroupCount,
           Optional.of(next),
-          isDefault ? List.of() : keys);
+          isDefault ? List.of() : keys,
+          types);
     }
 
     /**
@@ -95,13 +108,15 @@ final class OutputState {
           reader.readVarInt(),
           PlanEncoding.readVersioned(reader, input -> input.readOptional(ViewDefinition::readFrom))
               .map(view -> catalog.findView(view.id()).filter(view::equals).orElse(view)),
-          reader.getVersion() > 4 ? reader.readList(WireReader::readVarInt) : List.of());
+          reader.getVersion() > 4 ? reader.readList(WireReader::readVarInt) : List.of(),
+          reader.getVersion() > 6 ? reader.readList(DataType::readFrom) : List.of());
     }
 
     private void writeTo(WireWriter writer) {
       writer.writeVarInt(tableId).writeVarLong(windowMillis).writeVarInt(groupCount);
       writer.writeByte(PlanEncoding.VERSION).writeOptional(view, ViewDefinition::writeTo);
       writer.writeList(partitionKeys, (index, output) -> output.writeVarInt(index));
+      writer.writeList(partitionKeyTypes, DataType::writeTo);
     }
   }
 
@@ -227,6 +242,7 @@ final class OutputState {
               reader.readVarLong(),
               reader.readVarInt(),
               catalog.findView(id),
+              List.of(),
               List.of());
       output = new OutputState(id, name, version, reader.readVarLong());
     } else {

@@ -1,8 +1,11 @@
 package dev.spillway.log.state;
 
+import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.vector.KeyEncoding;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -31,6 +34,32 @@ final class PartitionKeys {
       return keys.stream().map(index -> nextNames.indexOf(currentNames.get(index))).toList();
     }
     return current.groupKeys().equals(next.groupKeys()) ? keys : List.of();
+  }
+
+  static List<DataType> listTypes(List<Integer> keys, ViewDefinition view) {
+    return keys.stream().map(index -> view.groupKeys().get(index).type()).toList();
+  }
+
+  /**
+   * Returns the types as which {@code next} must hash its {@code keys}, so that an exact number
+   * keeps the hash that it had with {@code currentTypes}. It is empty if their own types do that.
+   */
+  static List<DataType> listRetainedTypes(
+      List<DataType> currentTypes, List<Integer> keys, ViewDefinition next) {
+    List<DataType> types = new ArrayList<>(listTypes(keys, next));
+    boolean changesHash = false;
+    for (int index = 0; index < types.size(); index++) {
+      DataType current = currentTypes.get(index);
+      DataType type = types.get(index);
+      if (current.kind().isExactNumber() && type.kind().isExactNumber()) {
+        changesHash |=
+            current.scale() != type.scale()
+                || (next.groupKeys().size() == 1
+                    && KeyEncoding.isFixedWidth(current) != KeyEncoding.isFixedWidth(type));
+        types.set(index, current);
+      }
+    }
+    return changesHash ? List.copyOf(types) : List.of();
   }
 
   /** A key that is no output is named by its index. */

@@ -2,6 +2,7 @@ package dev.spillway.log.state;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Distribution;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.util.ArrayList;
@@ -120,6 +121,11 @@ public final class PendingWindow {
    */
   public List<Integer> getPartitionKeys() {
     return definition.version.partitionKeys();
+  }
+
+  /** Returns the earlier types of those keys, or none if the present ones give the same hash. */
+  public List<DataType> getPartitionKeyTypes() {
+    return definition.version.partitionKeyTypes();
   }
 
   /** Returns the slices that are not in one of its panes, in time order. */

@@ -196,6 +196,24 @@ class CatalogSwitchTest {
         .containsExactly(3L, 4L);
   }
 
+  @ParameterizedTest
+  @CsvSource({"7, true", "6, false"})
+  void keyIsHashedAsItsFirstTypeAfterItIsWidened(int entryVersion, boolean isRetained) {
+    sequencer.entryVersion = entryVersion;
+    DataType first = DataType.decimal(10, 2);
+    for (DataType type : List.of(first, DataType.decimal(20, 2), DataType.decimal(30, 2))) {
+      Expression key = new Expression.ColumnReference(type, 0);
+      sequencer.setViews(defineView(4, TABLE_ID, 1_000, "", true).mapRecordExpressions(_ -> key));
+    }
+    sequencer.append(ANONYMOUS, 7, 0);
+
+    WindowTable restored =
+        SequencerState.decodeSnapshot(sequencer.state.encodeSnapshot()).getWindows();
+    PendingWindow window = restored.findPendingWindow(4, START, 0).orElseThrow();
+    assertThat(window.getPartitionKeys()).isEqualTo(isRetained ? List.of(0) : List.of());
+    assertThat(window.getPartitionKeyTypes()).isEqualTo(isRetained ? List.of(first) : List.of());
+  }
+
   private void scheduleColumnChange() {
     sequencer.setViews(createView(VIEW_ID, 1_000), createView(4, 59_000));
     setTable(defineTable(TABLE_ID, "removed"));

@@ -254,7 +254,7 @@ class RetentionTest {
                 new OutputState(
                     outputId,
                     "output",
-                    new OutputState.Version(1, 1000, 1, Optional.empty(), List.of()),
+                    new OutputState.Version(1, 1000, 1, Optional.empty(), List.of(), List.of()),
                     0));
     ChunkDescriptor chunk = createChunk(byteCount);
     chunks.add(chunk, 1);
