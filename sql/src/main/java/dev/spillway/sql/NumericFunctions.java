@@ -159,10 +159,6 @@ final class NumericFunctions {
   }
 
   private static Expression lowerLogarithm(Expression base, Expression value) {
-    return call(
-        DataType.DOUBLE,
-        ScalarFunction.DIVIDE,
-        call(DataType.DOUBLE, ScalarFunction.LN, value),
-        call(DataType.DOUBLE, ScalarFunction.LN, base));
+    return call(DataType.DOUBLE, ScalarFunction.LOG, base, value);
   }
 }

@@ -51,13 +51,7 @@ public final class PlanUpgrade {
   }
 
   private TableDefinition upgradeTable(TableDefinition table) {
-    return new TableDefinition(
-        table.id(),
-        table.name(),
-        table.sql(),
-        table.atLeastOnce(),
-        table.columns(),
-        upgradeColumns(table.computedColumns()));
+    return table.withComputedColumns(upgradeColumns(table.computedColumns()));
   }
 
   private ViewDefinition upgradeView(ViewDefinition stored) {

@@ -189,7 +189,41 @@ final class ScriptParser {
       followsAdd = token.kind == FlinkSqlParserImplConstants.ADD;
     }
     removeTimeZoneSuffixes(input);
+    for (int index = 0; index + 1 < tokens.size(); index++) {
+      if (tokens.get(index).kind == FlinkSqlParserImplConstants.POSITION
+          && tokens.get(index + 1).kind == FlinkSqlParserImplConstants.LPAREN) {
+        rewritePosition(input, index);
+      }
+    }
     return new String(input);
+  }
+
+  /**
+   * The grammar has no operator or subscript before the IN of POSITION, so a call with more than
+   * one token there becomes LOCATE(search, text).
+   */
+  private void rewritePosition(char[] input, int nameIndex) {
+    int depth = 1;
+    for (int index = nameIndex + 2; index < tokens.size() && depth > 0; index++) {
+      Token token = tokens.get(index);
+      switch (token.kind) {
+        case FlinkSqlParserImplConstants.LPAREN,
+            FlinkSqlParserImplConstants.LBRACKET,
+            FlinkSqlParserImplConstants.CASE ->
+            depth++;
+        case FlinkSqlParserImplConstants.RPAREN,
+            FlinkSqlParserImplConstants.RBRACKET,
+            FlinkSqlParserImplConstants.END ->
+            depth--;
+        case FlinkSqlParserImplConstants.SEMICOLON -> depth = 0;
+        default -> {}
+      }
+      if (depth == 1 && token.kind == FlinkSqlParserImplConstants.IN && index > nameIndex + 3) {
+        "LOCATE  ".getChars(0, "POSITION".length(), input, getStartOffset(tokens.get(nameIndex)));
+        ", ".getChars(0, token.image.length(), input, getStartOffset(token));
+        return;
+      }
+    }
   }
 
   /** The grammar lacks TIMESTAMP WITH TIME ZONE, which reads the same values as TIMESTAMP. */

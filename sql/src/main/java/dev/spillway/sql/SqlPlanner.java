@@ -39,6 +39,13 @@ public final class SqlPlanner {
     return userFunctions.createReplacement(source, pinned).applyTo(catalog);
   }
 
+  /**
+   * Returns {@code catalog} with the plans of earlier releases corrected by {@link PlanRefresh}.
+   */
+  public Catalog refreshPlans(Catalog catalog) {
+    return PlanRefresh.refreshCatalog(catalog, userFunctions);
+  }
+
   /** Returns {@code catalog} with every statement of {@code script} applied. */
   public Catalog apply(Catalog catalog, String script) {
     return planScript(catalog, script).catalog();
@@ -106,7 +113,7 @@ public final class SqlPlanner {
     return String.join("\n", plans);
   }
 
-  private static PlannedScript applyScript(CatalogEditor editor, String script) {
+  static PlannedScript applyScript(CatalogEditor editor, String script) {
     return PlanningBudget.run(
         () -> {
           ScriptParser.parse(script).forEach(editor::apply);

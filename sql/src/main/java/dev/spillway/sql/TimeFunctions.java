@@ -145,6 +145,16 @@ final class TimeFunctions {
         createBigint(-MAX_EPOCH_MAGNITUDE));
   }
 
+  /** Undoes {@link #clampEpoch}, and returns any other expression unchanged. */
+  static Expression removeClamp(Expression value) {
+    return value.arguments().stream()
+        .limit(1)
+        .flatMap(inner -> inner.arguments().stream().limit(1))
+        .filter(epoch -> clampEpoch(epoch).equals(value))
+        .findAny()
+        .orElse(value);
+  }
+
   static Expression tryCastToTimestamp(Expression value) {
     return Expressions.call(DataType.TIMESTAMP, ScalarFunction.TRY_CAST, value);
   }

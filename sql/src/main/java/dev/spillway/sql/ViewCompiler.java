@@ -69,8 +69,7 @@ record ViewCompiler(UserFunctions userFunctions) {
   }
 
   /** The result is not retained, so it has a budget of its own. */
-  private Optional<ViewDefinition> tryCompile(
-      ViewDefinition view, TableDefinition table, Catalog catalog) {
+  Optional<ViewDefinition> tryCompile(ViewDefinition view, TableDefinition table, Catalog catalog) {
     Catalog context = new Catalog(catalog.nextId(), List.of(table), List.of(), catalog.functions());
     PlanningBudget.checkTime();
     try {

@@ -31,6 +31,7 @@ class LargeUnnestTest {
         "COALESCE(sizes[o + 1] - 1, o) + COALESCE(sizes[1 - o], sizes[o + 9999999999], 0)",
         "items[o].quantity",
         "CAST(COALESCE(labels['none' || CAST(o AS STRING)], labels[CAST(n AS STRING)]) AS INT)",
+        "o * POSITION(labels['1'] IN '1')",
         "o * CHAR_LENGTH(s) / CARDINALITY(sizes)",
         "IF(STARTSWITH(LOWER(s), LEFT('x', n)), o, 0) * IF(o > 700, POSITION('x' IN LOWER(s)), 1)",
         "IF(o < 0, 1 / (CHAR_LENGTH(s) - CARDINALITY(sizes)), o)"

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.TableDefinition;
+import dev.spillway.engine.plan.ViewDefinition;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The resource is the encoded catalog that release 0.2.0 planned for the statements in it. */
@@ -38,6 +41,7 @@ class PlanUpgradeTest {
           .isEqualTo(runView(PlanUpgrade.upgradeCatalog(upgraded), index))
           .isNotEqualTo(runView(stored, index));
     }
+    assertThat(Fixtures.PLANNER.refreshPlans(upgraded).views()).isEqualTo(expected.views());
   }
 
   @Test
@@ -73,5 +77,57 @@ class PlanUpgradeTest {
             Fixtures.CATALOG,
             Fixtures.expand("CREATE VIEW v AS SELECT " + output + " FROM $windows $group"));
     assertThat(PlanUpgrade.upgradeCatalog(catalog)).isEqualTo(catalog);
+  }
+
+  /** The first column compiles to the plan that an earlier release stored for the second. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SUM(LN(d) / LN(10)) | SUM(LOG(10, d)) | true
+          LN(COUNT(*)) / LN(2) | LOG2(COUNT(*)) | true
+          MAX(TO_TIMESTAMP_LTZ(b * 1000, 3)) | MAX(TO_TIMESTAMP_LTZ(b, 0)) | true
+          COUNT(*) FILTER (WHERE amount > 1) | COUNT(*) FILTER (WHERE CAST(amount AS DECIMAL(4, 2)) > 1) | true
+          MIN(LEAST(amount, 1.5)) | MIN(LEAST(CAST(amount AS DECIMAL(38, 25)), 1.5)) | true
+          SUM(CAST(amount AS DECIMAL(10, 0))) | SUM(CAST(amount AS DECIMAL)) | false
+          SUM(i) | SUM(b) | false
+          SUM(i) | SUM(unknown_column) | false
+          """)
+  void storedPlanIsReplacedIfItsTextMeansTheSame(String plan, String text, boolean isReplaced) {
+    String statement = Fixtures.expand("CREATE VIEW v AS SELECT %s AS x FROM $windows $group");
+    Catalog catalog = Fixtures.PLANNER.apply(Fixtures.CATALOG, statement.formatted(plan));
+    ViewDefinition view = catalog.views().getFirst();
+    Catalog stored =
+        new Catalog(
+            catalog.nextId(),
+            catalog.tables(),
+            List.of(view.withIdentity(view.id(), statement.formatted(text))),
+            catalog.functions());
+
+    assertThat(Fixtures.PLANNER.refreshPlans(stored))
+        .isEqualTo(
+            isReplaced
+                ? Fixtures.PLANNER.apply(Fixtures.CATALOG, statement.formatted(text))
+                : stored);
+  }
+
+  @Test
+  void computedColumnIsReplacedWithItsViews() {
+    String script =
+        Fixtures.expand(
+            """
+            CREATE TABLE events (d DOUBLE, arrival AS PROCTIME());
+            ALTER TABLE events ADD digits AS %s;
+            CREATE VIEW v AS SELECT SUM(digits) FROM $windows $group""");
+    Catalog expected = Fixtures.PLANNER.apply(Catalog.EMPTY, script.formatted("LOG(10, d)"));
+    Catalog old = Fixtures.PLANNER.apply(Catalog.EMPTY, script.formatted("LN(d) / LN(10)"));
+    TableDefinition table =
+        expected.tables().getFirst().withComputedColumns(old.tables().getFirst().computedColumns());
+
+    assertThat(
+            Fixtures.PLANNER.refreshPlans(
+                new Catalog(old.nextId(), List.of(table), old.views(), List.of())))
+        .isEqualTo(expected);
   }
 }

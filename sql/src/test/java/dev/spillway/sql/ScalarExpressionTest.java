@@ -67,6 +67,14 @@ class ScalarExpressionTest {
       SIGN(d) --> -1.0
       POWER(2, 10) + SQRT(16) + EXP(0) + LN(1) + LOG10(100) --> 1031.0
       LOG(2, 8) + LOG2(4) --> 5.0
+      FLOOR(LOG(10, 1000)) --> 3.0
+      CEIL(LOG2(536870912)) --> 29.0
+      FLOOR(LOG(3, 243)) --> 5.0
+      CEIL(LOG(5, 125)) --> 3.0
+      LOG(0.1, 0.001) + LOG(10, 0.00001) --> -2.0
+      FLOOR(LOG(10, 999)) + CEIL(LOG2(536870913)) --> 32.0
+      POSITION('b' || CASE WHEN 1 IN (1, 2) THEN 'c' END IN 'abc') --> 2
+      POSITION(LOWER('C') IN 'abc') + POSITION(CAST(POSITION('a' || 'b' IN 'ab') AS STRING) IN 'x1') --> 5
       SUBSTRING(s, -2) --> "lo"
       SUBSTRING(s, 0, 2) --> "hé"
       SUBSTRING(s, 9) --> ""

@@ -212,7 +212,7 @@ public final class ExpressionCompiler {
           NumericFunctions.bindArithmetic(function, first, arguments[arguments.length - 1], result);
       case FLOOR, CEIL, ROUND, TRUNCATE ->
           NumericFunctions.bindRounding(function, arguments, result);
-      case POWER, SQRT, EXP, LN, LOG10 ->
+      case POWER, SQRT, EXP, LN, LOG10, LOG ->
           NumericFunctions.bindDouble(function, first, arguments[arguments.length - 1], result);
       case REGEXP, REGEXP_EXTRACT, REGEXP_REPLACE -> RegexFunctions.bind(call, arguments, result);
       default -> StringFunctions.bind(function, arguments, result);

@@ -113,8 +113,23 @@ final class NumericFunctions {
       case EXP -> StrictMath.exp(x);
       case LN -> StrictMath.log(x);
       case LOG10 -> StrictMath.log10(x);
+      case LOG -> computeLogarithm(x, y);
       default -> throw new IllegalArgumentException(function + " is not a DOUBLE function");
     };
+  }
+
+  /** A quotient of two logarithms can miss an integer, which FLOOR or CEIL would then change. */
+  private static double computeLogarithm(double base, double value) {
+    checkDivisor(base != 1);
+    if (base <= 0) {
+      throw new DataException("the base of a logarithm is " + base + ", but must be positive");
+    }
+    double quotient =
+        base == 10 ? StrictMath.log10(value) : StrictMath.log(value) / StrictMath.log(base);
+    double exponent = Math.rint(quotient);
+    // A base such as 0.1 is inexact, and so are its powers.
+    double tolerance = base == Math.rint(base) ? 0 : Math.abs(exponent) * Math.ulp(value);
+    return Math.abs(StrictMath.pow(base, exponent) - value) <= tolerance ? exponent : quotient;
   }
 
   static RowFunction bindRounding(

@@ -157,5 +157,7 @@ public enum ScalarFunction {
    * (STRING, literal steps...) to STRING: the scalar that the steps select in a JSON text, or NULL.
    * A step is a STRING member name or a BIGINT index from 0.
    */
-  JSON_VALUE
+  JSON_VALUE,
+  /** (DOUBLE base, DOUBLE): the logarithm, which is an integer for a power of the base. */
+  LOG
 }

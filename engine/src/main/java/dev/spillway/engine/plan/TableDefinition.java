@@ -48,6 +48,10 @@ public record TableDefinition(
         .noneMatch(conflictingNames::contains);
   }
 
+  public TableDefinition withComputedColumns(List<NamedExpression> otherColumns) {
+    return new TableDefinition(id, name, sql, atLeastOnce, columns, otherColumns);
+  }
+
   /** Returns a copy with another id and statement. */
   public TableDefinition withIdentity(int otherId, String otherSql) {
     return new TableDefinition(otherId, name, otherSql, atLeastOnce, columns, computedColumns);

@@ -14,10 +14,16 @@ import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Applies {@link PlanUpgrade} once per cluster. An affected view switches at its next window. */
+/**
+ * Applies {@link PlanUpgrade} and then compiles the statements again, once per cluster. An affected
+ * view switches at its next window.
+ */
 final class StoredPlans {
   private static final Logger LOG = LoggerFactory.getLogger(StoredPlans.class);
-  private static final String MARKER_KEY = "plan-upgrade/0.3.0";
+  private static final String REWRITE_KEY = "plan-upgrade/0.3.0";
+  private static final String REFRESH_KEY = "plan-upgrade/0.5.0";
+  private static final Map<String, String> MARKERS =
+      Map.of(REWRITE_KEY, "applied", REFRESH_KEY, "applied");
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
   private StoredPlans() {}
@@ -26,18 +32,13 @@ final class StoredPlans {
   static void upgradePlans(LogAccess log, CatalogService catalogs) throws InterruptedException {
     while (!log.isRemoved() && log.read(StoredPlans::needsUpgrade).join()) {
       try {
-        Catalog stored =
-            log.readLatest(state -> needsUpgrade(state) ? state.getCatalog() : Catalog.EMPTY)
-                .join();
-        // Most catalogs need no change, and then the node need not load the planner.
-        if (!PlanUpgrade.upgradeCatalog(stored).equals(stored)) {
-          catalogs
-              .update(
-                  (_, catalog) -> new PlannedScript(PlanUpgrade.upgradeCatalog(catalog), Set.of()))
-              .join();
+        if (log.readLatest(StoredPlans::hasOutdatedPlans).join()) {
+          catalogs.updateWithValues(StoredPlans::createEditor).join();
           LOG.info("Corrected the plans that an earlier release stored");
+        } else {
+          // A new cluster need not load the planner.
+          var _ = log.submit(new Command.PutSystemValues(MARKERS)).join();
         }
-        var _ = log.submit(new Command.PutSystemValues(Map.of(MARKER_KEY, "applied"))).join();
         return;
       } catch (CompletionException e) {
         if (e.getCause() instanceof SqlException refusal) {
@@ -54,7 +55,22 @@ final class StoredPlans {
     }
   }
 
+  private static CatalogService.Editor createEditor(SequencerState state) {
+    boolean needsRewrite = state.getValues().getByPrefix(REWRITE_KEY).isEmpty();
+    boolean needsRefresh = needsUpgrade(state);
+    return (planner, stored) -> {
+      Catalog catalog = needsRewrite ? PlanUpgrade.upgradeCatalog(stored) : stored;
+      return new CatalogService.Edit(
+          new PlannedScript(needsRefresh ? planner.refreshPlans(catalog) : catalog, Set.of()),
+          MARKERS);
+    };
+  }
+
+  private static boolean hasOutdatedPlans(SequencerState state) {
+    return needsUpgrade(state) && !state.getCatalog().tables().isEmpty();
+  }
+
   private static boolean needsUpgrade(SequencerState state) {
-    return state.getValues().getByPrefix(MARKER_KEY).isEmpty();
+    return state.getValues().getByPrefix(REFRESH_KEY).isEmpty();
   }
 }

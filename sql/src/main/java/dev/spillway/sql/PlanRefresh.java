@@ -1,0 +1,172 @@
+package dev.spillway.sql;
+
+import dev.spillway.engine.plan.Aggregate;
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.Expression.Call;
+import dev.spillway.engine.plan.Expression.Literal;
+import dev.spillway.engine.plan.NamedExpression;
+import dev.spillway.engine.plan.ScalarFunction;
+import dev.spillway.engine.plan.TableDefinition;
+import dev.spillway.engine.plan.Unnest;
+import dev.spillway.engine.plan.ViewDefinition;
+import java.math.BigDecimal;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Replaces stored plans with what their statements compile to today. A statement can mean something
+ * else than it did, so the new plan must equal the stored one except in how it computes logarithms,
+ * converts epochs, and chooses the types of exact numbers.
+ */
+final class PlanRefresh {
+  /** Release 0.1.0 read it with a scale of 0, which its definitions keep. */
+  private static final Pattern BARE_DECIMAL =
+      Pattern.compile("(?i)\\bAS\\s+(DECIMAL|DEC|NUMERIC)\\b(?!\\s*\\()");
+
+  private static final DataType ANY_EXACT_TYPE = DataType.decimal(0, 0);
+
+  private final boolean ignoresExactTypes;
+
+  private PlanRefresh(String sql) {
+    ignoresExactTypes = !BARE_DECIMAL.matcher(sql).find();
+  }
+
+  static Catalog refreshCatalog(Catalog stored, UserFunctions userFunctions) {
+    List<TableDefinition> tables =
+        stored.tables().stream().map(table -> refreshTable(table, stored, userFunctions)).toList();
+    Catalog context = new Catalog(stored.nextId(), tables, List.of(), stored.functions());
+    ViewCompiler compiler = new ViewCompiler(userFunctions);
+    return new Catalog(
+        stored.nextId(),
+        tables,
+        stored.views().stream().map(view -> refreshView(view, context, compiler)).toList(),
+        stored.functions());
+  }
+
+  private static TableDefinition refreshTable(
+      TableDefinition stored, Catalog catalog, UserFunctions userFunctions) {
+    if (stored.computedColumns().stream()
+        .allMatch(column -> column.expression().arguments().isEmpty())) {
+      return stored;
+    }
+    Catalog empty = new Catalog(stored.id(), List.of(), List.of(), catalog.functions());
+    PlanRefresh refresh = new PlanRefresh(stored.sql());
+    try {
+      return SqlPlanner.applyScript(new CatalogEditor(userFunctions, empty, true), stored.sql())
+          .catalog()
+          .findTable(stored.name())
+          .filter(
+              table ->
+                  table.columns().equals(stored.columns())
+                      && refresh
+                          .normalizeColumns(table.computedColumns())
+                          .equals(refresh.normalizeColumns(stored.computedColumns())))
+          .map(table -> stored.withComputedColumns(table.computedColumns()))
+          .orElse(stored);
+    } catch (SqlException e) {
+      // A later release can refuse a statement whose plan keeps running.
+      return stored;
+    }
+  }
+
+  private static ViewDefinition refreshView(
+      ViewDefinition stored, Catalog catalog, ViewCompiler compiler) {
+    PlanRefresh refresh = new PlanRefresh(stored.sql());
+    return compiler
+        .tryCompile(stored, catalog.findTable(stored.tableId()).orElseThrow(), catalog)
+        .filter(
+            view ->
+                !view.equals(stored) && refresh.listParts(view).equals(refresh.listParts(stored)))
+        .orElse(stored);
+  }
+
+  /** Returns the parts of {@code view} that must not change. */
+  private List<Object> listParts(ViewDefinition view) {
+    Optional<List<Object>> ranking =
+        view.topK()
+            .map(
+                topK ->
+                    List.of(
+                        topK.partitionKeys(),
+                        topK.limit(),
+                        topK.sortKeys().stream()
+                            .map(key -> List.of(key.descending(), key.nullsFirst()))
+                            .toList()));
+    return List.of(
+        view.windowMillis(),
+        view.unnest().map(Unnest::isOuter),
+        view.aggregates().stream().map(Aggregate::function).toList(),
+        view.outputs().stream().map(NamedExpression::name).toList(),
+        ranking,
+        normalizeAll(view.listRecordExpressions()),
+        normalizeAll(view.listGroupExpressions()));
+  }
+
+  private List<NamedExpression> normalizeColumns(List<NamedExpression> columns) {
+    return columns.stream()
+        .map(column -> new NamedExpression(column.name(), normalize(column.expression())))
+        .toList();
+  }
+
+  private List<Expression> normalizeAll(List<Expression> expressions) {
+    return expressions.stream().map(this::normalize).toList();
+  }
+
+  /** The result serves only for comparisons. */
+  private Expression normalize(Expression source) {
+    Expression expression = TimeFunctions.removeClamp(source);
+    boolean ignoresType = ignoresExactTypes && Types.isExact(expression.type());
+    DataType type = ignoresType ? ANY_EXACT_TYPE : expression.type();
+    List<Expression> operands = normalizeAll(expression.arguments());
+    return switch (expression) {
+      case Literal(var _, Number value) when ignoresType ->
+          new Literal(type, new BigDecimal(value.toString()).stripTrailingZeros());
+      case Literal literal -> new Literal(type, literal.value());
+      case Expression.GroupKeyReference key -> new Expression.GroupKeyReference(type, key.index());
+      case Expression.AggregateReference aggregate ->
+          new Expression.AggregateReference(type, aggregate.index());
+      case Expression.UdfCall call -> new Expression.UdfCall(type, call.function(), operands);
+      case Call call -> normalizeCall(new Call(type, call.function(), operands), ignoresType);
+      default -> expression;
+    };
+  }
+
+  private static Expression normalizeCall(Call call, boolean ignoresType) {
+    Expression first = call.arguments().getFirst();
+    if (call.function() == ScalarFunction.LOG) {
+      return Expressions.call(
+          DataType.DOUBLE,
+          ScalarFunction.DIVIDE,
+          Expressions.call(DataType.DOUBLE, ScalarFunction.LN, call.arguments().getLast()),
+          Expressions.call(DataType.DOUBLE, ScalarFunction.LN, first));
+    }
+    if (call.function() == ScalarFunction.IN || call.function() == ScalarFunction.OR) {
+      // An earlier release split the list of an IN by the types of its literals.
+      List<Expression> terms =
+          streamDisjuncts(call).sorted(Comparator.comparingInt(Expression::hashCode)).toList();
+      return terms.size() == 1 ? terms.getFirst() : new Call(call.type(), ScalarFunction.OR, terms);
+    }
+    return ignoresType && call.function() == ScalarFunction.CAST && Types.isExact(first.type())
+        ? first
+        : call;
+  }
+
+  private static Stream<Expression> streamDisjuncts(Expression condition) {
+    return switch (condition) {
+      case Call(var _, var function, var operands) when function == ScalarFunction.OR ->
+          operands.stream().flatMap(PlanRefresh::streamDisjuncts);
+      case Call(var _, var function, var operands) when function == ScalarFunction.IN ->
+          operands.stream()
+              .skip(1)
+              .map(
+                  literal ->
+                      Expressions.callBoolean(ScalarFunction.EQUAL, operands.getFirst(), literal));
+      default -> Stream.of(condition);
+    };
+  }
+}
