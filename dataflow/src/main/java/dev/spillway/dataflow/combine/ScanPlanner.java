@@ -1,7 +1,7 @@
 package dev.spillway.dataflow.combine;
 
+import dev.spillway.engine.plan.ExpensiveCalls;
 import dev.spillway.engine.plan.Expression;
-import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.Unnest;
 import dev.spillway.engine.plan.ViewDefinition;
@@ -9,7 +9,6 @@ import dev.spillway.log.state.Slice;
 import dev.spillway.transport.Clock;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -25,10 +24,6 @@ import java.util.stream.Stream;
 final class ScanPlanner {
   /** Scans are shared again this long after the last late one. */
   private static final long SEPARATION_MILLIS = 5000;
-
-  private static final Set<ScalarFunction> REGEX_FUNCTIONS =
-      EnumSet.of(
-          ScalarFunction.REGEXP, ScalarFunction.REGEXP_EXTRACT, ScalarFunction.REGEXP_REPLACE);
 
   private final Clock clock;
   private final Map<Integer, Long> separationEndByTableId = new HashMap<>();
@@ -107,18 +102,8 @@ final class ScanPlanner {
   private static List<Expression> listExpensiveCalls(ViewDefinition view) {
     return Stream.concat(
             view.unnest().map(Unnest::collection).stream(),
-            view.listRecordExpressions().stream().flatMap(ScanPlanner::streamExpensiveCalls))
+            ExpensiveCalls.streamCalls(view.listRecordExpressions()))
         .distinct()
         .toList();
-  }
-
-  private static Stream<Expression> streamExpensiveCalls(Expression expression) {
-    boolean isExpensive =
-        expression instanceof Expression.UdfCall
-            || (expression instanceof Expression.Call call
-                && REGEX_FUNCTIONS.contains(call.function()));
-    return isExpensive
-        ? Stream.of(expression)
-        : expression.arguments().stream().flatMap(ScanPlanner::streamExpensiveCalls);
   }
 }

@@ -200,18 +200,24 @@ public final class MergeStage {
   }
 
   private GroupMerge openMerge(MergeTarget target, PendingWindow window, boolean isHedge) {
+    GroupMerge merge =
+        new GroupMerge(dependencies, target, window, selectThread(target, window), isHedge);
+    merges.put(target, merge);
+    return merge;
+  }
+
+  private Scheduler selectThread(MergeTarget target, PendingWindow window) {
     ComputeThreads threads = context.threads();
+    if (MergeTable.isExpensive(target, window)) {
+      return threads.expensive();
+    }
     boolean isShort =
         target.kind() == MergeTarget.Kind.DEAD_LETTERS
             ? window.view().isPresent()
             : window.isRanked() && window.getRowGroupCount() == 1;
-    Scheduler thread =
-        isShort
-            ? threads.rank()
-            : threads.merge().get(Math.floorMod(mergeCount++, threads.merge().size()));
-    GroupMerge merge = new GroupMerge(dependencies, target, window, thread, isHedge);
-    merges.put(target, merge);
-    return merge;
+    return isShort
+        ? threads.rank()
+        : threads.merge().get(Math.floorMod(mergeCount++, threads.merge().size()));
   }
 
   private void schedulePoll() {

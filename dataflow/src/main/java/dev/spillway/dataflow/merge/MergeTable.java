@@ -9,6 +9,7 @@ import dev.spillway.engine.ResultChunk;
 import dev.spillway.engine.ResultEncoder;
 import dev.spillway.engine.StateSize;
 import dev.spillway.engine.WindowMerger;
+import dev.spillway.engine.plan.ExpensiveCalls;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Partitioning;
 import dev.spillway.engine.plan.TypeKind;
@@ -47,6 +48,16 @@ final class MergeTable {
     this.target = target;
     this.window = window;
     work = queue.createSequence(thread, () -> size);
+  }
+
+  /** Returns whether ending the merge evaluates {@link ExpensiveCalls}. */
+  static boolean isExpensive(MergeTarget target, PendingWindow window) {
+    return target.kind() != MergeTarget.Kind.DEAD_LETTERS
+        && !window.isPane()
+        && window.view().stream()
+            .flatMap(view -> ExpensiveCalls.streamCalls(view.listGroupExpressions()))
+            .findAny()
+            .isPresent();
   }
 
   TableSize getSize() {
@@ -100,6 +111,7 @@ final class MergeTable {
         target,
         window.endMillis(),
         work,
+        isExpensive(target, window),
         getMaxInlineFinishBytes(),
         chunkBytes -> encodeChunk(expectedCount, partitioning, chunkBytes),
         onEncoded);

@@ -14,6 +14,7 @@ import java.util.PriorityQueue;
 import java.util.SequencedMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes one incarnation's results to the log, chunk by chunk. A chunk is encoded only when its
@@ -45,6 +46,7 @@ final class ResultSender {
    * A result whose merge is complete.
    *
    * @param endMillis the end of its window or pane
+   * @param isExpensive whether it is encoded on the thread of the expensive views
    * @param encoder returns the next chunk for a size in bytes. It runs in {@code tableWork}
    * @param onEncoded runs on the main loop before the last chunk is replicated
    */
@@ -52,6 +54,7 @@ final class ResultSender {
       MergeTarget target,
       long endMillis,
       ComputeQueue.Sequence tableWork,
+      boolean isExpensive,
       int maxInlineBytes,
       IntFunction<ResultChunk> encoder,
       Runnable onEncoded) {}
@@ -63,6 +66,9 @@ final class ResultSender {
   /** The transfers that wait for the limit, by output id. The first output is served next. */
   private final SequencedMap<Integer, PriorityQueue<Transfer>> queuesByOutputId =
       new LinkedHashMap<>();
+
+  /** Expensive results reserve one chunk at a time, so that they cannot hold the whole limit. */
+  private boolean hasExpensiveReservation;
 
   ResultSender(NodeContext context, int chunkBytes) {
     this.context = context;
@@ -152,24 +158,40 @@ final class ResultSender {
 
   /** Reserves each chunk's size before it is encoded, so that no new result overtakes it. */
   private void sendQueuedChunks() {
-    while (!queuesByOutputId.isEmpty() && !isAtLimit()) {
-      var first = queuesByOutputId.pollFirstEntry();
-      Transfer transfer = first.getValue().remove();
-      if (!first.getValue().isEmpty()) {
-        queuesByOutputId.putLast(first.getKey(), first.getValue());
-      }
+    Transfer next;
+    while (!isAtLimit() && (next = pollTransfer()) != null) {
+      Transfer transfer = next;
       Result result = transfer.result;
       if (new Assignment(context.getState()).isPending(result.target)) {
         pendingBytes.addAndGet(chunkBytes);
+        hasExpensiveReservation |= result.isExpensive;
         result.tableWork.submit(
             result.maxInlineBytes,
             () -> encodeChunk(result, chunkBytes),
             chunk -> {
+              hasExpensiveReservation &= !result.isExpensive;
               commitChunk(transfer, chunk);
               sendQueuedChunks();
             });
       }
     }
+  }
+
+  private @Nullable Transfer pollTransfer() {
+    for (var entry : queuesByOutputId.entrySet()) {
+      PriorityQueue<Transfer> queue = entry.getValue();
+      if (!hasExpensiveReservation || !queue.element().result.isExpensive) {
+        Transfer transfer = queue.remove();
+        int outputId = entry.getKey();
+        if (queue.isEmpty()) {
+          queuesByOutputId.remove(outputId);
+        } else {
+          queuesByOutputId.putLast(outputId, queue);
+        }
+        return transfer;
+      }
+    }
+    return null;
   }
 
   private boolean isAtLimit() {

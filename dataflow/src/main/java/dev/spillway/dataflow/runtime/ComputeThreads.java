@@ -12,9 +12,11 @@ import java.util.stream.IntStream;
  *
  * @param combine folds partials and splits them into contributions
  * @param rank merges the overall top-k views, in both stages
+ * @param expensive merges the views with expensive calls after the aggregate
  * @param merge merge and encode all other outputs
  */
-public record ComputeThreads(Scheduler combine, Scheduler rank, List<Scheduler> merge) {
+public record ComputeThreads(
+    Scheduler combine, Scheduler rank, Scheduler expensive, List<Scheduler> merge) {
   private static final int MIN_MERGE_THREAD_COUNT = 2;
   private static final int MAX_MERGE_THREAD_COUNT = 8;
 
@@ -24,6 +26,7 @@ public record ComputeThreads(Scheduler combine, Scheduler rank, List<Scheduler> 
     return new ComputeThreads(
         threadFactory.apply("combine"),
         threadFactory.apply("rank"),
+        threadFactory.apply("expensive-merge"),
         IntStream.range(0, mergeCount)
             .mapToObj(index -> threadFactory.apply("merge-" + index))
             .toList());

@@ -188,11 +188,9 @@ final class StringFunctions {
     int offset = arena.getSize();
     text.append(padsLeft ? 0 : kept);
     int paddingLength = text.countCodePoints(padding);
-    for (long missing = length - text.countCodePoints(kept);
-        missing > 0;
-        missing -= paddingLength) {
-      text.append(Utf8Slices.takeBytes(padding, text.countBytes(padding, missing)));
-    }
+    long missing = length - text.countCodePoints(kept);
+    text.appendRepeated(padding, (int) (missing / paddingLength));
+    text.append(Utf8Slices.takeBytes(padding, text.countBytes(padding, missing % paddingLength)));
     text.append(padsLeft ? kept : 0);
     result.setRaw(row, arena.getSliceFrom(offset));
   }

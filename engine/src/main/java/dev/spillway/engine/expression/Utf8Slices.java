@@ -27,6 +27,17 @@ final class Utf8Slices {
     arena.append(arena, slice);
   }
 
+  /** Appends {@code count} copies of a slice, by doubling those that it has appended. */
+  void appendRepeated(long slice, int count) {
+    int offset = arena.getSize();
+    int byteCount = count * getLength(slice);
+    arena.reserve(byteCount);
+    append(count == 0 ? 0 : slice);
+    for (int copied; (copied = arena.getSize() - offset) < byteCount; ) {
+      append(createSlice(offset, Math.min(copied, byteCount - copied)));
+    }
+  }
+
   int countCodePoints(long slice) {
     int length = getLength(slice);
     int count = length;

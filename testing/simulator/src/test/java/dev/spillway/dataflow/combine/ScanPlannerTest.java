@@ -47,4 +47,29 @@ class ScanPlannerTest {
         .extracting(ViewDefinition::name)
         .containsExactly(expected.split(" ", -1));
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "CROSS JOIN UNNEST(names) WHERE TRUE | 2",
+        "WHERE RPAD(name, 1000000, 'x') = '' | 2",
+        "WHERE RPAD(name, 10, 'x') = '' | 1"
+      })
+  void lateScanSeparatesAnExpensiveView(String clause, int expectedScanCount) {
+    String script =
+        "CREATE TABLE events (name STRING, names ARRAY<STRING>, arrival_time AS PROCTIME());"
+            + VIEW.formatted("cheap", "TRUE")
+            + VIEW.formatted("other", "TRUE").replace("WHERE TRUE", clause);
+    Catalog catalog = new SqlPlanner(getClass().getClassLoader()).apply(Catalog.EMPTY, script);
+    TablePlan plan = catalog.getTablePlan(catalog.tables().getFirst());
+    Slice slice = Slices.createOpenSlice(plan, 0, 1000);
+    plan.views().forEach(view -> Slices.addPendingWindow(slice, view));
+    ScanPlanner planner = new ScanPlanner(Clock.SYSTEM);
+
+    planner.separate(slice.tableId());
+
+    assertThat(planner.listScans(slice)).hasSize(expectedScanCount);
+  }
 }

@@ -1,0 +1,12 @@
+# N263: a slow expression after the aggregate delayed other tables
+
+**Found by** the independent limits tester, as two leads. With `REGEXP(s, '(a?){500}b')` on 12 keys of 100 KB, or `RPAD(s, 1000000, 'x')` on 2,000 keys, the views of another table were 16 s late.
+Before the aggregate, five such paddings delayed the table's plain view by 24 s.
+
+**Cause.** All views shared a node's merge threads. A padding appended one copy at a time, 10 ms for a million, and did not count as an expensive call when scans were separated.
+
+**Fix.** `ExpensiveCalls` names patterns and long paddings for both stages. A view with one after the aggregate is merged on a thread for such views, which reserves one result chunk at a time. Padding doubles its copies.
+
+**Test.** `ExpensiveViewIT` and `ScanPlannerTest.lateScanSeparatesAnExpensiveView`.
+
+**Cost and limits.** Those views use one thread per node instead of up to eight, and delay each other. The slow view itself is still late by the time of its searches, each of which has a limit.
