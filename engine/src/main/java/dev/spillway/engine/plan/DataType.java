@@ -14,6 +14,9 @@ import java.util.stream.Collectors;
 public record DataType(TypeKind kind, int precision, int scale, List<Field> fields) {
   public static final int MAX_PRECISION = 38;
 
+  /** The most digits of a DECIMAL whose every value fits in a long. */
+  public static final int MAX_LONG_PRECISION = 18;
+
   public static final DataType BOOLEAN = new DataType(TypeKind.BOOLEAN, 0, 0);
   public static final DataType INT = new DataType(TypeKind.INT, 0, 0);
   public static final DataType BIGINT = new DataType(TypeKind.BIGINT, 0, 0);
@@ -44,6 +47,10 @@ public record DataType(TypeKind kind, int precision, int scale, List<Field> fiel
 
   public static DataType decimal(int precision, int scale) {
     return new DataType(TypeKind.DECIMAL, precision, scale);
+  }
+
+  public boolean canBeWide() {
+    return precision > MAX_LONG_PRECISION;
   }
 
   /** Returns the type of the values of an ARRAY or a MAP. */

@@ -7,7 +7,7 @@ import java.math.RoundingMode;
 /** Arithmetic on unscaled decimal values. */
 public final class Decimals {
   /** Every decimal of this precision fits in a long. */
-  public static final int MAX_LONG_DIGITS = 18;
+  public static final int MAX_LONG_DIGITS = DataType.MAX_LONG_PRECISION;
 
   /** Parsing is quadratic in the length, so longer numbers are refused. */
   public static final int MAX_TEXT_LENGTH = 1000;

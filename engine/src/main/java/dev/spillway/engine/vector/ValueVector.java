@@ -51,7 +51,7 @@ public final class ValueVector {
   }
 
   public static boolean canBeWide(DataType type) {
-    return type.precision() > Decimals.MAX_LONG_DIGITS;
+    return type.canBeWide();
   }
 
   public boolean isAbsent(int row) {

@@ -4,7 +4,6 @@ import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.ViewDefinition;
-import dev.spillway.engine.vector.KeyEncoding;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -54,8 +53,7 @@ final class PartitionKeys {
       if (current.kind().isExactNumber() && type.kind().isExactNumber()) {
         changesHash |=
             current.scale() != type.scale()
-                || (next.groupKeys().size() == 1
-                    && KeyEncoding.isFixedWidth(current) != KeyEncoding.isFixedWidth(type));
+                || (next.groupKeys().size() == 1 && current.canBeWide() != type.canBeWide());
         types.set(index, current);
       }
     }
