@@ -114,8 +114,6 @@ final class Watchdog {
     long cpuNanos = threads.getThreadCpuTime(taskThread.threadId());
     long stepCount = evaluation.getStepCount();
     long stageNumber = evaluation.getStageNumber();
-    long workNumber = evaluation.getWorkNumber();
-    long stageNanos = 0;
     long initializerNanos = 0;
     long taskNanos = 0;
     long stepNanos = 0;
@@ -137,11 +135,7 @@ final class Watchdog {
       taskNanos += stepCount > 0 ? usedNanos : 0;
       long previousStageNumber = stageNumber;
       stageNumber = evaluation.getStageNumber();
-      stageNanos = stageNumber == previousStageNumber ? stageNanos + usedNanos : 0;
-      long previousWorkNumber = workNumber;
-      workNumber = evaluation.getWorkNumber();
-      boolean hasWorked = workNumber != previousWorkNumber;
-      boolean isSameStep = stageNumber == previousStageNumber && !hasWorked;
+      boolean isSameStep = stageNumber == previousStageNumber;
       stepNanos = isSameStep ? stepNanos + usedNanos : 0;
       // Unlike a deadlocked thread, a starved one uses some CPU time.
       observedStepNanos =
@@ -152,12 +146,7 @@ final class Watchdog {
         initializerNanos += usedNanos;
       }
       stepCount = evaluation.getStepCount();
-      // Before the first step, only built-in work tells a slow record from a cold JVM.
-      boolean isSlow =
-          stepCount > 0
-              ? stageNanos >= CHECK_INTERVAL_NANOS
-              : hasWorked && stageNanos >= MAX_TASK_NANOS;
-      current.reportProgress(evaluation, isSlow);
+      current.reportProgress(evaluation, stepCount > 0 && stepNanos >= CHECK_INTERVAL_NANOS);
       if (taskNanos >= MAX_TASK_NANOS) {
         current.abort(evaluation);
       }

@@ -21,7 +21,7 @@ class ExpensiveViewIT {
     String script =
         Orders.SQL
             + """
-            CREATE VIEW matches AS SELECT REGEXP(item, '(a?){500}b') AS is_match
+            CREATE VIEW searches AS SELECT REGEXP(item, '(a?){500}b') AS is_match
               FROM TABLE(TUMBLE(TABLE orders, DESCRIPTOR(arrival), INTERVAL '0.2' SECOND))
               WHERE quantity = 0 GROUP BY window_start, window_end, item;
             CREATE OR REPLACE VIEW totals AS SELECT window_start, item, SUM(quantity) AS quantity
@@ -42,7 +42,7 @@ class ExpensiveViewIT {
       Orders.sendEvents(cluster, 0, Orders.formatEvent("b", 5), "Idempotency-Key", "b");
 
       assertThat(Orders.awaitTotals(cluster, 0)).isEqualTo(Map.of("b", 5L));
-      assertThat(Orders.getTime(cluster.getAllWindows(0, "matches"), "published_to"))
+      assertThat(Orders.getTime(cluster.getAllWindows(0, "searches"), "published_to"))
           .isBeforeOrEqualTo(arrivalTime);
       cluster.killAll();
     }
