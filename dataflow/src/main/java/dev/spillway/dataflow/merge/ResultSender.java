@@ -178,20 +178,21 @@ final class ResultSender {
   }
 
   private @Nullable Transfer pollTransfer() {
-    for (var entry : queuesByOutputId.entrySet()) {
-      PriorityQueue<Transfer> queue = entry.getValue();
-      if (!hasExpensiveReservation || !queue.element().result.isExpensive) {
-        Transfer transfer = queue.remove();
-        int outputId = entry.getKey();
-        if (queue.isEmpty()) {
-          queuesByOutputId.remove(outputId);
-        } else {
-          queuesByOutputId.putLast(outputId, queue);
-        }
-        return transfer;
-      }
+    PriorityQueue<Transfer> queue =
+        queuesByOutputId.values().stream()
+            .filter(other -> !hasExpensiveReservation || !other.element().result.isExpensive)
+            .findFirst()
+            .orElse(null);
+    if (queue == null) {
+      return null;
     }
-    return null;
+    Transfer transfer = queue.remove();
+    int outputId = transfer.result.target.outputId();
+    queuesByOutputId.remove(outputId);
+    if (!queue.isEmpty()) {
+      queuesByOutputId.putLast(outputId, queue);
+    }
+    return transfer;
   }
 
   private boolean isAtLimit() {
