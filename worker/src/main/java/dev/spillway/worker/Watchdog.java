@@ -36,6 +36,9 @@ final class Watchdog {
   /** Static initializers may load large models, and run inside the first call of a UDF. */
   private static final long INITIALIZER_TIMEOUT_NANOS = MILLISECONDS.toNanos(60_000);
 
+  /** No view's task runs during a warm-up, so a longer initializer is left to the first task. */
+  private static final long WARM_UP_INITIALIZER_TIMEOUT_NANOS = MILLISECONDS.toNanos(1_000);
+
   private static final int FAILURE_EXIT_CODE = 3;
 
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
@@ -110,7 +113,8 @@ final class Watchdog {
 
   /** Blocks until {@code evaluation} is done, or one of its steps has exceeded the timeout. */
   private boolean isHung(WorkerSession current, Evaluation evaluation) {
-
+    long initializerTimeoutNanos =
+        evaluation.isTask() ? INITIALIZER_TIMEOUT_NANOS : WARM_UP_INITIALIZER_TIMEOUT_NANOS;
     long cpuNanos = threads.getThreadCpuTime(taskThread.threadId());
     long stepCount = evaluation.getStepCount();
     long stageNumber = evaluation.getStageNumber();
@@ -142,7 +146,7 @@ final class Watchdog {
           isSameStep && usedNanos == 0 ? observedStepNanos + CHECK_INTERVAL_NANOS : 0;
       if (!isSameStep) {
         initializerNanos = 0;
-      } else if (initializerNanos < INITIALIZER_TIMEOUT_NANOS && isInStaticInitializer()) {
+      } else if (initializerNanos < initializerTimeoutNanos && isInStaticInitializer()) {
         initializerNanos += usedNanos;
       }
       stepCount = evaluation.getStepCount();

@@ -82,6 +82,14 @@ public final class FaultyFunctions {
     }
   }
 
+  public static boolean useEndlessModel(String argument) {
+    return EndlessModel.IS_LOADED;
+  }
+
+  private static final class EndlessModel {
+    static final boolean IS_LOADED = perform("block");
+  }
+
   private static final class SlowModel {
     static final boolean IS_LOADED =
         Stream.of("sleep", "sleep", "sleep").allMatch(FaultyFunctions::perform);

@@ -40,7 +40,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Real executor processes against a scripted router. */
 class WorkerProcessTest {
-  static final TablePlan PLAN = compilePlan();
+  static final TablePlan PLAN = compilePlan("perform");
   private static final int UNREACHABLE_TIMEOUT_MILLIS = 600_000;
 
   @TempDir private Path directory;
@@ -293,6 +293,17 @@ class WorkerProcessTest {
     assertThat(worker.receiveWorkerMessage()).isInstanceOf(TaskCompleted.class);
   }
 
+  @Test
+  void reportsASlowStaticInitializerAsAFailureOfTheWarmUp() throws Exception {
+    Peer worker = startReadyWorker();
+
+    worker.connection.send(
+        new RouterMessage.LoadPlan(2, 10, compilePlan("useEndlessModel")).encode());
+
+    assertThat(((WorkerMessage.PlanFailed) worker.receiveWorkerMessage()).isWarmUpFailure())
+        .isTrue();
+  }
+
   private static WorkerMessage receiveOutcome(Peer worker) throws Exception {
     WorkerMessage message = worker.receiveWorkerMessage();
     return message instanceof WorkerMessage.TaskStarted ? receiveOutcome(worker) : message;
@@ -328,15 +339,16 @@ class WorkerProcessTest {
         new RouterMessage.RunTask(taskId, 1, timeoutMillis, isIsolated, List.of(range)).encode());
   }
 
-  private static TablePlan compilePlan() {
+  private static TablePlan compilePlan(String methodName) {
     String script =
         """
         CREATE TABLE events (command STRING, arrival AS PROCTIME());
-        CREATE FUNCTION perform AS 'dev.spillway.worker.FaultyFunctions.perform';
+        CREATE FUNCTION perform AS 'dev.spillway.worker.FaultyFunctions.%s';
         CREATE VIEW totals AS SELECT window_start, COUNT(*) AS event_count
         FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival), INTERVAL '1' SECOND))
         WHERE perform(command) GROUP BY window_start, window_end;
-        """;
+        """
+            .formatted(methodName);
     Catalog catalog =
         new SqlPlanner(FaultyFunctions.class.getClassLoader()).apply(Catalog.EMPTY, script);
     return catalog.getTablePlan(catalog.tables().getFirst());

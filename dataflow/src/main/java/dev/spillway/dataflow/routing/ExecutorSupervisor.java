@@ -145,7 +145,7 @@ final class ExecutorSupervisor {
     // A resident executor measures each new plan, for the scaler and the first tasks.
     boolean isWarm =
         executor.isResident ? executor.hasRunTask() && plan.isMeasured() : !executor.isCold();
-    if (!plan.isWarmUpSafe()
+    if (!plans.isWarmUpSafe(plan)
         || plan.isSlow()
         || isWarm
         || isNeededNow

@@ -48,6 +48,15 @@ final class PlanRegistry {
         && plans.values().stream().anyMatch(other -> other.getTableId() != plan.getTableId());
   }
 
+  /** The plans of one table call the same UDFs, so a failure of one applies to all. */
+  boolean isWarmUpSafe(RoutedPlan plan) {
+    return plan.callsUdf
+        ? plans.values().stream()
+            .filter(other -> other.getTableId() == plan.getTableId())
+            .allMatch(RoutedPlan::isWarmUpSafe)
+        : plan.isWarmUpSafe();
+  }
+
   Collection<RoutedPlan> getPlans() {
     return plans.values();
   }

@@ -45,6 +45,9 @@ final class RemoteExecutor {
 
   final Deque<RoutedPlan> loadingPlans = new ArrayDeque<>();
 
+  /** The tables for which it has finished a slow UDF call, which may have loaded a model. */
+  final Set<Integer> initializedTableIds = new HashSet<>();
+
   /** A retiring executor gets no more tasks. */
   boolean isRetiring;
 
@@ -315,7 +318,11 @@ final class RemoteExecutor {
   /** Removes the running attempt, and returns its ratio of elapsed time to estimated CPU time. */
   double finishAttempt(long cpuNanos, long nowNanos) {
     long elapsedNanos = getBusyNanos(nowNanos) + TASK_OVERHEAD_NANOS;
-    long expectedNanos = attempts.removeFirst().expectedNanos + TASK_OVERHEAD_NANOS;
+    Attempt attempt = attempts.removeFirst();
+    if (attempt.isSlow && attempt.task.ledger.plan.callsUdf) {
+      initializedTableIds.add(attempt.task.ledger.plan.getTableId());
+    }
+    long expectedNanos = attempt.expectedNanos + TASK_OVERHEAD_NANOS;
     double sample =
         Math.min(
             MAX_SLOWDOWN_SAMPLE * (isCold() ? COLD_SLOWDOWN : 1),

@@ -54,14 +54,21 @@ final class ResidentReservations {
     groups.forEach(group -> reserveResident(group, _ -> true));
   }
 
-  /** Retires the newest executor that is not reserved, if there are more than needed. */
+  /**
+   * Retires the newest executor that is not reserved, if there are more than needed. One that has
+   * initialized a UDF stays, because that is slow in its successor too, which would be replaced in
+   * turn.
+   */
   void retireSurplusResident(int configuredCount) {
     int residentCount = 0;
     RemoteExecutor unreserved = null;
     for (RemoteExecutor executor : pool.getExecutors()) {
       if (executor.isResident && !executor.isRetiring) {
         residentCount++;
-        unreserved = residentsByGroup.containsValue(executor) ? unreserved : executor;
+        boolean isNeeded =
+            residentsByGroup.containsValue(executor)
+                || !Collections.disjoint(executor.initializedTableIds, udfIndexByTableId.keySet());
+        unreserved = isNeeded ? unreserved : executor;
       }
     }
     if (unreserved != null && residentCount > configuredCount + getSpareCount()) {

@@ -170,6 +170,42 @@ class SlowPlanTest {
   }
 
   @Test
+  void keepsTheExecutorThatHasInitializedAUdfUntilItsTableHasNone() {
+    RouterFixture node = new RouterFixture(ONE_RESIDENT.withMaxWorkers(0), 1);
+    node.firstRecordNanos = 1_500 * MILLISECOND;
+    // As the catalog's plan does beside a separated scan, this one stays idle and fast.
+    Job idleJob = node.openJob(createUdfPlan(2, "deployed"), 0);
+    Job job = node.openJob(createUdfPlan(2), node.time.getWallMillis());
+    job.addChunk(node.createChunk(1));
+    job.flush();
+    node.time.runFor(1_000);
+    List<FakeExecutor> initialized =
+        node.getExecutors().stream().filter(FakeExecutor::isBusyWithOtherPlan).toList();
+
+    node.time.runFor(20_000);
+    assertThat(initialized).hasSize(1).isSubsetOf(node.getExecutors());
+
+    job.cancel();
+    idleJob.cancel();
+    node.time.runFor(20_000);
+    assertThat(node.getExecutors()).hasSize(1);
+  }
+
+  @Test
+  void failedWarmUpIsNotRepeatedForOtherPlansOfItsTable() {
+    RouterFixture node = new RouterFixture(ONE_RESIDENT.withMaxWorkers(0), 1);
+    node.isUdfWarmUpFatal = true;
+    int tableId = FakeCluster.PLAN.table().id();
+    node.openJob(createUdfPlan(tableId, "deployed"), 0);
+    node.time.runFor(5_000);
+
+    node.openJob(createUdfPlan(tableId, "separated"), 0);
+    node.time.runFor(5_000);
+
+    assertThat(node.exitCodesByWorkerId).hasSize(1);
+  }
+
+  @Test
   void eachOfEightTablesWithUdfsHasAnExecutor() {
     assertHangsRunConcurrently(8);
   }
@@ -220,12 +256,16 @@ class SlowPlanTest {
   }
 
   private static TablePlan createUdfPlan(int tableId) {
+    return createUdfPlan(tableId, "open");
+  }
+
+  private static TablePlan createUdfPlan(int tableId, String viewName) {
     var function = new FunctionDefinition("is_open", "Shops", "isOpen", List.of());
     var filter = new Expression.UdfCall(DataType.BOOLEAN, function, List.of());
     var view =
         new ViewDefinition(
             3,
-            "open",
+            viewName,
             "",
             tableId,
             1_000,
