@@ -39,6 +39,7 @@ final class PoisonIsolator {
   private static final int REQUIRED_EVIDENCE_COUNT = 3;
   private static final long EXIT_CODE_TIMEOUT_NANOS = SECOND;
   private static final int CALL_TIMEOUT_MILLIS = 2_000;
+  private static final int MAX_TIMEOUT_DOUBLING_COUNT = 2;
   private static final int MIN_AGE_MILLIS = 200;
   private static final int MAX_REASON_LENGTH = 300;
 
@@ -74,7 +75,7 @@ final class PoisonIsolator {
     long measuredMillis = 2 * task.ledger.plan.getLongestRecordNanos() / MILLISECOND;
     return Math.clamp(
         measuredMillis,
-        CALL_TIMEOUT_MILLIS << Math.min(2, task.reportedFailureCount),
+        CALL_TIMEOUT_MILLIS << Math.min(MAX_TIMEOUT_DOUBLING_COUNT, task.reportedFailureCount),
         Integer.MAX_VALUE);
   }
 
@@ -122,8 +123,17 @@ final class PoisonIsolator {
       task.minExecutorAgeNanos = (MIN_AGE_MILLIS + jitterMillis) * MILLISECOND;
       task.prefersResident |= !executor.isResident;
     }
-    if (attempt.isStarted && reason != null) {
-      addEvidence(attempt, reason, nowNanos);
+    if (reason != null
+        && !executor.isResident
+        && reason.contains(OutOfMemoryError.class.getName())) {
+      // A worker serves all tables, so the UDFs of others may have filled its heap.
+      task.prefersResident = true;
+      taskQueue.accept(task);
+    } else if (attempt.isStarted && reason != null) {
+      // Concurrent attempts can report the same short timeout, which a valid record may exceed.
+      boolean hadFullTimeout =
+          attempt.timeoutMillis >= CALL_TIMEOUT_MILLIS << MAX_TIMEOUT_DOUBLING_COUNT;
+      addEvidence(attempt, reason, hadFullTimeout, nowNanos);
     } else if (attempt.isStarted && executor.isResident) {
       pendingExits.add(new PendingExit(attempt, executor.workerId, nowNanos));
     } else {
@@ -156,6 +166,7 @@ final class PoisonIsolator {
         addEvidence(
             exit.attempt(),
             "the executor ended without a report, with exit code " + exitCode.getAsInt(),
+            /* isConclusive= */ true,
             nowNanos);
       } else {
         taskQueue.accept(exit.attempt().task);
@@ -178,10 +189,10 @@ final class PoisonIsolator {
     }
   }
 
-  private void addEvidence(Attempt attempt, String reason, long nowNanos) {
+  private void addEvidence(Attempt attempt, String reason, boolean isConclusive, long nowNanos) {
     Task task = attempt.task;
-    if (task.evidenceCountByViewId.merge(attempt.viewId, 1, Integer::sum)
-        < REQUIRED_EVIDENCE_COUNT) {
+    if (task.evidenceCountByViewId.merge(attempt.viewId, 1, Integer::sum) < REQUIRED_EVIDENCE_COUNT
+        || !isConclusive) {
       taskQueue.accept(task);
       return;
     }

@@ -108,8 +108,10 @@ final class ResidentReservations {
       }
     }
     groups.clear();
+    // The separated scans of the only table need no further process while none of them blocks.
+    boolean sharesOneGroup = tableIds.size() == 1 && plans.stream().noneMatch(RoutedPlan::isSlow);
     for (RoutedPlan plan : plans) {
-      boolean usesTableGroup = plan.callsUdf || tableIds.size() == 1;
+      boolean usesTableGroup = plan.callsUdf || sharesOneGroup;
       int udfIndex = usesTableGroup ? udfIndexByTableId.getOrDefault(plan.getTableId(), 0) : 0;
       plan.isolationGroup = new IsolationGroup(udfIndex, plan.isSlow());
       groups.add(plan.isolationGroup);

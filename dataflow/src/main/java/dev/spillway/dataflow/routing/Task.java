@@ -31,7 +31,9 @@ final class Task {
   /** By view id, the executors that are known to have been ended by this task's only record. */
   final Map<Integer, Integer> evidenceCountByViewId = new HashMap<>();
 
-  /** Whether a worker vanished with it. Only a resident executor's exit code shows the cause. */
+  /**
+   * Whether a worker vanished or ran out of heap with it. Only a resident executor shows the cause.
+   */
   boolean prefersResident;
 
   /** How long an executor must have been ready before it gets this task. */

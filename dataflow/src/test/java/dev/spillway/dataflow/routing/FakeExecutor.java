@@ -29,6 +29,7 @@ final class FakeExecutor implements Connection {
   enum Poison {
     EXIT,
     HANG,
+    OUT_OF_MEMORY,
     SILENT_CRASH,
     OVERSIZED
   }
@@ -155,7 +156,9 @@ final class FakeExecutor implements Connection {
     for (BatchRange range : task.ranges()) {
       long offset = range.baseOffset() + range.firstRecord();
       var poison = fixture.poisonByOffset.subMap(offset, offset + range.recordCount());
-      if (range.poisonReasons() == null && !poison.isEmpty()) {
+      if (range.poisonReasons() == null
+          && !poison.isEmpty()
+          && !(isResident && fixture.areResidentsImmune)) {
         fail(task, poison.values().iterator().next());
         return;
       }
@@ -218,6 +221,9 @@ final class FakeExecutor implements Connection {
               new WorkerMessage.TaskCompleted(
                   task.taskId(), 0, 0, 0, 0, List.of(7), ByteBuffer.allocate(0)));
       case EXIT -> replyAfter(0, new WorkerMessage.TaskFailed(task.taskId(), "exit"));
+      case OUT_OF_MEMORY ->
+          replyAfter(
+              0, new WorkerMessage.TaskFailed(task.taskId(), new OutOfMemoryError().toString()));
       case HANG ->
           replyAfter(
               (task.timeoutMillis() + 300) * MILLISECOND,

@@ -8,6 +8,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Records that end their executors. All times are virtual. */
 class PoisonTest {
@@ -137,5 +138,43 @@ class PoisonTest {
 
     assertThat(fixture.deadLetterOffsets.stream()).containsExactly(offset);
     fixture.assertExactCoverage();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2_500, 4_000, 5_000})
+  void neverMarksASlowRecordWhoseExecutorIsPaused(int pauseStartMillis) {
+    RouterFixture node = new RouterFixture(RouterConfig.forNodeCores(16).withMaxWorkers(0), 1);
+    node.nanosPerRecord = 6_500 * Nanos.MILLISECOND;
+    node.submitJob(2);
+    node.time.runFor(pauseStartMillis);
+
+    List<FakeExecutor> paused =
+        node.getExecutors().stream().filter(FakeExecutor::isRunningTask).toList();
+    paused.forEach(executor -> executor.setPaused(true));
+    node.time.runFor(3_000);
+    paused.forEach(executor -> executor.setPaused(false));
+
+    node.assertExactCoverage();
+    assertThat(node.cluster.proposedPoisonMarks).isEmpty();
+  }
+
+  /** A worker serves all tables, so the models of others can fill its heap. */
+  @Test
+  void neverMarksARecordThatExhaustsOnlyTheHeapsOfWorkers() {
+    fixture.enterBurst();
+    int offset = fixture.coveredOffsets.length() + RouterFixture.PEAK_RATE;
+    fixture.poisonByOffset.put((long) offset, FakeExecutor.Poison.OUT_OF_MEMORY);
+    fixture.areResidentsImmune = true;
+    List<FakeExecutor> residents =
+        fixture.getExecutors().stream().filter(executor -> executor.isResident).toList();
+
+    residents.forEach(resident -> resident.setPaused(true));
+    fixture.runLoad(RouterFixture.PEAK_RATE, 5_000);
+    residents.forEach(resident -> resident.setPaused(false));
+    fixture.runLoad(RouterFixture.PEAK_RATE, 5_000);
+
+    fixture.assertExactCoverage();
+    assertThat(fixture.failedTaskCount).isPositive();
+    assertThat(fixture.cluster.proposedPoisonMarks).isEmpty();
   }
 }

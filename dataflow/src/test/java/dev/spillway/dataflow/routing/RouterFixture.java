@@ -59,6 +59,7 @@ final class RouterFixture implements ResidentControl {
   boolean isWarmUpFatal;
   boolean isUdfWarmUpFatal;
   boolean isDryRun;
+  boolean areResidentsImmune;
   int poisonViewId;
 
   /** The cost of decompressing a batch for a part of its records. */

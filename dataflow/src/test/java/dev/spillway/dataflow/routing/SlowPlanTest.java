@@ -192,6 +192,22 @@ class SlowPlanTest {
   }
 
   @Test
+  void hangsOfTwoPlansDelayNoViewWithoutUdfsOfTheOnlyTable() {
+    RouterFixture node = new RouterFixture(ONE_RESIDENT.withMaxWorkers(0), 1);
+    node.otherNanosPerRecord = 3_600_000 * MILLISECOND;
+    for (String viewName : List.of("deployed", "separated")) {
+      Job job = node.openJob(createUdfPlan(FakeCluster.PLAN.table().id(), viewName), 0);
+      job.addChunk(node.createChunk(1));
+      job.close();
+      node.runLoad(NORMAL_RATE / 10.0, 1_000);
+    }
+
+    node.runLoad(NORMAL_RATE / 10.0, 8_000);
+
+    assertThat(node.getWorstDelayMillis()).isLessThan(500);
+  }
+
+  @Test
   void failedWarmUpIsNotRepeatedForOtherPlansOfItsTable() {
     RouterFixture node = new RouterFixture(ONE_RESIDENT.withMaxWorkers(0), 1);
     node.isUdfWarmUpFatal = true;
