@@ -10,3 +10,7 @@ A first attempt did so for every node, and the work never returned: the rate is 
 Of 115 handovers, 104 took the loss for a partition. A partition must now last longer for each recent leader. The median fell from 5 to 3, but 2 of 24 seeds still have 7.
 
 **Cost.** After several recent leaders, a real partial partition is relayed for longer before the leader hands over.
+
+**A second pass.** In 40 seeds, 7 had more than 6 changes, and 65 of 89 handovers still took the loss for a partition. While most of a voter's links lose packets, a peer now counts as unreachable only after 3 s.
+In 60 seeds no handover had that cause, and 2 had more than 6 changes. Most of those changes were no elections: three retransmissions in a row stall the observer's feed for 1.4 s, so that it briefly knows no leader.
+With loss on most links, a real partial partition is relayed for 2.5 s longer.

@@ -25,6 +25,12 @@ final class VoterProbes {
   /** A voter whose round trip is longer counts as unreachable. */
   private static final long MAX_ROUND_TRIP_MILLIS = 500;
 
+  /**
+   * The same while most links lose packets. A probe can then wait for several retransmissions,
+   * which another leader would not avoid.
+   */
+  private static final long MAX_LOSSY_ROUND_TRIP_MILLIS = 3_000;
+
   private record Sample(ProbeReply reply, long roundTripMillis) {}
 
   private final Clock clock;
@@ -81,10 +87,11 @@ final class VoterProbes {
   }
 
   int getOwnReachableCount() {
-    return (int)
-        replica.listOtherVoters().stream()
-            .filter(id -> getRoundTripMillis(id) <= MAX_ROUND_TRIP_MILLIS)
-            .count();
+    List<VoterId> others = replica.listOtherVoters();
+    long lossyCount = others.stream().filter(id -> getLossPenaltyMillis(id.nodeId()) > 0).count();
+    long limitMillis =
+        2 * lossyCount > others.size() ? MAX_LOSSY_ROUND_TRIP_MILLIS : MAX_ROUND_TRIP_MILLIS;
+    return (int) others.stream().filter(id -> getRoundTripMillis(id) <= limitMillis).count();
   }
 
   /** Returns how many other voters {@code id} last reported as reachable. */
