@@ -21,6 +21,7 @@ import dev.spillway.transport.Scheduler;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -89,8 +90,16 @@ public final class Dataflow {
     environment.mainLoop().repeat(MAINTENANCE_INTERVAL_MILLIS, this::runMaintenance);
   }
 
-  /** Returns whether the warm-up of every deployed plan has finished. Main loop only. */
-  public boolean isWarmedUp() {
+  /**
+   * Returns a condition that holds once the plans that are deployed now have warmed up. Later
+   * changes of the catalog do not delay it. Both are for the main loop only.
+   */
+  public BooleanSupplier createWarmUpCondition() {
+    warmUp.includeCatalog(log.getState().getCatalog());
+    return warmUp.createFinishCondition();
+  }
+
+  private boolean isWarmedUp() {
     warmUp.includeCatalog(log.getState().getCatalog());
     return warmUp.isFinished();
   }

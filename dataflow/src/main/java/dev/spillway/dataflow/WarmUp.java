@@ -20,6 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 
 /**
  * Combines, merges and encodes synthetic windows of each new table plan, so that the JIT has
@@ -102,6 +103,15 @@ final class WarmUp {
 
   boolean isFinished() {
     return unfinishedPlans.isEmpty();
+  }
+
+  /** Returns a condition that holds once the plans included so far are finished or replaced. */
+  BooleanSupplier createFinishCondition() {
+    List<TablePlan> awaitedPlans = new ArrayList<>(unfinishedPlans);
+    return () -> {
+      awaitedPlans.retainAll(unfinishedPlans);
+      return awaitedPlans.isEmpty();
+    };
   }
 
   /** Skips the remaining steps of the plans included so far. */

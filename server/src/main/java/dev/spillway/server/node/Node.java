@@ -161,7 +161,8 @@ public final class Node implements AutoCloseable {
             access.isRemoved()
                 || access.read(_ -> router.getStatus().readyResidentCount() > 0).join());
     service.setUnreadyReason(Optional.of("the merge is warming up"));
-    waitUntil(() -> access.read(_ -> dataflow.isWarmedUp()).join());
+    BooleanSupplier isWarmedUp = access.read(_ -> dataflow.createWarmUpCondition()).join();
+    waitUntil(() -> access.read(_ -> isWarmedUp.getAsBoolean()).join());
     service.setUnreadyReason(Optional.empty());
     log.getRemoval().join();
   }

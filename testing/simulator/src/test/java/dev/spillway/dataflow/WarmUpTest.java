@@ -8,15 +8,36 @@ import dev.spillway.simulator.environment.SimulatedProcess;
 import dev.spillway.simulator.environment.VirtualTime;
 import dev.spillway.sql.SqlPlanner;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 class WarmUpTest {
+  private final VirtualTime time = new VirtualTime();
+  private final SimulatedProcess process =
+      new SimulatedProcess("node", time, new SplittableRandom(1));
+  private final WarmUp warmUp = new WarmUp(process.createScheduler(DelayDistribution.NONE), 40);
+  private final SqlPlanner planner = new SqlPlanner(getClass().getClassLoader());
+
+  @Test
+  void laterPlansDoNotDelayTheFinishCondition() {
+    Catalog catalog = planner.apply(Catalog.EMPTY, createTable("first_events"));
+    warmUp.includeCatalog(catalog);
+    BooleanSupplier isFinished = warmUp.createFinishCondition();
+    assertThat(isFinished.getAsBoolean()).isFalse();
+
+    for (int index = 0; index < 10; index++) {
+      catalog = planner.apply(catalog, createTable("events_" + index));
+      warmUp.includeCatalog(catalog);
+      time.runFor(TimeUnit.MILLISECONDS.toNanos(20));
+    }
+
+    assertThat(warmUp.isFinished()).isFalse();
+    assertThat(isFinished.getAsBoolean()).isTrue();
+  }
+
   @Test
   void cancellationAffectsOnlyThePlansIncludedSoFar() {
-    VirtualTime time = new VirtualTime();
-    SimulatedProcess process = new SimulatedProcess("node", time, new SplittableRandom(1));
-    WarmUp warmUp = new WarmUp(process.createScheduler(DelayDistribution.NONE), 40);
-    SqlPlanner planner = new SqlPlanner(getClass().getClassLoader());
     Catalog catalog = planner.apply(Catalog.EMPTY, createTable("first_events"));
 
     warmUp.includeCatalog(catalog);
