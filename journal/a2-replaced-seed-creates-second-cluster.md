@@ -40,3 +40,22 @@ and `soleNodeResumesWithFewerSeedsThanBefore`. The tests of the earlier defenses
 **What no fix can cover.** Take two runs with the same command on a blank machine that receives no message. In the first, nothing else exists. In the second, the machine replaces the only seed, and the other
 nodes are down. All inputs of the process are equal, so it acts alike in both. A first start must serve, so the second serves too. The same holds for a machine that is rolled back whole, and its plain restart at that time.
 Only a different command for the first start, or a refusal to grow, separates them, and both break documented use. `onlySeedOnANewMachineCreatesNoClusterWhileTheOtherNodesAreDown` shows the case.
+
+## Faults of the record (N200)
+
+**Found by** a review of the record. In each case the seed, with an empty directory and the other nodes down, acknowledged events into a second cluster.
+
+| Case | Before | Now |
+|---|---|---|
+| The record is unreadable, damaged or behind a dangling link | It counted as absent | The node neither creates a cluster nor resumes alone. Once it has rejoined, it writes the record again |
+| The node has a new address | The record was ignored | It holds at any address |
+| The directory is that of another sole node, or of another branch | It was served, and replaced the record | Only the record's own branch or a successor can be current |
+| The record cannot be written | A warning | A sole node admits no second one. The only seed of a cluster that has already grown is not ready. Both retry |
+
+Stopping that seed was considered and dropped: it would cost a vote, and protect nothing. A founder with several seeds still only logs the failed write, because it creates a cluster only if all seeds are empty.
+
+Two further suspicions were wrong, and have tests: a restore of several nodes beside a newer record, and a restart with a new seed that is not running.
+
+**Tests.** `HostRecordTest`, of which seven cases failed before.
+
+**Cost.** A cluster of one node needs a writable `DIR.members` to grow. Whoever reuses the path of a grown cluster's seed at another address must delete the record.

@@ -181,7 +181,7 @@ public final class ReplicatedLog {
    */
   public Optional<String> getUnreadyReason() {
     return isServing()
-        ? startUpUnreadyReason
+        ? startUpUnreadyReason.or(consensus::getMissingRecordReason)
         : Optional.of(
             "the node is not in contact with the sequencer"
                 + consensus.getConflict().map(conflict -> ": " + conflict).orElse(""));

@@ -80,6 +80,7 @@ final class ClusterFile {
   private final Map<String, Long> endPositionsByName = new HashMap<>();
   private final Set<Address> loadedMemberAddresses = new HashSet<>();
   private boolean hasHadSoleMember;
+  private boolean hasLoadedBytes;
   private Content content = new Content();
 
   ClusterFile(Disk disk, Map<Integer, Address> seeds) {
@@ -97,6 +98,7 @@ final class ClusterFile {
 
   private void loadFile(String name) throws IOException {
     try (DiskFile file = disk.open(name)) {
+      hasLoadedBytes |= file.getSize() > 0;
       for (DiskRecord record : DiskRecord.readAll(file)) {
         Content loaded = Content.decode(record);
         if (loaded.members.epoch() > 0) {
@@ -109,6 +111,11 @@ final class ClusterFile {
         endPositionsByName.merge(name, (long) record.getSize(), Long::sum);
       }
     }
+  }
+
+  /** Returns whether {@link #load} has found bytes, but no intact record. */
+  boolean isDamaged() {
+    return hasLoadedBytes && endPositionsByName.isEmpty();
   }
 
   ClusterIdentity getIdentity() {
@@ -180,13 +187,18 @@ final class ClusterFile {
     }
   }
 
-  void copyFrom(ClusterFile source) throws IOException {
+  /** With {@code isForced}, writes a record even if the files already say the same. */
+  void copyFrom(ClusterFile source, boolean isForced) throws IOException {
+    long sequence = content.sequence;
     update(
         next -> {
           next.identity = source.content.identity;
           next.members = source.content.members;
           next.location = source.content.location;
         });
+    if (isForced && content.sequence == sequence) {
+      upgradeFormat();
+    }
   }
 
   void recordRecoveryOption(boolean isUsed) throws IOException {

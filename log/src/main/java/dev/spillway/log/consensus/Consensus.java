@@ -103,6 +103,11 @@ public final class Consensus implements PeerListener {
     return identities.getConflict();
   }
 
+  /** See {@link IdentityManager#getMissingRecordReason}. */
+  public Optional<String> getMissingRecordReason() {
+    return identities.getMissingRecordReason();
+  }
+
   /** See {@link IdentityManager#isClaimed}. */
   public boolean isClaimed() {
     return identities.isClaimed();

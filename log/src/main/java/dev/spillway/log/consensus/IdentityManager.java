@@ -31,6 +31,8 @@ final class IdentityManager implements ClusterDiscovery.Participant {
   /** Added to the fence timeout, after which a member that is still responsive must be running. */
   private static final long DUPLICATE_MARGIN_MILLIS = 5_000;
 
+  private static final long HOST_RECORD_RETRY_MILLIS = 1_000;
+
   private final LogConfig config;
   private final LogEnvironment environment;
   private final RandomGenerator random;
@@ -48,6 +50,8 @@ final class IdentityManager implements ClusterDiscovery.Participant {
   private boolean isGrowing;
   private long idTakenMillis;
   private boolean isDuplicate;
+  private long nextHostRecordMillis;
+  private volatile Optional<String> missingRecordReason = Optional.empty();
   private volatile boolean isClaimed;
   private volatile Optional<String> conflict = Optional.empty();
 
@@ -99,6 +103,11 @@ final class IdentityManager implements ClusterDiscovery.Participant {
     return conflict;
   }
 
+  /** See {@link HostRecord#findMissingRecordReason}. May be called from any thread. */
+  Optional<String> getMissingRecordReason() {
+    return missingRecordReason;
+  }
+
   /**
    * Returns whether this is a cluster of one node whose address another cluster counts as a member,
    * or a forced recovery of a cluster that is still running. Clients that mean the other cluster
@@ -114,6 +123,11 @@ final class IdentityManager implements ClusterDiscovery.Participant {
     }
     discovery.tick(intervalMillis, peers.hasLeader());
     selectIdentity();
+    if (hostRecord.hasFailure()
+        && hasRegistered
+        && discovery.getListeningMillis() >= nextHostRecordMillis) {
+      updateHostRecord();
+    }
     isClaimed =
         discovery.getContacts().stream()
             .anyMatch(contact -> isClaimedBy(contact) || isRunningOriginal(contact));
@@ -149,7 +163,7 @@ final class IdentityManager implements ClusterDiscovery.Participant {
     long delayMillis = isCreation ? CREATION_DELAY_MILLIS : SOLE_NODE_DELAY_MILLIS;
     if (discovery.getListeningMillis() < delayMillis
         || isWaitingForNewSeeds()
-        || !repliedIds.containsAll(hostRecord.getAwaitedMembers().keySet())
+        || hostRecord.findObstacle(repliedIds).isPresent()
         || (isCreation && (hasFoundCluster || !discovery.isSeed()))) {
       return false;
     }
@@ -245,9 +259,16 @@ final class IdentityManager implements ClusterDiscovery.Participant {
     peers.setMembership(membership);
     storeIdentity();
     file.recordMembers(MemberAddresses.of(membership));
-    hostRecord.recordMembers(config.hasFounderId() && discovery.isSeed());
+    updateHostRecord();
     isGrowing &= isAlone();
     file.recordRecoveryOption(config.isRecoveryForced());
+  }
+
+  private void updateHostRecord() {
+    boolean isFounder = config.hasFounderId() && discovery.isSeed();
+    hostRecord.recordMembers(isFounder);
+    missingRecordReason = hostRecord.findMissingRecordReason(isFounder);
+    nextHostRecordMillis = discovery.getListeningMillis() + HOST_RECORD_RETRY_MILLIS;
   }
 
   @Override
@@ -315,6 +336,9 @@ final class IdentityManager implements ClusterDiscovery.Participant {
    * An older copy of this disk would resume alone, so it must not share the grown cluster's branch.
    */
   private void startGrowth() {
+    if (!hostRecord.verifyWrite()) {
+      return;
+    }
     ClusterIdentity grown = createSuccessor(false);
     try {
       file.recordIdentity(grown, location);
@@ -397,10 +421,9 @@ final class IdentityManager implements ClusterDiscovery.Participant {
           "%s has not admitted this node; check that no running node has node.id %d"
               .formatted(own, config.nodeId()));
     }
-    if ((!file.hasJoined() || isAlone()) && !hostRecord.getAwaitedMembers().isEmpty()) {
-      return Optional.of(
-          "node.data-dir is empty or outdated, and this node's cluster also has the nodes %s; start them, or delete the directory %s and restart to abandon their data"
-              .formatted(hostRecord.getAwaitedMembers(), HostRecord.DIRECTORY_NAME));
+    Optional<String> obstacle = hostRecord.findObstacle(Set.of());
+    if ((!file.hasJoined() || isAlone()) && obstacle.isPresent()) {
+      return obstacle;
     }
     if (isWaitingForNewSeeds()) {
       return Optional.of(
@@ -420,6 +443,12 @@ final class IdentityManager implements ClusterDiscovery.Participant {
     if (isRunningOriginal(contact)) {
       return "this node does not serve, because %s is a forced recovery of %s, which still runs on node %d at %s; stop all nodes of one of the two"
           .formatted(own, contact.getIdentity(), contact.nodeId(), contact.address());
+    }
+    if (own.isNone()
+        && contact.hasLeaderIn(contact.getIdentity())
+        && !contact.announcement().isJoinable()) {
+      return "node %d at %s is the only node of %s, and admits no second one; see its log"
+          .formatted(contact.nodeId(), contact.address(), contact.getIdentity());
     }
     return "node %d at %s belongs to %s, but this node belongs to %s; check node.data-dir and cluster.seeds of both, and restart the wrong one"
         .formatted(

@@ -6,6 +6,7 @@ import dev.spillway.transport.DiskFile;
 import dev.spillway.transport.FileDisk;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -20,7 +21,10 @@ final class HostDisk implements Disk {
 
   @Override
   public List<String> listFiles() throws IOException {
-    return Files.isDirectory(directory) ? new FileDisk(directory).listFiles() : List.of();
+    // A dangling link or a failed lookup can hide a record, so it must throw.
+    boolean isAbsent =
+        Files.notExists(directory, LinkOption.NOFOLLOW_LINKS) || Files.isRegularFile(directory);
+    return isAbsent ? List.of() : new FileDisk(directory).listFiles();
   }
 
   @Override

@@ -283,7 +283,7 @@ class ClusterIdentityTest {
     cluster.assertNothingLost();
   }
 
-  private static void drainSecondNode(LogCluster cluster) {
+  static void drainSecondNode(LogCluster cluster) {
     assertThat(cluster.await(cluster.logs.get(0).submit(new Command.Drain(1)))).isTrue();
     cluster.await(cluster.logs.get(1).getRemoval());
     cluster.kill(1);
@@ -584,7 +584,7 @@ class ClusterIdentityTest {
     return cluster;
   }
 
-  private static void addNodes(LogCluster cluster, int... nodeIds) {
+  static void addNodes(LogCluster cluster, int... nodeIds) {
     IntStream.of(nodeIds).forEach(cluster::start);
     cluster.waitUntilReady();
     cluster.append(10);
@@ -598,7 +598,7 @@ class ClusterIdentityTest {
     cluster.start(nodeId);
   }
 
-  private static void restartAll(LogCluster cluster) {
+  static void restartAll(LogCluster cluster) {
     List<Integer> nodeIds = List.copyOf(cluster.logs.keySet());
     cluster.cutAllPower();
     nodeIds.forEach(cluster::start);
@@ -616,7 +616,7 @@ class ClusterIdentityTest {
         .toList();
   }
 
-  private static void assertRefused(LogCluster cluster, List<String> expectedTexts) {
+  static void assertRefused(LogCluster cluster, List<String> expectedTexts) {
     assertThat(cluster.logs.values())
         .allSatisfy(log -> assertThat(log.getUnreadyReason().orElse("")).contains(expectedTexts));
   }
