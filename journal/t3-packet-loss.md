@@ -11,6 +11,7 @@ Of 115 handovers, 104 took the loss for a partition. A partition must now last l
 
 **Cost.** After several recent leaders, a real partial partition is relayed for longer before the leader hands over.
 
-**A second pass.** In 40 seeds, 7 had more than 6 changes, and 65 of 89 handovers still took the loss for a partition. While most of a voter's links lose packets, a peer now counts as unreachable only after 3 s.
+**A second pass.** In 40 seeds, 7 had more than 6 changes, and 65 of 89 handovers still took the loss for a partition. While most of its links lose packets, the leader now takes only a round trip of 3 s for a partition.
 In 60 seeds no handover had that cause, and 2 had more than 6 changes. Most of those changes were no elections: three retransmissions in a row stall the observer's feed for 1.4 s, so that it briefly knows no leader.
+Voters must still report the strict count: in a first version, a lossy follower seemed to reach more nodes than the leader, and took over.
 With loss on most links, a real partial partition is relayed for 2.5 s longer.

@@ -60,7 +60,8 @@ final class HandoverPolicy {
     int bestCount = candidates.stream().mapToInt(probes::getReachableCount).max().orElse(0);
     List<VoterId> successors =
         candidates.stream().filter(id -> probes.getReachableCount(id) == bestCount).toList();
-    partitionMillis = bestCount > ownCount ? partitionMillis + elapsedMillis : 0;
+    partitionMillis =
+        bestCount > probes.getOwnConnectedCount() ? partitionMillis + elapsedMillis : 0;
 
     Membership membership = replica.getState().getMembership();
     boolean isCommitSlow = slowness.isSlow() && isOutlier;

@@ -87,11 +87,22 @@ final class VoterProbes {
   }
 
   int getOwnReachableCount() {
+    return countVotersWithin(MAX_ROUND_TRIP_MILLIS);
+  }
+
+  /** As {@link #getOwnReachableCount}, with the voters that only a general packet loss delays. */
+  int getOwnConnectedCount() {
     List<VoterId> others = replica.listOtherVoters();
     long lossyCount = others.stream().filter(id -> getLossPenaltyMillis(id.nodeId()) > 0).count();
-    long limitMillis =
-        2 * lossyCount > others.size() ? MAX_LOSSY_ROUND_TRIP_MILLIS : MAX_ROUND_TRIP_MILLIS;
-    return (int) others.stream().filter(id -> getRoundTripMillis(id) <= limitMillis).count();
+    return countVotersWithin(
+        2 * lossyCount > others.size() ? MAX_LOSSY_ROUND_TRIP_MILLIS : MAX_ROUND_TRIP_MILLIS);
+  }
+
+  private int countVotersWithin(long roundTripMillis) {
+    return (int)
+        replica.listOtherVoters().stream()
+            .filter(id -> getRoundTripMillis(id) <= roundTripMillis)
+            .count();
   }
 
   /** Returns how many other voters {@code id} last reported as reachable. */
