@@ -174,8 +174,8 @@ public final class ResultIndex {
         RetentionBudget.computePartBytes(totalBytes, isDeadLetters), sizes);
   }
 
-  void updateBudget(ClusterSettings settings, Membership membership) {
-    budget.updateFloor(settings, membership);
+  void updateBudget(ClusterSettings settings, Membership membership, int entryVersion) {
+    budget.updateFloor(settings, membership, entryVersion);
   }
 
   void setDiskBytes(int nodeId, long byteCount) {

@@ -37,7 +37,7 @@ final class RetentionBudget {
    * Keeps a joining node or a replaced disk from lowering the limit: a smaller disk fills and is
    * then avoided. A drain lowers it only to what the largest remaining disks allow.
    */
-  void updateFloor(ClusterSettings settings, Membership membership) {
+  void updateFloor(ClusterSettings settings, Membership membership, int entryVersion) {
     diskBytesByNodeId
         .keySet()
         .removeIf(nodeId -> membership.findByNodeId(nodeId).map(Member::isDraining).orElse(true));
@@ -45,7 +45,7 @@ final class RetentionBudget {
     if (settings.retentionBytes() != ClusterSettings.RETENTION_BYTES_FROM_DISKS) {
       floorBytes = 0;
     } else if (nodeCount < lastNodeCount && !diskBytesByNodeId.isEmpty()) {
-      floorBytes = Math.min(floorBytes, computeLargestDisksBytes());
+      floorBytes = Math.min(floorBytes, computeLargestDisksBytes(entryVersion));
     } else if (nodeCount > 0 && diskBytesByNodeId.size() == nodeCount) {
       floorBytes = computeTotalBytes(settings, membership);
     }
@@ -60,10 +60,14 @@ final class RetentionBudget {
     return lastNodeCount > 0 && diskBytesByNodeId.isEmpty();
   }
 
-  /** Returns the highest limit of any set of disks that can hold all replicas. */
-  private long computeLargestDisksBytes() {
+  /**
+   * Returns the highest limit of any set of disks, so that a small one, which may be the next to be
+   * drained, lowers nothing. Up to entry version 6, the set had to hold all replicas.
+   */
+  private long computeLargestDisksBytes(int entryVersion) {
     List<Long> sizes = diskBytesByNodeId.values().stream().sorted().toList().reversed();
-    return IntStream.rangeClosed(Math.min(sizes.size(), ChunkTable.REPLICA_COUNT), sizes.size())
+    int minCount = entryVersion > 6 ? 1 : Math.min(sizes.size(), ChunkTable.REPLICA_COUNT);
+    return IntStream.rangeClosed(minCount, sizes.size())
         .mapToLong(count -> computeEvenBytes(sizes.get(count - 1), count))
         .max()
         .orElseThrow();

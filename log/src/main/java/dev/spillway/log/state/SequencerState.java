@@ -215,7 +215,7 @@ public final class SequencerState {
     }
     windows.publishWindows(timeMillis, isReplayingVersion3(), listener);
     if (entryVersion > 4) {
-      results.updateBudget(settings, getMembership());
+      results.updateBudget(settings, getMembership(), entryVersion);
     }
     jars.deleteUnused(timeMillis, this::listUsedFunctions);
     if (isReplayingVersion3()) {

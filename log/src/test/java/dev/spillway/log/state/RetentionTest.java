@@ -155,6 +155,22 @@ class RetentionTest {
     assertThat(computeTotalBytes(sequencer)).isGreaterThanOrEqualTo(expectedBytes);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void drainsOfSeveralNodesWithSmallDisksNeverLowerTheDefaultSize(int nodeCount) {
+    SequencerFixture sequencer = createSequencerWithDisks(nodeCount);
+    long expectedBytes = computeTotalBytes(sequencer);
+    for (int nodeId = nodeCount; nodeId < nodeCount + 3; nodeId++) {
+      sequencer.changeNode();
+      sequencer.applyAsLeader(new Command.SetDiskSize(nodeId, 30));
+    }
+
+    for (int nodeId = nodeCount; nodeId < nodeCount + 3; nodeId++) {
+      sequencer.applyAsLeader(new Command.Drain(nodeId));
+      assertThat(computeTotalBytes(sequencer)).isEqualTo(expectedBytes);
+    }
+  }
+
   @Test
   void aDrainLowersTheDefaultSizeToWhatTheRemainingDisksAllow() {
     SequencerFixture sequencer = createSequencerWithDisks(4);
