@@ -281,7 +281,7 @@ final class IdentityManager implements ClusterDiscovery.Participant {
         identity,
         location.seedsHash(),
         environment.clock().getWallMillis(),
-        !identity.isNone() && isCertain && (!isAlone() || isGrowing),
+        !identity.isNone() && isCertain && (!isAlone() || isGrowing || hasOtherVoter()),
         file.hasJoined(),
         peers.hasLeader(),
         peers.listMemberAddresses().contains(receiver),
@@ -310,6 +310,16 @@ final class IdentityManager implements ClusterDiscovery.Participant {
         && file.getMemberAddresses().addresses().keySet().equals(Set.of(config.nodeId()));
   }
 
+  /**
+   * While a draining node votes, no copy of this disk can resume alone, and a node joins without a
+   * new branch. That node may be the leader, which could admit a third one to the old branch.
+   */
+  private boolean hasOtherVoter() {
+    return image.get().stream()
+        .flatMap(log -> log.getVoters().stream())
+        .anyMatch(id -> id.nodeId() != config.nodeId());
+  }
+
   private boolean isJoining(Contact contact) {
     // An empty node may have taken an earlier branch from a draining node.
     boolean isOnEarlierBranch =
@@ -318,18 +328,21 @@ final class IdentityManager implements ClusterDiscovery.Participant {
     return (!isForeign(contact) || isOnEarlierBranch)
         && hasRegistered
         && peers.getMembership().getPermanentCount() == 1
+        && image.get().filter(RaftImage::isSoleVoter).isPresent()
         && (contact.getIdentity().isNone()
             || peers.getMembership().findByNodeId(contact.nodeId()).isEmpty());
   }
 
   /** A node that is joining or draining must follow when the only other one starts a branch. */
   private boolean isGrowthOfOwnCluster(Contact contact) {
+    Set<Integer> memberIds = file.getMemberAddresses().addresses().keySet();
+    boolean isDraining = !memberIds.contains(config.nodeId());
     return network.isBound()
         && !isAlone()
         && contact.getIdentity().hasGrownFrom(network.getIdentity())
         && (!file.hasJoined()
-            || List.of(config.nodeId(), contact.nodeId())
-                .containsAll(file.getMemberAddresses().addresses().keySet()));
+            || (isDraining && memberIds.contains(contact.nodeId()))
+            || List.of(config.nodeId(), contact.nodeId()).containsAll(memberIds));
   }
 
   /**

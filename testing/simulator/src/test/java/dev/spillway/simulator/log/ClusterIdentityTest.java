@@ -8,6 +8,7 @@ import dev.spillway.simulator.environment.SimulatedDisk;
 import dev.spillway.simulator.environment.SimulatedProcess;
 import dev.spillway.transport.Disk;
 import dev.spillway.transport.DiskFile;
+import dev.spillway.transport.PeerChannel;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -280,6 +281,26 @@ class ClusterIdentityTest {
     cluster.runForMillis(1_500);
     cluster.kill(1);
 
+    cluster.assertNothingLost();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void nodeThatJoinsWhileTheDrainingSeedLeadsDoesNotSplitTheCluster(int seed) {
+    LogCluster cluster = new LogCluster(1, seed);
+    // Node 0 stays in the cluster for its input, which no dataflow consumes here.
+    cluster.append(4);
+    cluster.start(1);
+    cluster.waitUntil(() -> cluster.logs.get(1).isServing());
+    assertThat(cluster.await(cluster.logs.get(1).submit(new Command.Drain(0)))).isTrue();
+    // Node 0 then hears of node 2 before any announcement of node 1.
+    cluster.network.setChannelDelayNanos(1, PeerChannel.CONSENSUS, 1_500_000_000);
+    cluster.seeds.put(1, cluster.getAddress(1));
+
+    cluster.start(2);
+    cluster.runForMillis(5_000);
+
+    cluster.network.setChannelDelayNanos(1, PeerChannel.CONSENSUS, 0);
     cluster.assertNothingLost();
   }
 
