@@ -102,6 +102,7 @@ final class InputAppender {
   private Admission admission = (_, _) -> Decision.ADMITTED;
 
   private Optional<String> indexRefusalReason = Optional.empty();
+  private boolean isClosed;
   private long pendingBytes;
   private int pendingBatchCount;
   private long lastSealNanos;
@@ -139,6 +140,11 @@ final class InputAppender {
 
   void setIndexRefusalReason(Optional<String> reason) {
     indexRefusalReason = reason;
+  }
+
+  /** Rejects all later batches, so that this node's last cover unit can finish. */
+  void closeForDrain() {
+    isClosed = true;
   }
 
   void setAdmission(Admission admission) {
@@ -193,6 +199,8 @@ final class InputAppender {
         rejectNextArrival(
             "this node is not in contact with the sequencer"
                 + (store.isFull() ? ", and its disk is full" : ""));
+      } else if (isClosed) {
+        rejectNextArrival("this node is draining; send to another node");
       } else if (pendingBatchCount >= MAX_PENDING_BATCHES) {
         rejectNextArrival(MAX_PENDING_BATCHES + " batches are waiting for the sequencer");
       } else {

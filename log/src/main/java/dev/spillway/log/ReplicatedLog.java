@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -54,6 +55,9 @@ public final class ReplicatedLog {
    * Clients wait out an election. After this many election timeouts they are told to go elsewhere.
    */
   private static final int SERVING_TIMEOUT_FACTOR = 14;
+
+  /** A draining node accepts input for this long, while clients learn of its partitions' move. */
+  private static final long DRAIN_GRACE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final int MAX_PENDING_COMMANDS = 10_000;
 
@@ -79,6 +83,7 @@ public final class ReplicatedLog {
   private final ResultCommitter results;
   private final FeedFollower follower;
   private final AtomicLong nextProducerId;
+  private final CompletableFuture<Void> drainStart = new CompletableFuture<>();
   private boolean wasServing;
   private volatile Optional<String> startUpUnreadyReason = Optional.of("the node is starting");
 
@@ -204,6 +209,11 @@ public final class ReplicatedLog {
   /** Estimates the sequencer's present time. It is low by the time that a commit takes. */
   public long getClusterTimeMillis() {
     return follower.getClusterTimeMillis();
+  }
+
+  /** Returns a future that completes when this node learns that it is draining. */
+  public CompletableFuture<Void> getDrainStart() {
+    return drainStart;
   }
 
   /** Returns a future that completes when this node has been drained and removed. */
@@ -420,6 +430,7 @@ public final class ReplicatedLog {
       return;
     }
     link.tick();
+    closeInputIfDraining();
     if (getIncarnation() == 0) {
       // Under its first input, a cold node needs up to a second for a handshake's round trips.
       peers.connectAll(PeerChannel.CHUNKS);
@@ -439,6 +450,19 @@ public final class ReplicatedLog {
         stepRepair();
       }
       startUpUnreadyReason = findStartUpUnreadyReason();
+    }
+  }
+
+  private void closeInputIfDraining() {
+    boolean isDraining =
+        getIncarnation() != 0
+            && getState()
+                .getMembership()
+                .findByIncarnation(getIncarnation())
+                .filter(Member::isDraining)
+                .isPresent();
+    if (isDraining && drainStart.complete(null)) {
+      environment.mainLoop().schedule(DRAIN_GRACE_NANOS, appender::closeForDrain);
     }
   }
 
