@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * If a UDF call hangs or calls {@code System.exit}, it reports that and ends the process.
  *
  * <p>A report is evidence against a record, so a paused or starved process must not produce one.
- * The watchdog therefore counts CPU time and its own checks, never elapsed time.
+ * The watchdog therefore counts CPU time and its own checks, never elapsed time, and subtracts the
+ * wait for a core.
  */
 final class Watchdog {
   private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
@@ -44,6 +45,7 @@ final class Watchdog {
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final Thread taskThread = Thread.currentThread();
   private final UdfLoader udfs;
+  private final RunQueueDelay starvation = new RunQueueDelay();
 
   /** Time in blocking system calls, which the JVM does not count as waiting. */
   private final AtomicLong nativeWaitNanos = new AtomicLong();
@@ -122,7 +124,10 @@ final class Watchdog {
     long taskNanos = 0;
     long stepNanos = 0;
     long observedStepNanos = 0;
-    while (Math.max(stepNanos - initializerNanos, observedStepNanos / RUNNABLE_TIMEOUT_FACTOR)
+    starvation.reset();
+    while (Math.max(
+            stepNanos - initializerNanos - starvation.getMaxNanos(),
+            observedStepNanos / RUNNABLE_TIMEOUT_FACTOR)
         < MILLISECONDS.toNanos(evaluation.getTimeoutMillis())) {
       LockSupport.parkNanos(CHECK_INTERVAL_NANOS);
       long usedCpuNanos = threads.getThreadCpuTime(taskThread.threadId()) - cpuNanos;
@@ -144,6 +149,11 @@ final class Watchdog {
       // Unlike a deadlocked thread, a starved one uses some CPU time.
       observedStepNanos =
           isSameStep && usedNanos == 0 ? observedStepNanos + CHECK_INTERVAL_NANOS : 0;
+      if (isSameStep) {
+        starvation.takeSample(isWaiting);
+      } else {
+        starvation.reset();
+      }
       if (!isSameStep) {
         initializerNanos = 0;
       } else if (initializerNanos < initializerTimeoutNanos && isInStaticInitializer()) {

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
+import java.lang.management.ManagementFactory;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -38,6 +39,15 @@ public final class FaultyFunctions {
     if (action.equals("fail-after-shutdown-hook")) {
       failAfterShutdownHook();
     }
+    if (action.equals("compute-in-threads")) {
+      computeInThreads();
+    }
+    if (action.equals("initialize-on-full-disk")) {
+      return UnpackedLibrary.IS_LOADED;
+    }
+    if (action.equals("initialize-with-bug")) {
+      return InvalidModel.IS_LOADED;
+    }
     if (action.equals("sleep")) {
       LockSupport.parkNanos(600_000_000);
     }
@@ -69,6 +79,33 @@ public final class FaultyFunctions {
                   perform("sleep");
                 }));
     resource.join();
+  }
+
+  /** Waits for 16 threads that each take 200 ms of CPU time. */
+  private static void computeInThreads() {
+    Runnable work =
+        () -> {
+          while (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() < 200_000_000) {
+            Thread.onSpinWait();
+          }
+        };
+    Stream.generate(() -> CompletableFuture.runAsync(work, task -> new Thread(task).start()))
+        .limit(16)
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+
+  private static boolean throwFailure(RuntimeException failure) {
+    throw failure;
+  }
+
+  private static final class UnpackedLibrary {
+    static final boolean IS_LOADED =
+        throwFailure(new UncheckedIOException(new IOException("No space left on device")));
+  }
+
+  private static final class InvalidModel {
+    static final boolean IS_LOADED = throwFailure(new IllegalStateException("invalid model"));
   }
 
   private static void sendKillSignal() {

@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.spi.ToolProvider;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -304,15 +305,59 @@ class WorkerProcessTest {
         .isTrue();
   }
 
+  @Test
+  void doesNotBlameARecordForThreadsThatWaitForACore() throws Exception {
+    String status = Files.readString(Path.of("/proc/self/status"));
+    Peer worker = startReadyWorker(status.replaceAll("(?s).*Cpus_allowed_list:\\s*(\\d+).*", "$1"));
+
+    sendTask(worker, 1, 2_000, false, "compute-in-threads");
+
+    assertThat(worker.receiveWorkerMessage()).isInstanceOf(TaskCompleted.class);
+  }
+
+  @Test
+  void reportsAnInitializerWithAnInputOutputErrorAsAFailureOfThePlan() throws Exception {
+    Peer worker = startReadyWorker();
+
+    sendTask(worker, 1, UNREACHABLE_TIMEOUT_MILLIS, false, "initialize-on-full-disk");
+
+    assertThat(worker.receiveWorkerMessage())
+        .isInstanceOfSatisfying(
+            WorkerMessage.PlanFailed.class,
+            failure -> assertThat(failure.reason()).contains("No space left on device"));
+    assertExited();
+  }
+
+  @Test
+  void anotherFailedInitializerCausesDeadLettersUntilItsExecutorIsReplaced() throws Exception {
+    Peer worker = startReadyWorker();
+    sendTask(worker, 1, UNREACHABLE_TIMEOUT_MILLIS, false, "initialize-with-bug");
+    WorkerMessage outcome = worker.receiveWorkerMessage();
+    assertThat(Partials.hasDeadLetters(((TaskCompleted) outcome).partial())).isTrue();
+
+    // Each task takes 600 ms.
+    for (int taskId = 2; taskId < 15 && outcome instanceof TaskCompleted; taskId++) {
+      sendTask(worker, taskId, UNREACHABLE_TIMEOUT_MILLIS, false, "initialize-with-bug", "sleep");
+      outcome = worker.receiveWorkerMessage();
+    }
+
+    assertThat(outcome).isInstanceOf(WorkerMessage.PlanFailed.class);
+    assertExited();
+  }
+
   private static WorkerMessage receiveOutcome(Peer worker) throws Exception {
     WorkerMessage message = worker.receiveWorkerMessage();
     return message instanceof WorkerMessage.TaskStarted ? receiveOutcome(worker) : message;
   }
 
   private Peer startReadyWorker() throws Exception {
+    return startReadyWorker(null);
+  }
+
+  private Peer startReadyWorker(@Nullable String cpus) throws Exception {
     // The training run needs jars, so here this only selects the compiler options.
     command.prepareWorkers(List.of(PLAN), node.address, null);
-    process = command.startWorker(1, List.of(node.address), null);
+    process = command.startWorker(1, List.of(node.address), cpus);
     Peer worker = node.awaitWorker();
     assertThat(worker.receiveWorkerMessage()).isEqualTo(new Hello(1, ExecutorRole.OWNED));
     worker.connection.send(new RouterMessage.LoadPlan(1, 10, PLAN).encode());

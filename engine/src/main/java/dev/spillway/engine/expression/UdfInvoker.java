@@ -104,7 +104,7 @@ final class UdfInvoker implements RowFunction {
       if (cause instanceof OutOfMemoryError error) {
         throw error;
       }
-      udfs.reportFailure(function, cause);
+      udfs.reportFailure(function, e instanceof LinkageError ? e : cause);
       throw new DataException("function " + name + " threw " + cause);
     } catch (IllegalAccessException e) {
       throw new IllegalStateException("function " + name + " is not public", e);
