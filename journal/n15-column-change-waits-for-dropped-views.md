@@ -8,7 +8,11 @@
 
 **Test.** `CatalogSwitchTest.columnChangeWaitsUntilItsLastViewIsDropped` and `CatalogModelTest`.
 
-**Still open.** While such a view remains, new and replaced views wait, as their `effective_time` says. A fix needs slices that are read by two definitions of their table.
+**While such a view remains.** New and replaced views still waited. From entry version 7 on, one that reads only columns with the same name and type on both sides of the switch starts at its next boundary.
+`ViewColumns` gives it the old column indexes in the slices before the switch. Tests: `CatalogSwitchTest.newViewStartsBeforeAScheduledColumnChange`, and `CatalogModelTest`, whose views now read a column.
+
+**Limits.** A view that reads a changed column waits, since producers send that column only from the switch on: reading it earlier would give NULL, as in the attempt below.
+The switch can lie inside a window of a view that started early, which then has the old wrapper rules before it and the new ones after it, like its table.
 
 **Failed attempt.** Moving the switch to the first boundary of the remaining views changed them before their acknowledged time. The tester of the fix got a total of NULL instead of 100
 from a producer that still sent the old column.

@@ -33,7 +33,7 @@ public final class Combiner {
 
   public Combiner(TablePlan plan) {
     this.plan = plan;
-    tables = new GroupTables(plan.views());
+    tables = new GroupTables(plan);
     for (int index = 0; index < plan.views().size(); index++) {
       ViewDefinition view = plan.views().get(index);
       totalsByOutputId.put(view.id(), new Totals(tables.getTable(index), ResultBound.of(view)));

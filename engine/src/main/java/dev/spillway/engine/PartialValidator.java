@@ -16,7 +16,7 @@ public final class PartialValidator {
 
   public PartialValidator(TablePlan plan) {
     this.plan = plan;
-    emptyTables = new GroupTables(plan.views());
+    emptyTables = new GroupTables(plan);
   }
 
   /** Throws {@link FormatException} unless it is well-formed and covers {@code recordCount}. */

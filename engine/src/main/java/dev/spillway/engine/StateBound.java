@@ -46,6 +46,7 @@ public final class StateBound {
   /** Far above any heap, and low enough that sums of bounds do not overflow. */
   private static final double MAX_BYTES = 1e15;
 
+  private final TablePlan plan;
   private final List<ViewDefinition> views;
   private final List<RowGrowth> rows;
   private final Growth allViews;
@@ -119,6 +120,7 @@ public final class StateBound {
   }
 
   public StateBound(TablePlan plan) {
+    this.plan = plan;
     views = plan.views();
     rows = views.stream().map(RowGrowth::of).toList();
     allViews = Growth.forMemory(views);
@@ -167,7 +169,7 @@ public final class StateBound {
     long deadLetterBytes =
         outputs.stream().skip(views.size()).mapToLong(output -> output.state().remaining()).sum();
     List<GroupTables.SectionSize> sections =
-        new GroupTables(views).measureSections(outputs.stream().map(EncodedState::state).toList());
+        new GroupTables(plan).measureSections(outputs.stream().map(EncodedState::state).toList());
     StateSize size = ResultBound.NONE.computeSize(deadLetterBytes, 0, 0);
     for (int index = 0; index < views.size(); index++) {
       ViewDefinition view = views.get(index);

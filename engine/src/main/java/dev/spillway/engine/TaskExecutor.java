@@ -9,8 +9,9 @@ import dev.spillway.engine.batch.RecordBatchReader;
 import dev.spillway.engine.expression.EvaluationProgress;
 import dev.spillway.engine.expression.ExpressionCompiler;
 import dev.spillway.engine.json.JsonDecoder;
+import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.DataType;
-import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.EarlierColumns;
 import dev.spillway.engine.plan.LengthBound;
 import dev.spillway.engine.plan.PlanSize;
 import dev.spillway.engine.plan.TablePlan;
@@ -22,6 +23,7 @@ import dev.spillway.engine.vector.RowFailures;
 import dev.spillway.engine.vector.Selection;
 import dev.spillway.engine.vector.ValueVector;
 import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -61,11 +63,12 @@ public final class TaskExecutor {
   private final TablePlan plan;
   private final ByteArena arena = new ByteArena(64 << 10);
   private final RecordBatchReader reader = new RecordBatchReader(arena);
-  private final JsonDecoder decoder;
-  private final ValueVector arrivalTimes =
-      new ValueVector(DataType.TIMESTAMP, arena, VECTOR_CAPACITY);
-  private final Selection rows = new Selection(VECTOR_CAPACITY);
-  private final ExpressionCompiler compiler;
+  private final ValueVector arrivalTimes;
+
+  /** The first one has all columns, and the others the {@link TablePlan#earlierColumns}. */
+  private final ColumnReader[] columnReaders;
+
+  private final ColumnReader[] columnReaderByView;
   private final RecordAggregator[] views;
   private final int literalBytes;
   private final long vectorCount;
@@ -99,11 +102,13 @@ public final class TaskExecutor {
   public TaskExecutor(TablePlan plan, UdfLoader udfs, @Nullable Executor compilerThread) {
     this.plan = plan;
     callsUdf = plan.callsUdf();
-    decoder = new JsonDecoder(arena, callsUdf ? null : compilerThread);
-    decoder.declareColumns(plan.table().columns());
     vectorCount = countVectors(plan);
     vectorCapacity = Math.clamp(MAX_VECTOR_VALUE_COUNT / vectorCount, 1, VECTOR_CAPACITY);
-    compiler = new ExpressionCompiler(arena, vectorCapacity, udfs, this::bindInput);
+    arrivalTimes = new ValueVector(DataType.TIMESTAMP, arena, vectorCapacity);
+    Map<Integer, ColumnReader> readerByColumnCount =
+        createColumnReaders(udfs, callsUdf ? null : compilerThread);
+    columnReaders = readerByColumnCount.values().toArray(new ColumnReader[0]);
+    columnReaderByView = new ColumnReader[plan.views().size()];
     double rowBytes = 1;
     for (ViewDefinition view : plan.views()) {
       rowBytes += LengthBound.sumComputedBytes(view.listRecordExpressions(), 0, false);
@@ -112,12 +117,37 @@ public final class TaskExecutor {
     views = new RecordAggregator[plan.views().size()];
     for (int index = 0; index < views.length; index++) {
       ViewDefinition view = plan.views().get(index);
+      columnReaderByView[index] =
+          Objects.requireNonNull(readerByColumnCount.get(plan.getColumnCount(view)));
+      ExpressionCompiler compiler = columnReaderByView[index].compiler;
       views[index] =
           view.unnest().isPresent()
               ? new UnnestAggregator(view, compiler, textByRow, maxRowCount)
               : new ViewAggregator(view, compiler, vectorCapacity);
     }
     literalBytes = arena.getSize();
+  }
+
+  private Map<Integer, ColumnReader> createColumnReaders(
+      UdfLoader udfs, @Nullable Executor compilerThread) {
+    List<Column> columns = plan.table().columns();
+    ColumnReader first =
+        new ColumnReader(
+            columns,
+            new JsonDecoder(arena, compilerThread),
+            arrivalTimes,
+            inputs -> new ExpressionCompiler(arena, vectorCapacity, udfs, inputs));
+    Map<Integer, ColumnReader> readers = new LinkedHashMap<>(Map.of(columns.size(), first));
+    for (EarlierColumns earlier : plan.earlierColumns()) {
+      readers.put(
+          earlier.columnCount(),
+          new ColumnReader(
+              columns.subList(0, earlier.columnCount()),
+              new JsonDecoder(arena, compilerThread),
+              arrivalTimes,
+              inputs -> first.compiler.createSibling(vectorCapacity, inputs, null)));
+    }
+    return readers;
   }
 
   private static long countVectors(TablePlan plan) {
@@ -131,7 +161,8 @@ public final class TaskExecutor {
   /** Estimates the memory that this executor holds between tasks, without its plan. */
   public long estimateIdleBytes() {
     return vectorCount * vectorCapacity * BYTES_PER_VECTOR_VALUE
-        + (vectorCount + plan.table().columns().size()) * BYTES_PER_EVALUATOR
+        + (vectorCount + (long) columnReaders.length * plan.table().columns().size())
+            * BYTES_PER_EVALUATOR
         + arena.getArray().length;
   }
 
@@ -142,7 +173,7 @@ public final class TaskExecutor {
 
   /** Returns the progress of the running task. An aborted task returns an empty buffer. */
   public EvaluationProgress getProgress() {
-    return compiler.getProgress();
+    return columnReaders[0].compiler.getProgress();
   }
 
   /** Sets the clock of {@link #getRereadNanos}. */
@@ -272,18 +303,18 @@ public final class TaskExecutor {
     if (text == RecordBatchReader.NULL_VALUE) {
       return "record value is null";
     }
-    try {
-      decoder.decode(text, rowCount);
-      return null;
-    } catch (DataException e) {
-      return e.getReason();
+    boolean isValid = false;
+    for (ColumnReader columnReader : columnReaders) {
+      isValid |= columnReader.decodeRecord(text, rowCount);
     }
+    return isValid ? null : columnReaders[0].getReason(rowCount);
   }
 
   /** Runs every view over the decoded rows, then truncates the arena to {@code retainedBytes}. */
   private void aggregateRows(List<BatchRange> ranges, TaskOutput output, int retainedBytes) {
-    rows.selectAll(rowCount);
-    compiler.startBatch();
+    for (ColumnReader columnReader : columnReaders) {
+      columnReader.startBatch(rowCount);
+    }
     getProgress().setPoisonReasons(poisonReasons);
     int decodedBytes = arena.getSize();
     for (int viewIndex = 0;
@@ -291,7 +322,9 @@ public final class TaskExecutor {
         viewIndex++) {
       // Whether a view has enough memory must not depend on the views before it.
       if (arena.getSize() - decodedBytes > MAX_SHARED_STRING_BYTES) {
-        compiler.releaseStrings(decodedBytes);
+        for (ColumnReader columnReader : columnReaders) {
+          columnReader.compiler.releaseStrings(decodedBytes);
+        }
       }
       aggregateView(ranges, output, viewIndex);
       output.updateTableBytes(viewIndex);
@@ -315,9 +348,12 @@ public final class TaskExecutor {
       return;
     }
     getProgress().startView(viewId);
+    ColumnReader columnReader = columnReaderByView[viewIndex];
+    Selection rows = columnReader.rows;
     RowFailures failures = views[viewIndex].aggregate(rows, output.getTables(), viewIndex);
-    for (int row = 0; row < rowCount && !failures.isEmpty(); row++) {
-      String reason = failures.getReason(row);
+    for (int row = 0; row < rowCount && (!failures.isEmpty() || rows.count < rowCount); row++) {
+      String invalidReason = columnReader.getReason(row);
+      String reason = invalidReason == null ? failures.getReason(row) : invalidReason;
       if (reason != null) {
         rejectRow(ranges, output, row, viewIndex, reason);
       }
@@ -332,7 +368,7 @@ public final class TaskExecutor {
           && !poisonReasons.containsKey(otherId)
           && views[viewIndex] instanceof ViewAggregator view) {
         getProgress().startView(otherId);
-        view.addEmptyGroups(rows, tables, viewIndex);
+        view.addEmptyGroups(columnReaderByView[viewIndex].rows, tables, viewIndex);
         return;
       }
     }
@@ -349,15 +385,5 @@ public final class TaskExecutor {
     return text == RecordBatchReader.NULL_VALUE
         ? null
         : ByteBuffer.wrap(arena.getArray(), ByteArena.getOffset(text), ByteArena.getLength(text));
-  }
-
-  private ValueVector bindInput(Expression reference) {
-    if (reference instanceof Expression.ColumnReference column) {
-      return decoder.bindColumn(plan.table().columns().get(column.index()), vectorCapacity);
-    }
-    if (reference != Expression.Variable.ARRIVAL_TIME) {
-      throw new IllegalArgumentException(reference + " is not valid in a record expression");
-    }
-    return arrivalTimes;
   }
 }

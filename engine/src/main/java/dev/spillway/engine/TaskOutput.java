@@ -35,7 +35,7 @@ final class TaskOutput {
   TaskOutput(TablePlan plan, long maxBytes) {
     this.maxBytes = maxBytes;
     this.plan = plan;
-    tables = new GroupTables(plan.views());
+    tables = new GroupTables(plan);
     tableBytesByView = new long[plan.views().size()];
   }
 

@@ -2,7 +2,6 @@ package dev.spillway.sql;
 
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Column;
-import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
@@ -13,7 +12,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.apache.calcite.util.Litmus;
 import org.apache.flink.sql.parser.ddl.view.SqlCreateView;
 
@@ -62,7 +60,12 @@ record ViewCompiler(UserFunctions userFunctions) {
     // A text may fail only because a function has changed its types together with the table.
     boolean hasSameFunctions = view.listFunctions().allMatch(catalog.functions()::contains);
     if (tryCompile(view, bound, catalog)
-        .map(compiled -> !listColumnIndexes(compiled).equals(listColumnIndexes(view)))
+        .map(
+            compiled ->
+                !compiled
+                    .streamColumnIndexes()
+                    .toList()
+                    .equals(view.streamColumnIndexes().toList()))
         .orElse(hasSameFunctions)) {
       throw new SqlException("its stored text reads other columns than its running plan");
     }
@@ -105,18 +108,5 @@ record ViewCompiler(UserFunctions userFunctions) {
             .toList();
     return new TableDefinition(
         table.id(), table.name(), table.sql(), table.atLeastOnce(), columns, computedColumns);
-  }
-
-  private static List<Integer> listColumnIndexes(ViewDefinition view) {
-    return view.listRecordExpressions().stream()
-        .flatMap(ViewCompiler::streamColumnIndexes)
-        .distinct()
-        .toList();
-  }
-
-  private static Stream<Integer> streamColumnIndexes(Expression expression) {
-    return expression instanceof Expression.ColumnReference column
-        ? Stream.of(column.index())
-        : expression.arguments().stream().flatMap(ViewCompiler::streamColumnIndexes);
   }
 }

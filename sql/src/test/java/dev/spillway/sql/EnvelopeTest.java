@@ -3,7 +3,10 @@ package dev.spillway.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.EarlierColumns;
+import dev.spillway.engine.plan.TablePlan;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -211,5 +214,37 @@ class EnvelopeTest {
         catalog.getTablePlan(catalog.tables().getFirst()),
         LocalPipeline.encode(List.of(record.replace('\'', '"'))),
         0);
+  }
+
+  @Test
+  void openWindowKeepsTheColumnsThatDecideWhatIsAWrapper() {
+    String view =
+        Fixtures.expand("CREATE VIEW %s AS SELECT k, COUNT(*) AS n FROM $windows $group, k;");
+    Catalog catalog =
+        Fixtures.PLANNER.apply(
+            Catalog.EMPTY,
+            "CREATE TABLE events (k INT, arrival AS PROCTIME());"
+                + "ALTER TABLE events ADD (coupon STRING, data ROW<k INT>);"
+                + view.formatted("earlier")
+                + view.formatted("later"));
+    EarlierColumns earlier = new EarlierColumns(1, List.of(catalog.views().getFirst().id()));
+    TablePlan plan = new TablePlan(catalog.tables().getFirst(), catalog.views(), List.of(earlier));
+    List<String> records =
+        List.of(
+            "{\"k\": 1, \"properties\": {\"coupon\": \"X\"}}",
+            "{\"data\": {\"k\": 2}}",
+            "{\"k\": 3}",
+            "invalid");
+
+    LocalPipeline pipeline = new LocalPipeline(plan, LocalPipeline.encode(records), 1);
+
+    assertThat(pipeline.finishView(0).rows())
+        .containsExactlyInAnyOrder("{\"k\":1,\"n\":1}", "{\"k\":3,\"n\":1}");
+    assertThat(pipeline.finishView(1).rows())
+        .containsExactlyInAnyOrder("{\"k\":null,\"n\":1}", "{\"k\":3,\"n\":1}");
+    assertThat(pipeline.finishView(0).deadLetterCount()).isEqualTo(2);
+    assertThat(pipeline.finishDeadLetters().rows())
+        .map(row -> row.replaceFirst(".*\"view\":(.*?),.*\"offset\":(\\d+).*", "$1 $2"))
+        .containsExactlyInAnyOrder("\"later\" 0", "\"earlier\" 1", "null 3");
   }
 }

@@ -93,8 +93,7 @@ final class ScanPlanner {
       outputIds.add(-slice.tableId());
     }
     TablePlan whole = slice.plan();
-    TablePlan plan =
-        views.size() == whole.views().size() ? whole : new TablePlan(whole.table(), views);
+    TablePlan plan = views.size() == whole.views().size() ? whole : whole.withViews(views);
     return new Scan(plan, outputIds, expensiveViewIds);
   }
 

@@ -4,6 +4,7 @@ import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.vector.Selection;
 import dev.spillway.engine.vector.ValueVector;
@@ -35,7 +36,8 @@ public final class GroupTables {
    */
   public record SectionSize(int groupCount, long byteCount, long maxTextBytes) {}
 
-  public GroupTables(List<ViewDefinition> views) {
+  public GroupTables(TablePlan plan) {
+    List<ViewDefinition> views = plan.views();
     tables = new GroupTable[views.size()];
     keyOwnerByView = new int[tables.length];
     rowGroupsByView = new int[tables.length][];
@@ -43,7 +45,9 @@ public final class GroupTables {
     for (int index = 0; index < tables.length; index++) {
       ViewDefinition view = views.get(index);
       Integer owner =
-          canShareKeys(view) ? ownerByGrouping.putIfAbsent(encodeGrouping(view), index) : null;
+          canShareKeys(view)
+              ? ownerByGrouping.putIfAbsent(encodeGrouping(plan, view), index)
+              : null;
       keyOwnerByView[index] = owner == null ? index : owner;
       tables[index] = owner == null ? new GroupTable(view) : tables[owner].shareKeys(view);
     }
@@ -156,8 +160,8 @@ public final class GroupTables {
   }
 
   /** Encodings are compared because the first equals of a record class delays a new worker. */
-  private static ByteBuffer encodeGrouping(ViewDefinition view) {
-    WireWriter writer = new WireWriter();
+  private static ByteBuffer encodeGrouping(TablePlan plan, ViewDefinition view) {
+    WireWriter writer = new WireWriter().writeVarInt(plan.getColumnCount(view));
     view.filter().writeTo(writer);
     writer.writeList(view.groupKeys(), Expression::writeTo);
     view.getDistributionKeys().forEach(writer::writeVarInt);

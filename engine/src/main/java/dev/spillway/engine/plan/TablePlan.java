@@ -4,10 +4,36 @@ import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import java.util.List;
 
-/** A table with the views that share its scan: everything that a worker needs. */
-public record TablePlan(TableDefinition table, List<ViewDefinition> views) {
+/**
+ * A table with the views that share its scan: everything that a worker needs.
+ *
+ * @param earlierColumns a record is a dead letter of the table only if it is invalid with each of
+ *     these too. So all scans of a slice have all of them
+ */
+public record TablePlan(
+    TableDefinition table, List<ViewDefinition> views, List<EarlierColumns> earlierColumns) {
   public TablePlan {
     views = List.copyOf(views);
+    earlierColumns = List.copyOf(earlierColumns);
+  }
+
+  public TablePlan(TableDefinition table, List<ViewDefinition> views) {
+    this(table, views, List.of());
+  }
+
+  /** Returns the plan of a scan for some of the views. */
+  public TablePlan withViews(List<ViewDefinition> selectedViews) {
+    return new TablePlan(table, selectedViews, earlierColumns);
+  }
+
+  /** Returns how many of the table's columns are declared for {@code view}. */
+  public int getColumnCount(ViewDefinition view) {
+    for (EarlierColumns columns : earlierColumns) {
+      if (columns.viewIds().contains(view.id())) {
+        return columns.columnCount();
+      }
+    }
+    return table.columns().size();
   }
 
   public boolean callsUdf() {
@@ -25,6 +51,7 @@ public record TablePlan(TableDefinition table, List<ViewDefinition> views) {
     writer.writeByte(PlanEncoding.VERSION);
     table.writeTo(writer);
     writer.writeList(views, ViewDefinition::writeTo);
+    writer.writeList(earlierColumns, EarlierColumns::writeTo);
   }
 
   public static TablePlan readFrom(WireReader reader) {
@@ -33,6 +60,8 @@ public record TablePlan(TableDefinition table, List<ViewDefinition> views) {
 
   private static TablePlan readFields(WireReader reader) {
     return new TablePlan(
-        TableDefinition.readFrom(reader), reader.readList(ViewDefinition::readFrom));
+        TableDefinition.readFrom(reader),
+        reader.readList(ViewDefinition::readFrom),
+        reader.getVersion() > 2 ? reader.readList(EarlierColumns::readFrom) : List.of());
   }
 }

@@ -112,6 +112,20 @@ public record ViewDefinition(
     return expressions;
   }
 
+  /** Returns the index of each column that it reads, in the order of their first use. */
+  public Stream<Integer> streamColumnIndexes() {
+    return streamColumnIndexes(listRecordExpressions()).distinct();
+  }
+
+  private static Stream<Integer> streamColumnIndexes(List<Expression> roots) {
+    return roots.stream()
+        .flatMap(
+            root ->
+                root instanceof Expression.ColumnReference column
+                    ? Stream.of(column.index())
+                    : streamColumnIndexes(root.arguments()));
+  }
+
   /** Returns the function of each UDF call. */
   public Stream<FunctionDefinition> listFunctions() {
     return listRecordExpressions().stream().flatMap(Expression::listFunctions);

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -19,12 +20,16 @@ import java.util.stream.Stream;
  * <p>A view switches at the first time that lies after its windows with input and after every slice
  * of its tables, and that is a boundary of both its old and its new windows. A version that is
  * scheduled to start before that time still does. A view refers to columns by index, so a table
- * whose columns are not merely extended switches together with all of its views.
+ * whose columns are not merely extended switches together with all of its views. A later change of
+ * a view waits for that switch only if it reads a column that is not in effect yet.
  */
 final class CatalogSwitch {
   private static final Duration MAX_PERIOD = Duration.ofDays(1);
 
   private final Map<Integer, TableInput> tables;
+  private final Map<Integer, OutputState> outputs;
+  private final Catalog current;
+  private final Catalog next;
   private final ClusterSettings settings;
   private final long nowMillis;
 
@@ -39,7 +44,8 @@ final class CatalogSwitch {
 
   private final List<ViewChange> separateChanges = new ArrayList<>();
 
-  private record ViewChange(OutputState output, ViewDefinition view, long earliestMillis) {
+  private record ViewChange(
+      OutputState output, ViewDefinition view, long earliestMillis, boolean isEarly) {
     /** Returns the length of the version at {@code timeMillis}, and the new one. */
     Stream<Long> getWindowLengths(long timeMillis) {
       return Stream.of(output.getVersion(timeMillis).windowMillis(), view.windowMillis());
@@ -56,6 +62,9 @@ final class CatalogSwitch {
       int entryVersion) {
     this.entryVersion = entryVersion;
     this.tables = tables;
+    this.outputs = outputs;
+    this.current = current;
+    this.next = next;
     this.settings = settings;
     this.nowMillis = nowMillis;
     for (TableDefinition table : current.tables()) {
@@ -70,9 +79,9 @@ final class CatalogSwitch {
       }
       if (redefinedTables.stream()
           .anyMatch(table -> table.id() == view.tableId() || output.readsTable(table.id()))) {
-        jointChanges.add(createChange(output, view, getEarliestJointSwitch()));
+        jointChanges.add(createChange(output, view, getEarliestJointSwitch(), false));
       } else if (!output.getLatestVersion().getValue().view().equals(Optional.of(view))) {
-        separateChanges.add(createChange(output, view, 0));
+        separateChanges.add(createChange(output, view, 0, canStartEarly(view)));
       }
     }
   }
@@ -93,6 +102,9 @@ final class CatalogSwitch {
   }
 
   void apply() {
+    if (entryVersion > 6) {
+      current.tables().forEach(this::retainColumnsOfOpenWindows);
+    }
     for (ViewChange change : separateChanges) {
       switchTogether(List.of(change));
     }
@@ -102,11 +114,56 @@ final class CatalogSwitch {
     }
   }
 
+  /** Added columns take effect at once, except in the windows that have input. */
+  private void retainColumnsOfOpenWindows(TableDefinition table) {
+    TableInput input = Objects.requireNonNull(tables.get(table.id()));
+    long lastInputMillis = input.getLastSliceEnd() - 1;
+    int columnCount = table.columns().size();
+    boolean isExtended =
+        next.findTable(table.id())
+            .filter(other -> other.columns().size() > columnCount && other.extendsColumnsOf(table))
+            .isPresent();
+    if (isExtended && input.findReplacedDefinition(lastInputMillis).isEmpty()) {
+      for (OutputState output : outputs.values()) {
+        if (output.getId() > 0 && output.takesInput(table.id(), lastInputMillis)) {
+          input
+              .getViewColumns()
+              .retainColumns(output.getId(), output.getWindowEnd(lastInputMillis), columnCount);
+        }
+      }
+    }
+  }
+
+  private boolean canStartEarly(ViewDefinition view) {
+    TableInput input = tables.get(view.tableId());
+    return entryVersion > 6
+        && input != null
+        && input.canStartEarly(view, next.findTable(view.tableId()).orElseThrow(), nowMillis);
+  }
+
+  private void updateEarlyVersions(ViewChange change, long switchMillis) {
+    ViewDefinition view = change.view;
+    tables
+        .values()
+        .forEach(input -> input.getViewColumns().endEarlyVersions(view.id(), switchMillis));
+    TableInput input = tables.get(view.tableId());
+    if (input != null && change.isEarly && switchMillis < input.getColumnSwitchMillis()) {
+      input
+          .getViewColumns()
+          .addEarlyVersion(
+              view,
+              next.findTable(view.tableId()).orElseThrow(),
+              switchMillis,
+              input.getColumnSwitchMillis());
+    }
+  }
+
   /** Returns the time of the switch. */
   private long switchTogether(List<ViewChange> changes) {
     long switchMillis = findSwitchMillis(changes).orElseThrow();
     for (ViewChange change : changes) {
       OutputState output = change.output;
+      updateEarlyVersions(change, switchMillis);
       if (entryVersion > 4) {
         output.switchVersion(
             switchMillis,
@@ -157,12 +214,15 @@ final class CatalogSwitch {
         .orElse(0);
   }
 
-  private ViewChange createChange(OutputState output, ViewDefinition view, long minMillis) {
-    long earliestMillis = Math.max(getFirstFreeMillis(output), getEarliestSwitch(view.tableId()));
+  private ViewChange createChange(
+      OutputState output, ViewDefinition view, long minMillis, boolean isEarly) {
+    IntToLongFunction getEarliest = isEarly ? this::getLastSliceEnd : this::getEarliestSwitch;
+    long earliestMillis =
+        Math.max(getFirstFreeMillis(output), getEarliest.applyAsLong(view.tableId()));
     for (OutputState.Version version : output.getVersions()) {
-      earliestMillis = Math.max(earliestMillis, getEarliestSwitch(version.tableId()));
+      earliestMillis = Math.max(earliestMillis, getEarliest.applyAsLong(version.tableId()));
     }
-    return new ViewChange(output, view, Math.max(earliestMillis, minMillis));
+    return new ViewChange(output, view, Math.max(earliestMillis, minMillis), isEarly);
   }
 
   /** Returns the start of the first window that has not ended, after all that have input. */
@@ -171,6 +231,11 @@ final class CatalogSwitch {
     return entryVersion > 4 && !output.getPendingWindows().isEmpty()
         ? Math.max(startMillis, output.getPendingWindows().lastEntry().getValue().endMillis())
         : startMillis;
+  }
+
+  private long getLastSliceEnd(int tableId) {
+    TableInput table = tables.get(tableId);
+    return table == null ? 0 : table.getLastSliceEnd();
   }
 
   private long getEarliestSwitch(int tableId) {

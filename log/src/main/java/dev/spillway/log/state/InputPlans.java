@@ -32,6 +32,7 @@ public final class InputPlans {
     long firstMillis = Math.max(state.getTimeMillis(), input.getLastSliceEnd());
     NavigableSet<Long> times = new TreeSet<>(List.of(firstMillis));
     windows.streamSwitchTimes(tableId).forEach(times::add);
+    input.getViewColumns().streamEndTimes().forEach(times::add);
     for (long timeMillis : times.tailSet(firstMillis)) {
       TablePlan plan =
           windows.createSlice(tableId, input, state.getCatalog(), timeMillis, false).plan();
@@ -67,6 +68,8 @@ public final class InputPlans {
   }
 
   private static boolean containsPlan(TablePlan whole, TablePlan part) {
-    return whole.table().extendsColumnsOf(part.table()) && whole.views().containsAll(part.views());
+    return whole.table().extendsColumnsOf(part.table())
+        && whole.earlierColumns().equals(part.earlierColumns())
+        && whole.views().containsAll(part.views());
   }
 }

@@ -104,8 +104,7 @@ public final class Slice {
   void removeCompleteViews() {
     Set<Integer> pendingIds = listPendingOutputIds();
     plan =
-        new TablePlan(
-            plan.table(),
+        plan.withViews(
             plan.views().stream().filter(view -> pendingIds.contains(view.id())).toList());
   }
 

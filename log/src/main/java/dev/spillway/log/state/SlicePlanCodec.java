@@ -3,6 +3,7 @@ package dev.spillway.log.state;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.EarlierColumns;
 import dev.spillway.engine.plan.TablePlan;
 import java.util.HashMap;
 import java.util.List;
@@ -24,6 +25,7 @@ final class SlicePlanCodec {
           Catalog next = new Catalog(0, List.of(plan.table()), plan.views(), List.of());
           CatalogChange.between(basesByTableId.getOrDefault(tableId, catalog), next)
               .writeTo(output.writeVarInt(tableId));
+          output.writeList(plan.earlierColumns(), EarlierColumns::writeTo);
           basesByTableId.put(tableId, next);
         });
   }
@@ -39,7 +41,10 @@ final class SlicePlanCodec {
           Catalog next =
               CatalogChange.readFrom(input).applyTo(basesByTableId.getOrDefault(tableId, catalog));
           basesByTableId.put(tableId, next);
-          return new TablePlan(next.tables().getFirst(), next.views());
+          return new TablePlan(
+              next.tables().getFirst(),
+              next.views(),
+              input.getVersion() > 6 ? input.readList(EarlierColumns::readFrom) : List.of());
         });
   }
 }

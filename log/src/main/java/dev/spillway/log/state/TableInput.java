@@ -2,13 +2,17 @@ package dev.spillway.log.state;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.engine.plan.ViewDefinition;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +23,7 @@ final class TableInput {
   /** Replaced definitions with other columns, by the time until which slices use them. */
   private final NavigableMap<Long, TableDefinition> replacedDefinitions = new TreeMap<>();
 
+  private final ViewColumns viewColumns = new ViewColumns();
   private long lastSliceEnd;
   private long planVersion;
   private @Nullable Slice openSlice;
@@ -60,6 +65,24 @@ final class TableInput {
     return Math.max(lastSliceEnd, getColumnSwitchMillis());
   }
 
+  /**
+   * Returns whether {@code view}, which is compiled for {@code latest}, need not wait for that
+   * definition, because the columns that it reads are in effect already.
+   */
+  boolean canStartEarly(ViewDefinition view, TableDefinition latest, long nowMillis) {
+    Collection<TableDefinition> pending =
+        replacedDefinitions.tailMap(Math.max(lastSliceEnd, nowMillis), false).values();
+    if (pending.isEmpty()) {
+      return false;
+    }
+    Collection<Column> columns = ViewColumns.getUsedColumns(view, latest).values();
+    return pending.stream().allMatch(table -> Set.copyOf(table.columns()).containsAll(columns));
+  }
+
+  ViewColumns getViewColumns() {
+    return viewColumns;
+  }
+
   /** Returns the time until which slices use a replaced definition, or 0. */
   long getColumnSwitchMillis() {
     return replacedDefinitions.isEmpty() ? 0 : replacedDefinitions.lastKey();
@@ -91,6 +114,7 @@ final class TableInput {
     openSlice = slice;
     lastSliceEnd = Math.max(lastSliceEnd, slice.endMillis());
     replacedDefinitions.headMap(slice.startMillis(), true).clear();
+    viewColumns.removeEnded(slice.startMillis());
   }
 
   static TableInput readFrom(WireReader reader) {
@@ -101,6 +125,9 @@ final class TableInput {
       input.replacedDefinitions.put(reader.readVarLong(), TablePlan.readFrom(reader).table());
     }
     input.planVersion = reader.getVersion() < 5 ? 0 : reader.readVarLong();
+    if (reader.getVersion() > 6) {
+      input.viewColumns.restore(reader);
+    }
     return input;
   }
 
@@ -112,5 +139,6 @@ final class TableInput {
         (endMillis, table) ->
             new TablePlan(table, List.of()).writeTo(writer.writeVarLong(endMillis)));
     writer.writeVarLong(planVersion);
+    viewColumns.writeTo(writer);
   }
 }

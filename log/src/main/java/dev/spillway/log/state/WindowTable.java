@@ -174,7 +174,17 @@ public final class WindowTable {
     for (ViewDefinition view : catalog.views()) {
       if (!outputs.containsKey(view.id())) {
         OutputState.Version version = OutputState.Version.forView(view, settings);
-        addOutput(view.id(), view.name(), version, nowMillis);
+        TableDefinition table = catalog.findTable(view.tableId()).orElseThrow();
+        TableInput input = Objects.requireNonNull(tables.get(table.id()));
+        if (entryVersion > 6 && input.canStartEarly(view, table, nowMillis)) {
+          long startMillis = version.getFirstWindowStart(input.getLastSliceEnd(), nowMillis);
+          outputs.put(view.id(), new OutputState(view.id(), view.name(), version, startMillis));
+          input
+              .getViewColumns()
+              .addEarlyVersion(view, table, startMillis, input.getColumnSwitchMillis());
+        } else {
+          addOutput(view.id(), view.name(), version, nowMillis);
+        }
         results.createStream(view.id(), version.groupCount());
         droppedOffsets.continueStream(view.name(), results.findStream(view.id()).orElseThrow());
       }
@@ -270,6 +280,7 @@ public final class WindowTable {
 
   private void dropView(OutputState output, StateListener listener) {
     outputs.remove(output.getId());
+    tables.values().forEach(table -> table.getViewColumns().endEarlyVersions(output.getId(), 0));
     results.dropStream(output.getId());
     Collection<PendingWindow> windows = output.getPendingWindows().values();
     listener.onViewDropped(
@@ -347,7 +358,8 @@ public final class WindowTable {
     }
     TableDefinition table =
         input.findReplacedDefinition(nowMillis).or(() -> catalog.findTable(tableId)).orElseThrow();
-    return new Slice(new TablePlan(table, activeViews), start, end, isVersion3);
+    TablePlan plan = input.getViewColumns().createPlan(table, activeViews, nowMillis);
+    return new Slice(plan, start, end, isVersion3);
   }
 
   private static long getSliceEnd(OutputState output, long nowMillis) {

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,7 +26,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 class CatalogModelTest {
   private static final long[] WINDOW_MILLIS = {100, 250, 300, 1_000, 2_000, 5_000};
 
-  private record Change(ViewDefinition view, TableDefinition table, long effectiveMillis) {}
+  private static final Column STABLE_COLUMN = new Column(List.of("stable"), DataType.INT);
+
+  private record Change(
+      ViewDefinition view, TableDefinition table, long effectiveMillis, long columnSwitchMillis) {}
 
   private record Arrival(int tableId, long timeMillis) {}
 
@@ -37,6 +42,7 @@ class CatalogModelTest {
   private final List<Change> changes = new ArrayList<>();
   private final List<Arrival> arrivals = new ArrayList<>();
   private final List<ComputedWindow> computedWindows = new ArrayList<>();
+  private final Map<ComputedWindow, List<Column>> columnsByWindow = new HashMap<>();
   private final Random random = new Random(0);
   private int nextId = 2;
 
@@ -78,7 +84,8 @@ class CatalogModelTest {
   private void applyRandomScript() {
     for (int count = 1 + random.nextInt(3); count > 0; count--) {
       int tableId = selectId(tables);
-      switch (random.nextInt(10)) {
+      switch (random.nextInt(12)) {
+        case 10, 11 -> addColumn(tableId);
         case 0 -> defineTable(nextId++);
         case 1 -> defineTable(tableId);
         case 2 -> defineView(nextId++, tableId);
@@ -100,13 +107,20 @@ class CatalogModelTest {
         new Command.UpdateCatalog(
             sequencer.state.getCatalogVersion(), CatalogChange.between(base, next), Map.of()));
     assertThat(sequencer.state.getCatalog()).isEqualTo(next);
+    SequencerState restored = SequencerState.decodeSnapshot(sequencer.state.encodeSnapshot());
+    for (int tableId : tables.keySet()) {
+      assertThat(InputPlans.listPlans(restored, tableId))
+          .isEqualTo(InputPlans.listPlans(sequencer.state, tableId));
+    }
     for (ViewDefinition view : next.views()) {
       if (!base.views().contains(view)) {
+        long startMillis = windows.findDefinitionStart(view.id()).orElseThrow();
         changes.add(
             new Change(
                 view,
                 next.findTable(view.tableId()).orElseThrow(),
-                windows.findDefinitionStart(view.id()).orElseThrow()));
+                startMillis,
+                windows.getColumnSwitchMillis(view.tableId())));
       }
     }
   }
@@ -117,18 +131,33 @@ class CatalogModelTest {
 
   /** Gives the table other columns, for which its views are compiled again. */
   private void defineTable(int id) {
-    List<Column> columns = List.of(new Column(List.of("column" + nextId++), DataType.INT));
+    List<Column> columns = new ArrayList<>(List.of(STABLE_COLUMN));
+    columns.add(random.nextInt(2), new Column(List.of("column" + nextId++), DataType.INT));
     tables.put(id, new TableDefinition(id, "table" + id, "", false, columns, List.of()));
     views.replaceAll(
         (viewId, view) ->
-            view.tableId() == id ? view.withIdentity(viewId, "query" + nextId++) : view);
+            view.tableId() == id
+                ? view.mapRecordExpressions(
+                        _ -> new Expression.ColumnReference(DataType.INT, random.nextInt(2)))
+                    .withIdentity(viewId, "query" + nextId++)
+                : view);
   }
 
+  private void addColumn(int id) {
+    List<Column> columns = new ArrayList<>(Objects.requireNonNull(tables.get(id)).columns());
+    columns.add(new Column(List.of("added" + nextId++), DataType.INT));
+    tables.put(id, new TableDefinition(id, "table" + id, "", false, columns, List.of()));
+  }
+
+  /** The view reads one column, which is the stable one at a changing index or another. */
   private void defineView(int id, int tableId) {
+    int columnCount = Objects.requireNonNull(tables.get(tableId)).columns().size();
+    Expression column = new Expression.ColumnReference(DataType.INT, random.nextInt(columnCount));
     long windowMillis = WINDOW_MILLIS[random.nextInt(WINDOW_MILLIS.length)];
     views.put(
         id,
         SequencerFixture.createView(id, tableId, windowMillis)
+            .mapRecordExpressions(_ -> column)
             .withIdentity(id, "query" + nextId++));
   }
 
@@ -167,8 +196,29 @@ class CatalogModelTest {
   private void checkSlices(PendingWindow part, ViewDefinition view) {
     computedWindows.add(new ComputedWindow(part.windowStartMillis(), view));
     for (Slice slice : part.getSlices()) {
-      assertThat(slice.plan().views()).contains(view);
-      assertThat(slice.plan().table()).isEqualTo(getChange(view.id(), slice.startMillis()).table);
+      ViewDefinition scanned =
+          slice.plan().views().stream()
+              .filter(other -> other.id() == view.id())
+              .findAny()
+              .orElseThrow();
+      assertThat(scanned.mapRecordExpressions(_ -> view.filter())).isEqualTo(view);
+      List<Column> columns =
+          slice.plan().table().columns().subList(0, slice.plan().getColumnCount(scanned));
+      assertThat(scanned.streamColumnIndexes().map(columns::get))
+          .containsExactlyElementsOf(
+              ViewColumns.getUsedColumns(view, getChange(view.id(), slice.startMillis()).table)
+                  .values());
+      Change change = getChange(view.id(), slice.startMillis());
+      if (slice.startMillis() >= change.columnSwitchMillis) {
+        assertThat(columns).startsWith(change.table.columns().toArray(Column[]::new));
+      }
+      // Only a view that started before a column change can have that change inside a window.
+      List<Column> earlier =
+          columnsByWindow.put(new ComputedWindow(part.windowStartMillis(), view), columns);
+      if (earlier != null && !earlier.equals(columns)) {
+        assertThat(earlier.subList(0, 2)).isNotEqualTo(columns.subList(0, 2));
+        assertThat(part.windowStartMillis()).isLessThan(change.columnSwitchMillis);
+      }
     }
   }
 

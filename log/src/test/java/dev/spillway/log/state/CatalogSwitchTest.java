@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CatalogSwitchTest {
   private static final long START = 1_000_000;
@@ -93,9 +92,6 @@ class CatalogSwitchTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "N76: an added column changes the wrapper check within a window",
-      withExceptions = AssertionError.class)
   void addedColumnDoesNotReachAnOpenWindow() {
     TableDefinition table = defineTable(TABLE_ID, "id");
     setTable(table);
@@ -106,7 +102,15 @@ class CatalogSwitchTest {
     sequencer.timeMillis = START + 900;
     sequencer.append(ANONYMOUS, 1, 0);
 
-    assertThat(windows.getSlices()).extracting(slice -> slice.plan().table()).containsOnly(table);
+    assertThat(InputPlans.listPlans(sequencer.state, TABLE_ID))
+        .extracting(plan -> plan.earlierColumns().size())
+        .containsExactly(1, 0);
+    sequencer.timeMillis = START + 1_000;
+    sequencer.append(ANONYMOUS, 1, 0);
+
+    assertThat(windows.getSlices())
+        .extracting(slice -> slice.plan().getColumnCount(getView(slice, VIEW_ID)))
+        .containsExactly(1, 1, 2);
   }
 
   private void setTable(TableDefinition table) {
@@ -234,9 +238,6 @@ class CatalogSwitchTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "N15: a new view waits for a scheduled column change",
-      withExceptions = AssertionError.class)
   void newViewStartsBeforeAScheduledColumnChange() {
     scheduleColumnChange();
 
@@ -325,7 +326,12 @@ class CatalogSwitchTest {
           long windowMillis = step == 0 ? 1_000 : lengths[random.nextInt(lengths.length)];
           views.add(
               defineView(
-                  viewId, 1 + tableIndex, windowMillis, layouts[tableIndex], random.nextBoolean()));
+                      viewId,
+                      1 + tableIndex,
+                      windowMillis,
+                      layouts[tableIndex],
+                      random.nextBoolean())
+                  .mapRecordExpressions(_ -> new Expression.ColumnReference(DataType.INT, 0)));
         }
         List<TableDefinition> tables =
             List.of(defineTable(TABLE_ID, layouts[0]), defineTable(OTHER_TABLE_ID, layouts[1]));
