@@ -120,6 +120,8 @@ final class Watchdog {
     long cpuNanos = threads.getThreadCpuTime(taskThread.threadId());
     long stepCount = evaluation.getStepCount();
     long stageNumber = evaluation.getStageNumber();
+    long workNumber = evaluation.getWorkNumber();
+    long stageNanos = 0;
     long initializerNanos = 0;
     long taskNanos = 0;
     long stepNanos = 0;
@@ -144,7 +146,11 @@ final class Watchdog {
       taskNanos += stepCount > 0 ? usedNanos : 0;
       long previousStageNumber = stageNumber;
       stageNumber = evaluation.getStageNumber();
-      boolean isSameStep = stageNumber == previousStageNumber;
+      stageNanos = stageNumber == previousStageNumber ? stageNanos + usedNanos : 0;
+      long previousWorkNumber = workNumber;
+      workNumber = evaluation.getWorkNumber();
+      boolean hasWorked = workNumber != previousWorkNumber;
+      boolean isSameStep = stageNumber == previousStageNumber && !hasWorked;
       stepNanos = isSameStep ? stepNanos + usedNanos : 0;
       // Unlike a deadlocked thread, a starved one uses some CPU time.
       observedStepNanos =
@@ -160,7 +166,12 @@ final class Watchdog {
         initializerNanos += usedNanos;
       }
       stepCount = evaluation.getStepCount();
-      current.reportProgress(evaluation, stepCount > 0 && stepNanos >= CHECK_INTERVAL_NANOS);
+      // Before the first step, only built-in work tells a slow record from a cold JVM.
+      boolean isSlow =
+          stepCount > 0
+              ? stageNanos >= CHECK_INTERVAL_NANOS
+              : hasWorked && stageNanos >= MAX_TASK_NANOS;
+      current.reportProgress(evaluation, isSlow);
       if (taskNanos >= MAX_TASK_NANOS) {
         current.abort(evaluation);
       }
