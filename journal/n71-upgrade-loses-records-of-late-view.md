@@ -9,4 +9,9 @@ Computing the table's dead letters again was rejected: it would lose the records
 
 **Test.** `DeadLetterTest.viewsReportAnInvalidRecordThatTheFinalDeadLettersOfItsTableLack` and `ImportedDeadLettersTest`.
 
-**Cost and limits.** Input is refused while those rows are read. If the old release stopped between a view's commit and that of the table's dead letters, those follow the new rules.
+**Cost and limits.** Input is refused while those rows are read.
+
+**Still open.** If the old release stopped between a view's commit and that of the table's dead letters, those follow the new rules. A record that only the old rules reject then has no row, although the view's receipt counts it.
+The stored state cannot repair that: the view's result holds the number of invalid records but not their offsets, since its digest covers only the view's own failures, and its window is published.
+Rows for all records of that second would make a repair count the others twice. What remains is to ship the JSON decoder of each earlier release, which was not built.
+`ImportedDeadLettersTest.upgradeMarksTheRecordsThatAViewRejectedBeforeItsTableHadCommitted` shows the missing marks.

@@ -8,4 +8,7 @@
 
 **Test.** `StartupScriptsTest`.
 
-**Cost and limits.** The first start loads the planner. An `IF NOT EXISTS` that is edited before that start keeps the old definition.
+**Cost and limits.** The first start loads the planner.
+
+**An edit before that start.** An edited `IF NOT EXISTS` silently kept the old definition. The cluster cannot tell it from a definition that was replaced over HTTP, so the start and `--check` now refuse and name both remedies.
+Test: `StartupScriptsTest.ifNotExistsThatIsEditedTogetherWithAnUpgradeIsNotIgnored`.

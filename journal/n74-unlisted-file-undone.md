@@ -8,4 +8,5 @@
 
 **Test.** `StartupScriptsTest.unrelatedEditKeepsTheEffectOfAFileThatIsNoLongerListed`.
 
-**Cost and limits.** A file that left the list before the upgrade to 0.4.0 has no such record, so the next edit still undoes it.
+**A file that left the list before release 0.4.0** has no such record, so the next change still undid it. If files were only added, every missing statement is now attributed to it.
+If a file was edited too, the statement may have been in either, so the start and `--check` refuse until the edited file defines that name. Test: `StartupScriptsTest.fileThatLeftTheListUnderRelease3IsNotUndone`.

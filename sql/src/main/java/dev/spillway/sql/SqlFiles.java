@@ -52,9 +52,14 @@ public final class SqlFiles {
    * @param unlistedTargets the {@link #listTargets} of those that were removed from the list, and
    *     of none that was edited
    * @param isComplete false if a changed file may be an edit of one whose statements are unknown
+   * @param knowsAllTargets false if a file was edited, and another was removed from the list whose
+   *     targets are unknown
    */
   public record History(
-      Set<String> statementKeys, Set<String> unlistedTargets, boolean isComplete) {}
+      Set<String> statementKeys,
+      Set<String> unlistedTargets,
+      boolean isComplete,
+      boolean knowsAllTargets) {}
 
   /** In the order of their dependencies. */
   private enum Kind {
@@ -137,6 +142,14 @@ public final class SqlFiles {
         .collect(Collectors.toSet());
   }
 
+  /** Returns the {@link #listTargets targets} of some {@link #listStatementKeys}. */
+  public static Set<String> listTargetsOfKeys(Set<String> statementKeys) {
+    return statementKeys.stream()
+        .filter(key -> !key.startsWith(DEFINITION_PREFIX))
+        .map(key -> key.substring(0, key.lastIndexOf(KEY_SEPARATOR)))
+        .collect(Collectors.toSet());
+  }
+
   /** Returns the kind and name of each definition that the selected files name. */
   public Set<String> listTargets(IntPredicate isFileIndexSelected) {
     return steps.stream()
@@ -189,9 +202,7 @@ public final class SqlFiles {
     removedKeys.removeAll(listStatementKeys());
     Set<String> changedTargets = listTargets(fileIndex -> files.get(fileIndex).isChanged);
     Set<String> resetTargets =
-        removedKeys.stream()
-            .filter(key -> !key.startsWith(DEFINITION_PREFIX))
-            .map(key -> key.substring(0, key.lastIndexOf(KEY_SEPARATOR)))
+        listTargetsOfKeys(removedKeys).stream()
             .filter(
                 target ->
                     changedTargets.contains(target) || !previous.unlistedTargets.contains(target))
@@ -204,8 +215,20 @@ public final class SqlFiles {
             (target, history) -> {
               boolean isOwned =
                   target.findDefinitionKey(catalog).stream().allMatch(previousKeys::contains);
+              if (!previous.knowsAllTargets
+                  && resetTargets.contains(target.formatKey())
+                  && !changedTargets.contains(target.formatKey())) {
+                throw new SqlException(
+                    ("%s had a statement in an edited file or in one that is no longer listed, and"
+                            + " an earlier release did not record which; define it in the edited"
+                            + " file as it should be")
+                        .formatted(target.formatKey()));
+              }
               List<Step> targetSteps =
                   selectTargetSteps(history, resetTargets.contains(target.formatKey()), isOwned);
+              if (!previous.isComplete) {
+                checkNotIgnored(catalog, targetSteps);
+              }
               selected.addAll(targetSteps);
               if (isOwned || targetSteps.stream().anyMatch(Step::isUnconditional)) {
                 ownedTargets.add(target);
@@ -217,6 +240,27 @@ public final class SqlFiles {
             : applySteps(selected, catalog, planner);
     ownedTargets.forEach(target -> target.findDefinitionKey(result).ifPresent(definitionKeys::add));
     return result;
+  }
+
+  /** Refuses an IF NOT EXISTS that may have been edited, and would keep another definition. */
+  private void checkNotIgnored(Catalog catalog, List<Step> targetSteps) {
+    if (targetSteps.isEmpty() || targetSteps.stream().anyMatch(Step::isUnconditional)) {
+      return;
+    }
+    Step first = targetSteps.getFirst();
+    if (first.statement.node() instanceof SqlCreateObject
+        && first
+            .target
+            .findText(catalog)
+            .filter(text -> !(text + ";\n").startsWith(first.statement.text() + ";\n"))
+            .isPresent()
+        && !matchesDefinition(catalog, first.target, List.of(first))) {
+      throw new SqlException(
+          ("%s: %s exists with another definition, and an earlier release did not record whether"
+                  + " this file created it; write OR REPLACE instead of IF NOT EXISTS to replace it,"
+                  + " or start once with the unchanged files")
+              .formatted(files.get(first.fileIndex).name, first.target.formatKey()));
+    }
   }
 
   private boolean hasOnlyAppendedFiles(Set<String> previousKeys) {

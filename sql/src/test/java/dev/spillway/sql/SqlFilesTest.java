@@ -174,7 +174,8 @@ class SqlFilesTest {
                         new SqlFiles.File(
                             texts.indexOf(text) + ".sql", text, !appliedTexts.contains(text)))
                 .toList());
-    catalog = files.applyTo(catalog, new SqlFiles.History(statementKeys, Set.of(), true), PLANNER);
+    catalog =
+        files.applyTo(catalog, new SqlFiles.History(statementKeys, Set.of(), true, true), PLANNER);
     appliedTexts = texts;
     statementKeys = files.listStatementKeys();
   }

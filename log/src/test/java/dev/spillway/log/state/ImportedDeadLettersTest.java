@@ -14,6 +14,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ImportedDeadLettersTest {
   private static final int TABLE_ID = 1;
@@ -74,6 +75,25 @@ class ImportedDeadLettersTest {
         .containsExactly(
             tuple(5, Map.of(BatchRange.FINAL_TABLE_DEAD_LETTERS, PUBLISHED_REASON)),
             tuple(3, null));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "N71: nothing identifies the records that a finished view rejected by the old rules",
+      withExceptions = AssertionError.class)
+  void upgradeMarksTheRecordsThatAViewRejectedBeforeItsTableHadCommitted() {
+    SequencerFixture sequencer = new SequencerFixture(SequencerFixture.createView(2, 1_000));
+    sequencer.entryVersion = 5;
+    long startMillis = sequencer.timeMillis;
+    sequencer.append(ProducerKey.ANONYMOUS, 5, 0);
+    sequencer.advanceTo(startMillis + 1_000);
+    sequencer.commitChunk(new ResultHeader(2, startMillis, 0, 0, 0, true, 1, 5, 1, 0, 0), 0);
+    sequencer.entryVersion = SequencerEntry.VERSION;
+    sequencer.advanceTo(startMillis + 9_000);
+
+    BatchRange range = new BatchRange(ByteBuffer.allocate(0), 0, 0, 0, 5, 0, 5, null);
+    assertThat(sequencer.state.getImportedDeadLetters().markRanges(TABLE_ID, List.of(range)))
+        .anyMatch(marked -> marked.poisonReasons() != null);
   }
 
   private void addRun(int outputId, long firstOffset, int count) {

@@ -214,19 +214,31 @@ public final class StartupScripts {
     List<FileVersion> lastFiles = listLastFiles(appliedKeys);
     Set<String> unlistedTargets = new HashSet<>();
     Set<String> editedTargets = new HashSet<>();
+    boolean hasEditedFile = false;
+    boolean hasUnlistedFile = false;
     for (FileVersion last : lastFiles) {
       if (!hasDigest(last.digest)) {
         boolean isListed =
             scripts.stream().anyMatch(script -> script.version.name.equals(last.name));
+        hasEditedFile |= isListed;
+        hasUnlistedFile |= !isListed;
         streamSuffixes(appliedKeys, TARGET_PREFIX + last.digest + "/")
             .forEach((isListed ? editedTargets : unlistedTargets)::add);
       }
     }
     unlistedTargets.removeAll(editedTargets);
+    Set<String> statementKeys =
+        streamSuffixes(appliedKeys, STATEMENT_PREFIX).collect(Collectors.toSet());
+    boolean lacksTargets = hasUnlistedFile && !appliedKeys.contains(FORMAT_KEY);
+    if (lacksTargets && !hasEditedFile) {
+      // Only the unlisted files can have lost statements.
+      unlistedTargets.addAll(SqlFiles.listTargetsOfKeys(statementKeys));
+    }
     return new SqlFiles.History(
-        streamSuffixes(appliedKeys, STATEMENT_PREFIX).collect(Collectors.toSet()),
+        statementKeys,
         unlistedTargets,
-        !lastFiles.isEmpty() || streamSuffixes(appliedKeys, KEY_PREFIX).allMatch(this::hasDigest));
+        !lastFiles.isEmpty() || streamSuffixes(appliedKeys, KEY_PREFIX).allMatch(this::hasDigest),
+        !lacksTargets || !hasEditedFile);
   }
 
   /** Records files that an earlier release has applied. */

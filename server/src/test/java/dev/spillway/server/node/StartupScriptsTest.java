@@ -107,6 +107,39 @@ class StartupScriptsTest {
     assertThat(listColumnNames()).containsExactly("a");
   }
 
+  @Test
+  void ifNotExistsThatIsEditedTogetherWithAnUpgradeIsNotIgnored() throws IOException {
+    String unedited = "; CREATE TABLE IF NOT EXISTS u (a INT)";
+    startAsRelease2(writeFile("1.sql", "CREATE TABLE IF NOT EXISTS t (a INT)" + unedited, 1));
+
+    assertThatThrownBy(
+            () ->
+                startNode(writeFile("1.sql", "CREATE TABLE IF NOT EXISTS t (b INT)" + unedited, 2)))
+        .hasMessageContaining("TABLE t exists with another definition");
+    startNode(writeFile("1.sql", "CREATE OR REPLACE TABLE t (b INT)" + unedited, 3));
+
+    assertThat(listColumnNames()).containsExactly("b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void fileThatLeftTheListUnderRelease3IsNotUndone(boolean isEdited) throws IOException {
+    Path base = writeFile("base.sql", "CREATE TABLE t (a INT)", 1);
+    Path other = writeFile("other.sql", "CREATE TABLE u (a INT)", 1);
+    startNode(base, writeFile("fix.sql", "ALTER TABLE t ADD b INT", 1), other);
+    values.keySet().removeIf(key -> key.matches("startup-sql/(target|format)/.*"));
+
+    if (isEdited) {
+      assertThatThrownBy(() -> startNode(base, writeFile("other.sql", "CREATE TABLE u (b INT)", 2)))
+          .hasMessageContaining("TABLE t had a statement in an edited file or in one that is no");
+      startNode(base, writeFile("other.sql", "ALTER TABLE t ADD b INT", 3));
+    } else {
+      startNode(base, other, writeFile("new.sql", "CREATE TABLE v (a INT)", 2));
+    }
+
+    assertThat(listColumnNames()).containsExactly("a", "b");
+  }
+
   /** Release 0.2.0 recorded only the digests of the files. */
   private void startAsRelease2(Path... files) {
     startNode(files);
