@@ -18,12 +18,18 @@ A batch inside one is acknowledged, and one across a border is split by its node
 
 | Trigger | Cause | Fix |
 |---|---|---|
-| Connect's offsets are reset to fill a recreated or restored table, after a task has sent later records | One number stood for all lower offsets | Intervals. Past 32, one is forgotten, which can only repeat records |
+| Connect's offsets are reset to fill a recreated or restored table, after a task has sent later records | One number stood for all lower offsets | Intervals. Past 4,096, the lowest is forgotten, which can only repeat records |
 | The source is truncated | Offsets are reused | A record with a later timestamp than all stored ones is new, and cuts off the intervals. A batch also names the highest timestamp before it, because otherwise a later batch could raise that bound first |
 | A recreated topic's first offset equals the old one's last | The transformation took it for a repeated call | It compares the identity of the record's offset map |
 | A source has no topic ids | A recreated topic, or another cluster with the same alias, has the same source id | The task refuses such a source |
 
 The client tester also stopped a task with one value of 1.5 MB. The example now raises `max.request.size`, and has the default `buffer.memory`, which was small only to shorten a clean stop.
+
+The client tester then broke the second version twice. Each clean restart on a transactional source adds an interval, so a limit of 32 made a reset count records twice.
+And a topic that was created again under a paused connector kept its old id. The transformation now reads the id again after 1 s, and fails if the position continues in another topic.
+
+**Open (N222).** If the topic is created again while Connect is stopped, `MirrorSourceTask` seeks to the saved offset, as it did before this change, and Spillway never receives the first records. A reset of the offsets copies exactly those.
+A transformation cannot read the saved offset. The table could refuse a new topic id that does not start at offset 0, but so does one whose first records are aborted or expired, which would then stall for good.
 
 **Open (N220).** After the source itself has lost records, new ones at stored offsets are skipped while their timestamps are not later than all stored ones: `DeduplicationTest.storesOlderRecordsAtTheOffsetsOfATruncatedSource` is expected to fail.
 The leader epoch would identify a record, but `MirrorSourceTask` does not pass it on. The fix stays, because without it every crash counts a minute twice, and Connect skips the reused offsets below its saved position anyway.

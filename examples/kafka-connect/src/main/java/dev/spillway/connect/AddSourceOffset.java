@@ -2,18 +2,22 @@ package dev.spillway.connect;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.RetriableException;
@@ -35,8 +39,19 @@ public final class AddSourceOffset implements Transformation<SourceRecord> {
   /** "SPILLWAY" in ASCII. */
   private static final long MARKER_TIMESTAMP = 0x5350494C4C574159L;
 
+  /**
+   * A topic that is created again is assumed to need longer than this to outgrow a task's position.
+   */
+  private static final long MAX_TOPIC_ID_AGE_NANOS = 1_000_000_000;
+
+  /** Keeps the lookups of a task with many topics below 50 per second. */
+  private static final long AGE_NANOS_PER_TOPIC = 20_000_000;
+
+  private record TopicId(Uuid id, long readNanos) {}
+
   private record Position(
       Map<String, ?> sourceOffset,
+      Uuid topicId,
       long sourceId,
       long requiredOffset,
       long offset,
@@ -45,14 +60,19 @@ public final class AddSourceOffset implements Transformation<SourceRecord> {
 
   private final Map<Map<String, ?>, Position> positionsByPartition = new HashMap<>();
   private final Map<String, Object> adminSettings = new HashMap<>();
+  private final Map<String, TopicId> topicIdsByName = new HashMap<>();
   private final Function<String, Uuid> topicIdReader;
+  private final LongSupplier nanoClock;
+  private Optional<Admin> openAdmin = Optional.empty();
 
   public AddSourceOffset() {
     topicIdReader = this::fetchTopicId;
+    nanoClock = System::nanoTime;
   }
 
-  AddSourceOffset(Function<String, Uuid> topicIdReader) {
+  AddSourceOffset(Function<String, Uuid> topicIdReader, LongSupplier nanoClock) {
     this.topicIdReader = topicIdReader;
+    this.nanoClock = nanoClock;
   }
 
   @Override
@@ -83,32 +103,57 @@ public final class AddSourceOffset implements Transformation<SourceRecord> {
       return previous;
     }
     long timestamp = Math.max(0, Objects.requireNonNullElse(record.timestamp(), 0L));
-    if (previous != null && offset > previous.offset()) {
+    boolean isSuccessor = previous != null && offset > previous.offset();
+    Uuid topicId = getTopicId(getMember(partition, "topic").toString(), isSuccessor);
+    if (previous != null && isSuccessor) {
+      if (!topicId.equals(previous.topicId())) {
+        throw new ConnectException(
+            "the topic of %s was created again, and offset %d may skip its first records; stop the connector and reset its offsets"
+                .formatted(partition, offset));
+      }
       return new Position(
           record.sourceOffset(),
+          topicId,
           previous.sourceId(),
           previous.offset() + 1,
           offset,
           previous.maxTimestamp(),
           Math.max(timestamp, previous.maxTimestamp()));
     }
-    long sourceId = fetchSourceId(partition);
-    if (previous != null && sourceId == previous.sourceId()) {
+    if (previous != null && topicId.equals(previous.topicId())) {
       throw new ConnectException(
           "the source partition %s was truncated: offset %d follows %d; restart the task"
               .formatted(partition, offset, previous.offset()));
     }
-    return new Position(record.sourceOffset(), sourceId, 0, offset, 0, timestamp);
+    return new Position(
+        record.sourceOffset(),
+        topicId,
+        computeSourceId(partition, topicId),
+        0,
+        offset,
+        0,
+        timestamp);
+  }
+
+  private Uuid getTopicId(String topic, boolean mayUseCache) {
+    long maxAgeNanos = MAX_TOPIC_ID_AGE_NANOS + topicIdsByName.size() * AGE_NANOS_PER_TOPIC;
+    TopicId cached = topicIdsByName.get(topic);
+    if (mayUseCache && cached != null && nanoClock.getAsLong() - cached.readNanos() < maxAgeNanos) {
+      return cached.id();
+    }
+    Uuid id = topicIdReader.apply(topic);
+    if (id == null || id.equals(Uuid.ZERO_UUID)) {
+      throw new ConnectException(
+          "the source topic "
+              + topic
+              + " has no topic id, which AddSourceOffset needs; use ClearPartition instead");
+    }
+    topicIdsByName.put(topic, new TopicId(id, nanoClock.getAsLong()));
+    return id;
   }
 
   /** The id covers the topic's id, because a topic that is created again reuses its offsets. */
-  private long fetchSourceId(Map<String, ?> partition) {
-    Uuid topicId = topicIdReader.apply(getMember(partition, "topic").toString());
-    if (topicId == null || topicId.equals(Uuid.ZERO_UUID)) {
-      throw new ConnectException(
-          "the source partition %s has no topic id, which AddSourceOffset needs; use ClearPartition instead"
-              .formatted(partition));
-    }
+  private static long computeSourceId(Map<String, ?> partition, Uuid topicId) {
     String name =
         getMember(partition, "cluster")
             + "/"
@@ -122,10 +167,17 @@ public final class AddSourceOffset implements Transformation<SourceRecord> {
   }
 
   private Uuid fetchTopicId(String topic) {
-    try (Admin admin = Admin.create(adminSettings)) {
+    Admin admin = openAdmin.orElseGet(() -> Admin.create(adminSettings));
+    openAdmin = Optional.of(admin);
+    try {
       var descriptions = admin.describeTopics(List.of(topic)).allTopicNames().get();
       return Objects.requireNonNull(descriptions.get(topic)).topicId();
     } catch (ExecutionException e) {
+      TopicId cached = topicIdsByName.get(topic);
+      if (cached != null && e.getCause() instanceof UnknownTopicOrPartitionException) {
+        // The record was fetched before its topic was deleted.
+        return cached.id();
+      }
       String message = "cannot read the id of the source topic " + topic;
       throw e.getCause() instanceof TimeoutException
           ? new RetriableException(message, e)
@@ -161,5 +213,7 @@ public final class AddSourceOffset implements Transformation<SourceRecord> {
   }
 
   @Override
-  public void close() {}
+  public void close() {
+    openAdmin.ifPresent(admin -> admin.close(Duration.ZERO));
+  }
 }

@@ -11,7 +11,9 @@ import org.junit.jupiter.api.Test;
 
 class AddSourceOffsetTest {
   private Uuid topicId = Uuid.randomUuid();
-  private final AddSourceOffset transformation = new AddSourceOffset(topic -> topicId);
+  private long nowNanos;
+  private final AddSourceOffset transformation =
+      new AddSourceOffset(topic -> topicId, () -> nowNanos);
 
   @Test
   void recordNamesItsPredecessorAlsoWhenItIsTransformedAgain() {
@@ -36,6 +38,16 @@ class AddSourceOffsetTest {
 
     assertThatThrownBy(() -> transformation.apply(createRecord(5, 200)))
         .hasMessageContaining("truncated");
+  }
+
+  @Test
+  void failsIfItsPositionContinuesInARecreatedTopic() {
+    transformation.apply(createRecord(5, 100));
+    topicId = Uuid.randomUuid();
+    nowNanos += 2_000_000_000;
+
+    assertThatThrownBy(() -> transformation.apply(createRecord(6, 200)))
+        .hasMessageContaining("reset its offsets");
   }
 
   @Test

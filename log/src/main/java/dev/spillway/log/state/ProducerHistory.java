@@ -92,8 +92,10 @@ final class ProducerHistory {
         + ((long) rememberedCount * FIELD_COUNT + earlierBatches.length) * Long.BYTES;
   }
 
-  boolean isRingFull() {
-    return rememberedCount * FIELD_COUNT == maxRingLength;
+  /** Returns whether recording {@code key} may enlarge this history. */
+  boolean mayGrow(ProducerKey key) {
+    return rememberedCount * FIELD_COUNT < maxRingLength
+        || (sourceOffsets != null && key.getSourceRange().requiredOffset() == 0);
   }
 
   long getLastUsedMillis() {

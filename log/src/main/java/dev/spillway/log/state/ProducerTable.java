@@ -80,7 +80,7 @@ final class ProducerTable {
     AppendResult result = admit(batch, nextOffset, nowMillis);
     if (!batch.isRefused()) {
       Optional<AppendResult> refusal =
-          history.isRingFull() || history.isUnused()
+          !history.mayGrow(batch.key()) || history.isUnused()
               ? Optional.empty()
               : memory.findRefusal(kind, batch.tableId(), false);
       if (refusal.isPresent()) {

@@ -2,10 +2,10 @@ package dev.spillway.log.state;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Optional;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 
 /**
  * The offsets of one source partition that a table has stored. A record counts as stored only if a
@@ -13,97 +13,92 @@ import java.util.OptionalLong;
  * shows that the partition was truncated and reuses offsets.
  */
 final class SourceOffsets {
-  /** Beyond this, the least recently extended interval is forgotten, which loses no record. */
-  private static final int MAX_INTERVAL_COUNT = 32;
+  /**
+   * A task that starts behind a transaction marker adds an interval. Beyond this count, the lowest
+   * is forgotten, which loses no record.
+   */
+  private static final int MAX_INTERVAL_COUNT = 4096;
 
-  private static final int OBJECT_BYTES = 64;
-  private static final int INTERVAL_BYTES = 40;
+  private static final int OBJECT_BYTES = 80;
+  private static final int INTERVAL_BYTES = 88;
 
-  private record Interval(long startOffset, long endOffset) {}
-
-  /** No two are adjacent. The most recently extended is last. */
-  private final List<Interval> intervals = new ArrayList<>(1);
+  /** The stored intervals. No two are adjacent. */
+  private final NavigableMap<Long, Long> endByStartOffset = new TreeMap<>();
 
   private long maxTimestamp;
 
   long getByteCount() {
-    return OBJECT_BYTES + (long) intervals.size() * INTERVAL_BYTES;
+    return OBJECT_BYTES + (long) endByStartOffset.size() * INTERVAL_BYTES;
   }
 
   /** Returns whether the sender's previous batch is stored. */
   boolean hasPredecessor(SourceRange range) {
     return range.requiredTimestamp() <= maxTimestamp
-        && (range.requiredOffset() == 0 || findInterval(range.requiredOffset() - 1).isPresent());
+        && (range.requiredOffset() == 0 || isCovered(range.requiredOffset() - 1));
   }
 
   /** Returns where to split {@code range}, unless its records are all stored or all new. */
   OptionalLong findSplitOffset(SourceRange range) {
     long firstOffset = range.firstOffset();
-    Optional<Interval> covering = findInterval(firstOffset);
-    if (covering.isEmpty()) {
-      return intervals.stream()
-          .mapToLong(Interval::startOffset)
-          .filter(offset -> offset > firstOffset && offset < range.endOffset())
-          .min();
-    }
-    if (covering.get().endOffset() < range.endOffset()) {
-      return OptionalLong.of(covering.get().endOffset());
+    boolean isCovered = isCovered(firstOffset);
+    Long border =
+        isCovered
+            ? Long.valueOf(getPrecedingEnd(firstOffset))
+            : endByStartOffset.higherKey(firstOffset);
+    if (border != null && border < range.endOffset()) {
+      return OptionalLong.of(border);
     }
     // Bisection finds the first record that is newer than the stored ones.
     long halfLength = (range.endOffset() - firstOffset) / 2;
-    return range.maxTimestamp() > maxTimestamp && halfLength > 0
+    return isCovered && range.maxTimestamp() > maxTimestamp && halfLength > 0
         ? OptionalLong.of(firstOffset + halfLength)
         : OptionalLong.empty();
   }
 
   /** {@code range} must have no split offset. */
   boolean isStored(SourceRange range) {
-    return range.maxTimestamp() <= maxTimestamp && findInterval(range.firstOffset()).isPresent();
+    return range.maxTimestamp() <= maxTimestamp && isCovered(range.firstOffset());
   }
 
   /** {@code range} must have no split offset, and must not be stored. */
   void addRange(SourceRange range) {
-    findInterval(range.firstOffset())
-        .ifPresent(covering -> truncateAt(covering, range.firstOffset()));
-    long firstOffset = range.requiredOffset() == 0 ? range.firstOffset() : range.requiredOffset();
-    long startOffset = firstOffset;
-    long endOffset = range.endOffset();
-    for (Interval interval : List.copyOf(intervals)) {
-      if (interval.startOffset() <= range.endOffset() && interval.endOffset() >= firstOffset) {
-        intervals.remove(interval);
-        startOffset = Math.min(startOffset, interval.startOffset());
-        endOffset = Math.max(endOffset, interval.endOffset());
-      }
+    if (isCovered(range.firstOffset())) {
+      endByStartOffset.tailMap(range.firstOffset(), false).clear();
+      endByStartOffset.put(endByStartOffset.lastKey(), range.firstOffset());
     }
-    intervals.add(new Interval(startOffset, endOffset));
-    if (intervals.size() > MAX_INTERVAL_COUNT) {
-      intervals.removeFirst();
+    long startOffset = range.requiredOffset() == 0 ? range.firstOffset() : range.requiredOffset();
+    Map.Entry<Long, Long> preceding = endByStartOffset.floorEntry(startOffset);
+    if (preceding != null && preceding.getValue() >= startOffset) {
+      startOffset = preceding.getKey();
     }
+    long endOffset = Math.max(range.endOffset(), getPrecedingEnd(range.endOffset()));
+    endByStartOffset.subMap(startOffset, true, range.endOffset(), true).clear();
+    if (endByStartOffset.size() >= MAX_INTERVAL_COUNT) {
+      endByStartOffset.pollFirstEntry();
+    }
+    endByStartOffset.put(startOffset, endOffset);
     maxTimestamp = Math.max(maxTimestamp, range.maxTimestamp());
   }
 
-  private void truncateAt(Interval covering, long offset) {
-    intervals.removeIf(interval -> interval.endOffset() > offset);
-    intervals.add(new Interval(covering.startOffset(), offset));
+  private boolean isCovered(long offset) {
+    return offset < getPrecedingEnd(offset);
   }
 
-  private Optional<Interval> findInterval(long offset) {
-    return intervals.stream()
-        .filter(interval -> interval.startOffset() <= offset && offset < interval.endOffset())
-        .findAny();
+  /** Returns the end of the last interval that starts at or before {@code offset}, or 0. */
+  private long getPrecedingEnd(long offset) {
+    Map.Entry<Long, Long> interval = endByStartOffset.floorEntry(offset);
+    return interval == null ? 0 : interval.getValue();
   }
 
   void restore(WireReader reader) {
     maxTimestamp = reader.readVarLong();
-    intervals.addAll(
-        reader.readList(source -> new Interval(source.readVarLong(), source.readVarLong())));
+    for (int count = reader.readCount(); count > 0; count--) {
+      endByStartOffset.put(reader.readVarLong(), reader.readVarLong());
+    }
   }
 
   void writeTo(WireWriter writer) {
-    writer.writeVarLong(maxTimestamp);
-    writer.writeList(
-        intervals,
-        (interval, target) ->
-            target.writeVarLong(interval.startOffset()).writeVarLong(interval.endOffset()));
+    writer.writeVarLong(maxTimestamp).writeVarInt(endByStartOffset.size());
+    endByStartOffset.forEach((start, end) -> writer.writeVarLong(start).writeVarLong(end));
   }
 }

@@ -231,6 +231,16 @@ class DeduplicationTest {
     assertThat(appendRange(0, 0, 50).status()).isEqualTo(Status.DUPLICATE);
   }
 
+  /** Each task starts behind a transaction marker. */
+  @Test
+  void remembersTheSourceOffsetsOfManyTasks() {
+    for (Status expected : List.of(Status.COMMITTED, Status.DUPLICATE)) {
+      for (long offset = 0; offset < 3_000; offset += 10) {
+        assertThat(appendRange(0, offset, offset + 9).status()).isEqualTo(expected);
+      }
+    }
+  }
+
   /** The source has lost the offsets from 6 on, and has new records with timestamp 200 there. */
   @Test
   void storesNewerRecordsAtTheOffsetsOfATruncatedSource() {

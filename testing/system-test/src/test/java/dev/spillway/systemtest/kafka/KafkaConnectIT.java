@@ -25,6 +25,7 @@ import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An Apache Kafka broker feeds a table through Kafka Connect and the example's connector. */
 class KafkaConnectIT {
@@ -83,6 +84,32 @@ class KafkaConnectIT {
       }
       List<JsonNode> rows = EventTable.readView(cluster);
       runs.forEach(run -> EventTable.assertIds(rows, run, EVENT_COUNT));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "N222: the connector resumes a recreated topic at its saved offsets",
+      withExceptions = AssertionError.class)
+  void copiesAllOfATopicThatWasCreatedAgainDuringAStop() throws Exception {
+    try (PortBlock ports = PortBlock.reserve();
+        ClientProcess _ = startBroker(ports.getPort(0), ports.getPort(1));
+        LocalCluster cluster = EventTable.defineCluster(directory).withNodes(1).start();
+        Admin admin = Admin.create(Map.of("bootstrap.servers", "127.0.0.1:" + ports.getPort(0)))) {
+      String broker = "127.0.0.1:" + ports.getPort(0);
+      List<String> connectCommand = configureConnect(broker, cluster, ports.getPort(2));
+      sendEvents(broker, "old");
+      try (ClientProcess connect = ClientProcess.start(directory, connectCommand, List.of())) {
+        awaitRun(cluster, "old");
+        connect.terminate();
+      }
+      admin.deleteTopics(List.of(TABLE)).all().get();
+      sendEvents(broker, "first");
+      sendEvents(broker, "second");
+      try (ClientProcess _ = ClientProcess.start(directory, connectCommand, List.of())) {
+        awaitRun(cluster, "second");
+      }
+      EventTable.assertIds(EventTable.readView(cluster), "first", EVENT_COUNT);
     }
   }
 
