@@ -1,4 +1,4 @@
-# H11: librdkafka clients stall under overlapping faults (partly open)
+# H11: librdkafka clients stall under overlapping faults
 
 **Found by** the independent history tester: a group stalled for 32 s and its producers for about a minute, while HTTP clients waited about 20 s.
 
@@ -19,8 +19,22 @@ An HTTP producer of that test has one request pending and sends less while it is
 
 Five groups with `reconnect.backoff.max.ms=500` and five with the default shared one run. Their longest waits were 6.8 to 18.6 s and 6.8 to 23.5 s. The manual now gives that setting for librdkafka too.
 
-**Our part, open.** A node without contact to the sequencer closes a connection at its Metadata request, so that the client asks another node. librdkafka reconnects at once, and each attempt doubles its backoff:
-after an outage of 3.3 s, a producer stayed away for 10 s from a node that had never stopped. Holding the request would avoid that, but keep clients longer on a node that is cut off. That was not tried.
-`MetadataOutageTest` shows it.
+**Our part.** A node without contact to the sequencer closes a connection at its Metadata request, so that the client asks another node. librdkafka reconnects at once, and each attempt doubles its backoff:
+after an outage of 3.3 s, a producer stayed away for 10 s from a node that had never stopped.
+
+**Fix.** From 2 s into an outage, `OutageHold` delays the ApiVersions response to librdkafka until the node serves again, for at most 9 s. Holding Metadata instead would keep clients on a cut-off node,
+but a node that has not answered ApiVersions does not count as up. Measured with librdkafka 2.14, default backoffs, three nodes in network namespaces, and four producers:
+
+| Wait of the producers | 0.4.0 | Hold from the start | Hold after 2 s |
+|---|---|---|---|
+| After all links were cut for 5 to 25 s | 1.0 to 9.3 s | 0.5 to 0.6 s | 0.8 to 1.2 s |
+| When the leader is cut off | 2.4 to 3.3 s | 4.6 to 5.6 s, in one run | 2.4 to 3.3 s |
+
+The first disconnects are what makes a client refresh its metadata until the other nodes have a new leader, hence the 2 s.
+
+**Test.** `MetadataOutageTest`. It demanded an answer to Metadata from a cut-off node, which could keep a client there; it now demands one on the same connection after the outage, and that Java is still disconnected.
+
+**Not ours.** The backoff from a stopped node, whose connections are refused. And after a stop of 47 s, dynamic members read nothing for over 30 s: librdkafka had dropped its member id at its session timeout,
+and its new join waits for the old member's session. To the coordinator that equals a second consumer that joins while the first is slow to return.
 
 **Wrong guesses.** That the backoff explained the producers too. Events that seemed to be missing from a recreated table were [N25](n25-effective-time-before-creation.md).

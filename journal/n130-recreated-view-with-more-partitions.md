@@ -4,7 +4,7 @@
 
 **Cause.** Partition 0 continued without an error, so the consumer learned of the others at its metadata refresh after five minutes. Its group had no offsets for them, so it started at their ends.
 
-**Fix.** The OffsetFetch of a group with members records the views that it consumes. Such a group starts a later view with the same name at its first retained row (`InitialOffsets`).
+**Fix.** The OffsetFetch of a group with members records the views that it consumes. Such a group starts a later view with the same name at its first row (`InitialOffsets`).
 A group that never commits does so only while the recorded member remains. The first fetch of the new view on an old connection also gets `NOT_LEADER_OR_FOLLOWER`, to prompt a metadata refresh.
 
 **Wrong guess.** That error was expected to make librdkafka's group rebalance at once. The original script still took about five minutes, so the rows arrive late. It skipped 0 of 3,552.

@@ -8,6 +8,7 @@
 A commit without a member id waits 1 s, and is discarded if its connection closes. Rejecting that too would fail the offset resets of librdkafka's admin client, which does not retry.
 
 **Open.** A commit without a member id still applies if the node sees its FIN over 1 s later. Until then it equals a live client's reset in every byte.
+`GroupStateTest.abandonedCommitWithALateFinDoesNotOverrideALaterOne` is expected to fail.
 
 **Tests.** `GroupStateTest.commitOnAnAbandonedConnectionDoesNotOverrideALaterOne` failed before. On real processes the offset went back in 0 of 4 attempts.
 

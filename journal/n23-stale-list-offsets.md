@@ -11,3 +11,6 @@ By reading, HTTP has no twin: a stale node starts a stream earlier, or ends a pa
 **Test.** `FetchTest.offsetLookupsIncludeRowsThatThisNodeHasNotAppliedYet`.
 
 **Cost.** One commit per request, which concurrent requests share.
+
+**Checked later.** The barrier does not make lookups fail. With 20 librdkafka clients and four changes of the leader, 1 of 17,000 lookups got `NOT_LEADER_OR_FOLLOWER`, and 18 of 27,000 with release 0.3.0, which has no barrier.
+With both, some hundred got librdkafka's local `_UNKNOWN_PARTITION` after the leader had exited.

@@ -14,6 +14,7 @@ import dev.spillway.server.kafka.group.MembershipHandler;
 import dev.spillway.server.kafka.group.OffsetHandler;
 import dev.spillway.server.kafka.metadata.MetadataCache;
 import dev.spillway.server.kafka.metadata.MetadataHandler;
+import dev.spillway.server.kafka.metadata.OutageHold;
 import dev.spillway.server.kafka.metadata.TopicAdminHandler;
 import dev.spillway.server.kafka.produce.ProduceHandler;
 import dev.spillway.server.kafka.produce.ProducerThrottle;
@@ -72,13 +73,14 @@ public final class KafkaServer implements AutoCloseable {
     var cache = new MetadataCache(node);
     coordinator = new GroupCoordinator(node, cache, eventLoops.next());
     lagMetrics = new GroupLagMetrics(node, cache, eventLoops.next(), registry);
-    var dispatcher = new ApiDispatcher();
+    var dispatcher = new ApiDispatcher(new OutageHold(node, cache)::awaitService);
     addDataRoutes(dispatcher, node, cache, throttle, limits, registry);
     addGroupRoutes(dispatcher, coordinator, cache);
     var sasl = new SaslHandler(security, tls != null);
     dispatcher.addImmediateRoute(ApiKeys.SASL_HANDSHAKE, 1, sasl::selectMechanism);
     dispatcher.addImmediateRoute(ApiKeys.SASL_AUTHENTICATE, 2, sasl::authenticate);
     connections = new ConnectionInitializer(eventLoops, limits, security, tls, dispatcher);
+    coordinator.setReturnListener(connections::retireAdminConnections);
     GaugeWithCallback.builder()
         .name("spillway_kafka_connections")
         .help("Open Kafka client connections")

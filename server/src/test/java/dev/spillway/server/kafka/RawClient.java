@@ -8,8 +8,10 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -119,6 +121,12 @@ final class RawClient implements AutoCloseable {
 
   FetchResponseData.PartitionData receiveFetch() throws IOException {
     return ((FetchResponseData) receive()).responses().getFirst().partitions().getFirst();
+  }
+
+  /** Waits for {@code timeout}, and consumes nothing. */
+  boolean hasResponseWithin(Duration timeout) throws IOException {
+    LockSupport.parkNanos(timeout.toNanos());
+    return input.available() > 0;
   }
 
   void shutdownOutput() throws IOException {

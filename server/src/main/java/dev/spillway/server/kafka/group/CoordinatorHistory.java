@@ -3,6 +3,8 @@ package dev.spillway.server.kafka.group;
 import dev.spillway.log.state.Membership;
 import dev.spillway.server.kafka.metadata.ClusterMetadata;
 import java.util.ArrayDeque;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
 
 /**
  * Remembers when this node lost groups. The network can deliver a request long after its client has
@@ -12,17 +14,25 @@ import java.util.ArrayDeque;
 final class CoordinatorHistory {
   private static final int MAX_PERIOD_COUNT = 256;
 
+  /** Owners repeat after the square of the node count. */
+  private static final int SAMPLED_OWNER_COUNT = 4096;
+
   private record Period(long startNanos, boolean isServing, Membership membership) {}
 
   private final int nodeId;
   private final ArrayDeque<Period> periods = new ArrayDeque<>();
+  private OptionalLong latestLossNanos = OptionalLong.empty();
 
   CoordinatorHistory(ClusterMetadata metadata) {
     nodeId = metadata.view().nodeId();
     recordView(metadata, System.nanoTime());
   }
 
-  void recordView(ClusterMetadata metadata, long nowNanos) {
+  /**
+   * If groups may have returned with this view, returns the time before which a connection was
+   * opened that cannot change them.
+   */
+  OptionalLong recordView(ClusterMetadata metadata, long nowNanos) {
     Membership membership = metadata.view().membership();
     Period last = periods.peekLast();
     if (last == null
@@ -33,6 +43,26 @@ final class CoordinatorHistory {
     if (periods.size() > MAX_PERIOD_COUNT) {
       periods.removeFirst();
     }
+    Period current = periods.getLast();
+    if (last == null || current.equals(last) || !current.isServing()) {
+      return OptionalLong.empty();
+    }
+    if (!last.isServing()) {
+      return OptionalLong.of(nowNanos);
+    }
+    if (hasMoreGroups(last, current)) {
+      latestLossNanos = OptionalLong.of(nowNanos);
+    }
+    return hasMoreGroups(current, last) ? latestLossNanos : OptionalLong.empty();
+  }
+
+  /** Returns whether this node has a group in {@code period} that it lacks in {@code other}. */
+  private boolean hasMoreGroups(Period period, Period other) {
+    return IntStream.range(0, SAMPLED_OWNER_COUNT)
+        .anyMatch(
+            index ->
+                period.membership().getOwner(index).nodeId() == nodeId
+                    && other.membership().getOwner(index).nodeId() != nodeId);
   }
 
   /** Returns whether this node may have lost the group since {@code sinceNanos}. */

@@ -23,6 +23,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -60,6 +61,7 @@ public final class GroupCoordinator implements AutoCloseable {
   /** The latest membership epoch against which {@link #groups} has been checked. */
   private int checkedEpoch;
 
+  private volatile LongConsumer returnListener = _ -> {};
   private long memberBytes;
   private boolean isClosed;
 
@@ -84,6 +86,11 @@ public final class GroupCoordinator implements AutoCloseable {
   public synchronized void close() {
     isClosed = true;
     timers.forEach(timer -> timer.cancel(false));
+  }
+
+  /** {@code listener} gets the time before which connections cannot change a returned group. */
+  public void setReturnListener(LongConsumer listener) {
+    returnListener = listener;
   }
 
   GroupStore getStore() {
@@ -285,7 +292,7 @@ public final class GroupCoordinator implements AutoCloseable {
       long nowNanos = System.nanoTime();
       executor.execute(
           () -> {
-            history.recordView(metadata, nowNanos);
+            history.recordView(metadata, nowNanos).ifPresent(returnListener);
             dropMovedGroups(metadata);
           });
     }

@@ -19,10 +19,7 @@ enum RetryBehavior {
 
   static RetryBehavior identify(ClientSession session, ProducerKey key) {
     String name = session.getSoftwareName();
-    if (session.isJavaClient()
-        || name.equals("kgo")
-        || name.contains("rdkafka")
-        || name.startsWith("confluent-kafka")) {
+    if (session.isJavaClient() || name.equals("kgo") || session.isLibrdkafka()) {
       return SAME_BYTES;
     }
     // After an epoch bump, sarama sends queued records with their old sequences and the new epoch.

@@ -27,8 +27,15 @@ public final class ApiDispatcher implements ApiHandler {
 
   private final Map<ApiKeys, Route> routes = new EnumMap<>(ApiKeys.class);
 
-  public ApiDispatcher() {
-    addImmediateRoute(ApiKeys.API_VERSIONS, 5, this::negotiateVersions);
+  /** The response to ApiVersions waits for the future that {@code hold} returns. */
+  public ApiDispatcher(Function<Request, CompletableFuture<?>> hold) {
+    addRoute(
+        ApiKeys.API_VERSIONS,
+        5,
+        request -> {
+          ApiMessage response = negotiateVersions(request);
+          return hold.apply(request).thenApply(_ -> response);
+        });
   }
 
   /** Serves {@code key} from the oldest version that kafka-clients knows to {@code maxVersion}. */

@@ -50,8 +50,20 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   /** Less input than this is no progress, so that a trickle cannot keep a large reservation. */
   private static final int MIN_READ_PROGRESS_BYTES = 16 << 10;
 
+  /** The requests of one operation follow each other more closely. */
+  private static final Duration MIN_QUIET_TIME = Duration.ofMillis(200);
+
   private static final Set<ApiKeys> WRITING_APIS =
       EnumSet.of(ApiKeys.PRODUCE, ApiKeys.OFFSET_COMMIT, ApiKeys.DELETE_GROUPS);
+
+  /** An admin client sends none of these. */
+  private static final Set<ApiKeys> NON_ADMIN_APIS =
+      EnumSet.of(
+          ApiKeys.PRODUCE,
+          ApiKeys.INIT_PRODUCER_ID,
+          ApiKeys.FETCH,
+          ApiKeys.JOIN_GROUP,
+          ApiKeys.HEARTBEAT);
 
   /** {@code parsedBytes} is what the request holds of {@link ParsedMemory}. */
   private record Exchange(
@@ -76,6 +88,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private long unsentBytes;
   private boolean waitingForMemory;
   private boolean closing;
+  private boolean mayBeAdminClient = true;
+  private boolean isRetired;
 
   /** Present while a complete frame waits for {@link ParsedMemory}. */
   private @Nullable CompletableFuture<Void> parseGrant;
@@ -171,7 +185,20 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       abort("the client does not read its responses");
     } else if (exchanges.isEmpty() && nowNanos - frameStartNanos > limits.idleTimeout().toNanos()) {
       close("the connection is idle");
+    } else if (isRetired && mayBeAdminClient && isQuiet(nowNanos)) {
+      close("the connection can no longer change all groups of this node");
     }
+  }
+
+  /** Other clients retry NOT_COORDINATOR on a new connection by themselves. */
+  void retireIfOpenedBefore(long timeNanos) {
+    isRetired |= session.isLibrdkafka() && openedNanos - timeNanos < 0;
+  }
+
+  private boolean isQuiet(long nowNanos) {
+    return exchanges.isEmpty()
+        && unsentBytes == 0
+        && nowNanos - frameStartNanos > MIN_QUIET_TIME.toNanos();
   }
 
   /** A reset frees the unsent bytes, which a normal close, and a TLS handler, would keep. */
@@ -311,6 +338,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       throw e;
     }
     connections.reserveRequestBytes(request.getDerivedBytes());
+    mayBeAdminClient &= !NON_ADMIN_APIS.contains(request.getApiKey());
     exchanges.add(exchange);
     var _ = exchange.response().whenComplete((_, _) -> scheduleWrite());
   }

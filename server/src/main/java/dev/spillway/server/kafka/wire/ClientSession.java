@@ -77,6 +77,10 @@ public final class ClientSession {
     return softwareName.equals("apache-kafka-java");
   }
 
+  public boolean isLibrdkafka() {
+    return softwareName.contains("rdkafka") || softwareName.startsWith("confluent-kafka");
+  }
+
   /** Returns the name from ApiVersions 3 or later, or an empty string. */
   public String getSoftwareName() {
     return softwareName;

@@ -61,6 +61,13 @@ public final class ConnectionInitializer extends ChannelInitializer<Channel> {
     return connectionCount.get();
   }
 
+  /** Closes each connection of librdkafka's admin client that is older, once it is idle. */
+  public void retireAdminConnections(long openedBeforeNanos) {
+    connectionSets.forEach(
+        (executor, connections) ->
+            executor.execute(() -> connections.retireAdminConnections(openedBeforeNanos)));
+  }
+
   /** Blocks until every connection is closed. */
   public void closeConnections() {
     timeoutChecks.forEach(check -> check.cancel(false));

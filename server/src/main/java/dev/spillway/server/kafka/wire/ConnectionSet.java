@@ -156,6 +156,10 @@ final class ConnectionSet {
         : limits.stallTimeout();
   }
 
+  void retireAdminConnections(long openedBeforeNanos) {
+    connections.forEach(connection -> connection.retireIfOpenedBefore(openedBeforeNanos));
+  }
+
   void closeConnections() {
     List.copyOf(connections).forEach(connection -> connection.close("the endpoint is stopping"));
   }
