@@ -40,6 +40,7 @@ final class FeedFollower {
   private List<Integer> voterIds = List.of();
   private boolean areVotersSettled;
   private long clockOffsetMillis;
+  private int feedTerm;
   private boolean hasRegistered;
   private volatile int incarnation;
 
@@ -97,6 +98,7 @@ final class FeedFollower {
     FeedEnvelope envelope = FeedEnvelope.decode(bytes);
     envelope.forward(environment.network());
     FeedMessage message = FeedMessage.decode(envelope.message());
+    feedTerm = Math.max(feedTerm, message.term());
     if (message.entryCount() > state.getEntryCount()) {
       message.snapshot().ifPresent(this::installSnapshot);
     }
@@ -196,7 +198,7 @@ final class FeedFollower {
         link.openQueues(own.incarnation());
         incarnation = own.incarnation();
         hasRegistered = true;
-        consensus.recordRegistration();
+        consensus.recordRegistration(feedTerm);
       } else {
         reset("the node was suspected of failure while it registered");
       }

@@ -209,6 +209,15 @@ final class ClusterFile {
     update(next -> next.dismissedGeneration = Math.max(next.dismissedGeneration, id.generation()));
   }
 
+  /** Forgets the epochs and generations of a history that a restore has rolled back. */
+  void recordRollback(MemberAddresses current) throws IOException {
+    update(
+        next -> {
+          next.members = current;
+          next.dismissedGeneration = -1;
+        });
+  }
+
   /** Writes a record unless the files already say the same. */
   private void update(Consumer<Content> change) throws IOException {
     Content next = Content.decode(content.encode());

@@ -13,6 +13,7 @@ import dev.spillway.transport.Disk;
 import dev.spillway.transport.PeerChannel;
 import dev.spillway.transport.PeerListener;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
@@ -51,6 +52,10 @@ public final class Consensus implements PeerListener {
   private boolean isImageUnreadable;
   private boolean isDiskDamaged;
   private long resumedMillis;
+
+  /** The highest term that the disk showed a leader of at the start, until the registration. */
+  private int storedLeaderTerm;
+
   private volatile VoterStatus status;
   private volatile long lastTickMillis;
   private volatile boolean hasVote;
@@ -83,14 +88,50 @@ public final class Consensus implements PeerListener {
     comparedIdentity = network.getIdentity();
     isImageIdentified = !network.getIdentity().isNone();
     setStored(stored);
+    storedLeaderTerm =
+        Math.max(
+            new VoterId(config.nodeId(), clusterFile.getDismissedGeneration()).getTerm(),
+            image
+                .map(log -> Math.max(log.getId().getTerm(), log.getLastPosition().term()))
+                .orElse(0));
     lastTickMillis = environment.clock().getMonotonicMillis();
     environment.network().listen(PeerChannel.CONSENSUS, environment.consensusLoop(), this);
     environment.consensusLoop().repeat(TICK_MILLIS, this::tick);
   }
 
-  /** Notes that the cluster has accepted this process as a member. Any thread may call. */
-  public void recordRegistration() {
-    environment.consensusLoop().execute(identities::recordRegistration);
+  /**
+   * Notes that the cluster has accepted this process as a member, in {@code leaderTerm} at the
+   * latest. Any thread may call.
+   */
+  public void recordRegistration(int leaderTerm) {
+    environment
+        .consensusLoop()
+        .execute(
+            () -> {
+              identities.recordRegistration();
+              if (leaderTerm < storedLeaderTerm && replica == null) {
+                abandonLog();
+              }
+              storedLeaderTerm = 0;
+            });
+  }
+
+  /**
+   * No leader commits anything once a later one exists, so the other nodes have been restored from
+   * a copy. This node's log would outrank theirs, and it would refuse their invitations.
+   */
+  private void abandonLog() {
+    LOGGER.warn(
+        "node.data-dir has term {}, which the cluster has not reached since its restore; keeping its log as raft/abandoned-*",
+        storedLeaderTerm);
+    try {
+      AbandonedLogs.saveCopy(environment.consensusDisk(), clusterFile.getIdentity());
+      RaftFileStore.deleteAll(environment.consensusDisk());
+      clusterFile.recordRollback(MemberAddresses.of(peers.getMembership()));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot abandon the Raft log in node.data-dir", e);
+    }
+    reloadImage();
   }
 
   /** Returns 0 until the node has found a cluster. May be called from any thread. */
@@ -314,8 +355,10 @@ public final class Consensus implements PeerListener {
 
   private boolean hasLaterOwnId(LogSummary log) {
     VoterId own = status.id().orElseThrow();
+    // A log that ends earlier in time may be one that a restore has abandoned.
     return log.voters().stream()
-        .anyMatch(id -> id.nodeId() == own.nodeId() && id.generation() > own.generation());
+            .anyMatch(id -> id.nodeId() == own.nodeId() && id.generation() > own.generation())
+        && log.lastEntryMillis() >= image.map(RaftImage::getLastEntryMillis).orElse(0L);
   }
 
   private void leaveRecovery(LogComparison.Outcome outcome) {

@@ -48,7 +48,11 @@ final class LogComparison {
   private final LogConfig config;
   private final RandomGenerator random;
   private final CompletenessCheck completeness;
+  private final Map<Integer, LogReply> allReplies = new TreeMap<>();
+
+  /** {@link #allReplies} without those of abandoned logs, whose nodes count as silent voters. */
   private final Map<Integer, LogReply> replies = new TreeMap<>();
+
   private long nonce;
   private long roundEndMillis = Long.MIN_VALUE;
 
@@ -85,8 +89,17 @@ final class LogComparison {
       return Optional.empty();
     }
     if (!reply.isRunning() || reply.log().orElseThrow().term() >= minTerm) {
-      replies.put(senderId, reply);
+      allReplies.put(senderId, reply);
     }
+    replies.putAll(allReplies);
+    replies
+        .values()
+        .removeIf(
+            other ->
+                other
+                    .log()
+                    .filter(log -> AbandonedLogs.mayBeAbandoned(log, allReplies))
+                    .isPresent());
     List<LogSummary> logs =
         replies.values().stream().flatMap(other -> other.log().stream()).toList();
     if (logs.isEmpty()) {
@@ -136,6 +149,7 @@ final class LogComparison {
     this.minTerm = minTerm;
     copySourceId = -1;
     nonce = random.nextLong();
+    allReplies.clear();
     replies.clear();
   }
 
@@ -152,7 +166,7 @@ final class LogComparison {
             .map(LogReply::members)
             .max(Comparator.comparingInt(MemberAddresses::epoch))
             .orElseGet(() -> new MemberAddresses(0, config.seeds()));
-    return replies.keySet().containsAll(newest.addresses().keySet());
+    return allReplies.keySet().containsAll(newest.addresses().keySet());
   }
 
   /**

@@ -26,6 +26,8 @@ import java.util.function.Function;
 /** The persistent Raft state of one {@link VoterId}, in memory. */
 final class RaftImage {
   private final VoterId id;
+  private long timedSnapshotIndex = -1;
+  private long snapshotMillis;
 
   private final ArrayDeque<LogEntry> entries = new ArrayDeque<>();
   private boolean isVoting;
@@ -126,7 +128,12 @@ final class RaftImage {
         return SequencerEntry.decode(encoded).timeMillis();
       }
     }
-    return replayEntries().getTimeMillis();
+    // Each reply to a LogQuery needs the time, and a large snapshot is slow to decode.
+    if (timedSnapshotIndex != getSnapshotIndex()) {
+      snapshotMillis = replayEntries().getTimeMillis();
+      timedSnapshotIndex = getSnapshotIndex();
+    }
+    return snapshotMillis;
   }
 
   long getSnapshotIndex() {

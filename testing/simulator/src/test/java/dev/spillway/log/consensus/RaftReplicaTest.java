@@ -208,7 +208,7 @@ class RaftReplicaTest {
     Consensus consensus =
         new Consensus(config, environment.withNetwork(clusterNetwork), clusterNetwork);
     consensus.start();
-    consensus.recordRegistration();
+    consensus.recordRegistration(Integer.MAX_VALUE);
     return consensus;
   }
 
