@@ -79,18 +79,12 @@ final class RouteTable {
   }
 
   List<Route> listRoutes() {
-    return createRoutes().stream()
-        .map(
-            route ->
-                route.isLimitable()
-                    ? route.withHandler(CatalogLookup.retryIfNotFound(node, route.handler()))
-                    : route)
-        .toList();
-  }
-
-  private List<Route> createRoutes() {
     return List.of(
-        forPost("/v1/tables/{name}/events", PRODUCE, IngestApi.MAX_BODY_BYTES, ingest::appendEvents)
+        forPost(
+                "/v1/tables/{name}/events",
+                PRODUCE,
+                IngestApi.MAX_BODY_BYTES,
+                CatalogLookup.retryIfNotFound(node, ingest::appendEvents))
             .allowLimitedRight(),
         forGet(
                 "/v1/tables/{name}",
@@ -146,9 +140,14 @@ final class RouteTable {
         forPost("/v1/sql", ADMIN, CatalogApi.MAX_SQL_BYTES, catalog::executeSql),
         forGet("/v1/status", READ, status::getStatus),
         forGet("/v1/activity", READ, runSerially(_ -> activity.getActivity())),
-        forPost("/v1/nodes/{id}/drain", ADMIN, MAX_IGNORED_BODY_BYTES, status::drainNode),
+        forPost(
+            "/v1/nodes/{id}/drain",
+            ADMIN,
+            MAX_IGNORED_BODY_BYTES,
+            CatalogLookup.retryIfNotFound(node, status::drainNode)),
         Route.forDelete("/v1/nodes/{id}/drain", ADMIN, status::readmitNode),
-        forGet("/v1/retention", READ, retention::getRetention),
+        forGet(
+            "/v1/retention", READ, CatalogLookup.withLatestCatalog(node, retention::getRetention)),
         forPost("/v1/retention", ADMIN, RetentionApi.MAX_BODY_BYTES, retention::setRetention),
         forGet("/v1/consumer-groups", READ, runSerially(consumerGroups::getLags)),
         forGet("/metrics", READ, runSerially(_ -> metrics.getMetrics())),
@@ -162,19 +161,25 @@ final class RouteTable {
             runBlocking(request -> StaticFiles.getAsset(request.getPathParameter()))));
   }
 
-  /** A read holds a list of windows before its response counts as streamed. */
+  /**
+   * A read sees every acknowledged script and every window that any node has served. It holds a
+   * list of windows before its response counts as streamed.
+   */
   private Route.Handler runRead(Function<Request, Response> handler) {
-    return runBlocking(
-        request -> {
-          if (!startingReads.tryAcquire(1)) {
-            throw ApiException.forOverload("too many reads of results are starting on this node");
-          }
-          try {
-            return handler.apply(request);
-          } finally {
-            startingReads.release(1);
-          }
-        });
+    return CatalogLookup.withLatestCatalog(
+        node,
+        runBlocking(
+            request -> {
+              if (!startingReads.tryAcquire(1)) {
+                throw ApiException.forOverload(
+                    "too many reads of results are starting on this node");
+              }
+              try {
+                return handler.apply(request);
+              } finally {
+                startingReads.release(1);
+              }
+            }));
   }
 
   /**

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.yaml.snakeyaml.Yaml;
 
 class ClusterApiTest extends EndpointFixture {
@@ -59,6 +61,39 @@ class ClusterApiTest extends EndpointFixture {
     node.executeSqlElsewhere("DROP TABLE orders");
     assertThat(getJson("/v1/catalog").path("tables").findValuesAsText("name"))
         .doesNotContain("orders");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"windows", "windows/latest", "stream"})
+  void nodeServesNoViewThatAnotherNodeHasDropped(String path) throws Exception {
+    node.results.publishWindow(List.of());
+    node.executeSqlElsewhere("DROP VIEW sales");
+
+    var request = createRequest("/v1/views/sales/" + path).build();
+    assertThat(client.send(request, HttpResponse.BodyHandlers.ofInputStream()).statusCode())
+        .isEqualTo(404);
+  }
+
+  @Test
+  void nodeResumesAStreamOfAViewThatAnotherNodeHasRecreated() throws Exception {
+    int newId = node.catalog.nextId();
+    node.results.setViewId(newId);
+    node.executeSqlElsewhere("DROP VIEW sales");
+    node.executeSqlElsewhere(node.catalog.findView("sales").orElseThrow().sql());
+
+    var request =
+        createRequest(
+                "/v1/views/sales/stream", "Last-Event-ID", newId + ":" + FakeResults.ORIGIN_MILLIS)
+            .build();
+    assertThat(client.send(request, HttpResponse.BodyHandlers.ofInputStream()).statusCode())
+        .isEqualTo(200);
+  }
+
+  @Test
+  void nodeKnowsARetentionThatAnotherNodeHasAcknowledged() throws Exception {
+    node.setRetentionElsewhere(5_000);
+
+    assertThat(getJson("/v1/retention").path("retention_ms").asLong()).isEqualTo(5_000);
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.spillway.log.Leadership;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.ClusterSettings;
+import dev.spillway.log.state.Command;
 import dev.spillway.log.state.Deduplication;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.Membership;
@@ -21,6 +22,7 @@ import dev.spillway.server.api.NodeService;
 import dev.spillway.server.api.RetentionService;
 import dev.spillway.sql.SqlPlanner;
 import dev.spillway.transport.Address;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,7 +36,7 @@ import java.util.function.Supplier;
 
 /** A node with the real SQL planner, which records appends and answers them as told. */
 final class FakeNode implements NodeService {
-  private final Queue<String> unseenScripts = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> unseenChanges = new ConcurrentLinkedQueue<>();
 
   private static final SqlPlanner PLANNER = new SqlPlanner(FakeNode.class.getClassLoader());
   private static final Catalog INITIAL_CATALOG =
@@ -61,6 +63,7 @@ final class FakeNode implements NodeService {
           new AppendResult(AppendResult.Status.COMMITTED, 5, FakeResults.ORIGIN_MILLIS + 250, ""));
   volatile Supplier<CompletableFuture<Map<RetentionService.Subscription, RetentionService.Lag>>>
       groupLagLoader = () -> completedFuture(Map.of());
+  private volatile long retentionMillis = ClusterSettings.forNodeCount(1).retentionMillis();
   volatile boolean isServing = true;
   volatile Catalog catalog = INITIAL_CATALOG;
 
@@ -81,13 +84,20 @@ final class FakeNode implements NodeService {
    * Has another node apply {@code script}, which this one learns when it asks for the latest state.
    */
   void executeSqlElsewhere(String script) {
-    unseenScripts.add(script);
+    unseenChanges.add(() -> catalog = PLANNER.apply(catalog, script));
+  }
+
+  /** As {@link #executeSqlElsewhere}, for the age limit of results. */
+  void setRetentionElsewhere(long millis) {
+    unseenChanges.add(() -> retentionMillis = millis);
   }
 
   @Override
   public CompletableFuture<?> awaitLatestCluster() {
-    String script = unseenScripts.poll();
-    return script == null ? CompletableFuture.completedFuture(null) : executeSql(script, 0);
+    for (Runnable change = unseenChanges.poll(); change != null; change = unseenChanges.poll()) {
+      change.run();
+    }
+    return completedFuture(null);
   }
 
   @Override
@@ -148,7 +158,23 @@ final class FakeNode implements NodeService {
 
   @Override
   public RetentionService getRetention() {
-    throw new UnsupportedOperationException();
+    return new RetentionService() {
+      @Override
+      public CompletableFuture<Status> getStatus() {
+        return completedFuture(
+            new Status(new ClusterSettings(1, 1, retentionMillis, 1), 1, List.of()));
+      }
+
+      @Override
+      public CompletableFuture<?> setRetention(Command.SetRetention change, long sentAfterMillis) {
+        throw new UnsupportedOperationException();
+      }
+
+      @Override
+      public CompletableFuture<Map<Position, Lag>> computeLags(Collection<Position> positions) {
+        throw new UnsupportedOperationException();
+      }
+    };
   }
 
   @Override

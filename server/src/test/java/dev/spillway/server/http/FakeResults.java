@@ -31,7 +31,7 @@ final class FakeResults implements ResultStreams {
 
   private record StoredWindow(Window window, List<String> rows) {}
 
-  private final int viewId;
+  private int viewId;
   private final TreeMap<Long, StoredWindow> windows = new TreeMap<>();
   private final List<String> systemRows = new ArrayList<>();
   private IntConsumer listener = _ -> {};
@@ -47,6 +47,10 @@ final class FakeResults implements ResultStreams {
 
   FakeResults(int viewId) {
     this.viewId = viewId;
+  }
+
+  synchronized void setViewId(int id) {
+    viewId = id;
   }
 
   synchronized void publishWindow(List<String> rows) {
