@@ -187,6 +187,9 @@ final class ApiClient implements AutoCloseable {
     if (status == 401) {
       throw new CommandException(EXIT_REJECTED, message + "; set SPILLWAY_TOKEN or --token-file");
     }
+    if (status == 413) {
+      throw new CommandException.TooLargeException(message);
+    }
     if (status != 429 && (status < 502 || status > 504)) {
       throw new CommandException(EXIT_REJECTED, message);
     }

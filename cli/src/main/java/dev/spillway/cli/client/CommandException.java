@@ -1,7 +1,7 @@
 package dev.spillway.cli.client;
 
 /** A failure that ends a command with one message and a documented exit code. */
-final class CommandException extends Exception {
+class CommandException extends Exception {
   private static final long serialVersionUID = 1L;
 
   static final int EXIT_REJECTED = 1;
@@ -9,6 +9,15 @@ final class CommandException extends Exception {
   static final int EXIT_UNAVAILABLE = 3;
 
   private final int exitCode;
+
+  /** A node has answered 413. */
+  static final class TooLargeException extends CommandException {
+    private static final long serialVersionUID = 1L;
+
+    TooLargeException(String message) {
+      super(EXIT_REJECTED, message);
+    }
+  }
 
   CommandException(int exitCode, String message) {
     super(message);

@@ -10,6 +10,7 @@ import java.net.http.HttpRequest;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
@@ -29,7 +30,28 @@ final class EventSender {
   private static final Duration MAX_PRODUCER_IDLE_TIME = Duration.ofMinutes(1);
 
   @SuppressWarnings("ArrayRecordComponent") // handed to one thread and never compared
-  private record Batch(byte[] lines, int eventCount) {}
+  private record Batch(byte[] lines, int eventCount) {
+    List<Batch> splitInHalves() {
+      int firstCount = eventCount / 2;
+      int end = 0;
+      for (int count = 0; count < firstCount; end++) {
+        count += lines[end] == '\n' ? 1 : 0;
+      }
+      return List.of(
+          new Batch(Arrays.copyOf(lines, end), firstCount),
+          new Batch(Arrays.copyOfRange(lines, end, lines.length), eventCount - firstCount));
+    }
+
+    byte[] encodeBody() {
+      if (lines[0] == '{' && lines[1] != 0) {
+        return Zstd.compress(lines, ZSTD_LEVEL);
+      }
+      // The node refuses a body whose first two bytes look like UTF-16 or compressed data.
+      byte[] padded =
+          ByteBuffer.allocate(2 + lines.length).put(new byte[] {' ', ' '}).put(lines).array();
+      return Zstd.compress(padded, ZSTD_LEVEL);
+    }
+  }
 
   private final ApiClient client;
   private final String path;
@@ -62,10 +84,6 @@ final class EventSender {
     throwIfFailed();
     byte[] line = new byte[event.remaining()];
     event.get(line);
-    if (pendingCount == 0 && (line.length < 2 || line[0] != '{' || line[1] == 0)) {
-      // The node refuses a body whose first two bytes look like UTF-16 or compressed data.
-      pendingLines.writeBytes(new byte[] {' ', ' '});
-    }
     pendingLines.writeBytes(line);
     pendingLines.write('\n');
     if (++pendingCount == 1) {
@@ -101,8 +119,7 @@ final class EventSender {
           producerId = UUID.randomUUID().toString();
           sequence = 0;
         }
-        sendBatch(batch, producerId, sequence++);
-        acknowledgedCount.addAndGet(batch.eventCount());
+        sequence = sendInParts(batch, producerId, sequence);
         lastUseNanos = System.nanoTime();
       }
     } catch (CommandException e) {
@@ -134,6 +151,28 @@ final class EventSender {
     return batch;
   }
 
+  /**
+   * Halves {@code batch} until it is accepted, and returns the next sequence. The first part takes
+   * the sequence of the whole, so that a delayed attempt of the whole cannot be stored too.
+   */
+  private int sendInParts(Batch batch, String producerId, int sequence)
+      throws CommandException, InterruptedException {
+    try {
+      sendBatch(batch, producerId, sequence);
+    } catch (CommandException.TooLargeException e) {
+      if (batch.eventCount() == 1) {
+        throw e;
+      }
+      int nextSequence = sequence;
+      for (Batch half : batch.splitInHalves()) {
+        nextSequence = sendInParts(half, producerId, nextSequence);
+      }
+      return nextSequence;
+    }
+    acknowledgedCount.addAndGet(batch.eventCount());
+    return sequence + 1;
+  }
+
   private void sendBatch(Batch batch, String producerId, int sequence)
       throws CommandException, InterruptedException {
     HttpRequest.Builder request =
@@ -142,7 +181,7 @@ final class EventSender {
             .header("Content-Encoding", "zstd")
             .header("Producer-Id", producerId)
             .header("Producer-Sequence", Integer.toString(sequence))
-            .POST(HttpRequest.BodyPublishers.ofByteArray(Zstd.compress(batch.lines(), ZSTD_LEVEL)));
+            .POST(HttpRequest.BodyPublishers.ofByteArray(batch.encodeBody()));
     try (InputStream body = client.send(path, request, Idempotency.IDEMPOTENT)) {
       body.transferTo(OutputStream.nullOutputStream());
     } catch (IOException ignored) {

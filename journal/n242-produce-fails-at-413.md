@@ -1,0 +1,11 @@
+# N242: `produce` failed at a request that was too large
+
+**Found by** an independent tester, as a lead. With views that add much state per event, the command's requests of 1 MiB got 413, and no option made them smaller.
+
+**Cause.** It treated 413 as any other rejection.
+
+**Fix.** It halves the request until the parts are accepted, and fails only at a single event. The first part reuses the sequence, so an earlier attempt of the whole that commits late causes `content_mismatch`, and no double count.
+
+**Test.** `EventSenderTest`.
+
+**Cost.** Each request is halved anew, so nodes run about one more dry run per accepted part.
