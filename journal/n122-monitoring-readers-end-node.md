@@ -4,10 +4,11 @@
 
 **Cause.** A response counted against a bound only once it was complete, any number were built at once, and the lag series had no limit.
 
-**Fix.** The routes for metrics, groups, the catalog, a table and activity each build one response at a time. Each lag gauge has at most about 1 MiB of text, worst lags first. `/v1/consumer-groups` builds no JSON tree.
+**Fix.** The routes for metrics, groups, the catalog, a table and activity each build one response at a time. Lags are streamed from a `LagTable`, which is updated in place, so slow readers share one copy and no text is in memory.
+A catalog's text is bounded by its budget.
 
 **Test.** `ResponseMemoryTest`.
 
-**Cost.** Readers queue, and get 429 after 10 s. Beyond about 10,000 pairs of a group and a topic per node, the smallest lags are not in `/metrics`.
+**Cost.** Readers queue, and get 429 after 10 s. A streamed response counts against the limit of open reads, and its lags can come from two refreshes.
 
-**Not covered.** The size of one response of `/v1/consumer-groups` or `/v1/catalog` is bounded only by the state that it describes.
+**Failed attempt.** Exporting only the 10,000 worst lags broke sums over the series without notice. It also silenced `SpillwayConsumerNearRetention`, because abandoned groups with lost rows ranked above the live groups that were about to lose some.

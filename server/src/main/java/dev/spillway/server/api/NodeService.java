@@ -67,9 +67,13 @@ public interface NodeService {
 
   RetentionService getRetention();
 
-  /** Returns the lags of all Kafka consumer groups, computed on {@code executor}. */
+  /**
+   * Returns the lags of Kafka consumer groups, computed on {@code executor}.
+   *
+   * @param isLocalOnly whether to leave out the groups that other nodes coordinate
+   */
   CompletableFuture<Map<RetentionService.Subscription, RetentionService.Lag>> loadGroupLags(
-      Executor executor);
+      boolean isLocalOnly, Executor executor);
 
   /** Applies all statements or none. Fails with the planner's {@code SqlException} if invalid. */
   CompletableFuture<SqlResult> executeSql(String script, long sentAfterMillis);

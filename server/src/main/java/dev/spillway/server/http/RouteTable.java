@@ -65,10 +65,11 @@ final class RouteTable {
     catalog = new CatalogApi(node);
     status = new StatusApi(node);
     retention = new RetentionApi(node);
-    consumerGroups = new ConsumerGroupApi(node);
+    consumerGroups = new ConsumerGroupApi(node, threads.virtualThreads);
     activity = new ActivityHistory(node);
     activity.start(threads.eventLoops.next());
     metrics = new MetricsApi(node, activity, registry);
+    metrics.start(threads.eventLoops.next(), threads.virtualThreads);
     ServerContext.registerGauge(
         registry, "spillway_http_subscribers", "Open event streams.", results::getSubscriberCount);
     ServerContext.registerGauge(

@@ -9,7 +9,6 @@ import dev.spillway.server.kafka.fetch.FetchHandler;
 import dev.spillway.server.kafka.fetch.ListOffsetsHandler;
 import dev.spillway.server.kafka.group.GroupAdminHandler;
 import dev.spillway.server.kafka.group.GroupCoordinator;
-import dev.spillway.server.kafka.group.GroupLagMetrics;
 import dev.spillway.server.kafka.group.MembershipHandler;
 import dev.spillway.server.kafka.group.OffsetHandler;
 import dev.spillway.server.kafka.metadata.MetadataCache;
@@ -50,7 +49,6 @@ public final class KafkaServer implements AutoCloseable {
   private static final int MAX_UNSENT_SOCKET_BYTES = 32 * 1024;
 
   private final GroupCoordinator coordinator;
-  private final GroupLagMetrics lagMetrics;
   private final ConnectionInitializer connections;
   private final ServerBootstrap bootstrap;
   private final Address address;
@@ -72,7 +70,6 @@ public final class KafkaServer implements AutoCloseable {
       throws IOException {
     var cache = new MetadataCache(node);
     coordinator = new GroupCoordinator(node, cache, eventLoops.next());
-    lagMetrics = new GroupLagMetrics(node, cache, eventLoops.next(), registry);
     var dispatcher = new ApiDispatcher(new OutageHold(node, cache)::awaitService);
     addDataRoutes(dispatcher, node, cache, throttle, limits, registry);
     addGroupRoutes(dispatcher, coordinator, cache);
@@ -125,7 +122,6 @@ public final class KafkaServer implements AutoCloseable {
       listener.close().awaitUninterruptibly();
     }
     coordinator.close();
-    lagMetrics.close();
     connections.closeConnections();
   }
 

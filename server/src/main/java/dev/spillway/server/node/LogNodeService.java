@@ -159,8 +159,8 @@ final class LogNodeService implements NodeService, LogListener {
 
   @Override
   public CompletableFuture<Map<RetentionService.Subscription, RetentionService.Lag>> loadGroupLags(
-      Executor executor) {
-    return new GroupLags(this, new MetadataCache(this)).loadLags(_ -> true, executor);
+      boolean isLocalOnly, Executor executor) {
+    return new GroupLags(this, new MetadataCache(this)).loadLags(isLocalOnly, executor);
   }
 
   @Override

@@ -64,6 +64,7 @@ final class FakeNode implements NodeService {
   volatile Supplier<CompletableFuture<Map<RetentionService.Subscription, RetentionService.Lag>>>
       groupLagLoader = () -> completedFuture(Map.of());
   private volatile long retentionMillis = ClusterSettings.forNodeCount(1).retentionMillis();
+  volatile Map<RetentionService.Subscription, RetentionService.Lag> localLags = Map.of();
   volatile boolean isServing = true;
   volatile Catalog catalog = INITIAL_CATALOG;
 
@@ -152,8 +153,8 @@ final class FakeNode implements NodeService {
 
   @Override
   public CompletableFuture<Map<RetentionService.Subscription, RetentionService.Lag>> loadGroupLags(
-      Executor executor) {
-    return groupLagLoader.get();
+      boolean isLocalOnly, Executor executor) {
+    return isLocalOnly ? completedFuture(localLags) : groupLagLoader.get();
   }
 
   @Override

@@ -263,7 +263,7 @@ final class FakeCluster implements AutoCloseable {
 
     @Override
     public CompletableFuture<Map<RetentionService.Subscription, RetentionService.Lag>>
-        loadGroupLags(Executor executor) {
+        loadGroupLags(boolean isLocalOnly, Executor executor) {
       return CompletableFuture.completedFuture(Map.of());
     }
 

@@ -1,53 +1,53 @@
 package dev.spillway.server.http.cluster;
 
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.util.ByteArrayBuilder;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.spillway.server.api.NodeService;
 import dev.spillway.server.api.RetentionService.Lag;
 import dev.spillway.server.api.RetentionService.Subscription;
 import dev.spillway.server.http.protocol.Json;
 import dev.spillway.server.http.protocol.Request;
 import dev.spillway.server.http.protocol.Response;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.Map;
+import java.lang.ref.WeakReference;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import java.util.concurrent.Executor;
 
 /** Shows how far each Kafka consumer group of the cluster is behind. */
 public final class ConsumerGroupApi {
   private final NodeService node;
+  private final Executor executor;
 
-  public ConsumerGroupApi(NodeService node) {
+  /** Shared by the responses that are being written. */
+  private WeakReference<LagTable> sharedLags = new WeakReference<>(null);
+
+  public ConsumerGroupApi(NodeService node, Executor executor) {
     this.node = node;
+    this.executor = executor;
   }
 
-  /** Blocks. Writes no JSON tree, which would take several times the memory of the text. */
+  /** Blocks. One call at a time. */
   public Response getLags(Request request) {
     CatalogLookup.checkServing(node.getCluster());
-    ByteArrayBuilder text = new ByteArrayBuilder();
-    try (JsonGenerator json = Json.FACTORY.createGenerator(text)) {
-      writeLags(json, node.loadGroupLags(request.getEventLoop()).join());
-      json.writeRaw('\n');
-      json.flush();
-      return Response.ofBytes(Response.JSON_TYPE, text.toByteArray());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    LagTable lags = Objects.requireNonNullElseGet(sharedLags.get(), LagTable::new);
+    sharedLags = new WeakReference<>(lags);
+    lags.replaceAll(node.loadGroupLags(false, executor).join());
+    return lags.createResponse(
+        Response.JSON_TYPE,
+        output -> {
+          output.write("{\"lags\":[");
+          lags.writeEntries(output, ",", ConsumerGroupApi::formatLag);
+          output.write("]}\n");
+        });
   }
 
-  private static void writeLags(JsonGenerator json, Map<Subscription, Lag> lags)
-      throws IOException {
-    json.writeStartObject();
-    json.writeArrayFieldStart("lags");
-    for (Map.Entry<Subscription, Lag> entry : lags.entrySet()) {
-      json.writeStartObject();
-      json.writeStringField("group", entry.getKey().groupId());
-      json.writeStringField("topic", entry.getKey().topicName());
-      json.writeNumberField("lag_rows", entry.getValue().rowCount());
-      json.writeNumberField("lost_rows", entry.getValue().lostCount());
-      json.writeNumberField("retention_use", entry.getValue().retentionUse());
-      json.writeEndObject();
-    }
-    json.writeEndArray();
-    json.writeEndObject();
+  private static String formatLag(Subscription subscription, Lag lag) {
+    ObjectNode json =
+        Json.createObject()
+            .put("group", subscription.groupId())
+            .put("topic", subscription.topicName())
+            .put("lag_rows", lag.rowCount())
+            .put("lost_rows", lag.lostCount())
+            .put("retention_use", lag.retentionUse());
+    return new String(Json.encode(json), StandardCharsets.UTF_8);
   }
 }

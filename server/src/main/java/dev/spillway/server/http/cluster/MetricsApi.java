@@ -13,8 +13,11 @@ import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
@@ -24,13 +27,22 @@ import java.util.function.ToDoubleFunction;
  * are absent while the node is not serving.
  */
 public final class MetricsApi {
+  private static final int MAX_CONCURRENT_SCRAPES = 8;
+
   private final PrometheusRegistry registry;
+  private final LagTable lags = new LagTable();
+  private final GroupLagMetrics lagMetrics;
+
+  /** A streamed response holds the registry's text until its client has read it. */
+  private final Semaphore scrapePermits = new Semaphore(MAX_CONCURRENT_SCRAPES, true);
+
   private final ActivityHistory history;
   private final PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
 
   public MetricsApi(NodeService node, ActivityHistory history, PrometheusRegistry registry) {
     this.registry = registry;
     this.history = history;
+    lagMetrics = new GroupLagMetrics(node, lags);
     ServerContext.registerGauge(
         registry,
         "spillway_ready",
@@ -80,14 +92,30 @@ public final class MetricsApi {
         "cause");
   }
 
+  /** Refreshes the lags of consumer groups on {@code executor} until {@code timer} shuts down. */
+  public void start(ScheduledExecutorService timer, Executor executor) {
+    lagMetrics.scheduleRefresh(timer, executor);
+  }
+
+  /** Blocks. */
   public Response getMetrics() {
-    ByteArrayOutputStream text = new ByteArrayOutputStream();
+    return lags.createResponse(
+        writer.getContentType(),
+        output -> {
+          writeRegistry(output);
+          lagMetrics.writeGauges(output);
+        });
+  }
+
+  private void writeRegistry(LagTable.TextOutput output) throws IOException, InterruptedException {
+    scrapePermits.acquire();
     try {
+      ByteArrayOutputStream text = new ByteArrayOutputStream();
       writer.write(text, registry.scrape());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      output.write(text.toString(StandardCharsets.UTF_8));
+    } finally {
+      scrapePermits.release();
     }
-    return Response.ofBytes(writer.getContentType(), text.toByteArray());
   }
 
   private void addTableGauge(

@@ -29,9 +29,12 @@ public final class GroupLags {
     this.cache = cache;
   }
 
-  /** Returns the lags of the groups whose id passes {@code groupFilter}. */
+  /** See {@link NodeService#loadGroupLags}. */
   public CompletableFuture<Map<Subscription, Lag>> loadLags(
-      Predicate<String> groupFilter, Executor executor) {
+      boolean isLocalOnly, Executor executor) {
+    ClusterMetadata metadata = cache.getMetadata();
+    Predicate<String> groupFilter =
+        groupId -> !isLocalOnly || metadata.isLocal(metadata.getCoordinator(groupId));
     return new GroupStore(node)
         .loadAllOffsets(executor)
         .thenCompose(offsets -> computeLags(offsets, groupFilter, executor));
