@@ -6,6 +6,6 @@
 
 **Fix.** It halves the request until the parts are accepted, and fails only at a single event. The first part reuses the sequence, so an earlier attempt of the whole that commits late causes `content_mismatch`, and no double count.
 
-**Test.** `EventSenderTest`.
+**Test.** `EventSenderTest`. On real nodes, with group keys of 20,000 characters, release 0.4.0 stopped after 17 of 20,000 events; now all are counted.
 
 **Cost.** Each request is halved anew, so nodes run about one more dry run per accepted part.
