@@ -70,7 +70,7 @@ class LargeUnnestTest {
     String query = QUERY.formatted("POSITION(LEFT('X', n) IN s)");
     String record =
         "{\"s\": \"%s\", \"sizes\": [%s]}"
-            .formatted("X".repeat(2_000_000), joinElements(50_000, _ -> "1"));
+            .formatted("X".repeat(2_000_000), joinElements(100_000, _ -> "1"));
 
     assertThat(executeRecord(query, record).getWorkNumber()).isBetween(10_000L, 50_000L);
   }

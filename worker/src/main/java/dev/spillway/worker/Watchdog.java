@@ -149,8 +149,7 @@ final class Watchdog {
       stageNanos = stageNumber == previousStageNumber ? stageNanos + usedNanos : 0;
       long previousWorkNumber = workNumber;
       workNumber = evaluation.getWorkNumber();
-      boolean hasWorked = workNumber != previousWorkNumber;
-      boolean isSameStep = stageNumber == previousStageNumber && !hasWorked;
+      boolean isSameStep = stageNumber == previousStageNumber && workNumber == previousWorkNumber;
       stepNanos = isSameStep ? stepNanos + usedNanos : 0;
       // Unlike a deadlocked thread, a starved one uses some CPU time.
       observedStepNanos =
@@ -170,7 +169,7 @@ final class Watchdog {
       boolean isSlow =
           stepCount > 0
               ? stageNanos >= CHECK_INTERVAL_NANOS
-              : hasWorked && stageNanos >= MAX_TASK_NANOS;
+              : workNumber > 0 && stageNanos >= MAX_TASK_NANOS;
       current.reportProgress(evaluation, isSlow);
       if (taskNanos >= MAX_TASK_NANOS) {
         current.abort(evaluation);

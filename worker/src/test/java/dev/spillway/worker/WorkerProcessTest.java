@@ -1,5 +1,9 @@
 package dev.spillway.worker;
 
+import java.util.stream.Collectors;
+
+import java.util.stream.IntStream;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -90,6 +94,24 @@ class WorkerProcessTest {
     assertThat(failure.taskId()).isEqualTo(7);
     assertThat(failure.reason()).contains(expectedReason);
     assertExited();
+  }
+
+  /** Each of the 600 calls digests 2 MB, so together they exceed the timeout. */
+  @Test
+  void builtInFunctionsThatAdvanceDoNotTimeOut() throws Exception {
+    String condition =
+        IntStream.range(0, 600)
+            .mapToObj("MD5(SUBSTRING(command, %d)) = ''"::formatted)
+            .collect(Collectors.joining(" OR "));
+    Peer worker = startReadyWorker();
+    worker.connection.send(new RouterMessage.DropPlan(1).encode());
+    worker.connection.send(
+        new RouterMessage.LoadPlan(1, 0, compilePlan("perform", condition)).encode());
+    assertThat(worker.receiveWorkerMessage()).isInstanceOf(WorkerMessage.PlanReady.class);
+
+    sendTask(worker, 1, 1_000, false, "a".repeat(2_000_000));
+
+    assertThat(worker.receiveWorkerMessage()).isInstanceOf(TaskCompleted.class);
   }
 
   @Test
@@ -385,15 +407,19 @@ class WorkerProcessTest {
   }
 
   private static TablePlan compilePlan(String methodName) {
+    return compilePlan(methodName, "perform(command)");
+  }
+
+  private static TablePlan compilePlan(String methodName, String condition) {
     String script =
         """
         CREATE TABLE events (command STRING, arrival AS PROCTIME());
         CREATE FUNCTION perform AS 'dev.spillway.worker.FaultyFunctions.%s';
         CREATE VIEW totals AS SELECT window_start, COUNT(*) AS event_count
         FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival), INTERVAL '1' SECOND))
-        WHERE perform(command) GROUP BY window_start, window_end;
+        WHERE %s GROUP BY window_start, window_end;
         """
-            .formatted(methodName);
+            .formatted(methodName, condition);
     Catalog catalog =
         new SqlPlanner(FaultyFunctions.class.getClassLoader()).apply(Catalog.EMPTY, script);
     return catalog.getTablePlan(catalog.tables().getFirst());

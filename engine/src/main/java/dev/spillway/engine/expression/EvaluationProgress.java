@@ -68,7 +68,7 @@ public final class EvaluationProgress {
     return work;
   }
 
-  /** Returns a number that changes as long as built-in functions advance within a stage. */
+  /** Returns a number that grows from 0 as long as built-in functions advance. */
   public long getWorkNumber() {
     return workCount.get();
   }
@@ -100,6 +100,7 @@ public final class EvaluationProgress {
   /** Evaluating thread only. */
   public void reset() {
     stepCount.set(0);
+    workCount.set(0);
     isAborted = false;
   }
 

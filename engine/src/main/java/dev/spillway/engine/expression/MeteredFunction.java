@@ -47,6 +47,7 @@ final class MeteredFunction implements RowFunction {
 
   @Override
   public void apply(int row) {
+    progress.addWork(0); // The first call of a task can be the slow one.
     try {
       function.apply(row);
     } finally {
