@@ -11,3 +11,5 @@ Counting literals in full was rejected: a label of 200 characters would count 20
 **Test.** `ResultBoundTest` compares the bounds with the stored bytes. The tester's request gets 413 on a real node.
 
 **Cost.** None for ordinary views.
+
+**After the fix.** Its tester filled the disk with 4,000 numeric literals, because only the text of strings counted. Now that of every literal does, and `ResultBoundTest` has the case.

@@ -10,6 +10,7 @@ import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.SortKey;
 import dev.spillway.engine.plan.TopK;
 import dev.spillway.engine.plan.ViewDefinition;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
@@ -104,8 +105,8 @@ record ResultBound(Cost memory, Cost disk, int candidateLimit, long maxRowCount)
    */
   private static long countConstantBytes(NamedExpression member) {
     String text =
-        member.expression() instanceof Expression.Literal(_, String value)
-            ? member.name() + value
+        member.expression() instanceof Expression.Literal(_, var value)
+            ? member.name() + (value instanceof BigDecimal number ? number.toPlainString() : value)
             : member.name();
     long byteCount = 0;
     for (byte character : text.getBytes(StandardCharsets.UTF_8)) {

@@ -12,10 +12,14 @@ import dev.spillway.engine.Plans.ViewBuilder;
 import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.batch.DecompressedSize;
 import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.plan.TablePlan;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.Base64;
 import java.util.List;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -43,6 +47,16 @@ class ResultBoundTest {
                 500,
                 (view, index) ->
                     view.addOutput("c" + index, createLiteral(createText(index, 100))))),
+        named(
+            "numeric literals",
+            createView(
+                4_000,
+                (view, index) ->
+                    view.addOutput(
+                        "c" + index,
+                        new Expression.Literal(
+                            DataType.decimal(38, 0),
+                            new BigDecimal(new BigInteger(120, new Random(index))))))),
         named(
             "long column names",
             createView(
