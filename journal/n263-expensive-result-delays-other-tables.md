@@ -7,6 +7,9 @@ Before the aggregate, five such paddings delayed the table's plain view by 24 s.
 
 **Fix.** `ExpensiveCalls` names patterns and long paddings for both stages. A view with one after the aggregate is merged on a thread for such views, which reserves one result chunk at a time. Padding doubles its copies.
 
+**After the fix.** Its tester kept sending input. The rows that waited for that thread filled the node's compute queue, which stopped the tasks of all tables for 38 s.
+They now count as the state of their own table, so admission and the suspension of merges bound them.
+
 **Test.** `ExpensiveViewIT` and `ScanPlannerTest.lateScanSeparatesAnExpensiveView`.
 
 **Cost and limits.** Those views use one thread per node instead of up to eight, and delay each other. The slow view itself is still late by the time of its searches, each of which has a limit.

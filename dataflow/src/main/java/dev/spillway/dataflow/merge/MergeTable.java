@@ -20,6 +20,7 @@ import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +35,10 @@ final class MergeTable {
 
   private final MergeTarget target;
   private final PendingWindow window;
+
+  /** The rows that wait for the thread of the expensive views. They count as this table's state. */
+  private final AtomicLong isolatedRowBytes = new AtomicLong();
+
   private final ComputeQueue.Sequence work;
 
   /** Used by {@link #work} only. It exists from the first contribution until the result. */
@@ -47,7 +52,10 @@ final class MergeTable {
   MergeTable(ComputeQueue queue, Scheduler thread, MergeTarget target, PendingWindow window) {
     this.target = target;
     this.window = window;
-    work = queue.createSequence(thread, () -> size);
+    work =
+        isExpensive(target, window)
+            ? queue.createIsolatedSequence(thread, () -> size, isolatedRowBytes)
+            : queue.createSequence(thread, () -> size);
   }
 
   /** Returns whether ending the merge evaluates {@link ExpensiveCalls}. */
@@ -61,7 +69,7 @@ final class MergeTable {
   }
 
   TableSize getSize() {
-    return size;
+    return size.combine(TableSize.forBuffers(isolatedRowBytes.get()));
   }
 
   void add(ByteBuffer rows, boolean isUrgent) {

@@ -30,7 +30,16 @@ public final class ComputeQueue {
 
   /** {@code tableSize} must reflect all work of the sequence that has finished. */
   public Sequence createSequence(Scheduler thread, Supplier<TableSize> tableSize) {
-    return new Sequence(thread, tableSize);
+    return new Sequence(thread, tableSize, queuedBytes);
+  }
+
+  /**
+   * As {@link #createSequence}, for a thread that can be busy for long. Its rows must not stop the
+   * work of other tables, so they count only in {@code ownQueuedBytes}, which the caller bounds.
+   */
+  public Sequence createIsolatedSequence(
+      Scheduler thread, Supplier<TableSize> tableSize, AtomicLong ownQueuedBytes) {
+    return new Sequence(thread, tableSize, ownQueuedBytes);
   }
 
   public long getQueuedBytes() {
@@ -64,11 +73,13 @@ public final class ComputeQueue {
   public final class Sequence {
     private final Scheduler thread;
     private final Supplier<TableSize> tableSize;
+    private final AtomicLong rowBytes;
     private final AtomicInteger queuedCount = new AtomicInteger();
 
     private volatile boolean isAbandoned;
 
-    private Sequence(Scheduler thread, Supplier<TableSize> tableSize) {
+    private Sequence(Scheduler thread, Supplier<TableSize> tableSize, AtomicLong rowBytes) {
+      this.rowBytes = rowBytes;
       this.thread = thread;
       this.tableSize = tableSize;
     }
@@ -76,14 +87,14 @@ public final class ComputeQueue {
     /** Passes {@code rows} to {@code consumer}. */
     public void submitRows(ByteBuffer rows, boolean isUrgent, Consumer<ByteBuffer> consumer) {
       int byteCount = rows.remaining();
-      queuedBytes.addAndGet(byteCount);
+      rowBytes.addAndGet(byteCount);
       runInOrder(
           isUrgent && byteCount <= MAX_INLINE_ROW_BYTES ? MAX_INLINE_TABLE_BYTES : 0,
           () -> {
             if (!isAbandoned) {
               consumer.accept(rows);
             }
-            queuedBytes.addAndGet(-byteCount);
+            rowBytes.addAndGet(-byteCount);
           });
     }
 

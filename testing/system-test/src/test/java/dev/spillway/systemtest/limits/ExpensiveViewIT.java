@@ -1,0 +1,47 @@
+package dev.spillway.systemtest.limits;
+
+import static dev.spillway.systemtest.limits.MinimumHeapNode.defineQuery;
+import static dev.spillway.systemtest.limits.MinimumHeapNode.defineTable;
+import static dev.spillway.systemtest.limits.MinimumHeapNode.defineView;
+import static dev.spillway.systemtest.limits.MinimumHeapNode.joinTexts;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ExpensiveViewIT {
+  @TempDir Path directory;
+
+  /**
+   * Each of the 200 groups of a batch takes the pattern about a second. The later batches wait
+   * behind the first, and exceed the share of the node's compute queue at which tasks stop.
+   */
+  @Test
+  void slowPatternAfterTheAggregateDelaysOnlyItsView() throws Exception {
+    String pages =
+        joinTexts(200, "\n", index -> "{\"s\":\"%s%d\"}".formatted("a".repeat(50_000), index));
+    try (MinimumHeapNode node = new MinimumHeapNode(directory)) {
+      node.deployScript(
+          defineTable("pages", "s STRING")
+              + defineView("searches", defineQuery("pages", "REGEXP(s, '(a?){500}b') AS m", ", s"))
+              + defineTable("orders", "n INT")
+              + defineView("totals", defineQuery("orders", "SUM(n) AS n", "")));
+      Instant arrivalTime = MinimumHeapNode.getArrivalTime(node.sendEvents("pages", pages));
+
+      for (int batch = 0; batch < 5; batch++) {
+        assertThat(node.awaitRows("totals", node.sendEvents("orders", "{\"n\":5}")))
+            .extracting(row -> row.required("n").asInt())
+            .containsExactly(5);
+        // The late table may refuse it.
+        node.getCluster().send(node.createEventRequest("pages", pages.getBytes(UTF_8)));
+      }
+
+      String publishedTo =
+          node.getCluster().getAllWindows(0, "searches").required("published_to").asText();
+      assertThat(Instant.parse(publishedTo)).isBeforeOrEqualTo(arrivalTime);
+    }
+  }
+}
