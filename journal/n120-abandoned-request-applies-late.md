@@ -11,6 +11,7 @@ only subjects that no other request has named since. Each script stores its subj
 **Test.** `DelayedRequestIT` and `RequestOrderTest`. The tester's script passes with a real partition.
 
 **Cost.** A request on an idle pooled connection gets one 503 if another connection has named the same subject meanwhile: the node cannot tell it from a delayed one. Each administrative request waits 5 ms for a FIN, and each command makes one more round trip.
+Pipelined requests all date from before the first. After a second they yield even to their own predecessors, because the log does not record which connection made a change: the independent change tester got 503 for 52 of 60 pipelined replacements of one view.
 
 ## What remains
 

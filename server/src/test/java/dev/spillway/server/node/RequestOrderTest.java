@@ -15,6 +15,7 @@ import dev.spillway.sql.SqlFiles;
 import dev.spillway.sql.SqlPlanner;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class RequestOrderTest {
@@ -98,6 +99,32 @@ class RequestOrderTest {
         .containsExactlyInAnyOrder("TABLE b", "TABLE c", "VIEW v")
         .isEqualTo(
             new SqlFiles(List.of(new SqlFiles.File("", script, true))).listTargets(_ -> true));
+  }
+
+  @Test
+  void delayedScriptChangesOnlyWhatNoOtherHasChanged() {
+    SqlPlanner planner = new SqlPlanner(getClass().getClassLoader());
+    Catalog known = planner.apply(Catalog.EMPTY, "CREATE TABLE a (x INT); CREATE TABLE b (x INT)");
+    Catalog base = planner.apply(known, "ALTER TABLE a ADD y INT");
+    applyCommand(new Command.UpdateCatalog(0, known));
+    advanceClock(100);
+    applyCommand(
+        new Command.UpdateCatalog(
+            1,
+            CatalogChange.between(known, base),
+            RequestOrder.encodeSubjects(RequestOrder.listChangedSubjects(known, base), Set.of())));
+    advanceClock(2_000);
+    Consumer<String> checkScript =
+        script ->
+            RequestOrder.checkSubjects(
+                RequestOrder.listChangedSubjects(base, planner.apply(base, script)),
+                order.findConflicts(0));
+
+    checkScript.accept("DROP TABLE b");
+    for (String script : List.of("DROP TABLE a", "DROP TABLE b; DROP TABLE a")) {
+      assertThatThrownBy(() -> checkScript.accept(script))
+          .hasMessageContaining("another request changed TABLE a");
+    }
   }
 
   private void restateTable(String name) {
