@@ -67,6 +67,10 @@ final class ApiClient implements AutoCloseable {
     return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
   }
 
+  Duration getRetryTimeout() {
+    return retryTimeout;
+  }
+
   JsonNode getJson(String path) throws CommandException, InterruptedException {
     return readJson(send(path, HttpRequest.newBuilder(), Idempotency.IDEMPOTENT));
   }

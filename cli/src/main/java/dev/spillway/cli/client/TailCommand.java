@@ -2,14 +2,18 @@ package dev.spillway.cli.client;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.spillway.cli.client.ApiClient.Idempotency;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.http.HttpRequest;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -33,6 +37,8 @@ import picocli.CommandLine.Parameters;
     })
 public final class TailCommand extends ClientCommand {
   private static final long RECONNECT_DELAY_MILLIS = 100;
+  private static final Set<String> RETRIABLE_CODES =
+      Set.of("unavailable", "overloaded", "internal_error");
 
   @Parameters(paramLabel = "VIEW", description = "A view, dead_letters or window_receipts.")
   private String view = "";
@@ -63,6 +69,18 @@ public final class TailCommand extends ClientCommand {
   private @Nullable String lastEventId;
   private long windowCount;
 
+  /** The time of the first failure of a stream since the last progress. */
+  private @Nullable Long failureStartNanos;
+
+  /** Why a stream ended. */
+  private record Failure(String reason, boolean isRetriable) {
+    static Failure parse(String errorJson) throws IOException {
+      JsonNode error = ApiClient.JSON.readTree(errorJson);
+      return new Failure(
+          error.path("message").asText(), RETRIABLE_CODES.contains(error.path("error").asText()));
+    }
+  }
+
   @Override
   void execute(ApiClient client) throws CommandException, InterruptedException {
     String path = buildPath();
@@ -71,16 +89,35 @@ public final class TailCommand extends ClientCommand {
       if (lastEventId != null) {
         request.header("Last-Event-ID", lastEventId);
       }
+      Failure failure;
       try (BufferedReader reader =
           new BufferedReader(
               new InputStreamReader(
                   client.send(path, request, Idempotency.IDEMPOTENT), StandardCharsets.UTF_8))) {
-        readEvents(reader);
+        failure = readEvents(reader);
       } catch (IOException e) {
-        printDiagnostic("reconnecting: the stream was interrupted: " + e.getMessage());
+        failure = new Failure("the stream was interrupted: " + e.getMessage(), true);
       }
+      if (isFinished()) {
+        return;
+      }
+      recordFailure(failure, client.getRetryTimeout());
       client.switchNode();
       Thread.sleep(RECONNECT_DELAY_MILLIS);
+    }
+  }
+
+  /** An error after status 200 can recur on each connection, which {@link ApiClient} cannot see. */
+  private void recordFailure(Failure failure, Duration timeout) throws CommandException {
+    if (failureStartNanos == null) {
+      failureStartNanos = System.nanoTime();
+      printDiagnostic("reconnecting: " + failure.reason());
+    } else if (!failure.isRetriable()) {
+      throw new CommandException(CommandException.EXIT_REJECTED, failure.reason());
+    } else if (System.nanoTime() - failureStartNanos >= timeout.toNanos()) {
+      throw new CommandException(
+          CommandException.EXIT_UNAVAILABLE,
+          failure.reason() + " (retried for " + timeout.toSeconds() + " s)");
     }
   }
 
@@ -111,9 +148,9 @@ public final class TailCommand extends ClientCommand {
 
   /**
    * An event takes effect only at its terminating blank line, so a truncated one is received again.
-   * Error events are skipped: the reconnection that follows reports the same error with its status.
+   * Returns why the stream ended, unless the command is finished.
    */
-  private void readEvents(BufferedReader reader) throws IOException {
+  private Failure readEvents(BufferedReader reader) throws IOException {
     String id = lastEventId;
     String data = null;
     boolean isWindow = true;
@@ -124,19 +161,29 @@ public final class TailCommand extends ClientCommand {
         data = line.substring("data: ".length());
       } else if (line.startsWith("event: ")) {
         isWindow = false;
+      } else if (line.startsWith(":")) {
+        // A node sends heartbeats only to a subscriber that has caught up.
+        failureStartNanos = null;
       } else if (line.isEmpty()) {
-        if (data != null && isWindow) {
+        if (data != null && !isWindow) {
+          return Failure.parse(data);
+        }
+        if (data != null) {
           printWindow(data);
           windowCount++;
+        }
+        if (data != null || !Objects.equals(id, lastEventId)) {
+          failureStartNanos = null;
         }
         lastEventId = id;
         data = null;
         isWindow = true;
         if (isFinished()) {
-          return;
+          break;
         }
       }
     }
+    return new Failure("the node ended the stream", true);
   }
 
   /** Prints rows as their original text, so that decimals keep their scale. */

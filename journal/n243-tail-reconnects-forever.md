@@ -1,0 +1,11 @@
+# N243: `tail` reconnected forever, silently
+
+**Found by** the independent client tester, as a lead.
+
+**Cause.** The command skipped error events, and assumed that the next request would get the same error as a status. But a stream reads rows only after status 200, so rows that no node can deliver failed again inside each new stream.
+
+**Fix.** It prints the first failure since its last progress. A second one ends it with exit code 1 unless it is retriable, and retriable ones end it with code 3 after `--timeout`. A new position or a heartbeat is progress.
+
+**Test.** `TailCommandTest`, against a mock server. The endless loop was not reproduced on real nodes.
+
+**Cost.** A `tail` whose rows stay unreadable for longer than its timeout now exits, as it does when no node answers.
