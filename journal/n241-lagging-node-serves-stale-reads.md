@@ -1,6 +1,6 @@
 # N241: a lagging node answered reads from its old state
 
-**Found by** an independent tester, as a lead from reading the code. After a view was dropped and created again, a node that had not applied that yet answered 410 to the new view's `Last-Event-ID`,
+**Found by** reproducing an earlier lead. After a view was dropped and created again, a node that had not applied that yet answered 410 to the new view's `Last-Event-ID`,
 which ends a subscriber for good. `GET /v1/retention` showed the old limits after another node had acknowledged new ones.
 
 **Cause.** Only a 404 made a node catch up. So it also served the results of a dropped view, rejected a new column in `key.`, answered `windows/latest` with an older window than another node, and gave 404 to a drain of a node that had just joined.

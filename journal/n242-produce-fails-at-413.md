@@ -1,6 +1,6 @@
 # N242: `produce` failed at a request that was too large
 
-**Found by** an independent tester, as a lead. With views that add much state per event, the command's requests of 1 MiB got 413, and no option made them smaller.
+**Found by** reproducing an earlier lead. With views that add much state per event, the command's requests of 1 MiB got 413, and no option made them smaller.
 
 **Cause.** It treated 413 as any other rejection.
 
