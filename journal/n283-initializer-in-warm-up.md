@@ -11,4 +11,4 @@ After that change the plain view still waited 22 s once, because it shared a gro
 
 **Test.** `WorkerProcessTest.reportsASlowStaticInitializerAsAFailureOfTheWarmUp`, `SlowPlanTest.failedWarmUpIsNotRepeatedForOtherPlansOfItsTable` and `hangsOfTwoPlansDelayNoViewWithoutUdfsOfTheOnlyTable`.
 
-**Cost.** An initializer of 2 to 12 s no longer finishes before the first input, so that view's first window waits for it.
+**Cost.** An initializer of 2 to 12 s no longer finishes before the first input, so that view's first window waits for it, and its table can refuse input meanwhile (2 of 860 requests in one run).

@@ -8,7 +8,9 @@
 
 **Rejected.** Counting the process's CPU time whenever it has any would let a timer thread hide a blocked call.
 
-**Test.** `WorkerProcessTest.doesNotBlameARecordForThreadsThatWaitForACore` failed before.
+The first version never detected a hang in 16 busy threads on one core, as the tester of this change found: they delay each other. The call now counts with at least the process's CPU time divided by its cores.
 
-**Cost and limits.** A call that lasts over 100 ms costs a read of one small file per thread every 100 ms. A hang with many busy threads is reported later. Without `/proc/self/task/*/schedstat`,
+**Test.** `WorkerProcessTest.doesNotBlameARecordForAThreadThatWaitsForACore` and `reportsAHangInMoreThreadsThanCores`.
+
+**Cost and limits.** A call that lasts over 100 ms costs a read of one small file per thread every 100 ms. A busy hang on a loaded host is reported later. Without `/proc/self/task/*/schedstat`,
 or if the call waits for another process or for many short-lived threads in turn, the wait still counts.

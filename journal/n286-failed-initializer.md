@@ -4,11 +4,14 @@
 
 **Cause.** The JVM never repeats a class initialization, and each `NoClassDefFoundError` counted as the failure of its record.
 
-**Fix.** `InitializerFailures` ends the executor without evidence if the failure came in a warm-up, has an `IOException` or `UnsatisfiedLinkError` among its causes, or is over 3 s old.
-Other failures are defects of the UDF, such as a missing class, and stay dead letters.
+**Fix.** `InitializerFailures` ends the executor without evidence if the failure came in a warm-up, names an exhausted resource of the host, or has lasted 60 s in a function that never returned.
+Other failures are defects of the UDF, such as a missing class or file, and stay dead letters. An `OutOfMemoryError` that a UDF wraps in another exception now counts as one that it throws.
 
-**Rejected.** Evidence from three new executors takes only about 2 s, which a full disk outlasts, and a defective initializer would cost three executors per record. Waiting after every failure would stall a view for a defect in a rarely used class.
+**Failed attempt.** The first version waited after every `IOException` and `UnsatisfiedLinkError`, and replaced the executor 3 s after any other failure. The tester of this change showed that one record with a missing file
+then stalled its table, and that a defect in a rarely used class reloaded a model of 10 s for ever.
 
-**Test.** `WorkerProcessTest.reportsAnInitializerWithAnInputOutputErrorAsAFailureOfThePlan` and `anotherFailedInitializerCausesDeadLettersUntilItsExecutorIsReplaced` failed before.
+**Rejected.** Evidence from three new executors takes only about 2 s, which a full disk outlasts, and a defective initializer would cost three executors per record.
 
-**Cost and limits.** A file or native library that is missing for good stalls the view until it is provided or the view is dropped. An initializer that hides its I/O error causes dead letters during the fault and for 3 s more.
+**Test.** `WorkerProcessTest.reportsAnInitializerWithAFullDiskAsAFailureOfThePlan`, `initializerWithAMissingFileCausesADeadLetter` and `InitializerFailuresTest`.
+
+**Cost and limits.** The host's errors are recognized by their English text. Another transient failure in a task causes dead letters for 60 s, or, in a class that only some calls use, until the executor ends.

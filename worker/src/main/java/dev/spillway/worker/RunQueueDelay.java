@@ -7,63 +7,74 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Measures how long the threads of this process were runnable without a core. The JVM shows a
  * starved thread in native code, or one that waits for a starved thread, as if it were blocked.
  */
 final class RunQueueDelay {
-  private final Map<Path, Long> sumNanosByThread = new HashMap<>();
-  private Map<Path, Long> lastNanosByThread = Map.of();
+  private final Map<Path, Long> delayNanosByThread = new HashMap<>();
+  private Map<Path, Counters> lastCountersByThread = Map.of();
+  private long cpuNanos;
+
+  private record Counters(long cpuNanos, long delayNanos) {}
 
   void reset() {
-    sumNanosByThread.clear();
-    lastNanosByThread = Map.of();
+    delayNanosByThread.clear();
+    lastCountersByThread = Map.of();
+    cpuNanos = 0;
+  }
+
+  /** Reads the kernel's counters. The delays since the last call count only if {@code isAdded}. */
+  void takeSample(boolean isAdded) {
+    Map<Path, Counters> countersByThread = readCounters();
+    if (!lastCountersByThread.isEmpty()) {
+      countersByThread.forEach(
+          (thread, counters) -> {
+            Counters last = lastCountersByThread.getOrDefault(thread, new Counters(0, 0));
+            cpuNanos += counters.cpuNanos - last.cpuNanos;
+            delayNanosByThread.merge(
+                thread, isAdded ? counters.delayNanos - last.delayNanos : 0, Long::sum);
+          });
+    }
+    lastCountersByThread = countersByThread;
   }
 
   /**
-   * Reads the kernel's counters, and adds their increase since the last call if {@code isAdded}.
+   * Returns {@code durationNanos} less the longest delay of any thread since {@link #reset}. The
+   * threads can also delay each other, so it keeps what their CPU time takes on all cores.
    */
-  void takeSample(boolean isAdded) {
-    Map<Path, Long> nanosByThread = readCounters();
-    if (isAdded && !lastNanosByThread.isEmpty()) {
-      nanosByThread.forEach(
-          (thread, nanos) ->
-              sumNanosByThread.merge(
-                  thread, nanos - lastNanosByThread.getOrDefault(thread, 0L), Long::sum));
+  long subtractDelay(long durationNanos) {
+    long delayNanos = 0;
+    for (long nanos : delayNanosByThread.values()) {
+      delayNanos = Math.max(delayNanos, nanos);
     }
-    lastNanosByThread = nanosByThread;
+    long unloadedNanos = cpuNanos == 0 ? 0 : cpuNanos / Runtime.getRuntime().availableProcessors();
+    return Math.max(durationNanos - delayNanos, Math.min(durationNanos, unloadedNanos));
   }
 
-  /** Returns the highest sum of any thread since {@link #reset}, or 0 without such counters. */
-  long getMaxNanos() {
-    long maxNanos = 0;
-    for (long nanos : sumNanosByThread.values()) {
-      maxNanos = Math.max(maxNanos, nanos);
-    }
-    return maxNanos;
-  }
-
-  private static Map<Path, Long> readCounters() {
-    Map<Path, Long> nanosByThread = new HashMap<>();
+  private static Map<Path, Counters> readCounters() {
+    Map<Path, Counters> countersByThread = new HashMap<>();
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
       for (Path thread : threads) {
-        nanosByThread.put(thread, readCounter(thread));
+        readCounters(thread).ifPresent(counters -> countersByThread.put(thread, counters));
       }
-      nanosByThread.values().removeIf(nanos -> nanos < 0);
-      return nanosByThread;
+      return countersByThread;
     } catch (IOException | DirectoryIteratorException e) {
       return Map.of();
     }
   }
 
-  /** Returns -1 if {@code thread} has ended. */
-  private static long readCounter(Path thread) {
+  /** Returns nothing if {@code thread} has ended. */
+  private static Optional<Counters> readCounters(Path thread) {
     try {
       String[] fields = Files.readString(thread.resolve("schedstat")).split(" ", -1);
-      return fields.length > 1 ? Long.parseLong(fields[1]) : -1;
+      return fields.length > 1
+          ? Optional.of(new Counters(Long.parseLong(fields[0]), Long.parseLong(fields[1])))
+          : Optional.empty();
     } catch (IOException e) {
-      return -1;
+      return Optional.empty();
     }
   }
 }

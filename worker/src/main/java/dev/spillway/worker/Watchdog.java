@@ -128,7 +128,7 @@ final class Watchdog {
     long observedStepNanos = 0;
     starvation.reset();
     while (Math.max(
-            stepNanos - initializerNanos - starvation.getMaxNanos(),
+            starvation.subtractDelay(stepNanos) - initializerNanos,
             observedStepNanos / RUNNABLE_TIMEOUT_FACTOR)
         < MILLISECONDS.toNanos(evaluation.getTimeoutMillis())) {
       LockSupport.parkNanos(CHECK_INTERVAL_NANOS);

@@ -6,6 +6,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
 import java.lang.management.ManagementFactory;
+import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -39,8 +40,11 @@ public final class FaultyFunctions {
     if (action.equals("fail-after-shutdown-hook")) {
       failAfterShutdownHook();
     }
-    if (action.equals("compute-in-threads")) {
-      computeInThreads();
+    if (action.equals("compute-in-thread")) {
+      computeInThreads(1, 400_000_000);
+    }
+    if (action.equals("spin-in-threads")) {
+      computeInThreads(16, Long.MAX_VALUE);
     }
     if (action.equals("initialize-on-full-disk")) {
       return UnpackedLibrary.IS_LOADED;
@@ -81,16 +85,16 @@ public final class FaultyFunctions {
     resource.join();
   }
 
-  /** Waits for 16 threads that each take 200 ms of CPU time. */
-  private static void computeInThreads() {
+  private static void computeInThreads(int threadCount, long cpuNanosPerThread) {
     Runnable work =
         () -> {
-          while (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() < 200_000_000) {
+          while (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime()
+              < cpuNanosPerThread) {
             Thread.onSpinWait();
           }
         };
     Stream.generate(() -> CompletableFuture.runAsync(work, task -> new Thread(task).start()))
-        .limit(16)
+        .limit(threadCount)
         .toList()
         .forEach(CompletableFuture::join);
   }
@@ -105,7 +109,8 @@ public final class FaultyFunctions {
   }
 
   private static final class InvalidModel {
-    static final boolean IS_LOADED = throwFailure(new IllegalStateException("invalid model"));
+    static final boolean IS_LOADED =
+        throwFailure(new UncheckedIOException(new NoSuchFileException("model")));
   }
 
   private static void sendKillSignal() {

@@ -326,17 +326,46 @@ class WorkerProcessTest {
   }
 
   @Test
-  void doesNotBlameARecordForThreadsThatWaitForACore() throws Exception {
-    String status = Files.readString(Path.of("/proc/self/status"));
-    Peer worker = startReadyWorker(status.replaceAll("(?s).*Cpus_allowed_list:\\s*(\\d+).*", "$1"));
+  void doesNotBlameARecordForAThreadThatWaitsForACore() throws Exception {
+    String cpu = findAllowedCpu();
+    Peer worker = startReadyWorker(cpu);
+    List<Process> busyProcesses = new ArrayList<>();
+    try {
+      for (int index = 0; index < 7; index++) {
+        busyProcesses.add(
+            new ProcessBuilder("taskset", "-c", cpu, "sh", "-c", "while kill -0 $PPID; do :; done")
+                .start());
+      }
 
-    sendTask(worker, 1, 2_000, false, "compute-in-threads");
+      sendTask(worker, 1, 2_000, false, "compute-in-thread");
 
-    assertThat(worker.receiveWorkerMessage()).isInstanceOf(TaskCompleted.class);
+      assertThat(worker.receiveWorkerMessage()).isInstanceOf(TaskCompleted.class);
+    } finally {
+      busyProcesses.forEach(Process::destroyForcibly);
+    }
   }
 
   @Test
-  void reportsAnInitializerWithAnInputOutputErrorAsAFailureOfThePlan() throws Exception {
+  void reportsAHangInMoreThreadsThanCores() throws Exception {
+    Peer worker = startReadyWorker(findAllowedCpu());
+
+    sendTask(worker, 1, 3_000, false, "spin-in-threads");
+
+    // Each report of progress stands for 100 ms, and the threads take most of the core.
+    WorkerMessage message = WorkerMessage.decode(worker.receive());
+    for (int count = 0; count < 300 && message instanceof WorkerMessage.TaskRunning; count++) {
+      message = WorkerMessage.decode(worker.receive());
+    }
+    assertThat(message).isInstanceOf(TaskFailed.class);
+  }
+
+  private static String findAllowedCpu() throws IOException {
+    return Files.readString(Path.of("/proc/self/status"))
+        .replaceAll("(?s).*Cpus_allowed_list:\\s*(\\d+).*", "$1");
+  }
+
+  @Test
+  void reportsAnInitializerWithAFullDiskAsAFailureOfThePlan() throws Exception {
     Peer worker = startReadyWorker();
 
     sendTask(worker, 1, UNREACHABLE_TIMEOUT_MILLIS, false, "initialize-on-full-disk");
@@ -349,20 +378,15 @@ class WorkerProcessTest {
   }
 
   @Test
-  void anotherFailedInitializerCausesDeadLettersUntilItsExecutorIsReplaced() throws Exception {
+  void initializerWithAMissingFileCausesADeadLetter() throws Exception {
     Peer worker = startReadyWorker();
+
     sendTask(worker, 1, UNREACHABLE_TIMEOUT_MILLIS, false, "initialize-with-bug");
-    WorkerMessage outcome = worker.receiveWorkerMessage();
-    assertThat(Partials.hasDeadLetters(((TaskCompleted) outcome).partial())).isTrue();
 
-    // Each task takes 600 ms.
-    for (int taskId = 2; taskId < 15 && outcome instanceof TaskCompleted; taskId++) {
-      sendTask(worker, taskId, UNREACHABLE_TIMEOUT_MILLIS, false, "initialize-with-bug", "sleep");
-      outcome = worker.receiveWorkerMessage();
-    }
-
-    assertThat(outcome).isInstanceOf(WorkerMessage.PlanFailed.class);
-    assertExited();
+    assertThat(worker.receiveWorkerMessage())
+        .isInstanceOfSatisfying(
+            TaskCompleted.class,
+            result -> assertThat(Partials.hasDeadLetters(result.partial())).isTrue());
   }
 
   private static WorkerMessage receiveOutcome(Peer worker) throws Exception {

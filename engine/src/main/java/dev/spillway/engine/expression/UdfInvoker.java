@@ -27,6 +27,7 @@ final class UdfInvoker implements RowFunction {
   private final @Nullable Object[] argumentValues;
   private final ValueVector result;
   private final EvaluationProgress progress;
+  private boolean hasSucceeded;
 
   UdfInvoker(
       FunctionDefinition function,
@@ -75,6 +76,7 @@ final class UdfInvoker implements RowFunction {
       argumentValues[index] = isNull ? null : getJavaValue(arguments[index], row);
     }
     Object value = invokeMethod();
+    hasSucceeded = true;
     if (value instanceof Instant instant) {
       value = getEpochMillis(instant);
     }
@@ -104,7 +106,7 @@ final class UdfInvoker implements RowFunction {
       if (cause instanceof OutOfMemoryError error) {
         throw error;
       }
-      udfs.reportFailure(function, e instanceof LinkageError ? e : cause);
+      udfs.reportFailure(function, e instanceof LinkageError ? e : cause, hasSucceeded);
       throw new DataException("function " + name + " threw " + cause);
     } catch (IllegalAccessException e) {
       throw new IllegalStateException("function " + name + " is not public", e);

@@ -12,6 +12,9 @@ public interface UdfLoader {
   /** Called after each call, on its thread. */
   default void finishCall() {}
 
-  /** Called for each call that throws {@code cause}. It throws if the record is not at fault. */
-  default void reportFailure(FunctionDefinition function, Throwable cause) {}
+  /**
+   * Called for each call that throws {@code cause}. It throws if the record is not at fault. {@code
+   * hasSucceeded} tells whether an earlier call has returned.
+   */
+  default void reportFailure(FunctionDefinition function, Throwable cause, boolean hasSucceeded) {}
 }

@@ -31,7 +31,7 @@ public final class ExecutorUdfLoader implements UdfLoader {
   private final Map<List<String>, WeakReference<ClassLoader>> loaders = new HashMap<>();
 
   private final Set<FunctionDefinition> failedFunctions = new HashSet<>();
-  private final InitializerFailures initializerFailures = new InitializerFailures();
+  private final InitializerFailures initializerFailures = new InitializerFailures(System::nanoTime);
 
   /** Failures are logged only while {@code isInputReal}, since warm-up input is synthetic. */
   public ExecutorUdfLoader(JarDownloader downloader, BooleanSupplier isInputReal) {
@@ -81,8 +81,9 @@ public final class ExecutorUdfLoader implements UdfLoader {
   }
 
   @Override
-  public void reportFailure(FunctionDefinition function, Throwable cause) {
-    initializerFailures.checkFailure(function.name(), cause, isInputReal.getAsBoolean());
+  public void reportFailure(FunctionDefinition function, Throwable cause, boolean hasSucceeded) {
+    initializerFailures.checkFailure(
+        function.name(), cause, isInputReal.getAsBoolean(), hasSucceeded);
     if (isInputReal.getAsBoolean() && failedFunctions.add(function)) {
       System.err.println(
           "Function "

@@ -1,41 +1,62 @@
 package dev.spillway.worker.jar;
 
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.regex.Pattern;
 
 /**
  * Decides whether a failed class initialization is the record's failure or the executor's. The JVM
  * never repeats an initialization, so only a new process can learn that its cause has ended.
  */
 final class InitializerFailures {
-  /** A defective initializer causes dead letters, and costs one executor in this time. */
-  private static final long RETRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
+  /** A successor loads all models again, so a defect must not cost many executors. */
+  private static final long RETRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  /** The C library's descriptions of the errors that no UDF jar can cause or correct. */
+  private static final Pattern HOST_ERROR =
+      Pattern.compile(
+          "No space left on device|Disk quota exceeded|Too many open files|Cannot allocate memory|Input/output error");
 
   /** A chain of causes can have a cycle. */
   private static final int MAX_CAUSE_COUNT = 32;
 
+  private final LongSupplier monotonicNanos;
   private OptionalLong firstFailureNanos = OptionalLong.empty();
 
+  InitializerFailures(LongSupplier monotonicNanos) {
+    this.monotonicNanos = monotonicNanos;
+  }
+
   /**
-   * Throws a {@link LinkageError} if {@code failure} must end this executor instead of a record.
+   * Throws an {@link Error} if {@code failure} must end this executor instead of a record.
+   *
+   * @param hasSucceeded whether an earlier call of the function has returned
    */
-  void checkFailure(String functionName, Throwable failure, boolean isInputReal) {
+  void checkFailure(
+      String functionName, Throwable failure, boolean isInputReal, boolean hasSucceeded) {
     List<Throwable> causes = listCauses(failure);
-    if (causes.stream().noneMatch(InitializerFailures::isInitializerError)) {
-      return;
+    for (Throwable cause : causes) {
+      if (cause instanceof OutOfMemoryError error) {
+        throw error;
+      }
     }
-    long nowNanos = System.nanoTime();
-    firstFailureNanos = OptionalLong.of(firstFailureNanos.orElse(nowNanos));
-    if (!isInputReal
-        || causes.stream().anyMatch(InitializerFailures::dependsOnHost)
-        || nowNanos - firstFailureNanos.getAsLong() > RETRY_INTERVAL_NANOS) {
+    if (causes.stream().anyMatch(InitializerFailures::isInitializerError)
+        && (!isInputReal
+            || causes.stream().anyMatch(InitializerFailures::isHostError)
+            || (!hasSucceeded && isRetryDue()))) {
       throw new LinkageError(
           "function " + functionName + " cannot initialize a class: " + causes.getLast(), failure);
     }
+  }
+
+  private boolean isRetryDue() {
+    long nowNanos = monotonicNanos.getAsLong();
+    firstFailureNanos = OptionalLong.of(firstFailureNanos.orElse(nowNanos));
+    return nowNanos - firstFailureNanos.getAsLong() > RETRY_INTERVAL_NANOS;
   }
 
   private static List<Throwable> listCauses(Throwable failure) {
@@ -56,7 +77,7 @@ final class InitializerFailures {
                 .anyMatch(frame -> frame.getMethodName().equals("<clinit>")));
   }
 
-  private static boolean dependsOnHost(Throwable cause) {
-    return cause instanceof IOException || cause instanceof UnsatisfiedLinkError;
+  private static boolean isHostError(Throwable cause) {
+    return HOST_ERROR.matcher(String.valueOf(cause.getMessage())).find();
   }
 }

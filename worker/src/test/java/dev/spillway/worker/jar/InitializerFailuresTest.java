@@ -1,0 +1,46 @@
+package dev.spillway.worker.jar;
+
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class InitializerFailuresTest {
+  private final Error defect = new ExceptionInInitializerError(new IllegalStateException());
+  private final AtomicLong nowNanos = new AtomicLong();
+  private final InitializerFailures failures = new InitializerFailures(nowNanos::get);
+
+  @Test
+  void failureInAWarmUpEndsTheExecutor() {
+    assertThatThrownBy(() -> failures.checkFailure("score", defect, false, true))
+        .isInstanceOf(LinkageError.class);
+  }
+
+  @Test
+  void functionThatNeverSucceedsEndsTheExecutorAfterAMinute() {
+    failures.checkFailure("score", defect, true, false);
+    nowNanos.set(TimeUnit.SECONDS.toNanos(61));
+
+    assertThatThrownBy(() -> failures.checkFailure("score", defect, true, false))
+        .isInstanceOf(LinkageError.class);
+  }
+
+  @Test
+  void defectInARarelyUsedClassKeepsTheExecutor() {
+    failures.checkFailure("score", defect, true, true);
+    nowNanos.set(TimeUnit.DAYS.toNanos(1));
+
+    assertThatNoException().isThrownBy(() -> failures.checkFailure("score", defect, true, true));
+  }
+
+  @Test
+  void wrappedOutOfMemoryErrorEndsTheExecutor() {
+    Exception wrapped = new CompletionException(new OutOfMemoryError());
+
+    assertThatThrownBy(() -> failures.checkFailure("score", wrapped, true, true))
+        .isInstanceOf(OutOfMemoryError.class);
+  }
+}
