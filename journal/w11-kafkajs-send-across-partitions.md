@@ -13,17 +13,19 @@ kafkajs asks only connected nodes for metadata, so its leader must not be its se
 A second send of an equal message has exactly the same bytes, from which we first concluded that no fix is possible. But the node can ask again: each retriable error moves the message on,
 and back in its first partition a retry has the old sequence, because `sendMessages.js` rewinds it, and a second send has the next one.
 
-So a connection's first Produce, and one after an error or a response that took over 1 s, reads the producer's latest batches behind a barrier. If their values are now in other partitions, `RepartitionedRetries` refuses the request
+So a Produce reads the producer's latest batches behind a barrier, unless it follows a successful one within 100 ms. If this connection has not acknowledged them within 1 s, and their values are now in other partitions, `RepartitionedRetries` refuses the request
 until they are back, or until its layout repeats, as it does at once with a key or a partition. Tests: `RepartitionedRetryTest`, and two in `KafkaJsIT` with the real client.
 
-The cost is one barrier per connection of a client without ApiVersions 3, and up to one retry per partition: 6 s with 12 partitions and the manual's settings, and minutes with the default backoff.
-It also hits a producer that repeats equal messages, after each reconnection. `KafkaJsIT` now has the manual's retry settings.
+The first version skipped the check after any success on the same connection. The independent tester of the change showed that a producer keeps connections to several nodes, so that its retry after a kill arrives on an old one: 7 of 82,820 events counted twice.
+
+The cost is one barrier for each such request of a client without ApiVersions 3, and up to one retry per partition: 6 s with 12 partitions and the manual's settings, and minutes with the default backoff.
+It also hits a producer that repeats equal messages, after each change of connection. `KafkaJsIT` now has the manual's retry settings.
 
 **Open.** These need the client's view of what failed, which no request carries.
 
 | Case | Why it stays |
 |---|---|
-| A prompt response that the network delays past the client's timeout. kafkajs keeps the connection | The node sees a healthy connection. Checking there too would cost a producer of equal messages a rotation for each one |
+| A prompt response that the network, or a pause of the client, delays past its timeout. kafkajs keeps the connection | The node sees a healthy connection. Checking there too would cost a producer of equal messages a rotation for each one |
 | The first attempt commits after the check, or the retry comes after 9 minutes | The first has nothing to compare yet. The second equals a reconnection after the idle timeout |
 | A send mixes messages with and without keys | Its batches get other members at each attempt, and the sequencer has only digests of batches |
 | Overlapping sends | A failed one returns its sequences and later takes new ones, so a sequence no longer names a record |

@@ -39,6 +39,16 @@ class RepartitionedRetryTest {
     assertThat(cluster.appends).map(append -> append.batch().partition()).containsExactly(0, 0);
   }
 
+  /** The connection has been quiet since a success, while the client has used another node. */
+  @Test
+  void refusesMovedValuesOnAnOlderConnection() throws IOException {
+    StoredValues stored = cluster.latestValues.getFirst();
+    cluster.latestValues =
+        List.of(new StoredValues(0, stored.valueDigest(), stored.arrivalMillis() + 1));
+    assertThat(first.hasResponseWithin(Duration.ofMillis(300))).isFalse();
+    assertThat(sendValue(first, 1, "a")).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+  }
+
   @Test
   void acceptsValuesThatKeepTheirOtherPartition() throws IOException {
     assertThat(sendValue(second, 1, "a")).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -29,9 +30,13 @@ final class RepartitionedRetries {
   /** A client is assumed to receive a response that takes less, unless it then reconnects. */
   private static final Duration MIN_CLIENT_TIMEOUT = Duration.ofSeconds(1);
 
+  /** A failed attempt at another node and kafkajs's first backoff, of 240 ms, take longer. */
+  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(100);
+
   /** Below the idle timeout, after which a client reconnects without any failure. */
   private static final Duration MAX_RETRY_AGE = Duration.ofMinutes(9);
 
+  private static final long NOT_MOVED = -1;
   private static final int MAX_REFUSAL_COUNT = 4096;
   private static final AttributeKey<RepartitionedRetries> ATTRIBUTE =
       AttributeKey.valueOf(RepartitionedRetries.class, "instance");
@@ -49,6 +54,9 @@ final class RepartitionedRetries {
 
   private CompletableFuture<?> latestResponse = latestOutcome;
   private long latestArrivalNanos;
+
+  /** The commit time of the latest such request. The client does not retry it or an earlier one. */
+  private volatile long confirmedMillis;
 
   private RepartitionedRetries(NodeService node) {
     this.node = node;
@@ -74,7 +82,8 @@ final class RepartitionedRetries {
       Consumer<Boolean> submitter) {
     long arrivalNanos = System.nanoTime();
     boolean isConfirmed =
-        latestOutcome.getNow(!latestResponse.isDone() && isWithinTimeout(latestArrivalNanos));
+        latestOutcome.getNow(!latestResponse.isDone())
+            && arrivalNanos - latestArrivalNanos < MIN_RETRY_DELAY.toNanos();
     if (isConfirmed && latestCheck.isDone()) {
       submitter.accept(true);
     } else {
@@ -82,10 +91,10 @@ final class RepartitionedRetries {
       latestCheck =
           predecessor
               .thenComposeAsync(
-                  _ -> isConfirmed ? completedFuture(false) : findMovedValues(batches),
+                  _ -> isConfirmed ? completedFuture(NOT_MOVED) : findMovedValues(batches),
                   request.getEventLoop())
               .handleAsync(
-                  (isMoved, failure) -> failure == null && acceptLayout(isMoved, batches),
+                  (storedMillis, failure) -> failure == null && acceptLayout(storedMillis, batches),
                   request.getEventLoop())
               .thenAccept(
                   isAccepted -> submitter.accept(isAccepted && request.getSession().isOpen()))
@@ -99,48 +108,67 @@ final class RepartitionedRetries {
     latestArrivalNanos = arrivalNanos;
     latestResponse = response;
     latestOutcome =
-        response.handle(
-            (data, failure) -> failure == null && isSuccess(data) && isWithinTimeout(arrivalNanos));
+        response.handle((data, failure) -> failure == null && confirmResponse(data, arrivalNanos));
+  }
+
+  private boolean confirmResponse(ProduceResponseData response, long arrivalNanos) {
+    var partitions =
+        response.responses().stream()
+            .flatMap(topic -> topic.partitionResponses().stream())
+            .toList();
+    if (System.nanoTime() - arrivalNanos >= MIN_CLIENT_TIMEOUT.toNanos()
+        || partitions.stream().anyMatch(partition -> partition.errorCode() != 0)) {
+      return false;
+    }
+    confirmedMillis =
+        partitions.stream().mapToLong(partition -> partition.logAppendTimeMs()).max().orElse(0);
+    return true;
   }
 
   /**
    * Messages with a key or a partition repeat their layout at once, and others after a rotation.
    */
-  private boolean acceptLayout(boolean isMoved, List<ProducerBatch> batches) {
+  private boolean acceptLayout(long storedMillis, List<ProducerBatch> batches) {
     int layout =
         batches.stream()
-            .map(batch -> List.of(batch.tableId(), batch.partition(), batch.valueDigest()))
+            .map(
+                batch ->
+                    Objects.hash(
+                        storedMillis, batch.tableId(), batch.partition(), batch.valueDigest()))
             .toList()
             .hashCode();
-    if (isMoved && refusedLayouts.size() < MAX_REFUSAL_COUNT && refusedLayouts.add(layout)) {
+    if (storedMillis != NOT_MOVED
+        && refusedLayouts.size() < MAX_REFUSAL_COUNT
+        && refusedLayouts.add(layout)) {
       return false;
     }
     refusedLayouts.clear();
     return true;
   }
 
-  private CompletableFuture<Boolean> findMovedValues(List<ProducerBatch> batches) {
+  /** Returns the commit time of stored values that are now in other partitions, or NOT_MOVED. */
+  private CompletableFuture<Long> findMovedValues(List<ProducerBatch> batches) {
     Map<Producer, List<ProducerBatch>> batchesByProducer =
         batches.stream()
             .collect(
                 Collectors.groupingBy(
                     batch -> new Producer(batch.tableId(), batch.key().producerId())));
-    long minArrivalMillis =
+    long expiredMillis =
         refusedLayouts.isEmpty() ? node.getClusterTimeMillis() - MAX_RETRY_AGE.toMillis() : 0;
-    CompletableFuture<Boolean> isMoved = completedFuture(false);
+    long settledMillis = Math.max(expiredMillis, confirmedMillis);
+    CompletableFuture<Long> storedMillis = completedFuture(NOT_MOVED);
     for (var entry : batchesByProducer.entrySet()) {
-      isMoved =
-          isMoved.thenCombine(
+      storedMillis =
+          storedMillis.thenCombine(
               node.getLatestValues(entry.getKey().tableId(), entry.getKey().producerId()),
-              (isEarlierMoved, stored) ->
-                  isEarlierMoved
-                      || stored.stream()
-                          .anyMatch(
-                              values ->
-                                  values.arrivalMillis() >= minArrivalMillis
-                                      && hasMoved(values, entry.getValue())));
+              (earlierMillis, stored) ->
+                  stored.stream()
+                      .filter(values -> hasMoved(values, entry.getValue()))
+                      .mapToLong(StoredValues::arrivalMillis)
+                      .filter(millis -> millis > settledMillis)
+                      .reduce(earlierMillis, Math::max));
     }
-    return isMoved;
+    return storedMillis;
   }
 
   private static boolean hasMoved(StoredValues stored, List<ProducerBatch> batches) {
@@ -150,15 +178,5 @@ final class RepartitionedRetries {
             .map(ProducerBatch::partition)
             .toList();
     return !partitions.isEmpty() && !partitions.contains(stored.partition());
-  }
-
-  private static boolean isWithinTimeout(long startNanos) {
-    return System.nanoTime() - startNanos < MIN_CLIENT_TIMEOUT.toNanos();
-  }
-
-  private static boolean isSuccess(ProduceResponseData response) {
-    return response.responses().stream()
-        .flatMap(topic -> topic.partitionResponses().stream())
-        .allMatch(partition -> partition.errorCode() == 0);
   }
 }
