@@ -126,6 +126,7 @@ final class ExecutorSupervisor {
 
   /** A worker gets only the plans that have input, because each costs a warm-up. */
   private void sendMissingPlans(RemoteExecutor executor, long nowNanos) {
+    boolean wasLoading = !executor.loadingPlans.isEmpty();
     long loadingBytes = 0;
     for (RoutedPlan plan : executor.loadingPlans) {
       loadingBytes += plan.encodedBytes;
@@ -134,13 +135,14 @@ final class ExecutorSupervisor {
       if (loadingBytes < MAX_LOADING_PLAN_BYTES
           && !executor.hasPlan(plan)
           && (executor.isResident || plans.isInUse(plan))) {
-        executor.sendPlan(plan, getWarmUpMillis(executor, plan), nowNanos);
+        executor.sendPlan(plan, getWarmUpMillis(executor, plan, wasLoading), nowNanos);
         loadingBytes += plan.encodedBytes;
       }
     }
   }
 
-  private int getWarmUpMillis(RemoteExecutor executor, RoutedPlan plan) {
+  /** With {@code wasLoading} the warm-up is short, or a series of new plans would outpace it. */
+  private int getWarmUpMillis(RemoteExecutor executor, RoutedPlan plan, boolean wasLoading) {
     boolean isNeededNow = !executor.isResident && plans.getBacklogNanos() > URGENT_BACKLOG_NANOS;
     // A resident executor measures each new plan, for the scaler and the first tasks.
     boolean isWarm =
@@ -153,7 +155,7 @@ final class ExecutorSupervisor {
       return 0;
     }
     return config.warmUpMillis()
-        * (plans.getPlans().stream().anyMatch(plans::isInUse)
+        * (wasLoading || plans.getPlans().stream().anyMatch(plans::isInUse)
             ? 1
             : Math.ceilDiv(IDLE_WARM_UP_FACTOR, plans.getPlans().size()));
   }
