@@ -26,6 +26,7 @@ import dev.spillway.worker.protocol.WorkerMessage.TaskFailed;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -163,7 +164,9 @@ class WorkerProcessTest {
     Peer worker = startReadyWorker();
     sendTask(worker, 1, UNREACHABLE_TIMEOUT_MILLIS, false, "fail-after-shutdown-hook");
     while (!(WorkerMessage.decode(worker.receive()) instanceof WorkerMessage.TaskRunning running
-        && running.isCallSlow())) {}
+        && running.isCallSlow())) {
+      worker.connection.send(new RouterMessage.Heartbeat().encode());
+    }
 
     process.destroy();
 
@@ -351,11 +354,13 @@ class WorkerProcessTest {
 
     sendTask(worker, 1, 3_000, false, "spin-in-threads");
 
-    // Each report of progress stands for 100 ms, and the threads take most of the core.
-    WorkerMessage message = WorkerMessage.decode(worker.receive());
-    for (int count = 0; count < 300 && message instanceof WorkerMessage.TaskRunning; count++) {
+    // CPU time, unlike elapsed time, does not depend on the load of this machine.
+    WorkerMessage message;
+    do {
+      worker.connection.send(new RouterMessage.Heartbeat().encode());
       message = WorkerMessage.decode(worker.receive());
-    }
+    } while (message instanceof WorkerMessage.TaskRunning
+        && process.info().totalCpuDuration().orElse(Duration.ZERO).toSeconds() < 12);
     assertThat(message).isInstanceOf(TaskFailed.class);
   }
 
