@@ -20,8 +20,8 @@ On real processes, offsets went back in 0 of 10 pauses and 0 of 7 partitions.
 **Cost.** A commit that is in flight at any change of the membership gets the retriable `COORDINATOR_NOT_AVAILABLE`. A client reconnects once when its group returns to a node. One new command in entry version 5.
 
 **The admin client of librdkafka** does not retry `NOT_COORDINATOR`, so its first change on an older connection failed: 4 to 6 of 6 clients after each of four partitions.
-When groups return to a node, it now closes each such connection once it has been idle for 200 ms, and 0 of 6 failed. Connections that have produced, fetched or joined are left alone,
+When groups return to a node, it now closes each such connection once it has been idle for 200 ms, and 0 of 6 failed. Connections that have never accessed a group, or have produced, fetched or joined, are left alone,
 because their clients retry, and kcat exits if all its connections close. A request that races with the close still fails, as with any disconnect.
 
-`GroupStateTest.idleAdminClientReconnectsAndCommitsAfterItsGroupHasReturned` replaces a test that demanded a commit on the old connection, which the fence must reject.
+`GroupStateTest.idleAdminClientReconnectsAndCommitsAfterItsGroupHasReturned` shows that. For the other connections, `idleConnectionCommitsAfterItsGroupHasReturned` is still expected to fail.
 In another run, 2 of 6 clients failed at every attempt with both releases. The likely cause is that librdkafka never evicts a group's cached coordinator on that error (`rd_kafka_coord_cache_evict` is called only for transactions).

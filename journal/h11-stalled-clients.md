@@ -1,4 +1,4 @@
-# H11: librdkafka clients stall under overlapping faults
+# H11: librdkafka clients stall under overlapping faults (partly open)
 
 **Found by** the independent history tester: a group stalled for 32 s and its producers for about a minute, while HTTP clients waited about 20 s.
 
@@ -32,7 +32,7 @@ but a node that has not answered ApiVersions does not count as up. Measured with
 
 The first disconnects are what makes a client refresh its metadata until the other nodes have a new leader, hence the 2 s.
 
-**Test.** `MetadataOutageTest`. It demanded an answer to Metadata from a cut-off node, which could keep a client there; it now demands one on the same connection after the outage, and that Java is still disconnected.
+**Test.** `MetadataOutageTest`. Its first test is still expected to fail, because a node disconnects in the first 2 s.
 
 **Not ours.** The backoff from a stopped node, whose connections are refused. And after a stop of 47 s, dynamic members read nothing for over 30 s: librdkafka had dropped its member id at its session timeout,
 and its new join waits for the old member's session. To the coordinator that equals a second consumer that joins while the first is slow to return.

@@ -7,6 +7,8 @@
 **Fix.** A fetch below the offset at which a view began continues at its first row, if retention has not deleted that. A commit without a member id records its views.
 A group's initial offset is now the view's first row, and not its first retained one, which had hidden deleted rows from `auto.offset.reset=none`.
 
+While the new view is empty, a control record moves the consumer to its end. Without it `kcat -e` never exited, as the independent tester of the change found.
+
 **Tests.** `FetchTest.consumerThatIsBehindInADroppedViewContinuesAtTheFirstRowOfItsSuccessor` and `GroupStateTest.groupOfAssignedConsumersStartsARecreatedViewAtItsFirstRowAlsoIfThatIsDeleted`.
 
 **Cost.** A consumer with `none` gets no error for the unread rows that `DROP VIEW` has deleted. A Fetch does not carry that setting, so the error would make default consumers skip retained rows.

@@ -172,7 +172,7 @@ final class FakeStreams implements ResultStreams {
   private OffsetRange getRange(int partition) {
     List<Batch> retained = getBatches(partition);
     return retained.isEmpty()
-        ? new OffsetRange(0, 0)
+        ? new OffsetRange(initialOffset, initialOffset)
         : new OffsetRange(
             retained.getFirst().range().startOffset(), retained.getLast().range().endOffset());
   }

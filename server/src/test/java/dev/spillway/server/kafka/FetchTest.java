@@ -122,6 +122,20 @@ class FetchTest {
     }
   }
 
+  @Test
+  void consumerThatIsBehindInADroppedViewReachesTheEndOfAnEmptySuccessor() throws Exception {
+    cluster.streams.deleteOldestBatch();
+    cluster.streams.deleteOldestBatch();
+    cluster.streams.initialOffset = 3;
+    try (var consumer = cluster.createConsumer(Map.of("auto.offset.reset", "none"))) {
+      consumer.assign(List.of(PARTITION));
+      consumer.seek(PARTITION, 1);
+      waitUntil(
+          () ->
+              consumer.poll(Duration.ofMillis(10)).isEmpty() && consumer.position(PARTITION) == 3);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"none", "earliest", "latest"})
   void consumerOfDeadLettersLearnsOfDeletedRowsAndSkipsNoRetainedOne(String resetPolicy)

@@ -89,7 +89,8 @@ class GroupStateTest {
     cluster.startNode(1);
     client.negotiateVersions();
     assertThat(fetchOffsets(1)).hasSize(1);
-    try (var consumer = new RawClient(cluster.getPort(0)).negotiateVersions()) {
+    try (var idleProducer = new RawClient(cluster.getPort(0)).negotiateVersions();
+        var consumer = new RawClient(cluster.getPort(0)).negotiateVersions()) {
       consumer.send(RawClient.createFetch(0, 0), 11);
       consumer.receive();
       cluster.setLive(0, false);
@@ -102,7 +103,22 @@ class GroupStateTest {
       assertThat(receiveCommitError(client)).isEqualTo(Errors.NONE);
       consumer.send(RawClient.createFetch(0, 0), 11);
       consumer.receive();
+      idleProducer.negotiateVersions();
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "C1: a new write on an old connection is rejected too",
+      withExceptions = AssertionError.class)
+  void idleConnectionCommitsAfterItsGroupHasReturned() throws Exception {
+    cluster.startNode(1);
+    assertThat(fetchOffsets(1)).hasSize(1);
+    cluster.setLive(0, false);
+    cluster.setLive(0, true);
+    assertThat(fetchOffsets(1)).hasSize(1);
+    sendCommit(client, 1, "");
+    assertThat(receiveCommitError(client)).isEqualTo(Errors.NONE);
   }
 
   @Test

@@ -64,7 +64,7 @@ final class BatchDecompressor {
   }
 
   /** kafkajs advances only past records, and hides a control record from the application. */
-  private static ByteBuffer createGapMarker(long lastOffset) {
+  static ByteBuffer createGapMarker(long lastOffset) {
     return MemoryRecords.withEndTransactionMarker(
             lastOffset,
             0,

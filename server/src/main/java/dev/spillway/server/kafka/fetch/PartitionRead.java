@@ -262,6 +262,11 @@ final class PartitionRead {
                 return CompletableFuture.completedFuture(first);
               }
               offset = initialOffset;
+              if (offset == first.range().endOffset() && !omitsGaps) {
+                // Without a row to move it, the consumer would never reach the end.
+                return CompletableFuture.completedFuture(
+                    new FetchResult(first.range(), BatchDecompressor.createGapMarker(offset - 1)));
+              }
               return fetchBatches(node, offset, admission);
             });
   }

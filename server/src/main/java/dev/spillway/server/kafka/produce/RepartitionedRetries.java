@@ -94,7 +94,8 @@ final class RepartitionedRetries {
                   _ -> isConfirmed ? completedFuture(NOT_MOVED) : findMovedValues(batches),
                   request.getEventLoop())
               .handleAsync(
-                  (storedMillis, failure) -> failure == null && acceptLayout(storedMillis, batches),
+                  (storedMillis, failure) ->
+                      failure == null ? acceptLayout(storedMillis, batches) : refuseUnchecked(),
                   request.getEventLoop())
               .thenAccept(
                   isAccepted -> submitter.accept(isAccepted && request.getSession().isOpen()))
@@ -109,6 +110,12 @@ final class RepartitionedRetries {
     latestResponse = response;
     latestOutcome =
         response.handle((data, failure) -> failure == null && confirmResponse(data, arrivalNanos));
+  }
+
+  /** The request may have been in its first partitions, so a repeated layout proves nothing. */
+  private boolean refuseUnchecked() {
+    refusedLayouts.clear();
+    return false;
   }
 
   private boolean confirmResponse(ProduceResponseData response, long arrivalNanos) {

@@ -56,6 +56,14 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private static final Set<ApiKeys> WRITING_APIS =
       EnumSet.of(ApiKeys.PRODUCE, ApiKeys.OFFSET_COMMIT, ApiKeys.DELETE_GROUPS);
 
+  private static final Set<ApiKeys> GROUP_ADMIN_APIS =
+      EnumSet.of(
+          ApiKeys.OFFSET_COMMIT,
+          ApiKeys.OFFSET_FETCH,
+          ApiKeys.DELETE_GROUPS,
+          ApiKeys.DESCRIBE_GROUPS,
+          ApiKeys.LIST_GROUPS);
+
   /** An admin client sends none of these. */
   private static final Set<ApiKeys> NON_ADMIN_APIS =
       EnumSet.of(
@@ -89,6 +97,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private boolean waitingForMemory;
   private boolean closing;
   private boolean mayBeAdminClient = true;
+  private boolean hasAccessedGroups;
   private boolean isRetired;
 
   /** Present while a complete frame waits for {@link ParsedMemory}. */
@@ -185,7 +194,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       abort("the client does not read its responses");
     } else if (exchanges.isEmpty() && nowNanos - frameStartNanos > limits.idleTimeout().toNanos()) {
       close("the connection is idle");
-    } else if (isRetired && mayBeAdminClient && isQuiet(nowNanos)) {
+    } else if (isRetired && hasAccessedGroups && mayBeAdminClient && isQuiet(nowNanos)) {
       close("the connection can no longer change all groups of this node");
     }
   }
@@ -339,6 +348,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
     connections.reserveRequestBytes(request.getDerivedBytes());
     mayBeAdminClient &= !NON_ADMIN_APIS.contains(request.getApiKey());
+    hasAccessedGroups |= GROUP_ADMIN_APIS.contains(request.getApiKey());
     exchanges.add(exchange);
     var _ = exchange.response().whenComplete((_, _) -> scheduleWrite());
   }
