@@ -21,3 +21,5 @@ leader, so MicroRaft probed them backwards. In what remains, up to 34 ms, most h
 **Test.** `FailoverTest.shutdownOfTheLeaderPausesCommitsAsBrieflyAsThatOfAFollower`, unchanged.
 
 **Cost.** Two more uses of MicroRaft's internals. No format changes.
+
+**The tail.** In 1,000 further seeds, two paused for 30 and 31 ms. Their logs show one election each and no retry. Eight hops of up to 5 ms can exceed the limit by themselves.

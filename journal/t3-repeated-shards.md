@@ -11,3 +11,6 @@ The wait alone lowered five of eight schedules, but raised the test's to 2.18 s.
 
 **The rest was not shards.** A trace of the tasks showed that speculations caused most of it. The producers' backlog arrived just before a window's end,
 and each speculation that met a dead letter was computed again. A node now does not speculate in its first second.
+
+**Other schedules.** In 15 of 16 seeds the test's scenario now repeats at most 1.39 s. The other one fails for a reason outside the system: the simulator restarts a voter 15 s late,
+the backlog arrives in the next minute, and that window ends after the progress timeout. The test is unchanged.
