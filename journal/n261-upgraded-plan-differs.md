@@ -9,4 +9,6 @@ Taking every new plan was rejected: release 0.2.0 could keep the text of a repla
 
 **Test.** `PlanUpgradeTest`, which now expects the very plans of new views for the catalog of release 0.2.0. The first version missed an `IN` list that this release had split by type.
 
+**After the fix.** Its tester found that a comment before `DECIMAL` hid the missing scale, and that two aggregates which the old plan had merged prevented the replacement. Both are fixed and in that test.
+
 **Cost and limits.** The first start loads the planner on each node. A view that casts to `DECIMAL` without a scale keeps its stored number types, because its plan does not say which release compiled it.

@@ -8,7 +8,7 @@ Before the aggregate, five such paddings delayed the table's plain view by 24 s.
 **Fix.** `ExpensiveCalls` names patterns and long paddings for both stages. A view with one after the aggregate is merged on a thread for such views, which reserves one result chunk at a time. Padding doubles its copies.
 
 **After the fix.** Its tester kept sending input. The rows that waited for that thread filled the node's compute queue, which stopped the tasks of all tables for 38 s.
-They now count as the state of their own table, so admission and the suspension of merges bound them.
+They now count as the state of their own table, so admission and the suspension of merges bound them. A search for a long or variable string, as in `POSITION` or `REPLACE`, counts as expensive too.
 
 **Test.** `ExpensiveViewIT` and `ScanPlannerTest.lateScanSeparatesAnExpensiveView`.
 

@@ -26,11 +26,14 @@ import java.util.stream.Stream;
 final class PlanRefresh {
   /** Release 0.1.0 read it with a scale of 0, which its definitions keep. */
   private static final Pattern BARE_DECIMAL =
-      Pattern.compile("(?i)\\bAS\\s+(DECIMAL|DEC|NUMERIC)\\b(?!\\s*\\()");
+      Pattern.compile("(?i)\\b(DECIMAL|DEC|NUMERIC)\\b(?!\\s*\\()");
 
   private static final DataType ANY_EXACT_TYPE = DataType.decimal(0, 0);
 
   private final boolean ignoresExactTypes;
+
+  /** For each aggregate of the view in {@link #listParts}, its index among the distinct ones. */
+  private List<Integer> aggregateIndexes = List.of();
 
   private PlanRefresh(String sql) {
     ignoresExactTypes = !BARE_DECIMAL.matcher(sql).find();
@@ -97,13 +100,29 @@ final class PlanRefresh {
                         topK.sortKeys().stream()
                             .map(key -> List.of(key.descending(), key.nullsFirst()))
                             .toList()));
+    // Two aggregates that differ today may have been one.
+    List<Aggregate> aggregates =
+        view.aggregates().stream()
+            .map(
+                entry ->
+                    new Aggregate(
+                        entry.function(),
+                        normalize(entry.argument()),
+                        normalize(entry.filter()),
+                        ANY_EXACT_TYPE))
+            .toList();
+    aggregateIndexes =
+        aggregates.stream().map(aggregates.stream().distinct().toList()::indexOf).toList();
     return List.of(
         view.windowMillis(),
         view.unnest().map(Unnest::isOuter),
-        view.aggregates().stream().map(Aggregate::function).toList(),
+        aggregates.stream().distinct().toList(),
         view.outputs().stream().map(NamedExpression::name).toList(),
         ranking,
-        normalizeAll(view.listRecordExpressions()),
+        view.unnest()
+            .map(unnest -> normalizeAll(List.of(unnest.recordFilter(), unnest.collection()))),
+        normalize(view.filter()),
+        normalizeAll(view.groupKeys()),
         normalizeAll(view.listGroupExpressions()));
   }
 
@@ -129,7 +148,7 @@ final class PlanRefresh {
       case Literal literal -> new Literal(type, literal.value());
       case Expression.GroupKeyReference key -> new Expression.GroupKeyReference(type, key.index());
       case Expression.AggregateReference aggregate ->
-          new Expression.AggregateReference(type, aggregate.index());
+          new Expression.AggregateReference(type, aggregateIndexes.get(aggregate.index()));
       case Expression.UdfCall call -> new Expression.UdfCall(type, call.function(), operands);
       case Call call -> normalizeCall(new Call(type, call.function(), operands), ignoresType);
       default -> expression;

@@ -91,6 +91,8 @@ class PlanUpgradeTest {
           COUNT(*) FILTER (WHERE amount > 1) | COUNT(*) FILTER (WHERE CAST(amount AS DECIMAL(4, 2)) > 1) | true
           MIN(LEAST(amount, 1.5)) | MIN(LEAST(CAST(amount AS DECIMAL(38, 25)), 1.5)) | true
           SUM(CAST(amount AS DECIMAL(10, 0))) | SUM(CAST(amount AS DECIMAL)) | false
+          SUM(CAST(amount AS DECIMAL(10, 0))) | SUM(CAST(amount AS /* cents */ DECIMAL)) | false
+          SUM(LN(d) / LN(10)) + SUM(LN(d) / LN(10)) | SUM(LOG(10, d)) + SUM(LN(d) / LN(10)) | true
           SUM(i) | SUM(b) | false
           SUM(i) | SUM(unknown_column) | false
           """)

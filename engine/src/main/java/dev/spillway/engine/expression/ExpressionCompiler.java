@@ -190,7 +190,7 @@ public final class ExpressionCompiler {
     return MeteredFunction.wrap(call, bindFunction(call, arguments, result), arguments, progress);
   }
 
-  private static RowFunction bindFunction(
+  private RowFunction bindFunction(
       Expression.Call call, ValueVector[] arguments, ValueVector result) {
     ScalarFunction function = call.function();
     ValueVector first = arguments[0];
@@ -215,7 +215,7 @@ public final class ExpressionCompiler {
       case POWER, SQRT, EXP, LN, LOG10, LOG ->
           NumericFunctions.bindDouble(function, first, arguments[arguments.length - 1], result);
       case REGEXP, REGEXP_EXTRACT, REGEXP_REPLACE -> RegexFunctions.bind(call, arguments, result);
-      default -> StringFunctions.bind(function, arguments, result);
+      default -> StringFunctions.bind(function, arguments, result, progress);
     };
   }
 

@@ -8,7 +8,6 @@ import dev.spillway.engine.vector.ValueVector;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
-import java.util.Locale;
 
 /** String functions. Most work on UTF-8 slices, and return a part of their input without a copy. */
 final class StringFunctions {
@@ -19,16 +18,23 @@ final class StringFunctions {
   private final ValueVector result;
   private final ByteArena arena;
   private final Utf8Slices text;
+  private final EvaluationProgress progress;
 
-  private StringFunctions(ValueVector[] arguments, ValueVector result) {
+  private StringFunctions(
+      ValueVector[] arguments, ValueVector result, EvaluationProgress progress) {
+    this.progress = progress;
     this.arguments = arguments;
     this.result = result;
     arena = result.arena;
     text = new Utf8Slices(arena);
   }
 
-  static RowFunction bind(ScalarFunction function, ValueVector[] arguments, ValueVector result) {
-    return new StringFunctions(arguments, result).bindFunction(function);
+  static RowFunction bind(
+      ScalarFunction function,
+      ValueVector[] arguments,
+      ValueVector result,
+      EvaluationProgress progress) {
+    return new StringFunctions(arguments, result, progress).bindFunction(function);
   }
 
   static void checkResultLength(long length) {
@@ -116,7 +122,8 @@ final class StringFunctions {
     }
     String value = arguments[0].getString(row);
     result.setString(
-        row, toUpper ? value.toUpperCase(Locale.ROOT) : value.toLowerCase(Locale.ROOT));
+        row,
+        toUpper ? CaseConversion.toUpperCase(value) : CaseConversion.toLowerCase(value, progress));
   }
 
   private void trimText(int row, boolean trimsStart) {

@@ -7,9 +7,14 @@ import java.util.stream.Stream;
 public final class ExpensiveCalls {
   private static final int MAX_CHEAP_PADDING_BYTES = 64 << 10;
 
+  /** A search for a shorter string takes about linear time. */
+  private static final int MAX_CHEAP_SEARCH_BYTES = 256;
+
   private ExpensiveCalls() {}
 
-  /** Returns the outermost UDF calls, regular expressions and long paddings in {@code roots}. */
+  /**
+   * Returns the outermost UDF calls, patterns, long paddings and long searches in {@code roots}.
+   */
   public static Stream<Expression> streamCalls(List<Expression> roots) {
     return roots.stream()
         .flatMap(root -> isExpensive(root) ? Stream.of(root) : streamCalls(root.arguments()));
@@ -22,7 +27,15 @@ public final class ExpensiveCalls {
     return switch (call.function()) {
       case REGEXP, REGEXP_EXTRACT, REGEXP_REPLACE -> true;
       case LPAD, RPAD -> LengthBound.computeBytes(call, 0, true) > MAX_CHEAP_PADDING_BYTES;
+      case POSITION -> mayBeLong(call.arguments().getFirst());
+      case REPLACE, SPLIT_INDEX, LTRIM, RTRIM ->
+          call.arguments().stream().skip(1).anyMatch(ExpensiveCalls::mayBeLong);
       default -> false;
     };
+  }
+
+  private static boolean mayBeLong(Expression search) {
+    LengthBound bound = LengthBound.of(search);
+    return bound.getMaxFactor() > 0 || bound.constantBytes() > MAX_CHEAP_SEARCH_BYTES;
   }
 }

@@ -55,6 +55,9 @@ class ScanPlannerTest {
       value = {
         "CROSS JOIN UNNEST(names) WHERE TRUE | 2",
         "WHERE RPAD(name, 1000000, 'x') = '' | 2",
+        "WHERE POSITION(names[1] IN name) = 1 | 2",
+        "WHERE REPLACE(name, 'a', name) = '' | 2",
+        "WHERE POSITION('a' IN TRIM(REPLACE(name, 'b', 'c'))) = 1 | 1",
         "WHERE RPAD(name, 10, 'x') = '' | 1"
       })
   void lateScanSeparatesAnExpensiveView(String clause, int expectedScanCount) {

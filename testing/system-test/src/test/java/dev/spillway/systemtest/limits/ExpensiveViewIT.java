@@ -11,8 +11,15 @@ import java.nio.file.Path;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExpensiveViewIT {
+  private static final String PAGES =
+      joinTexts(200, "\n", index -> "{\"s\":\"%s%d\"}".formatted("a".repeat(50_000), index));
+  private static final String SLOW_VIEW =
+      defineTable("pages", "s STRING")
+          + defineView("searches", defineQuery("pages", "REGEXP(s, '(a?){500}b') AS m", ", s"));
+
   @TempDir Path directory;
 
   /**
@@ -21,27 +28,48 @@ class ExpensiveViewIT {
    */
   @Test
   void slowPatternAfterTheAggregateDelaysOnlyItsView() throws Exception {
-    String pages =
-        joinTexts(200, "\n", index -> "{\"s\":\"%s%d\"}".formatted("a".repeat(50_000), index));
     try (MinimumHeapNode node = new MinimumHeapNode(directory)) {
       node.deployScript(
-          defineTable("pages", "s STRING")
-              + defineView("searches", defineQuery("pages", "REGEXP(s, '(a?){500}b') AS m", ", s"))
+          SLOW_VIEW
               + defineTable("orders", "n INT")
               + defineView("totals", defineQuery("orders", "SUM(n) AS n", "")));
-      Instant arrivalTime = MinimumHeapNode.getArrivalTime(node.sendEvents("pages", pages));
+      Instant arrivalTime = MinimumHeapNode.getArrivalTime(node.sendEvents("pages", PAGES));
 
       for (int batch = 0; batch < 5; batch++) {
         assertThat(node.awaitRows("totals", node.sendEvents("orders", "{\"n\":5}")))
             .extracting(row -> row.required("n").asInt())
             .containsExactly(5);
         // The late table may refuse it.
-        node.getCluster().send(node.createEventRequest("pages", pages.getBytes(UTF_8)));
+        node.getCluster().send(node.createEventRequest("pages", PAGES.getBytes(UTF_8)));
       }
 
       String publishedTo =
           node.getCluster().getAllWindows(0, "searches").required("published_to").asText();
       assertThat(Instant.parse(publishedTo)).isBeforeOrEqualTo(arrivalTime);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "N263: views with an expensive call after the aggregate share one thread",
+      withExceptions = AssertionError.class)
+  void slowPatternDoesNotDelayAnotherViewWithAPattern() throws Exception {
+    try (MinimumHeapNode node = new MinimumHeapNode(directory)) {
+      node.deployScript(
+          SLOW_VIEW
+              + defineTable("orders", "s STRING")
+              + defineView("plain", defineQuery("orders", "COUNT(*) AS n", ""))
+              + defineView("other", defineQuery("orders", "REGEXP(s, 'a+') AS m", ", s")));
+      node.sendEvents("pages", PAGES);
+      // The second event arrives after the slow window has closed.
+      node.awaitRows("plain", node.sendEvents("orders", "{}"));
+      Instant arrivalTime = MinimumHeapNode.getArrivalTime(node.sendEvents("orders", "{}"));
+
+      node.awaitWindow("plain", arrivalTime.plusSeconds(3));
+
+      String publishedTo =
+          node.getCluster().getAllWindows(0, "other").required("published_to").asText();
+      assertThat(Instant.parse(publishedTo)).isAfter(arrivalTime);
     }
   }
 }
