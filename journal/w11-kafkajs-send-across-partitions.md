@@ -21,7 +21,8 @@ The first version skipped the check after any success on the same connection. Th
 The cost is one barrier for each such request of a client without ApiVersions 3, and up to one retry per partition: 6 s with 12 partitions and the manual's settings, and minutes with the default backoff.
 It also hits a producer that repeats equal messages, after each change of connection. `KafkaJsIT` now has the manual's retry settings.
 
-**Open.** These need the client's view of what failed, which no request carries.
+**Open.** After a double count, the client's sequence in the first partition is one behind, so its later sends there get `INVALID_RECORD`. That rule is older than this fix, and keeps those sends from being dropped silently.
+These cases need the client's view of what failed, which no request carries.
 
 | Case | Why it stays |
 |---|---|

@@ -122,6 +122,25 @@ class GroupStateTest {
   }
 
   @Test
+  void librdkafkaGetsItsOffsetsAcrossAChangeOfTheMembership() throws Exception {
+    cluster.startNode(1);
+    sendCommit(client, 5, "");
+    assertThat(receiveCommitError(client)).isEqualTo(Errors.NONE);
+    client.negotiateVersions().send(createJoin(GROUP, 10), 2);
+    client.receive();
+    cluster.onReadBarrier =
+        () -> {
+          cluster.onReadBarrier = () -> {};
+          cluster.setLive(1, false);
+        };
+    assertThat(fetchOffsets(1).getFirst().committedOffset()).isEqualTo(5);
+
+    cluster.setLive(1, true);
+    cluster.setLive(0, false);
+    assertThat(fetchOffsets(1).getFirst().committedOffset()).isEqualTo(5);
+  }
+
+  @Test
   void staticMemberLearnsOnlyAnIdThatHasCommitted() throws Exception {
     cluster.startNode(1);
     cluster.valueSequencer = pendingOperations::add;

@@ -97,17 +97,56 @@ public final class OffsetHandler {
     if (body.topics() != null) {
       Request.checkPartitionCount(body.topics(), OffsetFetchRequestTopic::partitionIndexes);
     }
+    CompletableFuture<OffsetFetchResponseData> response = fetchAsCoordinator(request, body);
+    if (!request.getSession().isLibrdkafka()) {
+      return response;
+    }
+    // After a coordinator error, librdkafka never starts its assigned partitions.
+    return response
+        .thenCompose(
+            first ->
+                hasCoordinatorError(first)
+                    ? fetchAsCoordinator(request, body)
+                    : completedFuture(first))
+        .thenCompose(
+            second ->
+                hasCoordinatorError(second)
+                    ? fetchAsAnyNode(request, body)
+                    : completedFuture(second));
+  }
+
+  private CompletableFuture<OffsetFetchResponseData> fetchAsCoordinator(
+      Request request, OffsetFetchRequestData body) {
     return coordinator.accessGroup(
         request.getSession(),
         body.groupId(),
-        (group, epoch) ->
-            initialOffsets
-                .resolveOffsets(
-                    epoch, body.groupId(), group.listMemberIds(), listRequestedViews(request, body))
-                .thenApplyAsync(
-                    offsets -> createFetchResponse(body, offsets, Errors.NONE),
-                    request.getEventLoop()),
+        (group, epoch) -> readOffsets(request, body, epoch, group.listMemberIds()),
         error -> createFetchResponse(body, Map.of(), error));
+  }
+
+  /** Without members nothing is written, and the read is a barrier, so it needs no coordinator. */
+  private CompletableFuture<OffsetFetchResponseData> fetchAsAnyNode(
+      Request request, OffsetFetchRequestData body) {
+    return readOffsets(request, body, 0, List.of())
+        .exceptionallyAsync(
+            _ -> {
+              request.disconnectAfterResponse();
+              return createFetchResponse(body, Map.of(), Errors.COORDINATOR_LOAD_IN_PROGRESS);
+            },
+            request.getEventLoop());
+  }
+
+  private CompletableFuture<OffsetFetchResponseData> readOffsets(
+      Request request, OffsetFetchRequestData body, int epoch, List<String> memberIds) {
+    return initialOffsets
+        .resolveOffsets(epoch, body.groupId(), memberIds, listRequestedViews(request, body))
+        .thenApplyAsync(
+            offsets -> createFetchResponse(body, offsets, Errors.NONE), request.getEventLoop());
+  }
+
+  private static boolean hasCoordinatorError(OffsetFetchResponseData response) {
+    Errors error = Errors.forCode(response.errorCode());
+    return error == Errors.NOT_COORDINATOR || error == Errors.COORDINATOR_NOT_AVAILABLE;
   }
 
   /** Returns the views that {@code body} names and that the user may read. */
