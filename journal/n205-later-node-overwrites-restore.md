@@ -14,7 +14,10 @@ At the next full restart, 444 of 444 requests since the restore were gone.
 
 The first alone would not cover a node that first starts during a restart of the others.
 
-**Tests.** `RestoreTest`, whose eight cases failed before.
+The tester of this change found a gap. A later node that had never voted kept the abandoned list of members, whose higher epoch made two remaining nodes wait for drained ones.
+Each registration now replaces a stored list whose epoch the cluster has not passed.
+
+**Tests.** `RestoreTest`, whose cases failed before.
 
 **What remains.** Before the copy has served, its disks are just old ones. And later nodes that are a majority of their own voters are the original cluster. The documents say to empty them.
 

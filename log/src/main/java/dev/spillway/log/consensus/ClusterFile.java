@@ -209,13 +209,15 @@ final class ClusterFile {
     update(next -> next.dismissedGeneration = Math.max(next.dismissedGeneration, id.generation()));
   }
 
-  /** Forgets the epochs and generations of a history that a restore has rolled back. */
-  void recordRollback(MemberAddresses current) throws IOException {
-    update(
-        next -> {
-          next.members = current;
-          next.dismissedGeneration = -1;
-        });
+  /** Replaces members whose epoch the cluster has not passed, because a restore rolled it back. */
+  void rollBackMembers(MemberAddresses latest) throws IOException {
+    if (latest.epoch() > 0 && latest.epoch() <= content.members.epoch()) {
+      update(next -> next.members = latest);
+    }
+  }
+
+  void clearDismissal() throws IOException {
+    update(next -> next.dismissedGeneration = -1);
   }
 
   /** Writes a record unless the files already say the same. */

@@ -127,7 +127,7 @@ public final class Consensus implements PeerListener {
     try {
       AbandonedLogs.saveCopy(environment.consensusDisk(), clusterFile.getIdentity());
       RaftFileStore.deleteAll(environment.consensusDisk());
-      clusterFile.recordRollback(MemberAddresses.of(peers.getMembership()));
+      clusterFile.clearDismissal();
     } catch (IOException e) {
       throw new UncheckedIOException("cannot abandon the Raft log in node.data-dir", e);
     }

@@ -248,6 +248,12 @@ final class IdentityManager implements ClusterDiscovery.Participant {
 
   void recordRegistration() {
     hasRegistered = true;
+    try {
+      // The membership that holds the registration is later than all that the disk had seen.
+      file.rollBackMembers(MemberAddresses.of(peers.getMembership()));
+    } catch (IOException e) {
+      LOGGER.warn("cannot write the cluster file: {}", e.toString());
+    }
   }
 
   /** Returns whether this process is or was a member, so that its membership is not an old one. */

@@ -1,11 +1,15 @@
 package dev.spillway.simulator.log;
 
 import static dev.spillway.simulator.log.ClusterIdentityTest.restartAll;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.log.state.Command;
 import dev.spillway.simulator.environment.SimulatedDisk;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -38,12 +42,30 @@ class RestoreTest {
     cluster.assertNothingLost();
   }
 
+  @Test
+  void laterNodeWithoutAVoteForgetsTheAbandonedMembers() {
+    LogCluster cluster = restoreCopy(3, 4, false);
+    cluster.start(3);
+    cluster.waitUntilReady();
+    for (int nodeId : List.of(2, 1)) {
+      // A live node would stay for its input, which no dataflow consumes here.
+      cluster.kill(nodeId);
+      cluster.runForMillis(1_000);
+      assertThat(cluster.await(cluster.logs.get(0).submit(new Command.Drain(nodeId)))).isTrue();
+      cluster.waitUntil(() -> cluster.logs.get(0).getState().getNodes().isDrained(nodeId));
+    }
+
+    restartAll(cluster);
+
+    cluster.assertNothingLost();
+  }
+
   /** Returns the running copy, which has acknowledged batches. Its term is the lower one. */
   private static LogCluster restoreCopy(int copiedCount, int grownCount, boolean isRolling) {
     LogCluster cluster = new LogCluster(copiedCount, grownCount);
     Map<Integer, SimulatedDisk> copies = new TreeMap<>();
     cluster.disks.forEach((nodeId, disk) -> copies.put(nodeId, disk.copyDurableContent()));
-    for (int round = 0; round < 4; round++) {
+    for (int round = 0; round < 8; round++) {
       restartAll(cluster);
     }
     for (int nodeId = 0; isRolling && nodeId < copiedCount; nodeId++) {
