@@ -8,6 +8,7 @@ import dev.spillway.dataflow.runtime.ComputeQueue;
 import dev.spillway.dataflow.runtime.ComputeThreads;
 import dev.spillway.dataflow.runtime.DataflowMetrics;
 import dev.spillway.dataflow.runtime.NodeContext;
+import dev.spillway.dataflow.runtime.SpillArea;
 import dev.spillway.log.LogListener;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.state.BatchDescriptor;
@@ -15,6 +16,7 @@ import dev.spillway.log.state.CoverUnit;
 import dev.spillway.log.state.InputChunk;
 import dev.spillway.log.state.Slice;
 import dev.spillway.transport.Clock;
+import dev.spillway.transport.Disk;
 import dev.spillway.transport.PeerChannel;
 import dev.spillway.transport.PeerNetwork;
 import dev.spillway.transport.Scheduler;
@@ -46,6 +48,7 @@ public final class Dataflow {
   private final DataflowMetrics metrics;
   private final AdmissionController admission;
   private final WarmUp warmUp;
+  private final SpillArea spillArea;
 
   private @Nullable Pipeline pipeline;
 
@@ -55,6 +58,7 @@ public final class Dataflow {
    * The components that the dataflow runs on.
    *
    * @param mainLoop the scheduler of {@code log} and {@code jobRunner}
+   * @param spillDisk holds only temporary files, which leave {@code reservedDiskBytes} free
    */
   public record Environment(
       ReplicatedLog log,
@@ -62,13 +66,18 @@ public final class Dataflow {
       PeerNetwork network,
       Clock clock,
       Scheduler mainLoop,
-      ComputeThreads compute) {}
+      ComputeThreads compute,
+      Disk spillDisk,
+      long reservedDiskBytes) {}
 
   public Dataflow(DataflowConfig config, Environment environment, PrometheusRegistry registry) {
     this.config = config;
     this.environment = environment;
     log = environment.log();
     metrics = new DataflowMetrics(registry);
+    spillArea =
+        new SpillArea(
+            environment.spillDisk(), environment.reservedDiskBytes(), config.spillBytes(), metrics);
     admission =
         new AdmissionController(
             config.getAdmissionLimits(),
@@ -82,6 +91,7 @@ public final class Dataflow {
 
   /** Attaches to the log and the network. Call once, on the main loop. */
   public void start() {
+    spillArea.deleteLeftoverFiles();
     log.addListener(new StateObserver());
     log.setAdmission(admission);
     log.setReport(admission::getReport);
@@ -130,6 +140,7 @@ public final class Dataflow {
               environment.mainLoop(),
               environment.compute(),
               queue,
+              spillArea,
               metrics,
               incarnation);
       pipeline = new Pipeline(context, environment, admission.getReservations(), config);
@@ -167,6 +178,7 @@ public final class Dataflow {
       current.runMaintenance();
       current.addMemoryUsage(usage);
     }
+    spillArea.deleteUnneededFiles();
     admission.update(usage);
   }
 

@@ -10,6 +10,8 @@ import dev.spillway.dataflow.admission.AdmissionLimits;
  * @param maxKeysPerWindow the keys that one table of this node may hold for an open window
  * @param flowControlBytes the memory within which accepted input is computed, in several passes if
  *     necessary. At least {@code maxMemoryBytes} outside tests
+ * @param spillBytes the memory above which state moves to temporary files. It equals {@code
+ *     flowControlBytes} outside tests
  * @param maxMessageBytes the size up to which contributions share an exchange message
  * @param resultChunkBytes the compressed size at which a chunk of a result ends
  * @param warmUpRoundCount synthetic windows to aggregate for each new table plan
@@ -19,6 +21,7 @@ public record DataflowConfig(
     long maxMemoryBytes,
     long maxKeysPerWindow,
     long flowControlBytes,
+    long spillBytes,
     int maxMessageBytes,
     int resultChunkBytes,
     int warmUpRoundCount) {
@@ -26,7 +29,14 @@ public record DataflowConfig(
 
   public static final DataflowConfig DEFAULT =
       new DataflowConfig(
-          30_000, DEFAULT_MEMORY_BYTES, 5_000_000, DEFAULT_MEMORY_BYTES, 8 << 20, 2 << 20, 40);
+          30_000,
+          DEFAULT_MEMORY_BYTES,
+          5_000_000,
+          DEFAULT_MEMORY_BYTES,
+          DEFAULT_MEMORY_BYTES,
+          8 << 20,
+          2 << 20,
+          40);
 
   public DataflowConfig {
     checkAtLeast("maxDelayMillis", maxDelayMillis, 1000);
@@ -43,6 +53,7 @@ public record DataflowConfig(
         maxMemoryBytes,
         maxKeysPerWindow,
         flowControlBytes,
+        spillBytes,
         maxMessageBytes,
         resultChunkBytes,
         warmUpRoundCount);
@@ -54,6 +65,7 @@ public record DataflowConfig(
         value,
         maxKeysPerWindow,
         Math.max(value, flowControlBytes),
+        Math.max(value, spillBytes),
         maxMessageBytes,
         resultChunkBytes,
         warmUpRoundCount);
@@ -65,6 +77,19 @@ public record DataflowConfig(
         maxMemoryBytes,
         value,
         flowControlBytes,
+        spillBytes,
+        maxMessageBytes,
+        resultChunkBytes,
+        warmUpRoundCount);
+  }
+
+  public DataflowConfig withSpillBytes(long value) {
+    return new DataflowConfig(
+        maxDelayMillis,
+        maxMemoryBytes,
+        maxKeysPerWindow,
+        flowControlBytes,
+        value,
         maxMessageBytes,
         resultChunkBytes,
         warmUpRoundCount);

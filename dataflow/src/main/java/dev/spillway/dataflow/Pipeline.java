@@ -4,6 +4,8 @@ import dev.spillway.dataflow.admission.MemoryUsage;
 import dev.spillway.dataflow.admission.Reservations;
 import dev.spillway.dataflow.combine.CombineStage;
 import dev.spillway.dataflow.exchange.Assignment;
+import dev.spillway.dataflow.exchange.BlockId;
+import dev.spillway.dataflow.exchange.BlockServer;
 import dev.spillway.dataflow.exchange.Contribution;
 import dev.spillway.dataflow.exchange.ContributionId;
 import dev.spillway.dataflow.exchange.Exchange;
@@ -33,6 +35,7 @@ final class Pipeline implements Exchange.Receiver {
   private final long flowControlBytes;
   private final Exchange exchange;
   private final Outbox outbox;
+  private final BlockServer blockServer;
   private final CombineStage combineStage;
   private final MergeStage mergeStage;
 
@@ -57,6 +60,7 @@ final class Pipeline implements Exchange.Receiver {
             (nodeId, parts) -> environment.network().send(nodeId, PeerChannel.EXCHANGE, parts),
             config.maxMessageBytes());
     outbox = new Outbox(context, exchange);
+    blockServer = new BlockServer(context, exchange, outbox);
     var limits = new CombineStage.Limits(config.maxKeysPerWindow(), config.maxMemoryBytes());
     combineStage = new CombineStage(context, environment.jobRunner(), outbox, reservations, limits);
     mergeStage = new MergeStage(context, outbox, exchange, config.resultChunkBytes());
@@ -101,6 +105,10 @@ final class Pipeline implements Exchange.Receiver {
   void runMaintenance() {
     combineStage.runMaintenance();
     outbox.removeCommitted();
+    MemoryUsage contributions = new MemoryUsage();
+    outbox.addMemoryUsage(contributions);
+    combineStage.addMemoryUsage(contributions);
+    context.spillArea().recordContributionBytes(contributions.getTotal().memoryBytes());
     mergeStage.limitMemory(flowControlBytes);
   }
 
@@ -144,6 +152,16 @@ final class Pipeline implements Exchange.Receiver {
   @Override
   public void onHeartbeat(int senderId, long timeMillis) {
     mergeStage.recordHeartbeat(senderId, timeMillis);
+  }
+
+  @Override
+  public void onBlockRequest(int senderId, BlockId id) {
+    blockServer.answerRequest(senderId, id);
+  }
+
+  @Override
+  public void onBlock(int senderId, BlockId id, ByteBuffer rows) {
+    mergeStage.addBlock(senderId, id, rows);
   }
 
   /** Adds all memory that this incarnation holds to {@code usage}. */

@@ -1,13 +1,16 @@
 package dev.spillway.engine;
 
+import dev.spillway.engine.aggregate.GroupTable;
 import dev.spillway.engine.aggregate.GroupTables;
 import dev.spillway.engine.aggregate.OutputState;
+import dev.spillway.engine.plan.Distribution;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Folds the partials of one cover unit as they arrive. An output id is a view's id, or the negated
@@ -15,12 +18,12 @@ import java.util.Map;
  */
 public final class Combiner {
   private final TablePlan plan;
-  private final GroupTables tables;
+  private GroupTables tables;
   private final Map<Integer, Totals> totalsByOutputId = new LinkedHashMap<>();
   private long recordCount;
 
   private static final class Totals {
-    final OutputState state;
+    OutputState state;
     final ResultBound resultBound;
     long deadLetterCount;
     long deadLetterDigest;
@@ -29,6 +32,11 @@ public final class Combiner {
       this.state = state;
       this.resultBound = resultBound;
     }
+  }
+
+  /** Receives an argument of {@link WindowMerger#add} that has groups, and counts no record. */
+  public interface BlockConsumer {
+    void accept(int viewId, int keyGroup, ByteBuffer rows);
   }
 
   public Combiner(TablePlan plan) {
@@ -116,6 +124,35 @@ public final class Combiner {
               .encode();
     }
     return parts;
+  }
+
+  /** Returns the memory of the views' groups, which excludes dead letters. */
+  public long getGroupMemoryBytes() {
+    return IntStream.range(0, plan.views().size()).mapToLong(tables::getOwnMemoryBytes).sum();
+  }
+
+  /**
+   * Passes all groups to {@code consumer} in blocks of about {@code blockBytes}, and then removes
+   * them. The counts and dead letters remain. If {@code consumer} throws, nothing changes.
+   */
+  public void drainGroups(int keyGroupCount, int blockBytes, BlockConsumer consumer) {
+    for (int index = 0; index < plan.views().size(); index++) {
+      ViewDefinition view = plan.views().get(index);
+      GroupTable table = tables.getTable(index);
+      int[][] members =
+          table.listGroupsByKeyGroup(
+              view.getDistribution() == Distribution.SINGLE ? 1 : keyGroupCount);
+      for (int keyGroup = 0; keyGroup < members.length; keyGroup++) {
+        for (int[] groups : table.sliceGroups(members[keyGroup], blockBytes)) {
+          EncodedState block = new EncodedState(view.id(), 0, 0, 0, 0, table.encodeGroups(groups));
+          consumer.accept(view.id(), keyGroup, block.encode());
+        }
+      }
+    }
+    tables = new GroupTables(plan);
+    for (int index = 0; index < plan.views().size(); index++) {
+      getTotals(plan.views().get(index).id()).state = tables.getTable(index);
+    }
   }
 
   private Totals getTotals(int outputId) {

@@ -4,6 +4,7 @@ import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.engine.aggregate.GroupTable;
 import dev.spillway.engine.aggregate.OutputState;
+import dev.spillway.engine.aggregate.SortedRuns;
 import dev.spillway.engine.plan.Partitioning;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
@@ -12,7 +13,10 @@ import dev.spillway.engine.result.RowSource;
 import dev.spillway.engine.result.ViewFinalizer;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +34,11 @@ public final class WindowMerger {
   /** Null for the dead letters. */
   private final @Nullable ViewDefinition view;
 
-  private final OutputState state;
+  private OutputState state;
+
+  /** The groups that {@link #spillGroups} has removed from {@link #state}. */
+  private @Nullable SortedRuns runs;
+
   private final ResultBound resultBound;
   private final int maxRowBytes;
   private long recordCount;
@@ -72,6 +80,24 @@ public final class WindowMerger {
     deadLetterDigest += contribution.deadLetterDigest();
   }
 
+  /**
+   * Moves the groups of a view's contributions out of memory. The sizes then count only later ones.
+   *
+   * @param store returns the reader of a block of about {@code blockBytes}. If it throws, nothing
+   *     changes
+   */
+  public void spillGroups(int blockBytes, Function<ByteBuffer, Supplier<ByteBuffer>> store) {
+    if (view == null || hasCandidates) {
+      throw new IllegalStateException("output " + outputId + " has dead letters or candidates");
+    }
+    if (state.getKeyCount() > 0) {
+      SortedRuns extended = runs == null ? new SortedRuns(view, blockBytes) : runs;
+      extended.addStoredRun((GroupTable) state, store);
+      runs = extended;
+      state = new GroupTable(view);
+    }
+  }
+
   /** Adds the counts of a pane, which its chunks do not hold. */
   public void addCounts(long addedRecordCount, long addedDeadLetterCount) {
     recordCount += addedRecordCount;
@@ -97,19 +123,24 @@ public final class WindowMerger {
     if (view == null) {
       throw new IllegalStateException("the dead letters have no top-k");
     }
-    return new ViewFinalizer(view, (GroupTable) state, windowStart, windowEnd, maxRowBytes)
-        .selectCandidates(resultGroupCount).stream()
-            .map(
-                candidates ->
-                    new EncodedState(
-                            outputId,
-                            recordCount,
-                            deadLetterCount,
-                            deadLetterDigest,
-                            candidates.unlistedOmissionCount(),
-                            candidates.groups())
-                        .encode())
-            .toList();
+    Function<GroupTable, ViewFinalizer> createFinalizer =
+        getFinalizerFactory(windowStart, windowEnd);
+    List<ViewFinalizer.Candidates> candidatesByGroup =
+        runs == null
+            ? createFinalizer.apply((GroupTable) state).selectCandidates(resultGroupCount)
+            : takeRuns().selectCandidates(createFinalizer, resultGroupCount);
+    return candidatesByGroup.stream()
+        .map(
+            candidates ->
+                new EncodedState(
+                        outputId,
+                        recordCount,
+                        deadLetterCount,
+                        deadLetterDigest,
+                        candidates.unlistedOmissionCount(),
+                        candidates.groups())
+                    .encode())
+        .toList();
   }
 
   /**
@@ -138,6 +169,15 @@ public final class WindowMerger {
   }
 
   public ResultEncoder finish(long windowStart, long windowEnd, Partitioning partitioning) {
+    if (runs != null) {
+      var createFinalizer = getFinalizerFactory(windowStart, windowEnd);
+      if (Objects.requireNonNull(view).topK().isEmpty()) {
+        return createEncoder(takeRuns().encodeRows(createFinalizer, partitioning, windowEnd - 1));
+      }
+      var candidates = takeRuns().selectCandidates(createFinalizer, 1).getFirst();
+      state.merge(candidates.groups());
+      omittedGroupCount += candidates.unlistedOmissionCount();
+    }
     return createEncoder(
         ResultEncoder.createBatchContent(
             openRows(windowStart, windowEnd, partitioning), windowEnd - 1));
@@ -145,7 +185,25 @@ public final class WindowMerger {
 
   /** Ends the merge of a pane, whose groups stay unfinalized. */
   public ResultEncoder finishPane() {
-    return createEncoder(new PaneEncoder(outputId, (GroupTable) state));
+    return createEncoder(
+        runs == null
+            ? new PaneEncoder(outputId, (GroupTable) state)
+            : takeRuns().encodePane(outputId));
+  }
+
+  /** Returns all groups, and leaves this merger with none. */
+  private RangeFinalizer takeRuns() {
+    SortedRuns allRuns = Objects.requireNonNull(runs);
+    allRuns.addRetainedRun((GroupTable) state);
+    runs = null;
+    state = new GroupTable(Objects.requireNonNull(view));
+    return new RangeFinalizer(view, allRuns);
+  }
+
+  private Function<GroupTable, ViewFinalizer> getFinalizerFactory(
+      long windowStart, long windowEnd) {
+    ViewDefinition definition = Objects.requireNonNull(view);
+    return table -> new ViewFinalizer(definition, table, windowStart, windowEnd, maxRowBytes);
   }
 
   private ResultEncoder createEncoder(ResultEncoder.Content content) {
@@ -158,7 +216,8 @@ public final class WindowMerger {
     }
     return state.getKeyCount() == 0
         ? _ -> true
-        : new ViewFinalizer(view, (GroupTable) state, windowStart, windowEnd, maxRowBytes)
+        : getFinalizerFactory(windowStart, windowEnd)
+            .apply((GroupTable) state)
             .openRows(omittedGroupCount, partitioning);
   }
 

@@ -4,10 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.engine.batch.BatchRange;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A committed window that admission would have refused, as release 0.2.0 can leave one. */
@@ -15,44 +24,89 @@ class OversizedWindowTest {
   private static final int BATCH_COUNT = 40;
   private static final int BATCH_RECORD_COUNT = 1_000;
   private static final int KEY_BYTES = 1_500;
+  private static final int BLOCK_BYTES = 8 << 10;
 
-  @Test
-  void isPublishedWithALargerHeap() throws Exception {
-    assertPublished("768m");
-  }
+  @TempDir private Path directory;
 
-  @Test
-  @ExpectedToFail(
-      value = "M3: committed input whose window state exceeds the heap ends the node",
-      withExceptions = AssertionError.class)
-  void isPublishedWithAHeapSmallerThanItsState() throws Exception {
-    assertPublished("48m");
-  }
-
-  private static void assertPublished(String heapSize) throws Exception {
+  @ParameterizedTest
+  @CsvSource({"48m, false", "768m, true"})
+  void isPublished(String heapSize, boolean isRanked) throws Exception {
     Process process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xmx" + heapSize,
                 "-cp",
                 System.getProperty("java.class.path"),
-                OversizedWindowTest.class.getName())
+                OversizedWindowTest.class.getName(),
+                directory.resolve("blocks").toString(),
+                Boolean.toString(isRanked))
             .redirectErrorStream(true)
             .start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     assertThat(process.waitFor()).as(output).isZero();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "M3: the rows that a top-k keeps must fit the heap",
+      withExceptions = AssertionError.class)
+  void topKIsPublishedWithAHeapSmallerThanItsRows() throws Exception {
+    isPublished("48m", true);
+  }
+
   /** Computes the window, and throws unless it has one row per record. */
-  public static void main(String[] arguments) {
-    List<BatchRange> batches =
-        IntStream.range(0, BATCH_COUNT)
-            .mapToObj(index -> createBatch(index * BATCH_RECORD_COUNT))
-            .toList();
-    var plan = Plans.createPlan(new Plans.ViewBuilder(List.of(Plans.NAME), Plans.COUNT_ALL));
-    assertThat(new Pipeline(plan, batches, 0).finishOutput(1, 1))
-        .map(ResultChunk::rowCount)
-        .containsExactly(BATCH_COUNT * BATCH_RECORD_COUNT);
+  public static void main(String[] arguments) throws IOException {
+    var view = new Plans.ViewBuilder(List.of(Plans.NAME), Plans.COUNT_ALL);
+    var plan = Plans.createPlan(Boolean.parseBoolean(arguments[1]) ? view.setTopK(1, 0) : view);
+    TaskExecutor executor = new TaskExecutor(plan, Pipeline.UDFS);
+    Combiner combiner = new Combiner(plan);
+    WindowMerger merger = new WindowMerger(plan, 1);
+    try (DiskBlocks blocks = new DiskBlocks(new RandomAccessFile(arguments[0], "rw"))) {
+      for (int index = 0; index < BATCH_COUNT; index++) {
+        combiner.add(executor.execute(List.of(createBatch(index * BATCH_RECORD_COUNT))));
+        combiner.drainGroups(1, BLOCK_BYTES, (_, _, rows) -> merger.add(rows));
+        merger.spillGroups(BLOCK_BYTES, blocks::storeBlock);
+      }
+      merger.add(combiner.split(1, 1)[0]);
+      ResultEncoder encoder = merger.finish(0, 1000);
+      int rowCount = 0;
+      ResultChunk chunk;
+      do {
+        chunk = encoder.encodeChunk(1 << 20);
+        rowCount += chunk.rowCount();
+      } while (!chunk.isLast());
+      assertThat(rowCount).isEqualTo(BATCH_COUNT * BATCH_RECORD_COUNT);
+    }
+  }
+
+  private record DiskBlocks(RandomAccessFile file) implements Closeable {
+    Supplier<ByteBuffer> storeBlock(ByteBuffer block) {
+      try {
+        long offset = file.length();
+        int length = block.remaining();
+        file.seek(offset);
+        file.write(block.array(), block.arrayOffset(), length);
+        return () -> readBlock(offset, length);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    private ByteBuffer readBlock(long offset, int length) {
+      try {
+        byte[] bytes = new byte[length];
+        file.seek(offset);
+        file.readFully(bytes);
+        return ByteBuffer.wrap(bytes);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      file.close();
+    }
   }
 
   private static BatchRange createBatch(int baseOffset) {

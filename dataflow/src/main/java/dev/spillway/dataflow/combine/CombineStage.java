@@ -223,6 +223,7 @@ public final class CombineStage {
     long nowMillis = context.getMonotonicMillis();
     lastLateMillisByOutputId.values().removeIf(millis -> nowMillis - millis > CATCH_UP_MILLIS);
     for (UnitJob job : jobs) {
+      job.retrySpill();
       if (job.getPart().isWhole() && isLate(job)) {
         job.getScan().outputIds().forEach(id -> lastLateMillisByOutputId.put(id, nowMillis));
       }

@@ -3,11 +3,13 @@ package dev.spillway.dataflow.combine;
 import dev.spillway.dataflow.admission.JobReservation;
 import dev.spillway.dataflow.admission.Reservations;
 import dev.spillway.dataflow.admission.TableSize;
+import dev.spillway.dataflow.exchange.Assignment;
 import dev.spillway.dataflow.exchange.Contribution;
 import dev.spillway.dataflow.exchange.ContributionId;
 import dev.spillway.dataflow.exchange.MergeTarget;
 import dev.spillway.dataflow.exchange.Outbox;
 import dev.spillway.dataflow.exchange.Source.UnitPart;
+import dev.spillway.dataflow.exchange.SpilledRows;
 import dev.spillway.dataflow.routing.Job;
 import dev.spillway.dataflow.routing.JobListener;
 import dev.spillway.dataflow.routing.JobRunner;
@@ -29,9 +31,8 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one scan of a cover unit or shard: feeds the router, combines its partials, splits the
@@ -51,7 +52,7 @@ final class UnitJob implements JobListener {
   /** The outputs of the scan that no other job has taken over. */
   private final Set<Integer> outputIds;
 
-  private final int keyGroupCount;
+  private final UnitTable table;
   private final Job job;
   private final ComputeQueue.Sequence tableWork;
 
@@ -85,11 +86,13 @@ final class UnitJob implements JobListener {
   private long closeMillis;
   private boolean isClosed;
   private boolean isFinished;
+  private boolean isCancelled;
 
-  /** Used by {@link #tableWork} only. It exists from the first partial until the split. */
-  private @Nullable Combiner combiner;
+  /** The merges that read this job's temporary file, once it is finished. */
+  private final List<MergeTarget> spilledTargets = new ArrayList<>();
 
-  private volatile TableSize tableSize = TableSize.EMPTY;
+  /** The rows of one merge. */
+  private record Output(ByteBuffer rows, Optional<SpilledRows> spilledRows) {}
 
   record Dependencies(
       NodeContext context,
@@ -113,13 +116,13 @@ final class UnitJob implements JobListener {
     this.scan = scan;
     context = dependencies.context;
     outputIds = new HashSet<>(scan.outputIds());
-    keyGroupCount = context.getState().getSettings().keyGroupCount();
+    table = new UnitTable(context, scan.plan(), this::isFileNeeded);
     flushRecordCount =
         dependencies.limits.maxKeyCount()
             / FLUSHES_PER_KEY_LIMIT
             / Math.max(1, scan.plan().views().size());
     flushReservedBytes = dependencies.limits.maxMemoryBytes() / FLUSHES_PER_MEMORY_LIMIT;
-    tableWork = context.computeQueue().createSequence(context.threads().combine(), () -> tableSize);
+    tableWork = context.computeQueue().createSequence(context.threads().combine(), table::getSize);
     long deadlineMillis = getDeadlineMillis();
     endsWindow = deadlineMillis == slice.endMillis();
     trace = DelayTrace.startAt(deadlineMillis, context.getNodeId());
@@ -163,7 +166,15 @@ final class UnitJob implements JobListener {
     }
   }
 
+  /** Repeats a write to the temporary file that has failed. */
+  void retrySpill() {
+    if (table.isBlocked()) {
+      tableWork.execute(table::spillIfNeeded);
+    }
+  }
+
   void cancel() {
+    isCancelled = true;
     speculations.forEach(SpeculativeJob::cancel);
     job.cancel();
   }
@@ -223,8 +234,8 @@ final class UnitJob implements JobListener {
 
   /** Counts the table twice, because the split encodes a copy of it. */
   TableSize getTableSize() {
-    TableSize table = isClosed ? tableSize.toClosed() : tableSize;
-    return table.combine(TableSize.forBuffers(table.memoryBytes())).combine(reservation.getSize());
+    TableSize size = isClosed ? table.getSize().toClosed() : table.getSize();
+    return size.combine(TableSize.forBuffers(size.memoryBytes())).combine(reservation.getSize());
   }
 
   @Override
@@ -233,12 +244,12 @@ final class UnitJob implements JobListener {
     dependencies.lastPartialMillisByTableId.put(slice.tableId(), context.getMonotonicMillis());
     hasDeadLetters |= Partials.hasDeadLetters(partial);
     reservation.releaseRecords(Partials.readRecordCount(partial));
-    tableWork.submitRows(partial, isClosed && endsWindow, this::combine);
+    tableWork.submitRows(partial, isClosed && endsWindow, table::addPartial);
   }
 
   @Override
   public boolean canAcceptPartials() {
-    return context.computeQueue().canStartTasks();
+    return context.computeQueue().canStartTasks() && !table.isBlocked();
   }
 
   @Override
@@ -301,43 +312,45 @@ final class UnitJob implements JobListener {
             : trace.append(step, responsibleNodeId, context.getTimeMillis());
   }
 
-  private void combine(ByteBuffer partial) {
-    if (combiner == null) {
-      combiner = new Combiner(scan.plan());
-    }
-    combiner.add(partial);
-    tableSize = TableSize.forTable(combiner.computeSize(keyGroupCount), combiner.getKeyCount());
+  private boolean isFileNeeded() {
+    return !context.computeQueue().isClosed()
+        && (isFinished
+            ? spilledTargets.stream().anyMatch(new Assignment(context.getState())::isPending)
+            : !isCancelled);
   }
 
   /** Each element of {@code targetsByState} has the merges of one state, by key group. */
-  private Map<MergeTarget, ByteBuffer> split(
+  private Map<MergeTarget, Output> split(
       List<List<MergeTarget>> targetsByState, long expectedCount) {
-    Combiner table = Objects.requireNonNull(combiner, "a covered job has at least one partial");
-    RecordCounts.check(part, table.getRecordCount(), expectedCount);
+    Combiner combiner = table.takeCombiner();
+    RecordCounts.check(part, combiner.getRecordCount(), expectedCount);
     if (slice.hasJointDeadLetters()) {
-      table.moveDeadLettersToTable();
+      combiner.moveDeadLettersToTable();
     }
-    Map<MergeTarget, ByteBuffer> rowsByTarget = new LinkedHashMap<>();
+    Map<MergeTarget, Output> outputsByTarget = new LinkedHashMap<>();
     for (List<MergeTarget> targets : targetsByState) {
-      ByteBuffer[] rowsByGroup = table.split(targets.getFirst().getStateId(), targets.size());
+      ByteBuffer[] rowsByGroup = combiner.split(targets.getFirst().getStateId(), targets.size());
       for (int group = 0; group < rowsByGroup.length; group++) {
-        rowsByTarget.put(targets.get(group), rowsByGroup[group]);
+        MergeTarget target = targets.get(group);
+        outputsByTarget.put(
+            target, new Output(rowsByGroup[group], table.findSpilledRows(target, targets.size())));
       }
     }
-    combiner = null;
-    tableSize = TableSize.EMPTY;
-    return rowsByTarget;
+    table.clearSize();
+    return outputsByTarget;
   }
 
-  private void send(Map<MergeTarget, ByteBuffer> rowsByTarget) {
+  private void send(Map<MergeTarget, Output> outputsByTarget) {
     endStep(Step.SPLIT, context.getNodeId());
     isFinished = true;
     List<Contribution> contributions = new ArrayList<>();
-    rowsByTarget.forEach(
-        (target, rows) ->
-            contributions.add(
-                new Contribution(
-                    new ContributionId(target, part), slice.endMillis(), trace, rows)));
+    outputsByTarget.forEach(
+        (target, output) -> {
+          ContributionId id = new ContributionId(target, part);
+          contributions.add(
+              new Contribution(id, slice.endMillis(), trace, output.spilledRows, output.rows));
+          output.spilledRows.ifPresent(_ -> spilledTargets.add(target));
+        });
     dependencies.outbox.add(contributions);
   }
 

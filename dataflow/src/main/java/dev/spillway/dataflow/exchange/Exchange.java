@@ -8,7 +8,7 @@ import java.util.List;
 
 /** The wire protocol between the nodes that hold contributions and those that merge them. */
 public final class Exchange {
-  private static final int VERSION = 4;
+  private static final int VERSION = 5;
   private static final Kind[] KINDS = Kind.values();
 
   private final Sender network;
@@ -22,7 +22,9 @@ public final class Exchange {
     /** Lists the requested contributions that the sender is computing. */
     ACKNOWLEDGEMENT,
     /** From an owner to its standby, while a closed window waits for results. */
-    HEARTBEAT
+    HEARTBEAT,
+    BLOCK_REQUEST,
+    BLOCK
   }
 
   /** Sends the concatenation of {@code parts} as one message, which may be lost. */
@@ -43,6 +45,11 @@ public final class Exchange {
 
     /** {@code timeMillis} is the time of the latest entry that the sender has applied. */
     void onHeartbeat(int senderId, long timeMillis);
+
+    void onBlockRequest(int senderId, BlockId id);
+
+    /** {@code rows} is empty if the sender has lost the block. */
+    void onBlock(int senderId, BlockId id, ByteBuffer rows);
   }
 
   public Exchange(Sender network, int maxMessageBytes) {
@@ -92,6 +99,14 @@ public final class Exchange {
     network.send(nodeId, startMessage(Kind.HEARTBEAT).writeVarLong(timeMillis).toBuffer());
   }
 
+  public void requestBlock(int nodeId, BlockId id) {
+    network.send(nodeId, id.writeTo(startMessage(Kind.BLOCK_REQUEST)).toBuffer());
+  }
+
+  void sendBlock(int nodeId, BlockId id, ByteBuffer rows) {
+    network.send(nodeId, id.writeTo(startMessage(Kind.BLOCK)).toBuffer(), rows);
+  }
+
   private void sendIds(Kind kind, int nodeId, List<ContributionId> ids) {
     network.send(nodeId, startMessage(kind).writeList(ids, ContributionId::writeTo).toBuffer());
   }
@@ -107,6 +122,9 @@ public final class Exchange {
       case ACKNOWLEDGEMENT ->
           receiver.onAcknowledgement(senderId, reader.readList(ContributionId::readFrom));
       case HEARTBEAT -> receiver.onHeartbeat(senderId, reader.readVarLong());
+      case BLOCK_REQUEST -> receiver.onBlockRequest(senderId, BlockId.readFrom(reader));
+      case BLOCK ->
+          receiver.onBlock(senderId, BlockId.readFrom(reader), reader.readRaw(reader.remaining()));
     }
   }
 

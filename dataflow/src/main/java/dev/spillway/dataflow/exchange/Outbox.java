@@ -58,6 +58,10 @@ public final class Outbox {
     Entry(Contribution contribution) {
       this(contribution, new TreeMap<>());
     }
+
+    long getByteCount() {
+      return ENTRY_OVERHEAD_BYTES + contribution.rows().remaining();
+    }
   }
 
   /** Collects contributions, so that each node gets one message. */
@@ -92,7 +96,7 @@ public final class Outbox {
       }
       Entry entry = new Entry(contribution);
       target.entries.put(source, entry);
-      target.byteCount += ENTRY_OVERHEAD_BYTES + contribution.rows().remaining();
+      target.byteCount += entry.getByteCount();
       Set<Integer> nodeIds =
           Objects.requireNonNullElseGet(target.waitingNodeIds.remove(source), TreeSet::new);
       boolean isOwnedByOrigin =
@@ -102,7 +106,10 @@ public final class Outbox {
       if (!isOwnedByOrigin || target.owner.incarnation() == context.incarnation()) {
         nodeIds.add(target.owner.nodeId());
       }
-      if (isOwnedByOrigin && target.owner.incarnation() == context.incarnation()) {
+      // Spilled rows end with this node, so their backup would be useless.
+      if (isOwnedByOrigin
+          && target.owner.incarnation() == context.incarnation()
+          && contribution.spilledRows().isEmpty()) {
         backups.add(contribution);
       }
       nodeIds.forEach(nodeId -> delivery.add(nodeId, entry));
@@ -165,6 +172,23 @@ public final class Outbox {
 
   public void removeCommitted() {
     entriesByTarget.keySet().removeIf(Predicate.not(getAssignment()::isPending));
+  }
+
+  /** Removes the contributions that have rows in the file {@code fileId}. */
+  void removeSpilledContributions(int fileId) {
+    for (TargetEntries target : entriesByTarget.values()) {
+      target
+          .entries
+          .values()
+          .removeIf(
+              entry ->
+                  entry
+                      .contribution
+                      .spilledRows()
+                      .filter(rows -> rows.fileId() == fileId)
+                      .isPresent());
+      target.byteCount = target.entries.values().stream().mapToLong(Entry::getByteCount).sum();
+    }
   }
 
   public void addMemoryUsage(MemoryUsage usage) {

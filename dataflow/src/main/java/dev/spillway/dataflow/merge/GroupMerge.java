@@ -1,8 +1,10 @@
 package dev.spillway.dataflow.merge;
 
 import dev.spillway.dataflow.admission.TableSize;
+import dev.spillway.dataflow.exchange.BlockId;
 import dev.spillway.dataflow.exchange.Contribution;
 import dev.spillway.dataflow.exchange.ContributionId;
+import dev.spillway.dataflow.exchange.Exchange;
 import dev.spillway.dataflow.exchange.MergeTarget;
 import dev.spillway.dataflow.exchange.Outbox;
 import dev.spillway.dataflow.exchange.Source;
@@ -52,7 +54,11 @@ final class GroupMerge {
   private TableSize discardedSize = TableSize.EMPTY;
 
   record Dependencies(
-      NodeContext context, Outbox outbox, ResultSender resultSender, MergeHistory history) {}
+      NodeContext context,
+      Outbox outbox,
+      Exchange exchange,
+      ResultSender resultSender,
+      MergeHistory history) {}
 
   /** What the table holds and lacks. It is replaced when the table is discarded. */
   private final class Input implements PaneReader.Listener {
@@ -63,6 +69,7 @@ final class GroupMerge {
         target.isRanking() || target.kind() == MergeTarget.Kind.DEAD_LETTERS
             ? null
             : new PaneReader(context, window, target.group(), this);
+    final BlockReader blocks = new BlockReader(context, dependencies.exchange, table);
     int sliceCount;
     boolean expectsCandidates;
     boolean hasDeadLetters;
@@ -90,7 +97,7 @@ final class GroupMerge {
     this.window = window;
     this.isHedge = isHedge;
     context = dependencies.context;
-    table = new MergeTable(context.computeQueue(), thread, target, window);
+    table = new MergeTable(context, thread, target, window);
     trace = DelayTrace.startAt(window.endMillis(), context.getNodeId());
     input = new Input();
   }
@@ -117,7 +124,30 @@ final class GroupMerge {
     if (input.panes != null) {
       input.panes.poll();
     }
-    finishIfCovered();
+    pollBlocks();
+  }
+
+  /** Takes an answer to a request of its {@link BlockReader}. */
+  void addBlock(BlockId id, ByteBuffer rows) {
+    if (!input.blocks.isFinished()) {
+      input.blocks.receiveBlock(id, rows);
+      pollBlocks();
+    }
+  }
+
+  /** The table has a part of a contribution whose other blocks are lost, so it starts again. */
+  private void pollBlocks() {
+    input.blocks.poll();
+    if (input.blocks.hasFailed()) {
+      discardInput();
+      applyState(false);
+    } else {
+      finishIfCovered();
+    }
+  }
+
+  void retrySpill() {
+    table.retrySpill();
   }
 
   private void expectCandidates(boolean isPushExpected) {
@@ -156,6 +186,10 @@ final class GroupMerge {
       context.metrics().duplicateContributions.inc();
       return;
     }
+    if (table.isBlocked()) {
+      // It is requested again.
+      return;
+    }
     context.metrics().acceptedContributions.inc();
     boolean canWholeUnitArrive =
         source instanceof Source.UnitPart part
@@ -167,6 +201,7 @@ final class GroupMerge {
     for (Contribution accepted : input.ledger.accept(contribution, canWholeUnitArrive)) {
       input.hasDeadLetters |= WindowMerger.hasDeadLetters(accepted.rows());
       table.add(accepted.rows(), isUrgent);
+      input.blocks.addContribution(accepted);
     }
     if (isClosed) {
       trace = context.endStep(contribution.trace(), DelayTrace.Step.EXCHANGE, senderId);
@@ -201,6 +236,7 @@ final class GroupMerge {
         && !isSuspended
         && (isClosed
             || !input.ledger.getGaps().isEmpty()
+            || !input.blocks.isFinished()
             || (input.panes != null && input.panes.isBlocked()));
   }
 
@@ -216,10 +252,14 @@ final class GroupMerge {
       isSuspended = true;
       context.metrics().suspendedMerges.inc();
       discardedSize = getTableSize();
-      cancel();
-      input = new Input();
-      table.clear();
+      discardInput();
     }
+  }
+
+  private void discardInput() {
+    cancel();
+    input = new Input();
+    table.clear();
   }
 
   void resume() {
@@ -229,7 +269,13 @@ final class GroupMerge {
     }
   }
 
-  void cancel() {
+  /** Ends the merge, whose result no longer comes from this node. */
+  void close() {
+    cancel();
+    table.close();
+  }
+
+  private void cancel() {
     if (input.panes != null) {
       input.panes.cancel();
     }
@@ -272,6 +318,7 @@ final class GroupMerge {
     if (isFinished
         || !isClosed
         || !input.ledger.getGaps().isEmpty()
+        || !input.blocks.isFinished()
         || (input.panes != null && !input.panes.isFinished())
         || !isResultNeeded()) {
       return;

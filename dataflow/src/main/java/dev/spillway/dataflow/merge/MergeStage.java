@@ -2,6 +2,7 @@ package dev.spillway.dataflow.merge;
 
 import dev.spillway.dataflow.admission.MemoryUsage;
 import dev.spillway.dataflow.exchange.Assignment;
+import dev.spillway.dataflow.exchange.BlockId;
 import dev.spillway.dataflow.exchange.Contribution;
 import dev.spillway.dataflow.exchange.ContributionId;
 import dev.spillway.dataflow.exchange.Exchange;
@@ -12,6 +13,7 @@ import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.log.state.PendingWindow;
 import dev.spillway.log.state.Slice;
 import dev.spillway.transport.Scheduler;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -64,7 +66,7 @@ public final class MergeStage {
     this.exchange = exchange;
     dependencies =
         new GroupMerge.Dependencies(
-            context, outbox, new ResultSender(context, resultChunkBytes), history);
+            context, outbox, exchange, new ResultSender(context, resultChunkBytes), history);
     owners = new OwnerMonitor(context, exchange);
     lateWindows = new LateWindowLog(context);
   }
@@ -75,6 +77,14 @@ public final class MergeStage {
     GroupMerge merge = merges.get(contribution.id().target());
     if (merge != null) {
       merge.add(senderId, contribution);
+    }
+  }
+
+  public void addBlock(int senderId, BlockId id, ByteBuffer rows) {
+    history.recordMessage(senderId);
+    GroupMerge merge = merges.get(id.target());
+    if (merge != null) {
+      merge.addBlock(id, rows);
     }
   }
 
@@ -134,6 +144,7 @@ public final class MergeStage {
    */
   public void limitMemory(long maxBytes) {
     history.removeOutputs(id -> context.getState().getWindows().findNextWindowStart(id).isEmpty());
+    merges.values().forEach(GroupMerge::retrySpill);
     MemoryUsage usage = new MemoryUsage();
     addMemoryUsage(usage);
     isOverMemoryLimit = usage.getTotal().memoryBytes() > maxBytes;
@@ -175,7 +186,7 @@ public final class MergeStage {
       if (!isPending
           || (isNewMembership && !merge.isFinished() && !merge.isHedge() && !isOwner(target))) {
         iterator.remove();
-        merge.cancel();
+        merge.close();
       }
       if (!isPending
           && merge.isFinished()

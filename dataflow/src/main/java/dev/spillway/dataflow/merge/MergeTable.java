@@ -4,6 +4,7 @@ import dev.spillway.codec.FormatException;
 import dev.spillway.dataflow.admission.TableSize;
 import dev.spillway.dataflow.exchange.MergeTarget;
 import dev.spillway.dataflow.runtime.ComputeQueue;
+import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.dataflow.runtime.RecordCounts;
 import dev.spillway.engine.ResultChunk;
 import dev.spillway.engine.ResultEncoder;
@@ -40,6 +41,8 @@ final class MergeTable {
   private final AtomicLong isolatedRowBytes = new AtomicLong();
 
   private final ComputeQueue.Sequence work;
+  private final MergeSpill spill;
+  private boolean isClosed;
 
   /** Used by {@link #work} only. It exists from the first contribution until the result. */
   private @Nullable WindowMerger merger;
@@ -49,13 +52,15 @@ final class MergeTable {
 
   private volatile TableSize size = TableSize.EMPTY;
 
-  MergeTable(ComputeQueue queue, Scheduler thread, MergeTarget target, PendingWindow window) {
+  MergeTable(NodeContext context, Scheduler thread, MergeTarget target, PendingWindow window) {
     this.target = target;
     this.window = window;
+    ComputeQueue queue = context.computeQueue();
     work =
         isExpensive(target, window)
             ? queue.createIsolatedSequence(thread, () -> size, isolatedRowBytes)
             : queue.createSequence(thread, () -> size);
+    spill = new MergeSpill(context.spillArea(), thread, () -> !isClosed && !queue.isClosed());
   }
 
   /** Returns whether ending the merge evaluates {@link ExpensiveCalls}. */
@@ -68,8 +73,30 @@ final class MergeTable {
             .isPresent();
   }
 
+  /** Includes the spilled groups, so that admission refuses input as if they were in memory. */
   TableSize getSize() {
     return size.combine(TableSize.forBuffers(isolatedRowBytes.get()));
+  }
+
+  /** Returns whether the table must not grow, because its groups cannot move to the disk. */
+  boolean isBlocked() {
+    return spill.isBlocked();
+  }
+
+  /** The compute queue does not bound the rows of an expensive view, so they go one at a time. */
+  boolean canAcceptBlock() {
+    return !isBlocked() && isolatedRowBytes.get() == 0;
+  }
+
+  void retrySpill() {
+    if (isBlocked()) {
+      work.execute(() -> spillIfNeeded(0));
+    }
+  }
+
+  /** Deletes the temporary file after the submitted work. */
+  void close() {
+    isClosed = true;
   }
 
   void add(ByteBuffer rows, boolean isUrgent) {
@@ -106,7 +133,7 @@ final class MergeTable {
     work.execute(
         () -> {
           merger = null;
-          size = TableSize.EMPTY;
+          releaseState();
         });
   }
 
@@ -133,8 +160,11 @@ final class MergeTable {
         getMaxInlineFinishBytes(),
         () -> {
           size = TableSize.EMPTY;
-          return takeMerger(expectedCount)
-              .selectCandidates(window.startMillis(), window.endMillis(), groupCount);
+          List<ByteBuffer> candidates =
+              takeMerger(expectedCount)
+                  .selectCandidates(window.startMillis(), window.endMillis(), groupCount);
+          releaseState();
+          return candidates;
         },
         callback);
   }
@@ -144,10 +174,22 @@ final class MergeTable {
     if (target.isRanking()) {
       table.addCandidates(rows);
     } else {
+      spillIfNeeded(rows.remaining());
       table.add(rows);
     }
     StateSize stateSize = table.computeSize(target.isRanking() ? 0 : window.getKeyGroupCount());
-    size = TableSize.forTable(stateSize, table.getKeyCount());
+    size = spill.addSpilledSize(stateSize, table.getKeyCount());
+  }
+
+  private void spillIfNeeded(int addedBytes) {
+    if (merger != null && findView().isPresent()) {
+      spill.spillIfNeeded(merger, merger.computeSize(window.getKeyGroupCount()), addedBytes);
+    }
+  }
+
+  private void releaseState() {
+    size = TableSize.EMPTY;
+    spill.deleteFile();
   }
 
   private WindowMerger getOrCreateMerger() {
@@ -168,7 +210,7 @@ final class MergeTable {
     ResultChunk chunk = resultEncoder.encodeChunk(chunkBytes);
     if (chunk.isLast()) {
       resultEncoder = null;
-      size = TableSize.EMPTY;
+      releaseState();
     }
     return chunk;
   }

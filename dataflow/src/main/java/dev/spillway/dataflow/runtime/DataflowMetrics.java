@@ -15,6 +15,7 @@ public final class DataflowMetrics {
   public final Counter recomputedRecords;
   public final Counter suspendedMerges;
   public final Counter hedgedMerges;
+  public final Counter spilledBytes;
 
   public DataflowMetrics(PrometheusRegistry registry) {
     Counter contributions =
@@ -50,6 +51,11 @@ public final class DataflowMetrics {
             registry,
             "spillway_merge_recomputed_records_total",
             "Records of late or fenced nodes that this node aggregated from replicas");
+    spilledBytes =
+        createCounter(
+            registry,
+            "spillway_merge_spilled_bytes_total",
+            "Window state above the memory limit that this node wrote to temporary files");
     hedgedMerges =
         createCounter(
             registry,

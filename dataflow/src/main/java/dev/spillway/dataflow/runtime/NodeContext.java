@@ -15,6 +15,7 @@ public record NodeContext(
     Scheduler mainLoop,
     ComputeThreads threads,
     ComputeQueue computeQueue,
+    SpillArea spillArea,
     DataflowMetrics metrics,
     int incarnation) {
 

@@ -126,6 +126,12 @@ class ExchangeTest implements Exchange.Sender, Exchange.Receiver {
   public void onHeartbeat(int senderId, long timeMillis) {}
 
   @Override
+  public void onBlockRequest(int senderId, BlockId id) {}
+
+  @Override
+  public void onBlock(int senderId, BlockId id, ByteBuffer rows) {}
+
+  @Override
   public void onRequest(int senderId, List<ContributionId> ids) {
     requested.addAll(ids);
   }

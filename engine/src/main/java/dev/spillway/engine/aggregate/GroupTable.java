@@ -12,6 +12,8 @@ import dev.spillway.engine.vector.DataException;
 import dev.spillway.engine.vector.Selection;
 import dev.spillway.engine.vector.ValueVector;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntToLongFunction;
@@ -185,6 +187,16 @@ public final class GroupTable implements OutputState {
 
   @Override
   public ByteBuffer[] split(int keyGroupCount) {
+    int[][] members = listGroupsByKeyGroup(keyGroupCount);
+    ByteBuffer[] encoded = new ByteBuffer[keyGroupCount];
+    for (int keyGroup = 0; keyGroup < keyGroupCount; keyGroup++) {
+      encoded[keyGroup] = encodeGroups(members[keyGroup]);
+    }
+    return encoded;
+  }
+
+  /** Returns the groups of each key group, without the empty ones. */
+  public int[][] listGroupsByKeyGroup(int keyGroupCount) {
     int[] keyGroupByGroup = new int[keys.getSize()];
     int[] sizes = new int[keyGroupCount];
     for (int group = 0; group < keyGroupByGroup.length; group++) {
@@ -203,11 +215,27 @@ public final class GroupTable implements OutputState {
         members[keyGroup][sizes[keyGroup]++] = group;
       }
     }
-    ByteBuffer[] encoded = new ByteBuffer[keyGroupCount];
-    for (int keyGroup = 0; keyGroup < keyGroupCount; keyGroup++) {
-      encoded[keyGroup] = encodeGroups(members[keyGroup]);
+    return members;
+  }
+
+  /** Cuts {@code groups} into consecutive slices, whose encodings have about {@code byteCount}. */
+  public List<int[]> sliceGroups(int[] groups, int byteCount) {
+    List<int[]> slices = new ArrayList<>();
+    int start = 0;
+    long sliceBytes = 0;
+    for (int index = 0; index < groups.length; index++) {
+      int[] group = {groups[index]};
+      sliceBytes += keys.countKeyBytes(group) + Long.BYTES;
+      for (Accumulator accumulator : accumulators) {
+        sliceBytes += accumulator.countValueBytes(group) + Long.BYTES;
+      }
+      if (sliceBytes >= byteCount || index == groups.length - 1) {
+        slices.add(Arrays.copyOfRange(groups, start, index + 1));
+        start = index + 1;
+        sliceBytes = 0;
+      }
     }
-    return encoded;
+    return slices;
   }
 
   public int getResultGroup(int group, int resultGroupCount) {

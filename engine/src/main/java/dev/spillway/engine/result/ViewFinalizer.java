@@ -64,6 +64,10 @@ public final class ViewFinalizer {
    */
   public record Candidates(ByteBuffer groups, long unlistedOmissionCount) {}
 
+  /** The outcome of HAVING. {@code firstOmittedGroup} is valid if any group was omitted. */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  public record FilteredGroups(int[] passingGroups, long omittedCount, int firstOmittedGroup) {}
+
   public ViewFinalizer(
       ViewDefinition view, GroupTable table, long windowStart, long windowEnd, int maxRowBytes) {
     this.view = view;
@@ -73,6 +77,11 @@ public final class ViewFinalizer {
     cursor = new GroupCursor(view, table, windowStart, windowEnd, maxRowBytes);
     having = cursor.compiler.compileCondition(view.having());
     failures = new RowFailures(cursor.capacity);
+  }
+
+  public FilteredGroups filterGroups() {
+    int[] passingGroups = applyHaving();
+    return new FilteredGroups(passingGroups, omissions[0].count, omissions[0].firstGroup);
   }
 
   /** Returns the candidates of each result group. */

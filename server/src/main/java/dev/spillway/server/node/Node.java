@@ -4,6 +4,7 @@ import dev.spillway.dataflow.Dataflow;
 import dev.spillway.dataflow.routing.Router;
 import dev.spillway.dataflow.runtime.ComputeThreads;
 import dev.spillway.log.ReplicatedLog;
+import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.server.config.ListenerConfig;
 import dev.spillway.server.config.NodeConfig;
@@ -31,6 +32,7 @@ import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Deque;
@@ -108,8 +110,9 @@ public final class Node implements AutoCloseable {
                 log.getNetwork(),
                 Clock.SYSTEM,
                 mainLoop,
-                ComputeThreads.start(
-                    Runtime.getRuntime().availableProcessors(), Node::startThread)),
+                ComputeThreads.start(Runtime.getRuntime().availableProcessors(), Node::startThread),
+                new LazyFileDisk(directory.resolve("spill")),
+                config.log().reservedDiskBytes()),
             registry);
     // Whatever can fail comes before the log starts, so that a failed start fences no incarnation.
     KafkaServer kafka = startEndpoints(service);
@@ -247,7 +250,10 @@ public final class Node implements AutoCloseable {
         startThread("snapshot-writer"),
         new FileDisk(directory.resolve(RAFT_DIRECTORY)),
         new FileDisk(directory.resolve("chunks")),
-        new HostDisk(config.dataDirectory()),
+        new LazyFileDisk(
+            Path.of(
+                config.dataDirectory().toAbsolutePath().normalize()
+                    + LogConfig.HOST_DIRECTORY_SUFFIX)),
         registry);
   }
 

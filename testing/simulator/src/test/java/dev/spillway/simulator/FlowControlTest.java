@@ -24,7 +24,7 @@ class FlowControlTest implements Checker {
         35,
         new Scenario.Workers(20_000, 0, 0, DelayDistribution.NONE),
         new DataflowConfig(
-            30_000, 1 << 30, 1_000_000, /* flowControlBytes= */ 1, 1 << 20, 1 << 20, 0),
+            30_000, 1 << 30, 1_000_000, /* flowControlBytes= */ 1, 1 << 30, 1 << 20, 1 << 20, 0),
         6000);
   }
 

@@ -24,7 +24,7 @@ class ResultBacklogTest implements Checker {
         new NetworkConditions(DelayDistribution.uniform(10_000_000, 20_000_000), 0, 0, 0, 0);
     var config =
         new DataflowConfig(
-            30_000, 1 << 30, 1_000_000, 1 << 30, 1 << 20, /* resultChunkBytes= */ 1, 0);
+            30_000, 1 << 30, 1_000_000, 1 << 30, 1 << 30, 1 << 20, /* resultChunkBytes= */ 1, 0);
     var workers = new Scenario.Workers(20_000, 0, 0, DelayDistribution.NONE);
     Simulation simulation =
         new Simulation(

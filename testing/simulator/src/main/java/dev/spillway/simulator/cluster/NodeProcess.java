@@ -16,6 +16,7 @@ import dev.spillway.log.state.ResultStream;
 import dev.spillway.log.state.Slice;
 import dev.spillway.simulator.environment.DelayDistribution;
 import dev.spillway.simulator.environment.SimulatedConnection.Side;
+import dev.spillway.simulator.environment.SimulatedDisk;
 import dev.spillway.simulator.environment.SimulatedProcess;
 import dev.spillway.transport.PeerNetwork;
 import dev.spillway.transport.Scheduler;
@@ -48,6 +49,10 @@ public final class NodeProcess {
   private final PrometheusRegistry registry = new PrometheusRegistry();
   private CompletableFuture<Void> nextPublication = new CompletableFuture<>();
   private final SimulatedResidents residents;
+
+  /** It has no random faults, because a damaged file of a merge stops the node. */
+  private final SimulatedDisk spillDisk = new SimulatedDisk(new SplittableRandom(0));
+
   private @Nullable SimulatedProcess launcher;
 
   NodeProcess(World world, Machine machine, LogConfig config, WorkerHosts workerHosts) {
@@ -73,12 +78,18 @@ public final class NodeProcess {
             log.getNetwork(),
             machine.getClock(),
             mainLoop,
-            ComputeThreads.start(1, _ -> process.createScheduler(COMPUTE_DELAY)));
+            ComputeThreads.start(1, _ -> process.createScheduler(COMPUTE_DELAY)),
+            spillDisk.mount(process, "spill"),
+            /* reservedDiskBytes= */ 0);
     dataflow = new Dataflow(world.scenario().dataflow(), environment, registry);
   }
 
   public ReplicatedLog getLog() {
     return log;
+  }
+
+  public SimulatedDisk getSpillDisk() {
+    return spillDisk;
   }
 
   public PrometheusRegistry getRegistry() {

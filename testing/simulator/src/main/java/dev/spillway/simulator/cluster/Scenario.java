@@ -97,6 +97,26 @@ public record Scenario(
         schema);
   }
 
+  public Scenario withSpillBytes(long byteCount) {
+    return new Scenario(
+        seed,
+        nodeCount,
+        keyGroupCount,
+        producerCount,
+        batchIntervalMillis,
+        workers,
+        segmentBytes,
+        snapshotInterval,
+        dataflow.withSpillBytes(byteCount),
+        network,
+        diskDelay,
+        faults,
+        faultIntervalMillis,
+        loadMillis,
+        timing,
+        schema);
+  }
+
   public static Scenario fromSeed(long seed) {
     return fromSeed(seed, Set.of());
   }
@@ -138,6 +158,7 @@ public record Scenario(
             1L << 30,
             pick(random, List.of(8L, 1_000_000L, 1_000_000L)),
             pick(new SplittableRandom(~seed).split(), List.of(200L, 4000L, 1L << 30, 1L << 30)),
+            /* spillBytes= */ 1L << 30,
             pick(random, List.of(128, 1 << 20, 1 << 20)),
             // A separate generator, so that the regression seeds keep their other choices.
             pick(new SplittableRandom(~seed), List.of(1, 400, 2 << 20)),

@@ -1,6 +1,5 @@
 package dev.spillway.server.node;
 
-import dev.spillway.log.config.LogConfig;
 import dev.spillway.transport.Disk;
 import dev.spillway.transport.DiskFile;
 import dev.spillway.transport.FileDisk;
@@ -10,13 +9,12 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
 
-/** A sibling of the data directory. Most nodes need none, so its first file creates it. */
-final class HostDisk implements Disk {
+/** A directory that most nodes never need, so its first file creates it. */
+final class LazyFileDisk implements Disk {
   private final Path directory;
 
-  HostDisk(Path dataDirectory) {
-    directory =
-        Path.of(dataDirectory.toAbsolutePath().normalize() + LogConfig.HOST_DIRECTORY_SUFFIX);
+  LazyFileDisk(Path directory) {
+    this.directory = directory;
   }
 
   @Override
