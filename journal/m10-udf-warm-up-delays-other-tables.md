@@ -46,3 +46,4 @@ executor has ended, waits for a start itself. When a group disappears, the route
 **Cost.** One JVM per node for each table with UDFs. Beside other tables, a table's first UDF waits for that JVM's start.
 
 **Open.** To bound the memory, more than eight tables with UDFs share groups: `eachOfNineTablesWithUdfsHasAnExecutor`. Views without UDFs are isolated from any number of them.
+A call cannot be interrupted, so any table that shares a process can be delayed. One process for each of up to 1,000 tables would exhaust the host's memory, which is worse.

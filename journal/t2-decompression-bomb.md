@@ -7,7 +7,7 @@ the last trailer. So valid events in such a batch were acknowledged and became o
 
 **Fix.** A gzip batch that can have a second member is measured, and rejected like any other.
 
-**Test.** `KafkaPoisonBatchIT` sends 4 GiB as zstd and as gzip members, and expects `MESSAGE_TOO_LARGE`. `RecordBatchTest` covers the trailer, and the
-executor's own limit.
+**Test.** `KafkaPoisonBatchIT` sends 4 GiB as zstd and as gzip members, and expects `MESSAGE_TOO_LARGE`. A member of 2 GiB whose trailer states 0 bytes is acknowledged, and must become
+one dead letter at the executor's limit of 64 MiB, as in the original test. `RecordBatchTest` covers both too.
 
 **Cost.** Gzip batches above 64 KB are scanned for a member header.

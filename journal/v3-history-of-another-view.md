@@ -7,5 +7,6 @@
 **Fix.** The history is always that of the clicked view.
 
 **Test.** `DashboardIT.clickOnATopItemShowsTheHistoryOfThatView`. Its predecessor asserted the other view, and read rows that other tests wrote.
+It compares the exact rows and their count with the HTTP API, and checks the unranked sale in the history of the other view.
 
 **Cost.** The history of a top-k view has only the windows in which the key ranked.

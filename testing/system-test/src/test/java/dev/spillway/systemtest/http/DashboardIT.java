@@ -6,6 +6,8 @@ import static org.awaitility.Awaitility.await;
 import dev.spillway.systemtest.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -164,14 +166,35 @@ class DashboardIT {
             },
             List.of("item lamp last five minutes in top_items")::equals);
 
-    browser.awaitTexts(
-        "#history > .caption", texts -> texts.getFirst().matches("\\d+ rows? from [^·]*"));
-    assertThat(browser.readTexts("#history td.numeric")).containsOnly("100");
+    // The sale of 2 did not rank, and the number of later windows depends on the retries above.
+    int rowCount =
+        (int)
+            Orders.awaitWindows(cluster, 0, "top_items").stream()
+                .flatMap(window -> window.path("rows").valueStream())
+                .filter(row -> row.path("item").asText().equals("lamp"))
+                .count();
+    List<String> totals = new ArrayList<>(Collections.nCopies(rowCount, "100"));
+    awaitHistory(totals);
     assertThat(browser.readTexts("#history canvas")).hasSize(1);
 
-    Orders.awaitWindows(cluster, 0, "top_items");
     sendEvents(Orders.formatEvent("lamp", 1));
-    browser.awaitTexts("#history tr:first-child td.numeric", List.of("1")::equals);
+    totals.addFirst("1");
+    awaitHistory(totals);
+
+    browser.awaitElement("[data-view=totals] input").sendKeys("lamp", Keys.ENTER);
+    browser.awaitText("#history h2", "in totals");
+    // The history also lists the omitted groups of other tests, whose keys are unknown.
+    browser.awaitTexts(
+        "#history tr:nth-last-child(1 of :has(td.numeric)) td.numeric", List.of("2", "5")::equals);
+    browser.awaitTexts("#history tr:first-child td.numeric", List.of("1", "10")::equals);
+    assertThat(browser.readTexts("#history canvas")).hasSize(2);
+  }
+
+  private void awaitHistory(List<String> totals) {
+    browser.awaitTexts("#history td.numeric", totals::equals);
+    browser.awaitTexts(
+        "#history > .caption",
+        texts -> texts.getFirst().matches(totals.size() + " rows? from [^·]*"));
   }
 
   @Test

@@ -15,6 +15,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.zip.GZIPOutputStream;
@@ -58,15 +59,21 @@ class KafkaPoisonBatchIT {
       sendBatch(node, createBatch(createEvent("poison", 0)), 1);
       assertBombRejected(node, BatchFormat.CODEC_GZIP, compressZeros());
       assertBombRejected(node, BatchFormat.CODEC_ZSTD, compressZerosWithZstd());
+      // The node believes this trailer, so only the executor's limit stops the decompression.
+      sendBatch(node, createBomb(BatchFormat.CODEC_GZIP, compressZerosWithFalseSize()), 3);
       sendBatch(node, createBatch(excluded, excluded), 1_000_000);
       sendBatch(node, createBatch(excluded, excluded, excluded), 2);
       sendBatch(node, replaceRecords(createBatch(excluded), "not zstd".getBytes(UTF_8)), 4);
       sendBatch(node, createBatch(createEvent("poison", 1)), 1);
 
       EventTable.assertCountedOnce(cluster, "poison", 2);
-      assertThat(EventTable.readRows(cluster, "dead_letters", rows -> rows.size() >= 3))
+      List<JsonNode> deadLetters =
+          EventTable.readRows(cluster, "dead_letters", rows -> rows.size() >= 4);
+      assertThat(deadLetters.getFirst().path("reason").asText())
+          .contains("exceeds " + (64 << 20) + " bytes when decompressed");
+      assertThat(deadLetters)
           .map(row -> row.path("record_count").asInt())
-          .containsExactly(1_000_000, 2, 4);
+          .containsExactly(3, 1_000_000, 2, 4);
       List<JsonNode> receipts = EventTable.readReceipts(cluster);
       assertThat(sumMember(receipts, "acknowledged_count")).isEqualTo(nextSequence);
       assertThat(sumMember(receipts, "dead_letter_count")).isEqualTo(nextSequence - 2);
@@ -116,10 +123,30 @@ class KafkaPoisonBatchIT {
     return compressed.toByteArray();
   }
 
+  /** One gzip member of 2 GiB, whose trailer states a size of 0. */
+  private static byte[] compressZerosWithFalseSize() throws IOException {
+    var compressed = new ByteArrayOutputStream();
+    try (var output = new GZIPOutputStream(compressed, /* syncFlush= */ true)) {
+      int headerLength = compressed.size();
+      output.write(new byte[1 << 20]);
+      output.flush();
+      byte[] blocks = Arrays.copyOfRange(compressed.toByteArray(), headerLength, compressed.size());
+      for (int count = 1; count < 2048; count++) {
+        compressed.writeBytes(blocks);
+      }
+    }
+    byte[] member = compressed.toByteArray();
+    Arrays.fill(member, member.length - Integer.BYTES, member.length, (byte) 0);
+    return member;
+  }
+
+  private ByteBuffer createBomb(int codec, byte[] records) {
+    return replaceRecords(createBatch("{}"), records)
+        .putShort(BatchFormat.ATTRIBUTES, (short) codec);
+  }
+
   private void assertBombRejected(FrameSocket node, int codec, byte[] records) {
-    ByteBuffer bomb = replaceRecords(createBatch("{}"), records);
-    bomb.putShort(BatchFormat.ATTRIBUTES, (short) codec);
-    assertThat(Errors.forCode(awaitOutcome(node, bomb, 3).errorCode()))
+    assertThat(Errors.forCode(awaitOutcome(node, createBomb(codec, records), 3).errorCode()))
         .isEqualTo(Errors.MESSAGE_TOO_LARGE);
   }
 
