@@ -20,5 +20,6 @@ Each registration now replaces a stored list whose epoch the cluster has not pas
 **Tests.** `RestoreTest`, whose cases failed before.
 
 **What remains.** Before the copy has served, its disks are just old ones. And later nodes that are a majority of their own voters are the original cluster. The documents say to empty them.
+`RestoreTest.laterNodesThatStartWithTheCopyDoNotUndoTheRestore` is expected to fail. The tester saw that case on real nodes, where chunks then had no copy.
 
 **Cost.** A log's summary has its last entry's time. The consensus messages have version 7, and the handshake has version 4, which also keeps out nodes of 0.4.0.

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A copy is restored, and the nodes that were added after it keep their disks. */
 class RestoreTest {
@@ -58,6 +59,27 @@ class RestoreTest {
     restartAll(cluster);
 
     cluster.assertNothingLost();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "N205: before a copy has served, its disks are just old ones",
+      withExceptions = AssertionError.class)
+  void laterNodesThatStartWithTheCopyDoNotUndoTheRestore() {
+    LogCluster cluster = new LogCluster(3, 5);
+    Map<Integer, SimulatedDisk> copies = new TreeMap<>();
+    cluster.disks.forEach((nodeId, disk) -> copies.put(nodeId, disk.copyDurableContent()));
+    IntStream.range(3, 5).forEach(cluster::start);
+    cluster.waitUntilReady();
+    cluster.runForMillis(5_000);
+    cluster.append(5);
+    cluster.cutAllPower();
+    cluster.disks.putAll(copies);
+
+    IntStream.range(0, 5).forEach(cluster::start);
+
+    cluster.waitUntilReady();
+    assertThat(cluster.getAnyLog().getState().getEventCount()).as("events of the copy").isZero();
   }
 
   /** Returns the running copy, which has acknowledged batches. Its term is the lower one. */
