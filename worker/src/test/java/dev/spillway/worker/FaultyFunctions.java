@@ -32,7 +32,10 @@ public final class FaultyFunctions {
       Runtime.getRuntime().halt(Integer.parseInt(action.substring("halt-".length())));
     }
     if (action.equals("send-sigkill")) {
-      sendKillSignal();
+      runCommand("kill -9 " + ProcessHandle.current().pid());
+    }
+    if (action.equals("compute-in-process")) {
+      runCommand("ulimit -t 1; while :; do :; done");
     }
     if (action.startsWith("native-")) {
       callNativeFunction(action.substring("native-".length()));
@@ -113,12 +116,9 @@ public final class FaultyFunctions {
         throwFailure(new UncheckedIOException(new NoSuchFileException("model")));
   }
 
-  private static void sendKillSignal() {
+  private static void runCommand(String command) {
     try {
-      new ProcessBuilder("sh", "-c", "kill -9 " + ProcessHandle.current().pid())
-          .start()
-          .onExit()
-          .join();
+      new ProcessBuilder("sh", "-c", command).start().onExit().join();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -330,6 +330,18 @@ class WorkerProcessTest {
 
   @Test
   void doesNotBlameARecordForAThreadThatWaitsForACore() throws Exception {
+    assertStarvedCallCompletes("compute-in-thread");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "N285: the watchdog does not see that a child process waits for a core",
+      withExceptions = AssertionError.class)
+  void doesNotBlameARecordForAChildProcessThatWaitsForACore() throws Exception {
+    assertStarvedCallCompletes("compute-in-process");
+  }
+
+  private void assertStarvedCallCompletes(String action) throws Exception {
     String cpu = findAllowedCpu();
     Peer worker = startReadyWorker(cpu);
     List<Process> busyProcesses = new ArrayList<>();
@@ -340,7 +352,7 @@ class WorkerProcessTest {
                 .start());
       }
 
-      sendTask(worker, 1, 2_000, false, "compute-in-thread");
+      sendTask(worker, 1, 2_000, false, action);
 
       assertThat(worker.receiveWorkerMessage()).isInstanceOf(TaskCompleted.class);
     } finally {

@@ -107,6 +107,7 @@ final class UdfInvoker implements RowFunction {
         throw error;
       }
       udfs.reportFailure(function, e instanceof LinkageError ? e : cause, hasSucceeded);
+      hasSucceeded = false;
       throw new DataException("function " + name + " threw " + cause);
     } catch (IllegalAccessException e) {
       throw new IllegalStateException("function " + name + " is not public", e);

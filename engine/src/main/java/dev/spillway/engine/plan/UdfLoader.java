@@ -14,7 +14,7 @@ public interface UdfLoader {
 
   /**
    * Called for each call that throws {@code cause}. It throws if the record is not at fault. {@code
-   * hasSucceeded} tells whether an earlier call has returned.
+   * hasSucceeded} tells whether a call has returned since the previous failure.
    */
   default void reportFailure(FunctionDefinition function, Throwable cause, boolean hasSucceeded) {}
 }

@@ -2,8 +2,9 @@ package dev.spillway.worker.jar;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
@@ -25,7 +26,9 @@ final class InitializerFailures {
   private static final int MAX_CAUSE_COUNT = 32;
 
   private final LongSupplier monotonicNanos;
-  private OptionalLong firstFailureNanos = OptionalLong.empty();
+
+  /** By function name, the first failure since the last success. */
+  private final Map<String, Long> firstFailureNanos = new HashMap<>();
 
   InitializerFailures(LongSupplier monotonicNanos) {
     this.monotonicNanos = monotonicNanos;
@@ -34,7 +37,7 @@ final class InitializerFailures {
   /**
    * Throws an {@link Error} if {@code failure} must end this executor instead of a record.
    *
-   * @param hasSucceeded whether an earlier call of the function has returned
+   * @param hasSucceeded whether a call of the function has returned since its previous failure
    */
   void checkFailure(
       String functionName, Throwable failure, boolean isInputReal, boolean hasSucceeded) {
@@ -44,19 +47,22 @@ final class InitializerFailures {
         throw error;
       }
     }
+    if (hasSucceeded) {
+      firstFailureNanos.remove(functionName);
+    }
     if (causes.stream().anyMatch(InitializerFailures::isInitializerError)
         && (!isInputReal
             || causes.stream().anyMatch(InitializerFailures::isHostError)
-            || (!hasSucceeded && isRetryDue()))) {
+            || isRetryDue(functionName))) {
       throw new LinkageError(
           "function " + functionName + " cannot initialize a class: " + causes.getLast(), failure);
     }
   }
 
-  private boolean isRetryDue() {
+  private boolean isRetryDue(String functionName) {
     long nowNanos = monotonicNanos.getAsLong();
-    firstFailureNanos = OptionalLong.of(firstFailureNanos.orElse(nowNanos));
-    return nowNanos - firstFailureNanos.getAsLong() > RETRY_INTERVAL_NANOS;
+    return nowNanos - firstFailureNanos.computeIfAbsent(functionName, _ -> nowNanos)
+        > RETRY_INTERVAL_NANOS;
   }
 
   private static List<Throwable> listCauses(Throwable failure) {

@@ -3,10 +3,12 @@ package dev.spillway.worker.jar;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class InitializerFailuresTest {
   private final Error defect = new ExceptionInInitializerError(new IllegalStateException());
@@ -34,6 +36,29 @@ class InitializerFailuresTest {
     nowNanos.set(TimeUnit.DAYS.toNanos(1));
 
     assertThatNoException().isThrownBy(() -> failures.checkFailure("score", defect, true, true));
+  }
+
+  @Test
+  void functionThatStopsSucceedingEndsTheExecutorAfterAMinute() {
+    failures.checkFailure("score", defect, true, true);
+    nowNanos.set(TimeUnit.SECONDS.toNanos(61));
+    failures.checkFailure("other", defect, true, true);
+
+    assertThatThrownBy(() -> failures.checkFailure("score", defect, true, false))
+        .isInstanceOf(LinkageError.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "N286: a class that only some calls use is not initialized again",
+      withExceptions = AssertionError.class)
+  void missingFileOfARarelyUsedClassIsTriedAgain() {
+    Error missingFile = new ExceptionInInitializerError(new NoSuchFileException("model"));
+    failures.checkFailure("score", missingFile, true, true);
+    nowNanos.set(TimeUnit.DAYS.toNanos(1));
+
+    assertThatThrownBy(() -> failures.checkFailure("score", missingFile, true, true))
+        .isInstanceOf(LinkageError.class);
   }
 
   @Test
