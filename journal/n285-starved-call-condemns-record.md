@@ -13,4 +13,4 @@ The first version never detected a hang in 16 busy threads on one core, as the t
 **Test.** `WorkerProcessTest.doesNotBlameARecordForAThreadThatWaitsForACore` and `reportsAHangInMoreThreadsThanCores`.
 
 **Cost and limits.** A call that lasts over 100 ms costs a read of one small file per thread every 100 ms. A busy hang on a loaded host is reported later. Without `/proc/self/task/*/schedstat`,
-or if the call waits for another process or for many short-lived threads in turn, the wait still counts.
+or if the call waits for another process or for many threads in turn, the wait still counts: `doesNotBlameARecordForAChildProcessThatWaitsForACore` is expected to fail. A tester saw it once with a pool of eight threads.
