@@ -89,6 +89,8 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
           <forkCount>${system-test.fork-count}</forkCount>
+          <!-- Starts UpgradeIT, the longest class, early. -->
+          <runOrder>reversealphabetical</runOrder>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <environmentVariables>
             <!-- No class archive, so that tests do not depend on each other. -->
