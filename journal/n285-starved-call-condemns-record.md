@@ -4,13 +4,24 @@
 
 **Cause.** The watchdog counts a whole interval while the task thread is in native code or waits, because a blocked call uses no CPU time. A starved one looks the same to the JVM.
 
-**Fix.** `RunQueueDelay` reads each thread's time on the kernel's run queue. The watchdog subtracts the longest from those intervals. A sleeping or spinning call still reaches its timeout.
+**First fix (0.5.0).** `RunQueueDelay` reads each thread's time on the kernel's run queue. The watchdog subtracts the longest from those intervals. A sleeping or spinning call still reaches its timeout.
 
 **Rejected.** Counting the process's CPU time whenever it has any would let a timer thread hide a blocked call.
 
 The first version never detected a hang in 16 busy threads on one core, as the tester of this change found: they delay each other. The call now counts with at least the process's CPU time divided by its cores.
 
-**Test.** `WorkerProcessTest.doesNotBlameARecordForAThreadThatWaitsForACore` and `reportsAHangInMoreThreadsThanCores`.
+## Child processes and threads in turn
 
-**Cost and limits.** A call that lasts over 100 ms costs a read of one small file per thread every 100 ms. A busy hang on a loaded host is reported later. Without `/proc/self/task/*/schedstat`,
-or if the call waits for another process or for many threads in turn, the wait still counts: `doesNotBlameARecordForAChildProcessThatWaitsForACore` is expected to fail. A tester saw it once with a pool of eight threads.
+**Found.** By the tester of that change: 120 steps on a pool of eight threads became a dead letter. The longest delay of one thread is an eighth of the wait, and children were not read at all.
+
+**Fix.** `ProcessTreeSample` reads the state of every thread of the executor and its descendants. An interval counts as blocked only if none of them is runnable or waits for the disk, less the sum of their run-queue delays.
+Otherwise it counts with the tree's CPU time, divided among the threads that can run in parallel. The state also shows threads and processes that live for less than one interval, and the CPU time includes those that have ended.
+
+**Wrong guess.** That the JVM is idle during a blocked call. The sampling code makes the JIT compiler run, which tripled the time to a report on a loaded host. Compiler threads are now left out.
+
+**Test.** `WorkerProcessTest.doesNotBlameARecordForTheWaitForACore` has one thread, 16 threads, a pool, a child and many short children. `reportsUserCodeThatEndsIt` and `reportsAHangInMoreThreadsThanCores` have the corresponding hangs.
+
+**Cost.** A call that waits over 100 ms costs a read of three small files per thread every 100 ms. A hang on a loaded host is reported later, and a call that waits for a dead disk waits until it returns.
+
+**Limit, with proof.** A call that waits on a socket for a process outside the tree shows the executor the same state whether that peer is starved or will never answer. A timeout must end the second, so it also ends the first.
+That wait is the UDF's own. Without `/proc`, every wait counts.

@@ -45,7 +45,6 @@ final class Watchdog {
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final Thread taskThread = Thread.currentThread();
   private final UdfLoader udfs;
-  private final RunQueueDelay starvation = new RunQueueDelay();
 
   /** Time in blocking system calls, which the JVM does not count as waiting. */
   private final AtomicLong nativeWaitNanos = new AtomicLong();
@@ -126,10 +125,8 @@ final class Watchdog {
     long taskNanos = 0;
     long stepNanos = 0;
     long observedStepNanos = 0;
-    starvation.reset();
-    while (Math.max(
-            starvation.subtractDelay(stepNanos) - initializerNanos,
-            observedStepNanos / RUNNABLE_TIMEOUT_FACTOR)
+    ProcessTreeSample sample = null;
+    while (Math.max(stepNanos - initializerNanos, observedStepNanos / RUNNABLE_TIMEOUT_FACTOR)
         < MILLISECONDS.toNanos(evaluation.getTimeoutMillis())) {
       LockSupport.parkNanos(CHECK_INTERVAL_NANOS);
       long usedCpuNanos = threads.getThreadCpuTime(taskThread.threadId()) - cpuNanos;
@@ -150,19 +147,20 @@ final class Watchdog {
       long previousWorkNumber = workNumber;
       workNumber = evaluation.getWorkNumber();
       boolean isSameStep = stageNumber == previousStageNumber && workNumber == previousWorkNumber;
-      stepNanos = isSameStep ? stepNanos + usedNanos : 0;
+      ProcessTreeSample previousSample = sample;
+      sample = isSameStep && isWaiting ? ProcessTreeSample.takeSample() : null;
+      long unloadedNanos =
+          sample == null
+              ? usedNanos
+              : Math.max(usedCpuNanos, sample.estimateUnloadedNanos(previousSample, usedNanos));
+      stepNanos = isSameStep ? stepNanos + unloadedNanos : 0;
       // Unlike a deadlocked thread, a starved one uses some CPU time.
       observedStepNanos =
           isSameStep && usedNanos == 0 ? observedStepNanos + CHECK_INTERVAL_NANOS : 0;
-      if (isSameStep) {
-        starvation.takeSample(isWaiting);
-      } else {
-        starvation.reset();
-      }
       if (!isSameStep) {
         initializerNanos = 0;
       } else if (initializerNanos < initializerTimeoutNanos && isInStaticInitializer()) {
-        initializerNanos += usedNanos;
+        initializerNanos += unloadedNanos;
       }
       stepCount = evaluation.getStepCount();
       // Before the first step, only built-in work tells a slow record from a cold JVM.

@@ -95,6 +95,17 @@ final class FakeNode implements AutoCloseable {
       return message;
     }
 
+    /** Waits like a live router for a worker that sends no reports, as during a warm-up. */
+    WorkerMessage receiveWhileSendingHeartbeats() throws InterruptedException {
+      ByteBuffer message = null;
+      for (int count = 0; count < TIMEOUT_SECONDS && message == null; count++) {
+        connection.send(new RouterMessage.Heartbeat().encode());
+        message = messages.poll(1, SECONDS);
+      }
+      assertThat(message).as("a message within %d s", TIMEOUT_SECONDS).isNotNull();
+      return WorkerMessage.decode(message);
+    }
+
     /** Waits for the close, and returns the messages that were not received. */
     List<ByteBuffer> awaitClose() throws InterruptedException {
       assertThat(closed.await(TIMEOUT_SECONDS, SECONDS)).isTrue();

@@ -6,8 +6,11 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
@@ -37,6 +40,18 @@ public final class FaultyFunctions {
     if (action.equals("compute-in-process")) {
       runCommand("ulimit -t 1; while :; do :; done");
     }
+    if (action.equals("compute-in-short-processes")) {
+      runCommand("for step in $(seq 100); do awk 'BEGIN { while (count++ < 200000); }'; done");
+    }
+    if (action.equals("spin-in-process")) {
+      runCommand("while kill -0 $PPID; do :; done");
+    }
+    if (action.equals("spin-in-short-processes")) {
+      runCommand("while kill -0 $PPID; do /bin/true; done");
+    }
+    if (action.equals("block-in-process")) {
+      runCommand("read line");
+    }
     if (action.startsWith("native-")) {
       callNativeFunction(action.substring("native-".length()));
     }
@@ -45,6 +60,12 @@ public final class FaultyFunctions {
     }
     if (action.equals("compute-in-thread")) {
       computeInThreads(1, 400_000_000);
+    }
+    if (action.equals("compute-in-threads")) {
+      computeInThreads(16, 50_000_000);
+    }
+    if (action.equals("compute-in-pool-steps")) {
+      computeInPoolSteps();
     }
     if (action.equals("spin-in-threads")) {
       computeInThreads(16, Long.MAX_VALUE);
@@ -89,17 +110,28 @@ public final class FaultyFunctions {
   }
 
   private static void computeInThreads(int threadCount, long cpuNanosPerThread) {
-    Runnable work =
-        () -> {
-          while (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime()
-              < cpuNanosPerThread) {
-            Thread.onSpinWait();
-          }
-        };
+    Runnable work = () -> useCpuTime(cpuNanosPerThread);
     Stream.generate(() -> CompletableFuture.runAsync(work, task -> new Thread(task).start()))
         .limit(threadCount)
         .toList()
         .forEach(CompletableFuture::join);
+  }
+
+  /** Takes 640 ms of CPU time, in one thread after another. */
+  private static void computeInPoolSteps() {
+    try (ExecutorService pool = Executors.newFixedThreadPool(8)) {
+      for (int step = 0; step < 32; step++) {
+        CompletableFuture.runAsync(() -> useCpuTime(20_000_000), pool).join();
+      }
+    }
+  }
+
+  private static void useCpuTime(long cpuNanos) {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    long startNanos = threads.getCurrentThreadCpuTime();
+    while (threads.getCurrentThreadCpuTime() - startNanos < cpuNanos) {
+      Thread.onSpinWait();
+    }
   }
 
   private static boolean throwFailure(RuntimeException failure) {

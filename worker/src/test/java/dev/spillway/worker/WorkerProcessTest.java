@@ -85,7 +85,14 @@ class WorkerProcessTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"spin, longer than 1000 ms", "block, longer than 1000 ms", "exit, System.exit"})
+  @CsvSource({
+    "spin, longer than 1000 ms",
+    "block, longer than 1000 ms",
+    "spin-in-process, longer than 1000 ms",
+    "spin-in-short-processes, longer than 1000 ms",
+    "block-in-process, longer than 1000 ms",
+    "exit, System.exit"
+  })
   void reportsUserCodeThatEndsIt(String action, String expectedReason) throws Exception {
     Peer worker = startReadyWorker();
     sendTask(worker, 7, 1_000, false, "a", action);
@@ -324,29 +331,28 @@ class WorkerProcessTest {
     worker.connection.send(
         new RouterMessage.LoadPlan(2, 10, compilePlan("useEndlessModel")).encode());
 
-    assertThat(((WorkerMessage.PlanFailed) worker.receiveWorkerMessage()).isWarmUpFailure())
+    assertThat(
+            ((WorkerMessage.PlanFailed) worker.receiveWhileSendingHeartbeats()).isWarmUpFailure())
         .isTrue();
   }
 
-  @Test
-  void doesNotBlameARecordForAThreadThatWaitsForACore() throws Exception {
-    assertStarvedCallCompletes("compute-in-thread");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "N285: the watchdog does not see that a child process waits for a core",
-      withExceptions = AssertionError.class)
-  void doesNotBlameARecordForAChildProcessThatWaitsForACore() throws Exception {
-    assertStarvedCallCompletes("compute-in-process");
-  }
-
-  private void assertStarvedCallCompletes(String action) throws Exception {
+  /**
+   * Each call takes at most 1 s of CPU time, and more than its timeout beside the busy processes.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "compute-in-thread, 7",
+    "compute-in-threads, 48",
+    "compute-in-pool-steps, 7",
+    "compute-in-process, 7",
+    "compute-in-short-processes, 15"
+  })
+  void doesNotBlameARecordForTheWaitForACore(String action, int busyProcessCount) throws Exception {
     String cpu = findAllowedCpu();
     Peer worker = startReadyWorker(cpu);
     List<Process> busyProcesses = new ArrayList<>();
     try {
-      for (int index = 0; index < 7; index++) {
+      for (int index = 0; index < busyProcessCount; index++) {
         busyProcesses.add(
             new ProcessBuilder("taskset", "-c", cpu, "sh", "-c", "while kill -0 $PPID; do :; done")
                 .start());
