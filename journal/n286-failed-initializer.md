@@ -16,4 +16,24 @@ The second version never tried again once the function had returned, even only i
 
 **Test.** `WorkerProcessTest.reportsAnInitializerWithAFullDiskAsAFailureOfThePlan`, `initializerWithAMissingFileCausesADeadLetter` and `InitializerFailuresTest`.
 
-**Cost and limits.** The host's errors are recognized by their English text. Another transient failure in a task causes dead letters for 60 s, or, in a class that only some calls use, until the executor ends.
+The host's errors are recognized by their English text.
+
+## A cause that has ended
+
+**Found.** By the testers of that change. Any other transient failure caused dead letters for 60 s, or, in a class that only some calls use, until the executor ended.
+
+**Cause.** The executor could learn that the cause had ended only by ending itself, which a lasting defect must not cause often.
+
+**Fix.** `FailedClass` finds that out without ending the executor. At each failing call it checks whether a missing file that the first failure named exists now. For any other cause, `InitializerProbe` initializes the class in a temporary JVM.
+Only a success ends the executor, and its task then runs again without evidence against any record. A class that no probe has seen failing might fail only inside executors, so that case ends one executor per host and minute.
+
+**Rejected.** A probe in a second class loader takes milliseconds, but cannot load a native library again, doubles the models in the heap, and leaks whatever the initializer registers or starts.
+Restarts with a backoff reload all models for a lasting defect, and need state across executors.
+
+**Test.** `WorkerProcessTest.failedInitializerCausesDeadLettersOnlyUntilItsCauseEnds` and `FailedClassTest`.
+
+**Cost.** While a class stays broken and records reach it, a JVM starts up to once a minute, more often in the first ten, and delays one task by up to 1 s. It has an executor's heap limit, and is the kernel's first choice if memory runs out.
+
+**Open.** Records between the end of the cause and the next probe: `causeThatEndsBetweenTwoProbesCostsNoRecord`. To close that gap, each failing task would have to run the initializer again or wait for a probe.
+A lasting defect looks the same, so one such record in each task would limit its table to a few tasks per second, and stall it if the initializer is slow. The first attempt above did that, and was worse than the bug.
+A record whose own call runs the failing initializer is a dead letter like any whose UDF throws, unless the first probe succeeds.

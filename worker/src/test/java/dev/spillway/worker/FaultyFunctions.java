@@ -1,6 +1,9 @@
 package dev.spillway.worker;
 
+import java.io.File;
+import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -76,6 +79,12 @@ public final class FaultyFunctions {
     if (action.equals("initialize-with-bug")) {
       return InvalidModel.IS_LOADED;
     }
+    if (action.equals("read-model")) {
+      return FileModel.IS_LOADED;
+    }
+    if (action.equals("check-model")) {
+      return CheckedModel.IS_LOADED;
+    }
     if (action.equals("sleep")) {
       LockSupport.parkNanos(600_000_000);
     }
@@ -146,6 +155,29 @@ public final class FaultyFunctions {
   private static final class InvalidModel {
     static final boolean IS_LOADED =
         throwFailure(new UncheckedIOException(new NoSuchFileException("model")));
+  }
+
+  /** The test's directory is also the executor's cache directory. */
+  private static File getModelFile() {
+    return new File(new File(System.getProperty("spillway.udf-directory")).getParent(), "model");
+  }
+
+  private static final class FileModel {
+    static final boolean IS_LOADED;
+
+    static {
+      try (InputStream input = new FileInputStream(getModelFile())) {
+        IS_LOADED = input.read() >= 0;
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  /** Its failure does not name the cause. */
+  private static final class CheckedModel {
+    static final boolean IS_LOADED =
+        getModelFile().exists() || throwFailure(new IllegalStateException());
   }
 
   private static void runCommand(String command) {

@@ -412,6 +412,34 @@ class WorkerProcessTest {
             result -> assertThat(Partials.hasDeadLetters(result.partial())).isTrue());
   }
 
+  @ParameterizedTest
+  @CsvSource({"read-model, 1", "check-model, 200"})
+  void failedInitializerCausesDeadLettersOnlyUntilItsCauseEnds(String action, int maxTaskCount)
+      throws Exception {
+    Peer worker = startReadyWorker();
+    for (int taskId = 1; taskId <= 2; taskId++) {
+      sendTask(worker, taskId, UNREACHABLE_TIMEOUT_MILLIS, false, "a", action);
+      TaskCompleted result = (TaskCompleted) worker.receiveWorkerMessage();
+      assertThat(Partials.hasDeadLetters(result.partial())).isTrue();
+    }
+
+    Files.writeString(directory.resolve("model"), "1");
+
+    // The sleeping call succeeds, so the function as a whole never counts as failed.
+    WorkerMessage outcome;
+    int taskCount = 0;
+    do {
+      sendTask(worker, 3 + taskCount, UNREACHABLE_TIMEOUT_MILLIS, false, action, "sleep");
+      outcome = worker.receiveWorkerMessage();
+    } while (++taskCount < maxTaskCount && outcome instanceof TaskCompleted);
+    assertThat(outcome).isInstanceOf(WorkerMessage.PlanFailed.class);
+    assertExited();
+    Peer successor = startReadyWorker();
+    sendTask(successor, 1, UNREACHABLE_TIMEOUT_MILLIS, false, action);
+    TaskCompleted result = (TaskCompleted) successor.receiveWorkerMessage();
+    assertThat(Partials.hasDeadLetters(result.partial())).isFalse();
+  }
+
   private static WorkerMessage receiveOutcome(Peer worker) throws Exception {
     WorkerMessage message = worker.receiveWorkerMessage();
     return message instanceof WorkerMessage.TaskStarted ? receiveOutcome(worker) : message;

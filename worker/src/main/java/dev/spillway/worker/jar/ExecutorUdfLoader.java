@@ -6,10 +6,12 @@ import dev.spillway.worker.protocol.ExitCodes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ref.WeakReference;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 
@@ -32,6 +34,9 @@ public final class ExecutorUdfLoader implements UdfLoader {
 
   private final Set<FunctionDefinition> failedFunctions = new HashSet<>();
   private final InitializerFailures initializerFailures = new InitializerFailures(System::nanoTime);
+  private final Map<ClassKey, FailedClass> failedClasses = new HashMap<>();
+
+  private record ClassKey(List<Path> jars, String name) {}
 
   /** Failures are logged only while {@code isInputReal}, since warm-up input is synthetic. */
   public ExecutorUdfLoader(JarDownloader downloader, BooleanSupplier isInputReal) {
@@ -43,7 +48,7 @@ public final class ExecutorUdfLoader implements UdfLoader {
 
   @Override
   public ClassLoader getClassLoader(FunctionDefinition function) {
-    List<String> hashes = function.jarHashes().isEmpty() ? configuredHashes : function.jarHashes();
+    List<String> hashes = getJarHashes(function);
     WeakReference<ClassLoader> reference = loaders.get(hashes);
     ClassLoader loader = reference == null ? null : reference.get();
     if (loader == null) {
@@ -57,6 +62,10 @@ public final class ExecutorUdfLoader implements UdfLoader {
       loaders.put(hashes, new WeakReference<>(loader));
     }
     return loader;
+  }
+
+  private List<String> getJarHashes(FunctionDefinition function) {
+    return function.jarHashes().isEmpty() ? configuredHashes : function.jarHashes();
   }
 
   /** An exception would make a valid record a dead letter. The next executor repairs the jar. */
@@ -84,6 +93,7 @@ public final class ExecutorUdfLoader implements UdfLoader {
   public void reportFailure(FunctionDefinition function, Throwable cause, boolean hasSucceeded) {
     initializerFailures.checkFailure(
         function.name(), cause, isInputReal.getAsBoolean(), hasSucceeded);
+    checkFailedClass(function, cause);
     if (isInputReal.getAsBoolean() && failedFunctions.add(function)) {
       System.err.println(
           "Function "
@@ -91,6 +101,31 @@ public final class ExecutorUdfLoader implements UdfLoader {
               + " failed, so its record becomes a dead letter. This executor logs only its first"
               + " failure:");
       cause.printStackTrace();
+    }
+  }
+
+  /** Ends this executor if {@code failure} is that of an initializer that would succeed now. */
+  private void checkFailedClass(FunctionDefinition function, Throwable failure) {
+    List<Throwable> causes = InitializerFailures.listCauses(failure);
+    Optional<String> className = InitializerFailures.findClassName(causes);
+    if (className.isEmpty()) {
+      return;
+    }
+    List<Path> jars = getJarHashes(function).stream().map(downloader.cache()::getFile).toList();
+    FailedClass failedClass =
+        failedClasses.computeIfAbsent(
+            new ClassKey(jars, className.get()),
+            key ->
+                new FailedClass(
+                    causes,
+                    () -> InitializerProbe.canInitialize(key.name(), key.jars()),
+                    downloader.cache().directory().resolveSibling("initializer-restart"),
+                    System::nanoTime));
+    if (failedClass.hasCauseEnded()) {
+      throw new LinkageError(
+          "the initializer of %s failed for a cause that has ended, so a new executor repeats it"
+              .formatted(className.get()),
+          failure);
     }
   }
 }

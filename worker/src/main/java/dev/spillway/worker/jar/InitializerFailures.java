@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
@@ -21,6 +22,8 @@ final class InitializerFailures {
   private static final Pattern HOST_ERROR =
       Pattern.compile(
           "No space left on device|Disk quota exceeded|Too many open files|Cannot allocate memory|Input/output error");
+
+  private static final String REPEATED_FAILURE_PREFIX = "Could not initialize class ";
 
   /** A chain of causes can have a cycle. */
   private static final int MAX_CAUSE_COUNT = 32;
@@ -59,13 +62,30 @@ final class InitializerFailures {
     }
   }
 
+  /** Returns the class whose initializer has caused {@code causes}, now or in an earlier call. */
+  static Optional<String> findClassName(List<Throwable> causes) {
+    for (Throwable cause : causes) {
+      String message = String.valueOf(cause.getMessage());
+      if (cause instanceof NoClassDefFoundError && message.startsWith(REPEATED_FAILURE_PREFIX)) {
+        return Optional.of(message.substring(REPEATED_FAILURE_PREFIX.length()));
+      }
+    }
+    // The outermost initializer is the one that later calls use.
+    return causes.stream()
+        .dropWhile(cause -> !isInitializerError(cause))
+        .flatMap(cause -> Arrays.stream(cause.getStackTrace()))
+        .filter(InitializerFailures::isInitializer)
+        .map(StackTraceElement::getClassName)
+        .reduce((_, outer) -> outer);
+  }
+
   private boolean isRetryDue(String functionName) {
     long nowNanos = monotonicNanos.getAsLong();
     return nowNanos - firstFailureNanos.computeIfAbsent(functionName, _ -> nowNanos)
         > RETRY_INTERVAL_NANOS;
   }
 
-  private static List<Throwable> listCauses(Throwable failure) {
+  static List<Throwable> listCauses(Throwable failure) {
     List<Throwable> causes = new ArrayList<>();
     for (Throwable cause = failure;
         cause != null && causes.size() < MAX_CAUSE_COUNT;
@@ -79,8 +99,11 @@ final class InitializerFailures {
   private static boolean isInitializerError(Throwable cause) {
     return cause instanceof ExceptionInInitializerError
         || (cause instanceof LinkageError
-            && Arrays.stream(cause.getStackTrace())
-                .anyMatch(frame -> frame.getMethodName().equals("<clinit>")));
+            && Arrays.stream(cause.getStackTrace()).anyMatch(InitializerFailures::isInitializer));
+  }
+
+  private static boolean isInitializer(StackTraceElement frame) {
+    return frame.getMethodName().equals("<clinit>");
   }
 
   private static boolean isHostError(Throwable cause) {

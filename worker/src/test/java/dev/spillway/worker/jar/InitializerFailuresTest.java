@@ -3,12 +3,10 @@ package dev.spillway.worker.jar;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class InitializerFailuresTest {
   private final Error defect = new ExceptionInInitializerError(new IllegalStateException());
@@ -45,19 +43,6 @@ class InitializerFailuresTest {
     failures.checkFailure("other", defect, true, true);
 
     assertThatThrownBy(() -> failures.checkFailure("score", defect, true, false))
-        .isInstanceOf(LinkageError.class);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "N286: a class that only some calls use is not initialized again",
-      withExceptions = AssertionError.class)
-  void missingFileOfARarelyUsedClassIsTriedAgain() {
-    Error missingFile = new ExceptionInInitializerError(new NoSuchFileException("model"));
-    failures.checkFailure("score", missingFile, true, true);
-    nowNanos.set(TimeUnit.DAYS.toNanos(1));
-
-    assertThatThrownBy(() -> failures.checkFailure("score", missingFile, true, true))
         .isInstanceOf(LinkageError.class);
   }
 
