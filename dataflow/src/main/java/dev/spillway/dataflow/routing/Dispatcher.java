@@ -35,6 +35,7 @@ final class Dispatcher {
   final JobQueue jobs;
   final ExecutorSelector selector;
   final ResidentReservations reservations;
+  final WorkerAssignments assignments;
 
   private final ClusterView cluster;
   private final Clock clock;
@@ -63,7 +64,8 @@ final class Dispatcher {
     this.pool = pool;
     this.metrics = metrics;
     reservations = new ResidentReservations(pool);
-    selector = new ExecutorSelector(pool, reservations);
+    assignments = new WorkerAssignments(pool);
+    selector = new ExecutorSelector(pool, reservations, assignments);
     jobs = new JobQueue(clock, this::scheduleDispatch);
     poison = new PoisonIsolator(cluster, residents, metrics, task -> enqueue(task, false));
   }
@@ -157,6 +159,10 @@ final class Dispatcher {
    * @param reason its report of what the current task did, or null
    */
   void abandonAttempts(RemoteExecutor executor, @Nullable String reason) {
+    if (PoisonIsolator.isHeapExhaustion(reason)) {
+      RoutedPlan plan = executor.attempts.getFirst().task.ledger.plan;
+      assignments.recordHeapExhaustion(executor, plan, clock.getMonotonicNanos());
+    }
     boolean isCurrent = true;
     for (Attempt attempt : executor.attempts) {
       Task task = attempt.task;
@@ -271,7 +277,7 @@ final class Dispatcher {
         taskCount += TaskSizing.estimateTaskCount(ledger);
       }
       waitingCount += taskCount;
-      borrowingCount += ledger.plan.isSlow() ? 0 : taskCount;
+      borrowingCount += ledger.plan.isSlow() || !assignments.canBorrow(ledger.plan) ? 0 : taskCount;
     }
     if (waitingCount > 0) {
       pool.recallWorkers(nowNanos);

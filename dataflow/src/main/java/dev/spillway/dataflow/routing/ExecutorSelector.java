@@ -18,11 +18,14 @@ final class ExecutorSelector {
 
   private final ExecutorPool pool;
   private final ResidentReservations reservations;
+  private final WorkerAssignments assignments;
   private double residentLimitCores = Double.POSITIVE_INFINITY;
 
   private long taskSequence;
 
-  ExecutorSelector(ExecutorPool pool, ResidentReservations reservations) {
+  ExecutorSelector(
+      ExecutorPool pool, ResidentReservations reservations, WorkerAssignments assignments) {
+    this.assignments = assignments;
     this.pool = pool;
     this.reservations = reservations;
   }
@@ -108,7 +111,9 @@ final class ExecutorSelector {
     boolean hasOwnWorker = false;
     List<RemoteExecutor> candidates = new ArrayList<>();
     for (RemoteExecutor executor : pool.getExecutors()) {
-      if (executor.canRun(plan) && reservations.isAllowed(executor, plan, nowNanos)) {
+      if (executor.canRun(plan)
+          && reservations.isAllowed(executor, plan, nowNanos)
+          && assignments.isAllowed(executor, plan)) {
         candidates.add(executor);
         hasOwnWorker |= executor.role == ExecutorRole.OWNED;
       }

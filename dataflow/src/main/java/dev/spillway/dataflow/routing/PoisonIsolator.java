@@ -79,6 +79,11 @@ final class PoisonIsolator {
         Integer.MAX_VALUE);
   }
 
+  /** Returns whether an executor's report of a failed task names its full heap. */
+  static boolean isHeapExhaustion(@Nullable String reason) {
+    return reason != null && reason.contains(OutOfMemoryError.class.getName());
+  }
+
   /** Adds the marks of imported dead letters. A dry run's records have no offsets yet. */
   List<BatchRange> markPublishedRecords(Ledger ledger, List<BatchRange> ranges) {
     return ledger.listener.isDryRun()
@@ -123,9 +128,7 @@ final class PoisonIsolator {
       task.minExecutorAgeNanos = (MIN_AGE_MILLIS + jitterMillis) * MILLISECOND;
       task.prefersResident |= !executor.isResident;
     }
-    if (reason != null
-        && !executor.isResident
-        && reason.contains(OutOfMemoryError.class.getName())) {
+    if (!executor.isResident && isHeapExhaustion(reason)) {
       // A worker serves all tables, so the UDFs of others may have filled its heap.
       task.prefersResident = true;
       taskQueue.accept(task);

@@ -181,6 +181,7 @@ public final class Router implements JobRunner {
     supervisor.checkExecutors(elapsedNanos);
     monitor.update(dispatcher.reservations, elapsedNanos, nowNanos);
     dispatcher.reservations.updateReservations(plans.getPlans());
+    dispatcher.assignments.updateAssignments(plans.getPlans(), nowNanos);
     residents.setSpareCount(dispatcher.reservations.getSpareCount());
     dispatcher.reservations.retireSurplusResident(config.residentCount());
     long backlogMillis = estimateBacklogMillis(nowNanos);

@@ -18,8 +18,11 @@ import dev.spillway.worker.protocol.WorkerMessage;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -46,12 +49,16 @@ final class FakeExecutor implements Connection {
   boolean isRetired;
   int taskCount;
 
+  /** The tables whose UDFs it has called. */
+  final Set<Integer> modelTableIds = new HashSet<>();
+
   private final RouterFixture fixture;
   private final ConnectionListener router;
   private final Deque<RouterMessage> inbox = new ArrayDeque<>();
   private final WorkerLease lease = new WorkerLease();
   private final Connection thisRouter = new LeaseConnection(true);
   private final Set<Integer> otherPlanIds = new HashSet<>();
+  private final Map<Integer, Integer> udfTableIdByPlanId = new HashMap<>();
   private @Nullable RunTask runningTask;
   private boolean isAlive = true;
   private boolean isPaused;
@@ -134,6 +141,9 @@ final class FakeExecutor implements Connection {
       otherPlanIds.add(request.planId());
     }
     boolean isWarmingUp = request.warmUpMillis() > 0;
+    if (request.plan().callsUdf()) {
+      udfTableIdByPlanId.put(request.planId(), request.plan().table().id());
+    }
     replyAfter(
         (50 + request.warmUpMillis()) * MILLISECOND,
         isWarmingUp
@@ -150,6 +160,11 @@ final class FakeExecutor implements Connection {
     runningTask = task;
     if (task.isIsolated()) {
       reply(new WorkerMessage.TaskStarted(task.taskId(), fixture.poisonViewId, 0));
+    }
+    Optional.ofNullable(udfTableIdByPlanId.get(task.planId())).ifPresent(modelTableIds::add);
+    if (!isResident && modelTableIds.size() > fixture.maxModelCount) {
+      fail(task, Poison.OUT_OF_MEMORY);
+      return;
     }
     long recordCount = task.ranges().stream().mapToLong(BatchRange::recordCount).sum();
     WireWriter partial = new WireWriter().writeVarLong(recordCount + recordCountError);

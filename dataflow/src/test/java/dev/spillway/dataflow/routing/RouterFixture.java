@@ -62,6 +62,9 @@ final class RouterFixture implements ResidentControl {
   boolean areResidentsImmune;
   int poisonViewId;
 
+  /** The number of tables whose UDFs fit the heap of a worker. */
+  int maxModelCount = Integer.MAX_VALUE;
+
   /** The cost of decompressing a batch for a part of its records. */
   long rereadNanos;
 

@@ -271,7 +271,7 @@ class SlowPlanTest {
     return node.getWorstDelayMillis();
   }
 
-  private static TablePlan createUdfPlan(int tableId) {
+  static TablePlan createUdfPlan(int tableId) {
     return createUdfPlan(tableId, "open");
   }
 

@@ -1,0 +1,74 @@
+package dev.spillway.dataflow.routing;
+
+import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.spillway.log.state.InputChunk;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Two tables whose UDFs each need 2.5 cores. */
+class WorkerAssignmentsTest {
+  private final RouterFixture fixture =
+      new RouterFixture(RouterConfig.forNodeCores(1).withMaxWorkers(64), 1);
+
+  @BeforeEach
+  void setCost() {
+    fixture.otherNanosPerRecord = MILLISECOND;
+  }
+
+  @Test
+  void tablesWhoseModelsExceedOneHeapKeepTheirWorkers() {
+    fixture.maxModelCount = 1;
+    runLoad(20, 2, 3);
+    int failedTaskCount = fixture.failedTaskCount;
+
+    runLoad(20, 2, 3);
+
+    assertThat(fixture.failedTaskCount).isPositive().isEqualTo(failedTaskCount);
+    assertThat(fixture.router.getStatus().backlogRecordCount()).isLessThan(10_000);
+    assertThat(fixture.getWorkers())
+        .map(worker -> worker.modelTableIds)
+        .contains(Set.of(2), Set.of(3));
+    fixture.assertExactCoverage();
+    assertThat(fixture.cluster.proposedPoisonMarks).isEmpty();
+  }
+
+  @Test
+  void workersOfAnIdleTableAreReplacedForTheOther() {
+    fixture.maxModelCount = 1;
+    // As the catalog does, this keeps the plan registered.
+    fixture.openJob(SlowPlanTest.createUdfPlan(2), 0);
+    runLoad(20, 2, 3);
+
+    runLoad(20, 3, 3);
+
+    assertThat(fixture.getWorkers())
+        .map(worker -> worker.modelTableIds)
+        .contains(Set.of(3))
+        .doesNotContain(Set.of(2));
+  }
+
+  @Test
+  void tablesWhoseModelsFitShareTheWorkers() {
+    runLoad(20, 2, 3);
+
+    assertThat(fixture.getWorkers()).map(worker -> worker.modelTableIds).contains(Set.of(2, 3));
+  }
+
+  private void runLoad(int seconds, int... tableIds) {
+    for (int step = 0; step < 10 * seconds; step++) {
+      for (int tableId : tableIds) {
+        Job job =
+            fixture.openJob(SlowPlanTest.createUdfPlan(tableId), fixture.time.getWallMillis());
+        InputChunk chunk = fixture.createChunk(250);
+        fixture.cluster.queuedRecordCount += chunk.recordCount();
+        fixture.cluster.inputListener.accept(tableId, chunk);
+        job.addChunk(chunk);
+        job.close();
+      }
+      fixture.time.runFor(100);
+    }
+  }
+}
