@@ -18,6 +18,7 @@ The first version never detected a hang in 16 busy threads on one core, as the t
 Otherwise it counts with the tree's CPU time, divided among the threads that can run in parallel. The state also shows threads and processes that live for less than one interval, and the CPU time includes those that have ended.
 
 **Wrong guess.** That the JVM is idle during a blocked call. The sampling code makes the JIT compiler run, which tripled the time to a report on a loaded host. Compiler threads are now left out.
+A second version passed these tests but failed the tester's script: in 63 s of starvation, the sampling's own CPU time and 6 s of the call's exceeded the timeout. The CPU time of the sampler and the compilers is now subtracted.
 
 **Test.** `WorkerProcessTest.doesNotBlameARecordForTheWaitForACore` has one thread, 16 threads, a pool, a child and many short children. `reportsUserCodeThatEndsIt` and `reportsAHangInMoreThreadsThanCores` have the corresponding hangs.
 

@@ -37,14 +37,14 @@ final class ProcessTreeSample {
 
   private final Map<Path, Long> runQueueNanosByThread = new HashMap<>();
 
+  /** This grows with elapsed time, so it would add up to the timeout of a starved call. */
+  private final Map<Path, Long> backgroundCpuNanosByThread = new HashMap<>();
+
   /** Includes the threads and children that have ended. */
   private long cpuNanos;
 
   /** The threads that run, or wait for a core or for the disk. */
   private int activeThreadCount;
-
-  /** Whether a call may be waiting for one of the active threads. */
-  private boolean isCallActive;
 
   private ProcessTreeSample() {}
 
@@ -62,9 +62,7 @@ final class ProcessTreeSample {
       Path process = processes.removeFirst();
       sample.addCpuTime(process);
       for (Path thread : listThreads(process)) {
-        if (!thread.equals(ownThread)) {
-          sample.addThread(thread);
-        }
+        sample.addThread(thread, thread.equals(ownThread));
         splitFields(readText(thread.resolve("children")))
             .forEach(child -> processes.add(process.resolveSibling(child)));
       }
@@ -75,20 +73,29 @@ final class ProcessTreeSample {
   /**
    * Returns how long the {@code intervalNanos} since {@code previous} would have taken on an idle
    * host. That is the time for which all threads were blocked, or else the CPU time that they got,
-   * divided among those that could run in parallel.
+   * divided among those that could run in parallel. CPU time advances in ticks, so a result can be
+   * negative, and only a sum of them is accurate.
    */
   long estimateUnloadedNanos(@Nullable ProcessTreeSample previous, long intervalNanos) {
-    long blockedNanos = isCallActive ? 0 : intervalNanos;
+    long blockedNanos = activeThreadCount > 0 ? 0 : intervalNanos;
     if (previous == null) {
       return blockedNanos;
     }
-    for (var entry : runQueueNanosByThread.entrySet()) {
-      long earlierNanos = previous.runQueueNanosByThread.getOrDefault(entry.getKey(), 0L);
-      blockedNanos -= Math.max(0, entry.getValue() - earlierNanos);
-    }
+    blockedNanos -= sumIncreases(previous.runQueueNanosByThread, runQueueNanosByThread);
+    long backgroundNanos =
+        sumIncreases(previous.backgroundCpuNanosByThread, backgroundCpuNanosByThread);
     int coreCount = Math.clamp(activeThreadCount, 1, Runtime.getRuntime().availableProcessors());
-    long computeNanos = (cpuNanos - previous.cpuNanos) / coreCount;
-    return Math.clamp(Math.max(blockedNanos, computeNanos), 0, intervalNanos);
+    long computeNanos = (cpuNanos - previous.cpuNanos - backgroundNanos) / coreCount;
+    long nanos = blockedNanos > 0 ? Math.max(blockedNanos, computeNanos) : computeNanos;
+    return Math.clamp(nanos, -TICK_NANOS, intervalNanos);
+  }
+
+  private static long sumIncreases(Map<Path, Long> earlier, Map<Path, Long> later) {
+    long sum = 0;
+    for (var entry : later.entrySet()) {
+      sum += Math.max(0, entry.getValue() - earlier.getOrDefault(entry.getKey(), 0L));
+    }
+    return sum;
   }
 
   private void addCpuTime(Path process) {
@@ -100,17 +107,17 @@ final class ProcessTreeSample {
     }
   }
 
-  private void addThread(Path thread) {
+  private void addThread(Path thread, boolean isSampler) {
     String stat = readText(thread.resolve("stat"));
     List<String> fields = splitStatFields(stat);
-    boolean isActive = !fields.isEmpty() && List.of("R", "D").contains(fields.getFirst());
-    activeThreadCount += isActive ? 1 : 0;
-    if (BACKGROUND_THREAD.matcher(stat).find()) {
-      return;
-    }
-    isCallActive |= isActive;
     List<String> counters = splitFields(readText(thread.resolve("schedstat")));
-    if (counters.size() > 1) {
+    boolean isBackground = isSampler || BACKGROUND_THREAD.matcher(stat).find();
+    if (!isBackground && !fields.isEmpty() && List.of("R", "D").contains(fields.getFirst())) {
+      activeThreadCount++;
+    }
+    if (counters.size() > 1 && isBackground) {
+      backgroundCpuNanosByThread.put(thread, Long.parseLong(counters.getFirst()));
+    } else if (counters.size() > 1) {
       runQueueNanosByThread.put(thread, Long.parseLong(counters.get(1)));
     }
   }

@@ -150,9 +150,7 @@ final class Watchdog {
       ProcessTreeSample previousSample = sample;
       sample = isSameStep && isWaiting ? ProcessTreeSample.takeSample() : null;
       long unloadedNanos =
-          sample == null
-              ? usedNanos
-              : Math.max(usedCpuNanos, sample.estimateUnloadedNanos(previousSample, usedNanos));
+          sample == null ? usedNanos : sample.estimateUnloadedNanos(previousSample, usedNanos);
       stepNanos = isSameStep ? stepNanos + unloadedNanos : 0;
       // Unlike a deadlocked thread, a starved one uses some CPU time.
       observedStepNanos =
