@@ -6,7 +6,7 @@
 
 **Cause.** Every worker serves all tables, and ran out of heap at its first task of the second one. Its task then ran on a resident executor, but the router learned nothing for the next worker.
 
-**Fix.** `WorkerAssignments` separates a table after such a failure. Each worker then belongs to one separated table or to all the others, by their demand, and is replaced if that shifts 16-fold.
+**Fix.** `WorkerAssignments` separates a table after such a failure. Each worker then belongs to one separated table or to all the others, by their demand, and is replaced if that shifts fourfold.
 A separated table borrows no workers, whose models its router cannot know. A resident executor's full heap ends the separation, because the table's own UDF is then the cause.
 
 **Rejected.** Separating all tables with UDFs from the start would cost every burst the lending of workers. If each table claimed the workers that it reaches first, a table with little input would take them all.

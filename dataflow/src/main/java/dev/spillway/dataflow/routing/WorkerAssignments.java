@@ -20,7 +20,7 @@ final class WorkerAssignments {
   private static final long SEPARATION_NANOS = 600 * SECOND;
 
   /** A worker is replaced if another group has this multiple of its group's demand per worker. */
-  private static final double IMBALANCE_FACTOR = 16;
+  private static final double IMBALANCE_FACTOR = 4;
 
   /** The group of the tables that are not separated. Each other group has its table's id. */
   private static final int SHARED_GROUP = 0;

@@ -4,6 +4,9 @@ import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.log.state.InputChunk;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -24,13 +27,17 @@ class WorkerAssignmentsTest {
     runLoad(20, 2, 3);
     int failedTaskCount = fixture.failedTaskCount;
 
-    runLoad(20, 2, 3);
+    List<Set<Integer>> samples = new ArrayList<>();
+    for (int second = 0; second < 20; second++) {
+      runLoad(1, 2, 3);
+      fixture.getWorkers().forEach(worker -> samples.add(Set.copyOf(worker.modelTableIds)));
+    }
 
     assertThat(fixture.failedTaskCount).isPositive().isEqualTo(failedTaskCount);
     assertThat(fixture.router.getStatus().backlogRecordCount()).isLessThan(10_000);
-    assertThat(fixture.getWorkers())
-        .map(worker -> worker.modelTableIds)
-        .contains(Set.of(2), Set.of(3));
+    for (int tableId : List.of(2, 3)) {
+      assertThat(Collections.frequency(samples, Set.of(tableId))).isGreaterThan(samples.size() / 3);
+    }
     fixture.assertExactCoverage();
     assertThat(fixture.cluster.proposedPoisonMarks).isEmpty();
   }
