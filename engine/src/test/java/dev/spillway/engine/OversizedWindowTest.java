@@ -10,7 +10,9 @@ import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -28,9 +30,15 @@ class OversizedWindowTest {
 
   @TempDir private Path directory;
 
+  enum Content {
+    GROUPS,
+    TOP_K,
+    DEAD_LETTERS
+  }
+
   @ParameterizedTest
-  @CsvSource({"48m, false", "768m, true"})
-  void isPublished(String heapSize, boolean isRanked) throws Exception {
+  @CsvSource({"48m, GROUPS", "768m, TOP_K", "768m, DEAD_LETTERS"})
+  void isPublished(String heapSize, Content content) throws Exception {
     Process process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -39,7 +47,7 @@ class OversizedWindowTest {
                 System.getProperty("java.class.path"),
                 OversizedWindowTest.class.getName(),
                 directory.resolve("blocks").toString(),
-                Boolean.toString(isRanked))
+                content.name())
             .redirectErrorStream(true)
             .start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
@@ -51,23 +59,36 @@ class OversizedWindowTest {
       value = "M3: the rows that a top-k keeps must fit the heap",
       withExceptions = AssertionError.class)
   void topKIsPublishedWithAHeapSmallerThanItsRows() throws Exception {
-    isPublished("48m", true);
+    isPublished("48m", Content.TOP_K);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "N361: the compressed dead letters of one second must fit the heap",
+      withExceptions = AssertionError.class)
+  void deadLettersArePublishedWithAHeapSmallerThanTheirRows() throws Exception {
+    isPublished("48m", Content.DEAD_LETTERS);
   }
 
   /** Computes the window, and throws unless it has one row per record. */
   public static void main(String[] arguments) throws IOException {
+    Content content = Content.valueOf(arguments[1]);
+    boolean isValid = content != Content.DEAD_LETTERS;
     var view = new Plans.ViewBuilder(List.of(Plans.NAME), Plans.COUNT_ALL);
-    var plan = Plans.createPlan(Boolean.parseBoolean(arguments[1]) ? view.setTopK(1, 0) : view);
+    var plan = Plans.createPlan(content == Content.TOP_K ? view.setTopK(1, 0) : view);
     TaskExecutor executor = new TaskExecutor(plan, Pipeline.UDFS);
     Combiner combiner = new Combiner(plan);
-    WindowMerger merger = new WindowMerger(plan, 1);
+    int outputId = isValid ? 1 : -plan.table().id();
+    WindowMerger merger = new WindowMerger(plan, outputId);
     try (DiskBlocks blocks = new DiskBlocks(new RandomAccessFile(arguments[0], "rw"))) {
       for (int index = 0; index < BATCH_COUNT; index++) {
-        combiner.add(executor.execute(List.of(createBatch(index * BATCH_RECORD_COUNT))));
+        combiner.add(executor.execute(List.of(createBatch(index * BATCH_RECORD_COUNT, isValid))));
         combiner.drainGroups(1, BLOCK_BYTES, (_, _, rows) -> merger.add(rows));
-        merger.spillGroups(BLOCK_BYTES, blocks::storeBlock);
+        if (isValid) {
+          merger.spillGroups(BLOCK_BYTES, blocks::storeBlock);
+        }
       }
-      merger.add(combiner.split(1, 1)[0]);
+      merger.add(combiner.split(outputId, 1)[0]);
       ResultEncoder encoder = merger.finish(0, 1000);
       int rowCount = 0;
       ResultChunk chunk;
@@ -109,12 +130,22 @@ class OversizedWindowTest {
     }
   }
 
-  private static BatchRange createBatch(int baseOffset) {
+  private static BatchRange createBatch(int baseOffset, boolean isValid) {
     return Pipeline.createRange(
         0,
         baseOffset,
         IntStream.range(baseOffset, baseOffset + BATCH_RECORD_COUNT)
-            .mapToObj(offset -> "{'name':'" + offset + "a".repeat(KEY_BYTES) + "'}")
+            .mapToObj(
+                offset ->
+                    isValid
+                        ? "{'name':'" + offset + "a".repeat(KEY_BYTES) + "'}"
+                        : createRandomText(offset))
             .toList());
+  }
+
+  private static String createRandomText(int seed) {
+    byte[] bytes = new byte[KEY_BYTES];
+    new Random(seed).nextBytes(bytes);
+    return Base64.getEncoder().encodeToString(bytes);
   }
 }

@@ -64,6 +64,7 @@ class PoisonRecordIT {
     "throw, requested failure",
     "exit, System.exit",
     "halt, halted the JVM",
+    "native-exit, without a report",
     "hang, longer than 8000 ms"
   })
   void deadLettersOnlyTheRecordThatFails(String command, String expectedReason) throws Exception {

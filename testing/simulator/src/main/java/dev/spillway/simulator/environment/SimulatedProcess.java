@@ -3,6 +3,7 @@ package dev.spillway.simulator.environment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -17,6 +18,7 @@ public final class SimulatedProcess {
   private final List<SimulatedScheduler> schedulers = new ArrayList<>();
   private final List<ExitListener> exitListeners = new ArrayList<>();
   private final TrafficCounter traffic = new TrafficCounter();
+  private Predicate<Throwable> isFailureExpected = _ -> false;
   private boolean isAlive = true;
   private boolean isPaused;
 
@@ -60,6 +62,17 @@ public final class SimulatedProcess {
 
   public void addExitListener(ExitListener listener) {
     exitListeners.add(listener);
+  }
+
+  /** Such an uncaught exception ends this process, as in production. Any other fails the run. */
+  public void expectFailure(Predicate<Throwable> condition) {
+    isFailureExpected = condition;
+  }
+
+  void exitIfExpected(Throwable failure) {
+    if (isFailureExpected.test(failure)) {
+      kill();
+    }
   }
 
   public TrafficCounter getTraffic() {

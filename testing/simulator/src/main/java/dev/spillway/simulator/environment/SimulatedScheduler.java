@@ -65,6 +65,7 @@ public final class SimulatedScheduler implements Scheduler {
       try {
         readyTasks.remove().run();
       } catch (RuntimeException | Error failure) {
+        process.exitIfExpected(failure);
         // A process that has exited during the task has no further effect, whatever it throws.
         if (process.isAlive()) {
           throw new AssertionError("Uncaught exception in " + process + ": " + failure, failure);
