@@ -11,7 +11,22 @@ Computing the table's dead letters again was rejected: it would lose the records
 
 **Cost and limits.** Input is refused while those rows are read.
 
-**Still open.** If the old release stopped between a view's commit and that of the table's dead letters, those follow the new rules. A record that only the old rules reject then has no row, although the view's receipt counts it.
-The stored state cannot repair that: the view's result holds the number of invalid records but not their offsets, since its digest covers only the view's own failures, and its window is published.
-Rows for all records of that second would make a repair count the others twice. What remains is to ship the JSON decoder of each earlier release, which was not built.
-`ImportedDeadLettersTest.upgradeMarksTheRecordsThatAViewRejectedBeforeItsTableHadCommitted` shows the missing marks.
+## The view had committed, and the table's dead letters had not
+
+**How it showed.** A node of 0.1.0 or 0.2.0 was killed as soon as it had published a window with 2,700 dead letters of 4 KB. After an upgrade to 0.5.0, `dead_letters` had none of them.
+The events had a quoted number (0.1.0), or were Debezium updates without the table's column `before` (0.2.0).
+
+**Cause.** The table's dead letters were computed by the new rules, which accept those events. The view's result holds their number but not their offsets.
+
+**Fix.** The first entry of version 8 marks such input with the earlier entry version (`UnfinishedDeadLetters`). For marked records the table's dead letters follow that release's rules, and a record that is invalid only now is reported by the unfinished views.
+The first analysis assumed that this needs each earlier decoder. It needs only their verdicts, which `EarlierInputRules` gives in about 100 lines: the type checks of 0.1.0 and the envelopes of 0.2.0. Release 0.3.0 differs by one check, and rejected nothing that is valid today.
+A first version took a view for finished if the slice lacked its window, which differs between replicas after a bug of entry version 4. `CatalogSwitchTest` caught that.
+Rows for all records of that second were rejected, because a repair would count the others twice.
+
+**Test.** `EarlierInputRulesTest` and `ImportedDeadLettersTest.upgradeMarksTheRecordsThatAViewRejectedBeforeItsTableHadCommitted`, which failed before. The same two data directories give all 2,700 rows on a real node.
+
+**Cost.** The marked records, usually those of one second, are parsed twice. Sequencer entry version 8, snapshot version 9.
+
+**Still open.** Release 0.1.0 also stored a view's own failures with the table's dead letters, without a digest. If a UDF threw then and succeeds now, nothing stored identifies the record, so no fix is possible.
+For the same reason all views of that second report their failures again, including a finished one that counted a record which is invalid today.
+`EarlierInputRulesTest.recordWhoseUdfFailedOnlyBeforeTheUpgradeHasADeadLetter` shows the first.

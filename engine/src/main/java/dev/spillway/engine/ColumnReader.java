@@ -58,6 +58,16 @@ final class ColumnReader {
     }
   }
 
+  /** Returns the reason for which {@link JsonDecoder#checkEarlierRules} fails, or null. */
+  @Nullable String findEarlierReason(long text, int row, int entryVersion) {
+    try {
+      decoder.checkEarlierRules(text, row, entryVersion);
+      return null;
+    } catch (DataException e) {
+      return e.getReason();
+    }
+  }
+
   /** Returns why the record of {@code row} is invalid, or null. */
   @Nullable String getReason(int row) {
     return reasonByRow[row];

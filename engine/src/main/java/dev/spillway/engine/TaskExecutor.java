@@ -269,11 +269,14 @@ public final class TaskExecutor {
     String tablePoisonReason = poisonReasons.get(-plan.table().id());
     boolean isReportedByViews =
         tablePoisonReason != null || poisonReasons.containsKey(BatchRange.FINAL_TABLE_DEAD_LETTERS);
+    int rulesVersion = isReportedByViews ? 0 : range.getEarlierRulesVersion();
     for (int index = 0; index < range.recordCount(); index++) {
       long text = reader.getValue(firstValue + index);
-      String reason = tablePoisonReason == null ? decodeRecord(text) : tablePoisonReason;
+      String earlierReason = rulesVersion == 0 ? null : findEarlierReason(text, rulesVersion);
+      String presentReason = tablePoisonReason == null ? decodeRecord(text) : tablePoisonReason;
+      String reason = presentReason == null ? earlierReason : presentReason;
       int recordIndex = range.firstRecord() + index;
-      if (reason != null && isReportedByViews) {
+      if (reason != null && (isReportedByViews || (rulesVersion > 0 && earlierReason == null))) {
         // Other scans and copies may precede the mark, and only a view's dead letters have a
         // digest.
         for (int viewIndex = 0; viewIndex < views.length; viewIndex++) {
@@ -296,6 +299,15 @@ public final class TaskExecutor {
         }
       }
     }
+  }
+
+  /**
+   * Returns null, or why the release with {@code entryVersion} rejected the record for all views.
+   */
+  private @Nullable String findEarlierReason(long text, int entryVersion) {
+    return text == RecordBatchReader.NULL_VALUE
+        ? decodeRecord(text)
+        : columnReaders[0].findEarlierReason(text, rowCount, entryVersion);
   }
 
   /** Decodes into the next row. Returns null, or the reason why the record is invalid. */

@@ -63,9 +63,7 @@ final class TaskOutput {
   /** Every range of an invalid batch counts its own records; the first one reports the batch. */
   void rejectBatch(BatchRange range, String reason) {
     getSection(ALL_VIEWS).recordCount += range.recordCount();
-    Map<Integer, String> marks = range.poisonReasons();
-    boolean isPublished = marks != null && marks.containsValue(BatchRange.PUBLISHED_REASON);
-    if (range.firstRecord() == 0 && range.recordCount() > 0 && !isPublished) {
+    if (range.firstRecord() == 0 && range.recordCount() > 0 && !range.hasPublishedDeadLetter()) {
       pendingDeadLetters.add(
           new DeadLetter(range, 0, range.declaredCount(), ALL_VIEWS, reason, range.batch()));
     }

@@ -48,4 +48,35 @@ public record BatchRange(
    * letters of the table. Each view reports such a record itself if it is invalid now.
    */
   public static final int FINAL_TABLE_DEAD_LETTERS = 0;
+
+  private static final int FIRST_EARLIER_RULES_KEY = -(1 << 29);
+  private static final int MAX_EARLIER_RULES_VERSION = 5;
+
+  /**
+   * Returns the key in {@code poisonReasons} of records that a view has aggregated by the input
+   * rules of sequencer entry version {@code entryVersion}. The table's dead letters follow those
+   * rules, and each view reports a record itself that is invalid only now. The value is ignored.
+   */
+  public static int getEarlierRulesKey(int entryVersion) {
+    return FIRST_EARLIER_RULES_KEY + entryVersion;
+  }
+
+  /** Returns the entry version of this range's {@link #getEarlierRulesKey}, or 0. */
+  public int getEarlierRulesVersion() {
+    for (int version = MAX_EARLIER_RULES_VERSION; poisonReasons != null && version > 0; version--) {
+      if (poisonReasons.containsKey(getEarlierRulesKey(version))) {
+        return version;
+      }
+    }
+    return 0;
+  }
+
+  /** Returns whether an earlier release has committed the dead letter of an invalid batch. */
+  public boolean hasPublishedDeadLetter() {
+    int rulesKey = getEarlierRulesKey(getEarlierRulesVersion());
+    return poisonReasons != null
+        && poisonReasons.entrySet().stream()
+            .anyMatch(
+                mark -> mark.getKey() != rulesKey && mark.getValue().equals(PUBLISHED_REASON));
+  }
 }

@@ -55,6 +55,11 @@ final class Envelope {
     wrapperCheck = new WrapperCheck(arena, root);
   }
 
+  /** Release 0.3.0 accepted Debezium's envelope inside a scalar column. */
+  void setChecksDebeziumRows(boolean checksDebeziumRows) {
+    wrapperCheck.checksDebeziumRows = checksDebeziumRows;
+  }
+
   /** Sets the flags of the table's top-level columns, once all are declared. */
   void flagColumns() {
     boolean hasOrdinaryColumn =

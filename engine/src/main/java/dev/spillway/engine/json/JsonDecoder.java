@@ -49,6 +49,7 @@ public final class JsonDecoder {
 
   private final ByteArena arena;
   private final Envelope envelope;
+  private final EarlierInputRules earlierRules;
   private final JsonMember root = JsonMember.createAnonymous();
 
   /** Stands for every name that is not remembered, at any depth. */
@@ -90,6 +91,7 @@ public final class JsonDecoder {
     this.arena = arena;
     this.shapes = shapes;
     envelope = new Envelope(arena, root);
+    earlierRules = new EarlierInputRules(arena, root);
     nestedColumnName.flags = JsonMember.ENVELOPE_MARKER;
   }
 
@@ -168,6 +170,43 @@ public final class JsonDecoder {
     } finally {
       arena.getArray()[end] = byteAfterText;
     }
+  }
+
+  /**
+   * Throws {@link DataException} if the release with sequencer entry version {@code entryVersion},
+   * from 3 to 5, rejected {@code text} for all views. The content of {@code row} is then undefined.
+   */
+  public void checkEarlierRules(long text, int row, int entryVersion) {
+    int arenaSize = arena.getSize();
+    try {
+      envelope.setChecksDebeziumRows(false);
+      switch (entryVersion) {
+        case 3 -> earlierRules.checkVersion3Types(findObject(text, false), root, row);
+        case 4 -> earlierRules.checkVersion4Envelopes(findObject(text, true));
+        default -> decode(text, row);
+      }
+    } finally {
+      envelope.setChecksDebeziumRows(true);
+      arena.setSize(arenaSize);
+    }
+  }
+
+  /** Returns the slice of the valid object in {@code text}. */
+  private long findObject(long text, boolean allowsRegistryHeader) {
+    int start = ByteArena.getOffset(text);
+    int end = start + ByteArena.getLength(text);
+    byte[] bytes = arena.reserve(end - start + 1);
+    if (allowsRegistryHeader && bytes[start] == 0 && end - start > REGISTRY_HEADER_BYTES) {
+      start = skipRegistryHeader(bytes, start);
+    }
+    if (end - start >= 3 && (Bytes.getWord(bytes, start) & 0xFFFFFF) == BYTE_ORDER_MARK) {
+      start += 3;
+    }
+    long object = new JsonCursor(arena).validate(ByteArena.createSlice(start, end - start));
+    if (object < 0 || bytes[ByteArena.getOffset(object)] != '{') {
+      throw new DataException("invalid JSON: " + ONE_OBJECT_RULE);
+    }
+    return object;
   }
 
   private static int skipRegistryHeader(byte[] bytes, int start) {

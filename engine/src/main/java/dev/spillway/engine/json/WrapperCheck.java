@@ -57,6 +57,8 @@ final class WrapperCheck {
   /** The columns that the current record has, in lower case. */
   private final Set<String> presentColumns = new HashSet<>();
 
+  boolean checksDebeziumRows = true;
+
   WrapperCheck(ByteArena arena, JsonMember root) {
     this.arena = arena;
     this.root = root;
@@ -142,7 +144,8 @@ final class WrapperCheck {
   /** Connect's envelope can hold that of Debezium. */
   private void checkDebeziumRows(String name, long value) {
     JsonCursor cursor = new JsonCursor(arena);
-    if (cursor.getFirstByte(value) == '{'
+    if (checksDebeziumRows
+        && cursor.getFirstByte(value) == '{'
         && cursor.findMemberIgnoringCase(value, Envelope.OPERATION_NAME) >= 0
         && cursor.findMemberIgnoringCase(value, "source") >= 0) {
       for (String row : List.of("after", "before")) {

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  */
 public final class SequencerState {
   private static final int MIN_SNAPSHOT_VERSION = 4;
-  private static final int SNAPSHOT_VERSION = 8;
+  private static final int SNAPSHOT_VERSION = 9;
 
   /** A longer gap between entries is an outage, or a step of the clocks. */
   private static final long OUTAGE_MILLIS = 10_000;
@@ -179,6 +179,9 @@ public final class SequencerState {
 
   public void apply(SequencerEntry entry, StateListener listener) {
     entryCount++;
+    if (entryVersion <= 5 && entry.version() > 7) {
+      UnfinishedDeadLetters.markInput(windows, entryVersion, importedDeadLetters, timeMillis);
+    }
     if (isReplayingVersion3() && entry.version() > 4) {
       isImportingDeadLetters = windows.reopenDeadLetters();
     }

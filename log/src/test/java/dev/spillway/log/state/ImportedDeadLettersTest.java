@@ -14,7 +14,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ImportedDeadLettersTest {
   private static final int TABLE_ID = 1;
@@ -78,9 +77,6 @@ class ImportedDeadLettersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "N71: nothing identifies the records that a finished view rejected by the old rules",
-      withExceptions = AssertionError.class)
   void upgradeMarksTheRecordsThatAViewRejectedBeforeItsTableHadCommitted() {
     SequencerFixture sequencer = new SequencerFixture(SequencerFixture.createView(2, 1_000));
     sequencer.entryVersion = 5;
@@ -88,12 +84,14 @@ class ImportedDeadLettersTest {
     sequencer.append(ProducerKey.ANONYMOUS, 5, 0);
     sequencer.advanceTo(startMillis + 1_000);
     sequencer.commitChunk(new ResultHeader(2, startMillis, 0, 0, 0, true, 1, 5, 1, 0, 0), 0);
+    sequencer.append(ProducerKey.ANONYMOUS, 3, 0);
     sequencer.entryVersion = SequencerEntry.VERSION;
     sequencer.advanceTo(startMillis + 9_000);
 
-    BatchRange range = new BatchRange(ByteBuffer.allocate(0), 0, 0, 0, 5, 0, 5, null);
+    BatchRange range = new BatchRange(ByteBuffer.allocate(0), 0, 0, 0, 8, 0, 8, null);
     assertThat(sequencer.state.getImportedDeadLetters().markRanges(TABLE_ID, List.of(range)))
-        .anyMatch(marked -> marked.poisonReasons() != null);
+        .extracting(BatchRange::recordCount, BatchRange::getEarlierRulesVersion)
+        .containsExactly(tuple(5, 5), tuple(3, 0));
   }
 
   private void addRun(int outputId, long firstOffset, int count) {
