@@ -16,13 +16,15 @@ import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import javax.net.ssl.SSLHandshakeException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Sends requests to the cluster, and moves to the next node when one fails. Thread-safe. */
@@ -201,7 +203,9 @@ final class ApiClient implements AutoCloseable {
   }
 
   private static Failure describeFailure(URI node, IOException cause) throws CommandException {
-    if (cause instanceof SSLHandshakeException) {
+    // A connection that ends during the handshake gives an SSLHandshakeException too.
+    if (Stream.<Throwable>iterate(cause, Objects::nonNull, Throwable::getCause)
+        .anyMatch(CertificateException.class::isInstance)) {
       throw new CommandException(
           EXIT_UNAVAILABLE,
           "TLS handshake with " + node + " failed (check --ca-file): " + cause.getMessage());
