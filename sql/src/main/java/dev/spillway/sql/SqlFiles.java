@@ -228,6 +228,7 @@ public final class SqlFiles {
                   selectTargetSteps(history, resetTargets.contains(target.formatKey()), isOwned);
               if (!previous.isComplete) {
                 checkNotIgnored(catalog, targetSteps);
+                checkNoStatementRemoved(catalog, history, targetSteps);
               }
               selected.addAll(targetSteps);
               if (isOwned || targetSteps.stream().anyMatch(Step::isUnconditional)) {
@@ -260,6 +261,27 @@ public final class SqlFiles {
                   + " this file created it; write OR REPLACE instead of IF NOT EXISTS to replace it,"
                   + " or start once with the unchanged files")
               .formatted(files.get(first.fileIndex).name, first.target.formatKey()));
+    }
+  }
+
+  /** Refuses to keep a definition that may still have the effect of a removed statement. */
+  private static void checkNoStatementRemoved(
+      Catalog catalog, List<Step> history, List<Step> targetSteps) {
+    Target target = history.getFirst().target;
+    if (targetSteps.stream().anyMatch(Step::isUnconditional)
+        || history.stream().noneMatch(step -> step.statement.node() instanceof SqlCreateObject)) {
+      return;
+    }
+    boolean isExplained =
+        target.findText(catalog).isPresent()
+            ? matchesDefinition(catalog, target, history)
+            : !targetSteps.isEmpty() || history.getLast().isDrop();
+    if (!isExplained) {
+      throw new SqlException(
+          ("%s differs from what the files make it, and an earlier release did not record whether"
+                  + " a removed statement changed it; replace or drop it in the edited file, or"
+                  + " start once with the unchanged files")
+              .formatted(target.formatKey()));
     }
   }
 

@@ -17,6 +17,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StartupScriptsTest {
@@ -119,6 +120,42 @@ class StartupScriptsTest {
     startNode(writeFile("1.sql", "CREATE OR REPLACE TABLE t (b INT)" + unedited, 3));
 
     assertThat(listColumnNames()).containsExactly("b");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          CREATE TABLE u (a INT) | CREATE TABLE IF NOT EXISTS t (a INT); | ALTER TABLE t ADD b INT
+          CREATE TABLE t (a INT) | CREATE TABLE u (a INT);               | ALTER TABLE t ADD b INT
+          CREATE TABLE t (a INT) | CREATE TABLE u (a INT);               | CREATE TABLE t (b INT)
+          CREATE TABLE t (a INT) | CREATE TABLE u (a INT);               | DROP TABLE t
+          """)
+  void statementThatIsRemovedTogetherWithAnUpgradeIsNotIgnored(
+      String unchanged, String kept, String removed) throws IOException {
+    Path base = writeFile("1.sql", unchanged, 1);
+    startAsRelease2(base, writeFile("2.sql", kept + removed, 1));
+
+    assertThatThrownBy(() -> startNode(base, writeFile("2.sql", kept, 2)))
+        .hasMessageContainingAll("TABLE t differs", "start once with the unchanged files");
+    startNode(base, writeFile("2.sql", kept + removed, 1));
+    startNode(base, writeFile("2.sql", kept, 2));
+
+    assertThat(catalog.findTable("t").orElseThrow().columns())
+        .extracting(Column::getName)
+        .containsExactly("a");
+  }
+
+  @Test
+  void statementThatIsAppendedTogetherWithAnUpgradeApplies() throws IOException {
+    Path base = writeFile("1.sql", "CREATE TABLE t (a INT); CREATE TABLE u (a INT)", 1);
+    String applied = "ALTER TABLE t ADD b INT; DROP TABLE u;";
+    startAsRelease2(base, writeFile("2.sql", applied, 1));
+
+    startNode(base, writeFile("2.sql", applied + "ALTER TABLE t ADD c INT", 2));
+
+    assertThat(listColumnNames()).containsExactly("a", "b", "c");
   }
 
   @ParameterizedTest
