@@ -28,6 +28,10 @@ final class PlanRefresh {
   private static final Pattern BARE_DECIMAL =
       Pattern.compile("(?i)\\b(DECIMAL|DEC|NUMERIC)\\b(?!\\s*\\()");
 
+  /** Release 0.1.0 read it with a scale of 0 too. Later releases refuse it. */
+  private static final Pattern DECIMAL_WITHOUT_SCALE =
+      Pattern.compile("(?i)\\b(DECIMAL|DEC|NUMERIC)\\s*\\(\\s*(\\d+)\\s*\\)");
+
   private static final DataType ANY_EXACT_TYPE = DataType.decimal(0, 0);
 
   private final boolean ignoresExactTypes;
@@ -51,40 +55,59 @@ final class PlanRefresh {
         stored.functions());
   }
 
+  /** Returns {@code sql}, and then the text for what release 0.1.0 read in it, if that differs. */
+  private static Stream<String> streamReadings(String sql) {
+    String withPrecisions = BARE_DECIMAL.matcher(sql).replaceAll("$1(10)");
+    return Stream.of(sql, DECIMAL_WITHOUT_SCALE.matcher(withPrecisions).replaceAll("$1($2, 0)"))
+        .distinct();
+  }
+
   private static TableDefinition refreshTable(
       TableDefinition stored, Catalog catalog, UserFunctions userFunctions) {
     if (stored.computedColumns().stream()
         .allMatch(column -> column.expression().arguments().isEmpty())) {
       return stored;
     }
-    Catalog empty = new Catalog(stored.id(), List.of(), List.of(), catalog.functions());
     PlanRefresh refresh = new PlanRefresh(stored.sql());
+    return streamReadings(stored.sql())
+        .flatMap(sql -> tryCompileTable(stored, sql, catalog, userFunctions).stream())
+        .filter(
+            table ->
+                table.columns().equals(stored.columns())
+                    && refresh
+                        .normalizeColumns(table.computedColumns())
+                        .equals(refresh.normalizeColumns(stored.computedColumns())))
+        .findFirst()
+        .map(table -> stored.withComputedColumns(table.computedColumns()))
+        .orElse(stored);
+  }
+
+  private static Optional<TableDefinition> tryCompileTable(
+      TableDefinition stored, String sql, Catalog catalog, UserFunctions userFunctions) {
+    Catalog empty = new Catalog(stored.id(), List.of(), List.of(), catalog.functions());
     try {
-      return SqlPlanner.applyScript(new CatalogEditor(userFunctions, empty, true), stored.sql())
+      return SqlPlanner.applyScript(new CatalogEditor(userFunctions, empty, true), sql)
           .catalog()
-          .findTable(stored.name())
-          .filter(
-              table ->
-                  table.columns().equals(stored.columns())
-                      && refresh
-                          .normalizeColumns(table.computedColumns())
-                          .equals(refresh.normalizeColumns(stored.computedColumns())))
-          .map(table -> stored.withComputedColumns(table.computedColumns()))
-          .orElse(stored);
+          .findTable(stored.name());
     } catch (SqlException e) {
       // A later release can refuse a statement whose plan keeps running.
-      return stored;
+      return Optional.empty();
     }
   }
 
   private static ViewDefinition refreshView(
       ViewDefinition stored, Catalog catalog, ViewCompiler compiler) {
     PlanRefresh refresh = new PlanRefresh(stored.sql());
-    return compiler
-        .tryCompile(stored, catalog.findTable(stored.tableId()).orElseThrow(), catalog)
+    TableDefinition table = catalog.findTable(stored.tableId()).orElseThrow();
+    return streamReadings(stored.sql())
+        .flatMap(
+            sql ->
+                compiler.tryCompile(stored.withIdentity(stored.id(), sql), table, catalog).stream())
+        .map(view -> view.withIdentity(stored.id(), stored.sql()))
         .filter(
             view ->
-                !view.equals(stored) && refresh.listParts(view).equals(refresh.listParts(stored)))
+                view.equals(stored) || refresh.listParts(view).equals(refresh.listParts(stored)))
+        .findFirst()
         .orElse(stored);
   }
 

@@ -114,6 +114,45 @@ class PlanUpgradeTest {
                 : stored);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "'DECIMAL(10, 0)', DECIMAL",
+    "'NUMERIC(12, 0)', NUMERIC ( 12 )",
+    "'DECIMAL(38, 18)', DECIMAL"
+  })
+  void decimalWithoutAScaleKeepsItsMeaningInACorrectedPlan(String meaning, String storedType) {
+    String script =
+        Fixtures.expand(
+            """
+            CREATE TABLE events (d DOUBLE, p %1$s, digits AS %2$s, arrival AS PROCTIME());
+            CREATE VIEW v AS SELECT SUM(digits + %2$s) AS a, SUM(CAST(d AS %1$s) + p) AS b
+            FROM $windows $group""");
+    Catalog expected =
+        Fixtures.PLANNER.apply(Catalog.EMPTY, script.formatted(meaning, "LOG(10, d)"));
+    Catalog old =
+        Fixtures.PLANNER.apply(Catalog.EMPTY, script.formatted(meaning, "LN(d) / LN(10)"));
+    TableDefinition table = expected.tables().getFirst();
+    ViewDefinition view = expected.views().getFirst();
+    String viewSql = view.sql().replace(meaning, storedType);
+    TableDefinition storedTable =
+        new TableDefinition(
+            table.id(),
+            table.name(),
+            table.sql().replace(meaning, storedType),
+            false,
+            table.columns(),
+            old.tables().getFirst().computedColumns());
+    ViewDefinition storedView = old.views().getFirst().withIdentity(view.id(), viewSql);
+
+    Catalog refreshed =
+        Fixtures.PLANNER.refreshPlans(
+            new Catalog(old.nextId(), List.of(storedTable), List.of(storedView), List.of()));
+
+    assertThat(refreshed.tables())
+        .containsExactly(storedTable.withComputedColumns(table.computedColumns()));
+    assertThat(refreshed.views()).containsExactly(view.withIdentity(view.id(), viewSql));
+  }
+
   @Test
   void computedColumnIsReplacedWithItsViews() {
     String script =

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 final class StoredPlans {
   private static final Logger LOG = LoggerFactory.getLogger(StoredPlans.class);
   private static final String REWRITE_KEY = "plan-upgrade/0.3.0";
-  private static final String REFRESH_KEY = "plan-upgrade/0.5.0";
+  private static final String REFRESH_KEY = "plan-upgrade/0.6.0";
   private static final Map<String, String> MARKERS =
       Map.of(REWRITE_KEY, "applied", REFRESH_KEY, "applied");
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
