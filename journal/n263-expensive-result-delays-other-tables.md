@@ -13,3 +13,6 @@ They now count as the state of their own table, so admission and the suspension 
 **Test.** `ExpensiveViewIT` and `ScanPlannerTest.lateScanSeparatesAnExpensiveView`.
 
 **Cost and limits.** Those views use one thread per node instead of up to eight, and delay each other. The slow view itself is still late by the time of its searches, each of which has a limit.
+
+**Not built.** A pool of such threads only moves the delay: a view is known to be slow only once it occupies a thread, and windows that are queued there cannot move, because their tables belong to that thread.
+A thread per view also needs a result reservation per view, which would let a few slow views hold the limit of all tables.

@@ -12,4 +12,4 @@ Counting literals in full was rejected: a label of 200 characters would count 20
 
 **Cost.** None for ordinary views.
 
-**After the fix.** Its tester filled the disk with 4,000 numeric literals, because only the text of strings counted. Now that of every literal does, and `ResultBoundTest` has the case.
+**After the fix.** Its tester filled the disk with 4,000 numeric literals, because only the text of strings counted. Now that of every literal does, and `ResultBoundTest` has the case. On a real node with a disk of 400 MiB, that request gets 413, and the next event is accepted.

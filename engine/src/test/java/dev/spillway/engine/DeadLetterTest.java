@@ -19,6 +19,7 @@ import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.engine.plan.UdfLoader;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
@@ -28,6 +29,9 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DeadLetterTest {
   private static final Expression QUOTIENT =
@@ -153,6 +157,52 @@ class DeadLetterTest {
     merger.add(combiner.split(-1, 1)[0]);
 
     assertThat(merger.finish(0, 1000).encodeAll().rowCount()).isEqualTo(1);
+  }
+
+  @Test
+  void loaderFinishesCallsThatReturnAndCallsThatThrow() {
+    FunctionDefinition function =
+        new FunctionDefinition("add_length", Functions.class.getName(), "addLength", List.of());
+    TablePlan plan =
+        createPlan(
+            new ViewBuilder(
+                List.of(new Expression.UdfCall(DataType.BIGINT, function, List.of(ID, NAME)))));
+    List<Integer> finishedCallCounts = new ArrayList<>();
+    UdfLoader loader =
+        new UdfLoader() {
+          @Override
+          public ClassLoader getClassLoader(FunctionDefinition definition) {
+            return Pipeline.UDFS;
+          }
+
+          @Override
+          public void finishCall() {
+            finishedCallCounts.add(Functions.CALL_COUNT.get());
+          }
+        };
+    Functions.CALL_COUNT.set(0);
+
+    new TaskExecutor(plan, loader, null)
+        .execute(List.of(createRange(0, 0, List.of("{'id':1}", "{'id':2,'name':'a'}"))));
+
+    assertThat(finishedCallCounts).containsExactly(1, 2);
+  }
+
+  /** The JDK's conversions take hours for these strings, so that a task would time out. */
+  @ParameterizedTest
+  @CsvSource({"UPPER, \u00DF", "LOWER, \u0130"})
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void caseConversionOfMillionsOfExpandingCharactersEnds(ScalarFunction function, String text) {
+    Expression length =
+        createCall(
+            DataType.INT, ScalarFunction.CHAR_LENGTH, createCall(DataType.STRING, function, NAME));
+
+    Pipeline pipeline =
+        new Pipeline(
+            createPlan(new ViewBuilder(List.of(length))),
+            "{'name':'" + text.repeat(3_000_000) + "'}");
+
+    assertThat(pipeline.getRows(1)).containsExactly("{'k0':6000000}");
   }
 
   @Test

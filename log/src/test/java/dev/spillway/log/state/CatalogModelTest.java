@@ -40,11 +40,14 @@ class CatalogModelTest {
   private final Map<Integer, TableDefinition> tables = new TreeMap<>();
   private final Map<Integer, ViewDefinition> views = new TreeMap<>();
   private final List<Change> changes = new ArrayList<>();
+  private final List<TableDefinition> acknowledgedTables = new ArrayList<>();
   private final List<Arrival> arrivals = new ArrayList<>();
   private final List<ComputedWindow> computedWindows = new ArrayList<>();
   private final Map<ComputedWindow, List<Column>> columnsByWindow = new HashMap<>();
   private final Random random = new Random(0);
   private int nextId = 2;
+
+  private boolean addsColumns;
 
   static LongStream listSeeds() {
     return LongStream.range(0, Long.getLong("catalog.seedCount", 60));
@@ -53,6 +56,17 @@ class CatalogModelTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void windowsFollowTheAcknowledgedChanges(long seed) {
+    runRandomChanges(seed);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void windowsFollowTheAcknowledgedChangesWithAddedColumns(long seed) {
+    addsColumns = true;
+    runRandomChanges(seed);
+  }
+
+  private void runRandomChanges(long seed) {
     random.setSeed(seed);
     defineTable(nextId++);
     for (int step = 0; step < 150; step++) {
@@ -84,7 +98,7 @@ class CatalogModelTest {
   private void applyRandomScript() {
     for (int count = 1 + random.nextInt(3); count > 0; count--) {
       int tableId = selectId(tables);
-      switch (random.nextInt(12)) {
+      switch (random.nextInt(addsColumns ? 12 : 10)) {
         case 10, 11 -> addColumn(tableId);
         case 0 -> defineTable(nextId++);
         case 1 -> defineTable(tableId);
@@ -107,6 +121,7 @@ class CatalogModelTest {
         new Command.UpdateCatalog(
             sequencer.state.getCatalogVersion(), CatalogChange.between(base, next), Map.of()));
     assertThat(sequencer.state.getCatalog()).isEqualTo(next);
+    acknowledgedTables.addAll(next.tables());
     SequencerState restored = SequencerState.decodeSnapshot(sequencer.state.encodeSnapshot());
     for (int tableId : tables.keySet()) {
       assertThat(InputPlans.listPlans(restored, tableId))
@@ -208,9 +223,16 @@ class CatalogModelTest {
           .containsExactlyElementsOf(
               ViewColumns.getUsedColumns(view, getChange(view.id(), slice.startMillis()).table)
                   .values());
+      assertThat(slice.plan().table().id()).isEqualTo(view.tableId());
+      assertThat(slice.plan().table()).isIn(acknowledgedTables);
       Change change = getChange(view.id(), slice.startMillis());
       if (slice.startMillis() >= change.columnSwitchMillis) {
+        assertThat(scanned).isEqualTo(view);
         assertThat(columns).startsWith(change.table.columns().toArray(Column[]::new));
+        if (!addsColumns) {
+          assertThat(slice.plan().table()).isEqualTo(change.table);
+          assertThat(columns).isEqualTo(change.table.columns());
+        }
       }
       // Only a view that started before a column change can have that change inside a window.
       List<Column> earlier =

@@ -11,7 +11,9 @@ import dev.spillway.testkit.workload.LoadSpec;
 import dev.spillway.testkit.workload.RateProfile;
 import dev.spillway.testkit.workload.Workload;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,6 +56,19 @@ class ClusterLifecycleIT {
           .contains("events")
           .doesNotContain("dropped");
       assertExactAfterMoreInput(cluster, run);
+    }
+  }
+
+  @Test
+  void rotatesALogAbove64MiB() throws Exception {
+    try (LocalCluster cluster = LocalCluster.builder(directory).withNodes(1).start()) {
+      Path log = cluster.getDirectory().resolve("logs/launcher.log");
+      int byteCount = (64 << 20) + 1;
+
+      Files.write(log, new byte[byteCount], StandardOpenOption.APPEND);
+
+      await().atMost(LocalCluster.TIMEOUT).until(() -> Files.size(log) < byteCount);
+      assertThat(Files.size(log.resolveSibling("launcher.log.1"))).isGreaterThan(64 << 20);
     }
   }
 

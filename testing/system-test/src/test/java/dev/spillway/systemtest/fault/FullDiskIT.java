@@ -19,6 +19,7 @@ class FullDiskIT {
   private static final long DISK_BYTES = 128 << 20;
   private static final long RESERVED_BYTES = 64 << 20;
   private static final String CAUSE = "disks are full";
+  private static final String DISK_REMEDY = "send smaller batches or add disk space";
 
   @SuppressWarnings("InlineFormatString") // too long to read inside the call
   private static final String LARGE_STATEMENT =
@@ -108,29 +109,54 @@ class FullDiskIT {
   @Test
   void aBatchWhoseResultFitsOnlyOneDiskIsRefused() throws Exception {
     try (FaultRun run = new FaultRun(directory, 3)) {
-      ManualCluster cluster = run.getCluster();
-      cluster.setSetting("log.reserved-disk-bytes", RESERVED_BYTES);
-      for (int nodeId : List.of(1, 2)) {
-        disks.add(SmallDisk.mount(cluster.getDataDirectory(nodeId), DISK_BYTES));
-      }
-      WideView.addWithIncompressibleColumns(run);
-      run.start();
+      startWithTwoSmallDisks(run, DISK_BYTES);
 
       run.awaitValue(
           "a permanent rejection that names the disk space",
-          () -> {
-            HttpResponse<String> response =
-                cluster.send(WideView.createRequest(cluster, 8_000, WideView::createRandomContent));
-            assertThat(response.statusCode()).as(response.body()).isIn(413, 429, 503);
-            return response.body();
-          },
-          body ->
-              body.contains("too_large")
-                  && body.contains("send smaller batches or add disk space"));
+          () -> sendWideBatch(run, 8_000, 413, 429, 503),
+          response -> response.statusCode() == 413 && response.body().contains(DISK_REMEDY));
 
       WideView.publishWindow(run, 20, WideView::createRandomContent);
       run.assertExact();
     }
+  }
+
+  @Test
+  void aBatchWhoseResultFitsOnlyEmptyDisksIsRefusedUntilTheyAreFreed() throws Exception {
+    try (FaultRun run = new FaultRun(directory, 3)) {
+      startWithTwoSmallDisks(run, 4 * DISK_BYTES);
+
+      run.awaitValue(
+          "a retriable refusal that names the disk space",
+          () -> sendWideBatch(run, 600, 429, 503),
+          response -> response.body().contains(DISK_REMEDY));
+      WideView.publishWindow(run, 20, WideView::createRandomContent);
+
+      freeDisks();
+      WideView.publishWindow(run, 600, WideView::createRandomContent);
+      run.assertExact();
+    }
+  }
+
+  /** Nodes 1 and 2 get disks of {@code sizeBytes}, of which {@link #DISK_BYTES} are free. */
+  private void startWithTwoSmallDisks(FaultRun run, long sizeBytes) throws Exception {
+    ManualCluster cluster = run.getCluster();
+    cluster.setSetting("log.reserved-disk-bytes", RESERVED_BYTES);
+    for (int nodeId : List.of(1, 2)) {
+      disks.add(SmallDisk.mount(cluster.getDataDirectory(nodeId), sizeBytes));
+    }
+    fillDisks(DISK_BYTES);
+    WideView.addWithIncompressibleColumns(run);
+    run.start();
+  }
+
+  private static HttpResponse<String> sendWideBatch(
+      FaultRun run, int rowCount, Integer... expectedStatuses) throws Exception {
+    ManualCluster cluster = run.getCluster();
+    HttpResponse<String> response =
+        cluster.send(WideView.createRequest(cluster, rowCount, WideView::createRandomContent));
+    assertThat(response.statusCode()).as(response.body()).isIn(List.of(expectedStatuses));
+    return response;
   }
 
   private void mountDisksAndStart(FaultRun run) throws Exception {

@@ -7,6 +7,7 @@ import static dev.spillway.systemtest.limits.MinimumHeapNode.joinTexts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,27 @@ class ExpensiveViewIT {
       String publishedTo =
           node.getCluster().getAllWindows(0, "searches").required("published_to").asText();
       assertThat(Instant.parse(publishedTo)).isBeforeOrEqualTo(arrivalTime);
+    }
+  }
+
+  @Test
+  void slowPatternDoesNotDelayAPlainViewOfTheSameTable() throws Exception {
+    try (MinimumHeapNode node = new MinimumHeapNode(directory)) {
+      node.deployScript(
+          SLOW_VIEW + defineView("totals", defineQuery("pages", "COUNT(*) AS n", "")));
+      HttpResponse<String> acknowledgement = node.sendEvents("pages", PAGES);
+
+      assertThat(node.awaitRows("totals", acknowledgement))
+          .extracting(row -> row.required("n").asInt())
+          .containsExactly(200);
+      assertThat(node.awaitRows("totals", node.sendEvents("pages", "{\"s\":\"b\"}")))
+          .extracting(row -> row.required("n").asInt())
+          .containsExactly(1);
+
+      String publishedTo =
+          node.getCluster().getAllWindows(0, "searches").required("published_to").asText();
+      assertThat(Instant.parse(publishedTo))
+          .isBeforeOrEqualTo(MinimumHeapNode.getArrivalTime(acknowledgement));
     }
   }
 
