@@ -19,7 +19,36 @@ Each registration now replaces a stored list whose epoch the cluster has not pas
 
 **Tests.** `RestoreTest`, whose cases failed before.
 
-**What remains.** Before the copy has served, its disks are just old ones. And later nodes that are a majority of their own voters are the original cluster. The documents say to empty them.
-`RestoreTest.laterNodesThatStartWithTheCopyDoNotUndoTheRestore` is expected to fail. The tester saw that case on real nodes, where chunks then had no copy.
-
 **Cost.** A log's summary has its last entry's time. The consensus messages have version 7, and the handshake has version 4, which also keeps out nodes of 0.4.0.
+
+## A copy that has not served
+
+The tester of the first fix saw later nodes undo a restore when all started together. The restored disks counted as lagging voters, followed the later log, and deleted the chunks that it had dropped.
+
+**Wrong guess.** We had written that such disks are just old ones. But a node becomes a voter only after a majority of the previous voters has stored its addition.
+If such a majority has no trace of the node that holds the best log, its disks were rolled back.
+
+**Fix.** `RestoreDetector` then holds back the comparison of logs on every node, and `/readyz` names both ways out. Nothing is deleted.
+If only a minority of those voters has replied, it waits 10 s for the others. One reply that knows more ends the wait at once.
+
+**Rejected.** Ignoring the later logs would need no operator. But a restored copy of two nodes among five is also two old disks, and then the later events must survive.
+
+**Tests.** `RestoreTest.laterNodesThatStartBeforeTheCopyDoNotUndoTheRestore` failed in all six cases before. On real processes, with a copy of three among five, 0.5.0 lost 128 of 128 requests of the copy.
+Now the nodes waited, and had all 200 once the later ones were stopped. A copy of two among five had all 306.
+
+**Cost.** A restart of all nodes takes 10 s longer if an outdated log is present and all its other voters stay silent. If most of them have outdated logs, it waits for one that knows more, or for the operator.
+
+## What no fix can close
+
+Each remaining case has a twin without a restore. The running nodes have the same disks and receive the same messages in both, and the promises require the later history in the twin.
+
+| Restore | Twin |
+|---|---|
+| The later nodes are enough to resume alone | The early nodes are down |
+| They resume with at most half of the copy's voters, and the others start later | One disk is old, or lags, and the other early nodes are down. Four of five voters must resume, so any wait has an end |
+| The copy has one node | That node's machine was rolled back, and must catch up |
+
+Only the operator knows the difference, and states it by emptying the later nodes. `RestoreTest.oneDiskFromBeforeTheGrowthCatchesUpWhileTheOtherEarlyNodeIsDown` passes,
+and its twin `laterNodesThatMeetOneRestoredDiskDoNotUndoTheRestore` is expected to fail. Keeping the chunks of every disk that catches up would fill the disks of ordinary restarts.
+
+One narrow case is possible but was left: the only later node was a learner when the cluster stopped, and the voters had not changed since the copy. A leader that loses power can leave the same logs, and only their times differ.

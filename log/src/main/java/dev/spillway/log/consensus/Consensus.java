@@ -41,6 +41,7 @@ public final class Consensus implements PeerListener {
   private final ClusterNetwork network;
   private final IdentityManager identities;
   private final LogComparison comparison;
+  private final RestoreDetector restoreDetector = new RestoreDetector();
   private final ClusterFile clusterFile;
   private final EarlyHeartbeats earlyHeartbeats;
   private final Map<Integer, Integer> exitedIncarnationByNodeId = new HashMap<>();
@@ -139,9 +140,9 @@ public final class Consensus implements PeerListener {
     return network.getIdentity().clusterId();
   }
 
-  /** See {@link IdentityManager#getConflict}. */
+  /** See {@link RestoreDetector#getConflict} and {@link IdentityManager#getConflict}. */
   public Optional<String> getConflict() {
-    return identities.getConflict();
+    return restoreDetector.getConflict().or(identities::getConflict);
   }
 
   /** See {@link IdentityManager#getMissingRecordReason}. */
@@ -280,7 +281,9 @@ public final class Consensus implements PeerListener {
     if (replica != null || isReceivingFeed) {
       comparison.reset();
     }
-    if (!isReceivingFeed) {
+    if (isReceivingFeed) {
+      restoreDetector.reset();
+    } else {
       // A running replica compares nothing. Its query tells restarted nodes its address.
       LogQuery query = comparison.getQuery(environment.clock().getMonotonicMillis());
       network.broadcast(PeerChannel.CONSENSUS, query.encode());
@@ -341,14 +344,17 @@ public final class Consensus implements PeerListener {
       // The round's earlier replies came from another cluster.
       comparedIdentity = network.getIdentity();
       comparison.reset();
+      restoreDetector.reset();
     }
+    boolean isAdmitted =
+        restoreDetector.admitReply(senderId, reply, environment.clock().getMonotonicMillis());
     if (replica != null && reply.log().filter(this::hasLaterOwnId).isPresent()) {
       // An old disk has followed an outdated invitation, and the group may need the later id's
       // vote.
       stopReplica();
       reloadImage();
     }
-    if (replica == null && !identities.isSuperseded()) {
+    if (isAdmitted && replica == null && !identities.isSuperseded()) {
       comparison.accept(senderId, reply).ifPresent(this::leaveRecovery);
     }
   }

@@ -3,11 +3,13 @@ package dev.spillway.simulator.log;
 import static dev.spillway.simulator.log.ClusterIdentityTest.restartAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.state.Command;
 import dev.spillway.simulator.environment.SimulatedDisk;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,25 +63,110 @@ class RestoreTest {
     cluster.assertNothingLost();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "N205: before a copy has served, its disks are just old ones",
-      withExceptions = AssertionError.class)
-  void laterNodesThatStartWithTheCopyDoNotUndoTheRestore() {
-    LogCluster cluster = new LogCluster(3, 5);
-    Map<Integer, SimulatedDisk> copies = new TreeMap<>();
-    cluster.disks.forEach((nodeId, disk) -> copies.put(nodeId, disk.copyDurableContent()));
-    IntStream.range(3, 5).forEach(cluster::start);
+  @ParameterizedTest
+  @CsvSource({"2, 3, 0", "2, 5, 1", "3, 5, 0", "3, 5, 3", "3, 7, 1", "4, 6, 0"})
+  void laterNodesThatStartBeforeTheCopyDoNotUndoTheRestore(
+      int copiedCount, int grownCount, int restartCount) {
+    LogCluster cluster = restoreStoppedCopy(copiedCount, grownCount, restartCount);
+
+    startLaterNodesFirst(cluster, grownCount, 2_000);
+
+    assertThat(cluster.time.runUntil(() -> isAnyServing(cluster), TimeUnit.SECONDS.toNanos(30)))
+        .as("a node serves")
+        .isFalse();
+    assertThat(cluster.logs.get(0).getUnreadyReason().orElseThrow())
+        .contains("seem restored from a copy");
+    IntStream.range(copiedCount, grownCount).forEach(cluster::kill);
     cluster.waitUntilReady();
-    cluster.runForMillis(5_000);
-    cluster.append(5);
-    cluster.cutAllPower();
-    cluster.disks.putAll(copies);
+    IntStream.range(copiedCount, grownCount).forEach(cluster::start);
+    cluster.waitUntilReady();
+    restartAll(cluster);
+    assertEventCount(cluster, 0);
+  }
+
+  @Test
+  void laterNodesThatStartWithTheCopyDoNotUndoTheRestore() {
+    LogCluster cluster = restoreStoppedCopy(3, 5, 0);
 
     IntStream.range(0, 5).forEach(cluster::start);
 
+    // The copy resumes at once if its nodes hear each other first.
+    cluster.runForMillis(30_000);
+    assertEventCount(cluster, 0);
+    IntStream.range(3, 5).forEach(cluster::kill);
     cluster.waitUntilReady();
-    assertThat(cluster.getAnyLog().getState().getEventCount()).as("events of the copy").isZero();
+    assertEventCount(cluster, 0);
+  }
+
+  @Test
+  void forcedRecoveryKeepsTheLaterHistoryBesideACopy() {
+    LogCluster cluster = restoreStoppedCopy(2, 5, 0);
+    startLaterNodesFirst(cluster, 5, 2_000);
+    cluster.runForMillis(15_000);
+    cluster.cutAllPower();
+
+    cluster.start(4, true);
+    IntStream.range(0, 4).forEach(cluster::start);
+
+    cluster.assertNothingLost();
+  }
+
+  @Test
+  void oneDiskFromBeforeTheGrowthCatchesUpWhileTheOtherEarlyNodeIsDown() {
+    LogCluster cluster = restoreStoppedCopy(2, 5, 0);
+
+    List.of(4, 3, 2, 0).forEach(cluster::start);
+
+    cluster.waitUntil(() -> cluster.logs.get(0).isServing());
+    assertThat(cluster.logs.get(0).getState().getEventCount()).isEqualTo(5);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "N205: one restored disk is just an old one, which must catch up",
+      withExceptions = AssertionError.class)
+  void laterNodesThatMeetOneRestoredDiskDoNotUndoTheRestore() {
+    LogCluster cluster = restoreStoppedCopy(2, 5, 0);
+
+    startLaterNodesFirst(cluster, 5, 20_000);
+
+    assertEventCount(cluster, 0);
+  }
+
+  private static boolean isAnyServing(LogCluster cluster) {
+    return cluster.logs.values().stream().anyMatch(ReplicatedLog::isServing);
+  }
+
+  private static void assertEventCount(LogCluster cluster, long expectedCount) {
+    assertThat(cluster.logs.values())
+        .allSatisfy(log -> assertThat(log.getState().getEventCount()).isEqualTo(expectedCount));
+  }
+
+  private static void startLaterNodesFirst(LogCluster cluster, int nodeCount, long intervalMillis) {
+    for (int nodeId = nodeCount - 1; nodeId >= 0; nodeId--) {
+      cluster.start(nodeId);
+      cluster.runForMillis(intervalMillis);
+    }
+  }
+
+  /** The copy has no events, and the disks of the later nodes have five. */
+  private static LogCluster restoreStoppedCopy(int copiedCount, int grownCount, int restartCount) {
+    LogCluster cluster = new LogCluster(copiedCount, 5);
+    Map<Integer, SimulatedDisk> copies = new TreeMap<>();
+    cluster.disks.forEach((nodeId, disk) -> copies.put(nodeId, disk.copyDurableContent()));
+    IntStream.range(copiedCount, grownCount).forEach(cluster::start);
+    cluster.waitUntilReady();
+    cluster.runForMillis(5_000);
+    for (int nodeId = 0; nodeId < restartCount; nodeId++) {
+      cluster.kill(nodeId);
+      cluster.start(nodeId);
+      cluster.waitUntilReady();
+    }
+    cluster.append(5);
+    cluster.cutAllPower();
+    cluster.disks.putAll(copies);
+    cluster.hostDisks.clear();
+    return cluster;
   }
 
   /** Returns the running copy, which has acknowledged batches. Its term is the lower one. */
