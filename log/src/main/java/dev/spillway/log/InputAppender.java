@@ -142,9 +142,11 @@ final class InputAppender {
     indexRefusalReason = reason;
   }
 
-  /** Rejects all later batches, so that this node's last cover unit can finish. */
-  void closeForDrain() {
-    isClosed = true;
+  /**
+   * While {@code isClosed}, rejects all batches, so that this node's last cover unit can finish.
+   */
+  void setClosedForDrain(boolean isClosed) {
+    this.isClosed = isClosed;
   }
 
   void setAdmission(Admission admission) {

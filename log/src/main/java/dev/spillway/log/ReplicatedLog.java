@@ -37,7 +37,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -57,7 +56,7 @@ public final class ReplicatedLog {
   private static final int SERVING_TIMEOUT_FACTOR = 14;
 
   /** A draining node accepts input for this long, while clients learn of its partitions' move. */
-  private static final long DRAIN_GRACE_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long DRAIN_GRACE_MILLIS = 5_000;
 
   private static final int MAX_PENDING_COMMANDS = 10_000;
 
@@ -83,7 +82,8 @@ public final class ReplicatedLog {
   private final ResultCommitter results;
   private final FeedFollower follower;
   private final AtomicLong nextProducerId;
-  private final CompletableFuture<Void> drainStart = new CompletableFuture<>();
+  private volatile boolean isHandingOverInput;
+  private long handoverStartMillis;
   private boolean wasServing;
   private volatile Optional<String> startUpUnreadyReason = Optional.of("the node is starting");
 
@@ -211,9 +211,9 @@ public final class ReplicatedLog {
     return follower.getClusterTimeMillis();
   }
 
-  /** Returns a future that completes when this node learns that it is draining. */
-  public CompletableFuture<Void> getDrainStart() {
-    return drainStart;
+  /** Returns whether this node is draining, and another can take its input. Any thread may call. */
+  public boolean isHandingOverInput() {
+    return isHandingOverInput;
   }
 
   /** Returns a future that completes when this node has been drained and removed. */
@@ -453,17 +453,19 @@ public final class ReplicatedLog {
     }
   }
 
+  /** A drain cannot be cancelled, so the input stays open while no other node could take it. */
   private void closeInputIfDraining() {
-    boolean isDraining =
-        getIncarnation() != 0
-            && getState()
-                .getMembership()
-                .findByIncarnation(getIncarnation())
-                .filter(Member::isDraining)
-                .isPresent();
-    if (isDraining && drainStart.complete(null)) {
-      environment.mainLoop().schedule(DRAIN_GRACE_NANOS, appender::closeForDrain);
+    Membership membership = getState().getMembership();
+    long nowMillis = environment.clock().getMonotonicMillis();
+    boolean wasHandingOver = isHandingOverInput;
+    isHandingOverInput =
+        membership.findByNodeId(config.nodeId()).filter(Member::isDraining).isPresent()
+            && membership.getActiveMembers().stream().anyMatch(Member::isResponsive);
+    if (!wasHandingOver) {
+      handoverStartMillis = nowMillis;
     }
+    appender.setClosedForDrain(
+        isHandingOverInput && nowMillis - handoverStartMillis >= DRAIN_GRACE_MILLIS);
   }
 
   /** Returns whether the group counts on a vote that this node cannot give. */

@@ -54,9 +54,15 @@ public final class DrainCommand extends ClientCommand {
       return Optional.of(
           data.path("message").asText() + ". See \"Lost data\" in docs/operations.md");
     }
+    JsonNode nodes = status.path("nodes");
+    if (!nodes.isEmpty()
+        && nodes.valueStream().noneMatch(node -> node.path("state").asText().equals("live"))) {
+      return Optional.of(
+          "all other nodes are down or draining. Start one that is down, or add a node");
+    }
     boolean isVoter = false;
     List<Integer> failedIds = new ArrayList<>();
-    for (JsonNode node : status.path("nodes")) {
+    for (JsonNode node : nodes) {
       if (node.path("id").asInt() == nodeId) {
         isVoter = node.path("voter").asBoolean() && !node.path("state").asText().equals("down");
       } else if (node.path("state").asText().equals("down") || node.path("disk_full").asBoolean()) {

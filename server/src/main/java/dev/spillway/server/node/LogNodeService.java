@@ -107,7 +107,9 @@ final class LogNodeService implements NodeService, LogListener {
   public Optional<String> getUnreadyReason() {
     return isStopping
         ? Optional.of("the node is shutting down")
-        : log.getUnreadyReason().or(() -> nodeUnreadyReason);
+        : log.getUnreadyReason()
+            .or(() -> nodeUnreadyReason)
+            .or(() -> Optional.of("the node is draining").filter(_ -> log.isHandingOverInput()));
   }
 
   @Override

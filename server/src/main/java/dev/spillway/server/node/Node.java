@@ -167,8 +167,6 @@ public final class Node implements AutoCloseable {
     BooleanSupplier isWarmedUp = access.read(_ -> dataflow.createWarmUpCondition()).join();
     waitUntil(() -> access.read(_ -> isWarmedUp.getAsBoolean()).join());
     service.setUnreadyReason(Optional.empty());
-    CompletableFuture.anyOf(log.getDrainStart(), log.getRemoval()).join();
-    service.setUnreadyReason(Optional.of("the node is draining"));
     log.getRemoval().join();
   }
 

@@ -29,7 +29,30 @@ class DrainingInputTest {
     assertThat(appendTo(cluster.logs.get(0)).isAcknowledged()).isTrue();
   }
 
+  @Test
+  void drainingNodesAcceptInputWhileNoOtherNodeCanTakeIt() {
+    LogCluster small = new LogCluster(3, 1);
+    ReplicatedLog draining = small.logs.get(0);
+    // The leader still counts a node as live for some seconds after its power loss.
+    small.cutPower(2);
+    for (int nodeId = 0; nodeId < 2; nodeId++) {
+      assertThat(small.await(draining.submit(new Command.Drain(nodeId)))).isTrue();
+    }
+    small.runForMillis(20_000);
+
+    assertThat(appendTo(small, draining).isAcknowledged()).isTrue();
+
+    small.start(2);
+    small.runForMillis(8_000);
+    assertThat(appendTo(small, draining).message()).contains("draining");
+    assertThat(appendTo(small, small.logs.get(2)).isAcknowledged()).isTrue();
+  }
+
   private AppendResult appendTo(ReplicatedLog log) {
+    return appendTo(cluster, log);
+  }
+
+  private static AppendResult appendTo(LogCluster cluster, ReplicatedLog log) {
     return cluster.await(
         log.append(new ProducerBatch(1, 0, ProducerKey.ANONYMOUS, 1, 0, ByteBuffer.allocate(8))));
   }
