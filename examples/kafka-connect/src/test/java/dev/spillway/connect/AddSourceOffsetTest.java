@@ -11,17 +11,16 @@ import org.junit.jupiter.api.Test;
 
 class AddSourceOffsetTest {
   private Uuid topicId = Uuid.randomUuid();
-  private long nowNanos;
-  private final AddSourceOffset transformation =
-      new AddSourceOffset(topic -> topicId, () -> nowNanos);
+  private int leaderEpoch = 3;
+  private final AddSourceOffset transformation = new AddSourceOffset();
 
   @Test
   void recordNamesItsPredecessorAlsoWhenItIsTransformedAgain() {
     transformation.apply(createRecord(5, 200));
     SourceRecord second = createRecord(8, 100);
 
-    assertThat(readPosition(transformation.apply(second))).containsExactly(6, 8, 200, 200);
-    assertThat(readPosition(transformation.apply(second))).containsExactly(6, 8, 200, 200);
+    assertThat(readPosition(transformation.apply(second))).containsExactly(6, 8, 200, 200, 3);
+    assertThat(readPosition(transformation.apply(second))).containsExactly(6, 8, 200, 200, 3);
   }
 
   @Test
@@ -33,43 +32,36 @@ class AddSourceOffsetTest {
   }
 
   @Test
-  void failsAtAReusedOffsetOfTheSameTopic() {
-    transformation.apply(createRecord(5, 100));
+  void reusedOffsetHasItsOwnEpochAndNoPredecessor() {
+    Object key = transformation.apply(createRecord(5, 100)).key();
+    leaderEpoch++;
+    SourceRecord replacing = transformation.apply(createRecord(5, 90));
 
-    assertThatThrownBy(() -> transformation.apply(createRecord(5, 200)))
-        .hasMessageContaining("truncated");
+    assertThat(replacing.key()).isEqualTo(key);
+    assertThat(readPosition(replacing)).containsExactly(0, 5, 0, 90, 4);
   }
 
   @Test
-  void failsIfItsPositionContinuesInARecreatedTopic() {
-    transformation.apply(createRecord(5, 100));
-    topicId = Uuid.randomUuid();
-    nowNanos += 2_000_000_000;
-
-    assertThatThrownBy(() -> transformation.apply(createRecord(6, 200)))
-        .hasMessageContaining("reset its offsets");
-  }
-
-  @Test
-  void refusesATopicWithoutAnId() {
-    topicId = Uuid.ZERO_UUID;
-
-    assertThatThrownBy(() -> transformation.apply(createRecord(0, 100)))
-        .hasMessageContaining("no topic id");
+  void refusesARecordOfMirrorSourceConnector() {
+    assertThatThrownBy(() -> transformation.apply(createRecord(Map.of("offset", 0L), 100)))
+        .hasMessageContaining(TopicSourceConnector.class.getName());
   }
 
   private static long[] readPosition(SourceRecord record) {
-    long[] position = new long[4];
-    ByteBuffer.wrap((byte[]) record.headers().lastWithName("offsets").value())
-        .asLongBuffer()
-        .get(position);
-    return position;
+    var header = ByteBuffer.wrap((byte[]) record.headers().lastWithName("offsets").value());
+    return new long[] {
+      header.getLong(), header.getLong(), header.getLong(), header.getLong(), header.getInt()
+    };
   }
 
-  private static SourceRecord createRecord(long offset, long timestamp) {
+  private SourceRecord createRecord(long offset, long timestamp) {
+    return createRecord(new RecordId(topicId, leaderEpoch, offset, 0).toSourceOffset(), timestamp);
+  }
+
+  private static SourceRecord createRecord(Map<String, ?> sourceOffset, long timestamp) {
     return new SourceRecord(
         Map.of("cluster", "kafka", "topic", "events", "partition", 0),
-        Map.of("offset", offset),
+        sourceOffset,
         "events",
         0,
         null,

@@ -95,7 +95,7 @@ final class ProducerHistory {
   /** Returns whether recording {@code key} may enlarge this history. */
   boolean mayGrow(ProducerKey key) {
     return rememberedCount * FIELD_COUNT < maxRingLength
-        || (sourceOffsets != null && key.getSourceRange().requiredOffset() == 0);
+        || (sourceOffsets != null && sourceOffsets.mayGrow(key.getSourceRange()));
   }
 
   long getLastUsedMillis() {

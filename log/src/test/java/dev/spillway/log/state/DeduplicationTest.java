@@ -259,9 +259,44 @@ class DeduplicationTest {
     assertThat(appendRange(new SourceRange(0, 0, 10, 0, 200)).status()).isEqualTo(Status.DUPLICATE);
   }
 
+  /** Leader epoch 2 has replaced the offsets from 6 on, with older timestamps. */
+  @Test
+  void storesTheRecordsOfAnotherLeaderEpochAtStoredOffsets() {
+    List<SourceRange> ranges =
+        List.of(
+            new SourceRange(0, 0, 10, 0, 100, 1),
+            // This batch overtakes its predecessor.
+            new SourceRange(8, 8, 12, 90, 90, 2),
+            new SourceRange(6, 6, 8, 90, 90, 2),
+            // Another election returns to the first replica.
+            new SourceRange(0, 10, 11, 0, 80, 1));
+    for (Status expected : List.of(Status.COMMITTED, Status.DUPLICATE)) {
+      assertThat(ranges).map(range -> appendRange(range).status()).containsOnly(expected);
+    }
+  }
+
+  /** As before and after an upgrade of the plugin. */
+  @Test
+  void unknownLeaderEpochMatchesEveryEpoch() {
+    assertThat(appendRange(new SourceRange(0, 0, 10, 0, 100)).status()).isEqualTo(Status.COMMITTED);
+
+    assertThat(appendRange(new SourceRange(0, 4, 20, 0, 100, 3)))
+        .isEqualTo(AppendResult.forOverlap(6));
+    assertThat(appendRange(new SourceRange(0, 4, 10, 0, 100, 3)).status())
+        .isEqualTo(Status.DUPLICATE);
+    assertThat(appendRange(new SourceRange(10, 10, 20, 100, 100, 3)).status())
+        .isEqualTo(Status.COMMITTED);
+    assertThat(appendRange(new SourceRange(30, 30, 40, 100, 100, 4)).status())
+        .isEqualTo(Status.SEQUENCE_GAP);
+    assertThat(appendRange(new SourceRange(10, 10, 30, 100, 100)))
+        .isEqualTo(AppendResult.forOverlap(10));
+    assertThat(appendRange(new SourceRange(10, 10, 20, 100, 100)).status())
+        .isEqualTo(Status.DUPLICATE);
+  }
+
   @Test
   @ExpectedToFail(
-      value = "N220: a reused source offset with an older timestamp counts as stored",
+      value = "N220: a reused source offset and epoch with an older timestamp count as stored",
       withExceptions = AssertionError.class)
   void storesOlderRecordsAtTheOffsetsOfATruncatedSource() {
     ProducerKey lost = ProducerKey.forSource(1, new SourceRange(0, 0, 1, 0, 100));

@@ -62,6 +62,19 @@ class SourceOffsetTest {
   }
 
   @Test
+  void appendsEachLeaderEpochAlone() throws IOException {
+    assertThat(
+            sendRecords(
+                addEpoch(createRecord(1, 0, 5, "a"), 1), addEpoch(createRecord(1, 0, 3, "b"), 2)))
+        .isEqualTo(Errors.NONE);
+    assertThat(cluster.appends)
+        .map(append -> append.batch().key().getSourceRange())
+        .containsExactly(new SourceRange(0, 5, 6, 0, 6, 1), new SourceRange(0, 3, 4, 0, 4, 2));
+    assertThat(sendRecords(addEpoch(createRecord(1, 0, 5, "a"), -2)))
+        .isEqualTo(Errors.INVALID_RECORD);
+  }
+
+  @Test
   void batchIsRetriedIfAnyOfItsSourcesIsRefused() throws IOException {
     cluster.sequencer =
         batch ->
@@ -99,6 +112,16 @@ class SourceOffsetTest {
           9);
       return Errors.forCode(client.receiveProduce().getFirst().errorCode());
     }
+  }
+
+  private static SimpleRecord addEpoch(SimpleRecord record, int leaderEpoch) {
+    byte[] offsets =
+        ByteBuffer.allocate(36).put(record.headers()[0].value()).putInt(leaderEpoch).array();
+    return new SimpleRecord(
+        record.timestamp(),
+        record.key(),
+        record.value(),
+        new Header[] {new RecordHeader("offsets", offsets)});
   }
 
   private static SimpleRecord createRecord(

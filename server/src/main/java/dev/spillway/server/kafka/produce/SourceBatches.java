@@ -20,10 +20,12 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 
 /**
  * Splits a batch of the Kafka Connect transformation {@code AddSourceOffset} into one per source
- * partition. That class describes the format.
+ * partition and leader epoch. That class describes the format.
  */
 final class SourceBatches {
   private static final long MARKER_TIMESTAMP = 0x5350494C4C574159L;
+
+  /** The size of a header without its leader epoch, which the plugin of release 0.5.0 omits. */
   private static final int POSITION_BYTES = 4 * Long.BYTES;
 
   private record CopiedRecord(long sourceId, SourceRange range, SimpleRecord data) {}
@@ -35,12 +37,16 @@ final class SourceBatches {
   }
 
   /**
-   * Returns one batch per source partition.
+   * Returns one batch per source partition and leader epoch.
    *
    * @throws ApiException if {@code batch} is too large or malformed
    */
   static List<ProducerBatch> splitBySource(int tableId, int partition, ProducedBatch batch) {
-    return splitBatch(tableId, partition, batch, CopiedRecord::sourceId);
+    return splitBatch(
+        tableId,
+        partition,
+        batch,
+        record -> Map.entry(record.sourceId(), record.range().leaderEpoch()));
   }
 
   /** Returns the records of one source below {@code splitOffset}, and then the others. */
@@ -78,19 +84,22 @@ final class SourceBatches {
     if (key != null
         && key.remaining() == Long.BYTES
         && value != null
-        && value.length == POSITION_BYTES) {
+        && (value.length == POSITION_BYTES || value.length == POSITION_BYTES + Integer.BYTES)) {
       ByteBuffer position = ByteBuffer.wrap(value);
       long requiredOffset = position.getLong();
       long offset = position.getLong();
       long requiredTimestamp = position.getLong();
       long maxTimestamp = position.getLong();
-      if (requiredOffset >= 0
+      int leaderEpoch = position.hasRemaining() ? position.getInt() : SourceRange.UNKNOWN_EPOCH;
+      if (leaderEpoch >= SourceRange.UNKNOWN_EPOCH
+          && requiredOffset >= 0
           && requiredOffset <= offset
           && offset < Long.MAX_VALUE
           && requiredTimestamp >= 0
           && requiredTimestamp <= maxTimestamp) {
         var range =
-            new SourceRange(requiredOffset, offset, offset + 1, requiredTimestamp, maxTimestamp);
+            new SourceRange(
+                requiredOffset, offset, offset + 1, requiredTimestamp, maxTimestamp, leaderEpoch);
         return new CopiedRecord(key.getLong(key.position()), range, data);
       }
     }
@@ -108,7 +117,8 @@ final class SourceBatches {
             first.firstOffset(),
             last.endOffset(),
             first.requiredTimestamp(),
-            last.maxTimestamp());
+            last.maxTimestamp(),
+            first.leaderEpoch());
     ByteBuffer encoded =
         MemoryRecords.withRecords(
                 Compression.zstd().level(1).build(),

@@ -25,7 +25,6 @@ import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An Apache Kafka broker feeds a table through Kafka Connect and the example's connector. */
 class KafkaConnectIT {
@@ -60,6 +59,14 @@ class KafkaConnectIT {
         EventTable.assertIds(rows, "stopped", EVENT_COUNT);
         EventTable.assertIds(rows, "killed", EVENT_COUNT);
       }
+
+      sendEvents(broker, "after");
+      try (ClientProcess _ = ClientProcess.start(directory, connectCommand, List.of())) {
+        awaitRun(cluster, "after");
+        List<JsonNode> rows = EventTable.readView(cluster);
+        List.of("stopped", "killed", "after")
+            .forEach(run -> EventTable.assertIds(rows, run, EVENT_COUNT));
+      }
     }
   }
 
@@ -88,9 +95,6 @@ class KafkaConnectIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "N222: the connector resumes a recreated topic at its saved offsets",
-      withExceptions = AssertionError.class)
   void copiesAllOfATopicThatWasCreatedAgainDuringAStop() throws Exception {
     try (PortBlock ports = PortBlock.reserve();
         ClientProcess _ = startBroker(ports.getPort(0), ports.getPort(1));
@@ -226,8 +230,6 @@ class KafkaConnectIT {
         value.converter=org.apache.kafka.connect.json.JsonConverter
         offset.storage.file.filename=%s/offsets
         offset.flush.interval.ms=3600000
-        offset.flush.timeout.ms=20000
-        task.shutdown.graceful.timeout.ms=25000
         plugin.discovery=service_load
         plugin.path=%s/examples
         """
