@@ -236,6 +236,32 @@ class GroupStateTest {
     assertThat(fetchOffsets(1).getFirst().committedOffset()).isZero();
   }
 
+  /** The view is recorded by a node that is not the coordinator, which also answers for it. */
+  @Test
+  void groupThatNeverCommitsStartsARecreatedViewAtItsFirstRowAfterItHasMoved() throws IOException {
+    cluster.startNode(1);
+    client.negotiateVersions().send(createJoin(GROUP, 10).setGroupInstanceId("instance"), 5);
+    client.receive();
+    cluster.setLive(0, false);
+    assertThat(fetchOffsets(1).getFirst().committedOffset()).isEqualTo(-1);
+    cluster.recreateView();
+
+    assertThat(fetchOffsets(1).getFirst().committedOffset()).isZero();
+  }
+
+  /** Release 0.4.0 did not store the names of a group's views. */
+  @Test
+  void groupWithOffsetsOfAnUnnamedViewStartsOnlyARecreatedViewAtItsFirstRow() throws IOException {
+    sendCommit(client, 7, "");
+    assertThat(receiveCommitError(client)).isEqualTo(Errors.NONE);
+    cluster.values.keySet().removeIf(key -> key.contains("/topic-"));
+    cluster.recreateView();
+    assertThat(fetchOffsets(1).getFirst().committedOffset()).isEqualTo(-1);
+
+    cluster.streams.initialOffset = 9;
+    assertThat(fetchOffsets(1).getFirst().committedOffset()).isEqualTo(9);
+  }
+
   /** The consumer then gets OFFSET_OUT_OF_RANGE, which auto.offset.reset=none reports. */
   @Test
   void groupOfAssignedConsumersStartsARecreatedViewAtItsFirstRowAlsoIfThatIsDeleted()

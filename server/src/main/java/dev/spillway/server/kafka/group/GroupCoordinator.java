@@ -145,6 +145,13 @@ public final class GroupCoordinator implements AutoCloseable {
         onError);
   }
 
+  /** Returns the members in a group's stored state, whichever node coordinates it. */
+  CompletableFuture<List<String>> loadMemberIds(String groupId) {
+    return store
+        .loadState(groupId)
+        .thenApplyAsync(state -> createGroup(groupId, state).listMemberIds(), executor);
+  }
+
   /** Returns the stored and loaded groups that this node coordinates. */
   CompletableFuture<List<String>> listGroupIds() {
     return store

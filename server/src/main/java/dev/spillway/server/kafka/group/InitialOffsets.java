@@ -5,13 +5,16 @@ import dev.spillway.server.kafka.group.GroupStore.CommittedOffset;
 import dev.spillway.server.kafka.group.GroupStore.ConsumedTopic;
 import dev.spillway.server.kafka.group.GroupStore.Positions;
 import dev.spillway.server.kafka.group.GroupStore.StreamPartition;
+import dev.spillway.server.kafka.metadata.MetadataCache;
 import dev.spillway.server.kafka.metadata.Topic;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 
 /**
  * Starts a group at the first row of a view if it consumed a dropped view with the same name.
@@ -21,23 +24,35 @@ import java.util.concurrent.ConcurrentHashMap;
 final class InitialOffsets {
   private final GroupStore store;
   private final ResultStreams results;
+  private final MetadataCache cache;
 
-  InitialOffsets(GroupStore store, ResultStreams results) {
+  InitialOffsets(GroupStore store, ResultStreams results, MetadataCache cache) {
+    this.cache = cache;
     this.store = store;
     this.results = results;
   }
 
   /**
    * Returns the group's committed offsets, and its initial ones in {@code topics}. Unless {@code
-   * memberIds} is empty, it first records that the group consumes {@code topics}.
+   * memberIds} is empty, it first records that the group consumes {@code topics}. A failure of that
+   * fails the result only if {@code isCoordinator}.
    */
   CompletableFuture<Map<StreamPartition, CommittedOffset>> resolveOffsets(
-      int epoch, String groupId, List<String> memberIds, List<Topic> topics) {
+      int epoch,
+      boolean isCoordinator,
+      String groupId,
+      List<String> memberIds,
+      List<Topic> topics) {
     return store
         .loadPositions(groupId)
         .thenCompose(
             positions ->
                 recordTopics(epoch, groupId, positions, memberIds, topics)
+                    .exceptionallyCompose(
+                        error ->
+                            isCoordinator
+                                ? CompletableFuture.failedFuture(error)
+                                : CompletableFuture.completedFuture(false))
                     .thenCompose(_ -> addInitialOffsets(positions, memberIds, topics)));
   }
 
@@ -59,23 +74,45 @@ final class InitialOffsets {
       Positions positions, List<String> memberIds, List<Topic> topics) {
     Map<StreamPartition, CommittedOffset> offsets = new ConcurrentHashMap<>(positions.offsets());
     List<CompletableFuture<?>> lookups = new ArrayList<>();
+    boolean hasUnnamedView = hasOffsetsOfUnnamedDroppedView(positions);
     for (Topic topic : topics) {
-      if (!hasConsumedPredecessor(positions, memberIds, topic)) {
-        continue;
-      }
-      for (int index = 0; index < topic.partitionCount(); index++) {
-        var partition = new StreamPartition(topic.id(), index);
-        if (!offsets.containsKey(partition)) {
-          lookups.add(
-              results
-                  .getInitialOffset(topic.id(), index)
-                  .thenAccept(
-                      offset -> offsets.put(partition, new CommittedOffset(offset, 0, ""))));
-        }
+      boolean isSuccessor = hasConsumedPredecessor(positions, memberIds, topic);
+      if (isSuccessor || hasUnnamedView) {
+        lookups.add(addViewOffsets(offsets, topic, isSuccessor));
       }
     }
     return CompletableFuture.allOf(lookups.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> offsets);
+  }
+
+  /** Unless {@code isSuccessor}, this adds nothing for a view that continues no dropped one. */
+  private CompletableFuture<Void> addViewOffsets(
+      Map<StreamPartition, CommittedOffset> offsets, Topic topic, boolean isSuccessor) {
+    List<CompletableFuture<Long>> lookups =
+        IntStream.range(0, topic.partitionCount())
+            .mapToObj(index -> results.getInitialOffset(topic.id(), index))
+            .toList();
+    return CompletableFuture.allOf(lookups.toArray(CompletableFuture<?>[]::new))
+        .thenRun(
+            () -> {
+              if (isSuccessor || lookups.stream().anyMatch(lookup -> lookup.join() > 0)) {
+                for (int index = 0; index < lookups.size(); index++) {
+                  offsets.putIfAbsent(
+                      new StreamPartition(topic.id(), index),
+                      new CommittedOffset(lookups.get(index).join(), 0, ""));
+                }
+              }
+            });
+  }
+
+  /** Releases up to 0.4.0 stored no names, so such a view can have had any. */
+  private boolean hasOffsetsOfUnnamedDroppedView(Positions positions) {
+    Collection<Topic> topics = cache.getMetadata().topics().values();
+    return positions.offsets().keySet().stream()
+        .map(StreamPartition::streamId)
+        .distinct()
+        .filter(id -> id > 0 && !positions.topicsById().containsKey(id))
+        .anyMatch(id -> topics.stream().noneMatch(topic -> topic.id() == id));
   }
 
   /** A group that never commits follows {@code auto.offset.reset} again after a restart. */

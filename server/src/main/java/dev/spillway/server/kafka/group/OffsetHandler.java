@@ -45,7 +45,8 @@ public final class OffsetHandler {
   public OffsetHandler(GroupCoordinator coordinator, MetadataCache cache) {
     this.coordinator = coordinator;
     this.cache = cache;
-    this.initialOffsets = new InitialOffsets(coordinator.getStore(), coordinator.getResults());
+    this.initialOffsets =
+        new InitialOffsets(coordinator.getStore(), coordinator.getResults(), cache);
   }
 
   public CompletableFuture<OffsetCommitResponseData> commitOffsets(Request request) {
@@ -120,14 +121,27 @@ public final class OffsetHandler {
     return coordinator.accessGroup(
         request.getSession(),
         body.groupId(),
-        (group, epoch) -> readOffsets(request, body, epoch, group.listMemberIds()),
+        (group, epoch) -> readOffsets(request, body, epoch, true, group.listMemberIds()),
         error -> createFetchResponse(body, Map.of(), error));
   }
 
-  /** Without members nothing is written, and the read is a barrier, so it needs no coordinator. */
+  /**
+   * The reads are barriers, and any node may record the group's views, so this needs no
+   * coordinator.
+   */
   private CompletableFuture<OffsetFetchResponseData> fetchAsAnyNode(
       Request request, OffsetFetchRequestData body) {
-    return readOffsets(request, body, 0, List.of())
+    return coordinator
+        .loadMemberIds(body.groupId())
+        .thenComposeAsync(
+            memberIds ->
+                readOffsets(
+                    request,
+                    body,
+                    cache.getMetadata().view().membership().getEpoch(),
+                    false,
+                    memberIds),
+            request.getEventLoop())
         .exceptionallyAsync(
             _ -> {
               request.disconnectAfterResponse();
@@ -137,9 +151,14 @@ public final class OffsetHandler {
   }
 
   private CompletableFuture<OffsetFetchResponseData> readOffsets(
-      Request request, OffsetFetchRequestData body, int epoch, List<String> memberIds) {
+      Request request,
+      OffsetFetchRequestData body,
+      int epoch,
+      boolean isCoordinator,
+      List<String> memberIds) {
     return initialOffsets
-        .resolveOffsets(epoch, body.groupId(), memberIds, listRequestedViews(request, body))
+        .resolveOffsets(
+            epoch, isCoordinator, body.groupId(), memberIds, listRequestedViews(request, body))
         .thenApplyAsync(
             offsets -> createFetchResponse(body, offsets, Errors.NONE), request.getEventLoop());
   }
