@@ -28,11 +28,7 @@ The client tester also stopped a task with one value of 1.5 MB. The example now 
 The client tester then broke the second version twice. Each clean restart on a transactional source adds an interval, so a limit of 32 made a reset count records twice.
 And a topic that was created again under a paused connector kept its old id. The transformation now reads the id again after 1 s, and fails if the position continues in another topic.
 
-**Open (N222).** If the topic is created again while Connect is stopped, `MirrorSourceTask` seeks to the saved offset, as it did before this change, and Spillway never receives the first records. A reset of the offsets copies exactly those.
-A transformation cannot read the saved offset. The table could refuse a new topic id that does not start at offset 0, but so does one whose first records are aborted or expired, which would then stall for good.
-
-**Open (N220).** After the source itself has lost records, new ones at stored offsets are skipped while their timestamps are not later than all stored ones: `DeduplicationTest.storesOlderRecordsAtTheOffsetsOfATruncatedSource` is expected to fail.
-The leader epoch would identify a record, but `MirrorSourceTask` does not pass it on. The fix stays, because without it every crash counts a minute twice, and Connect skips the reused offsets below its saved position anyway.
+That version still skipped records of a [recreated topic](n222-connect-skips-recreated-topic.md) and of a [truncated partition](n220-connect-skips-reused-offsets.md). Their fixes moved the checks of topic ids and offsets into a task of our own.
 
 **Tests.** `AddSourceOffsetTest` covers the labels. `KafkaConnectIT.crashRepeatsNothing` kills a real worker twice with SIGKILL, and creates the topic again. `DeduplicationTest` and `SourceOffsetTest` cover the rules and the splitting.
 
