@@ -1,6 +1,6 @@
 # N321: a group with offsets from release 0.4.0 skipped the first rows of a recreated view
 
-**Found by** the independent operator tester. A group that was stopped from the upgrade until the view had been created again read 5 of 15 rows.
+**Found by** the independent operator tester. A group that was stopped from the upgrade until the view had been created again read 5 of 15 rows. So did one that ran across the upgrade without a rebalance.
 
 **Cause.** The fix of [N130](n130-recreated-view-with-more-partitions.md) needs the names of a group's views, which older releases did not store.
 

@@ -47,6 +47,9 @@ class KafkaConnectIT {
       List<String> connectCommand = configureConnect(broker, cluster, ports.getPort(2));
 
       sendAbortedEvent(broker);
+      try (var producer = EventTable.createProducer(broker, Map.of())) {
+        producer.send(new ProducerRecord<>("heartbeats", EventTable.createEvent("other", 0))).get();
+      }
       sendEvents(broker, "stopped");
       try (ClientProcess connect = ClientProcess.start(directory, connectCommand, List.of())) {
         awaitEventCount(cluster, EVENT_COUNT);
