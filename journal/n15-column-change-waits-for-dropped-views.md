@@ -12,7 +12,7 @@
 `ViewColumns` gives it the old column indexes in the slices before the switch. Tests: `CatalogSwitchTest.newViewStartsBeforeAScheduledColumnChange`, and `CatalogModelTest`, whose views now read a column.
 
 **Limits.** A view that reads a changed column waits, since producers send that column only from the switch on: reading it earlier would give NULL, as in the attempt below.
-The switch can lie inside a window of a view that started early, which then has the old wrapper rules before it and the new ones after it, like its table.
+So does a view with the switch inside one of its windows; see [N343](n343-early-view-mixes-columns.md).
 
 **Failed attempt.** Moving the switch to the first boundary of the remaining views changed them before their acknowledged time. The tester of the fix got a total of NULL instead of 100
 from a producer that still sent the old column.

@@ -21,7 +21,8 @@ import java.util.stream.Stream;
  * of its tables, and that is a boundary of both its old and its new windows. A version that is
  * scheduled to start before that time still does. A view refers to columns by index, so a table
  * whose columns are not merely extended switches together with all of its views. A later change of
- * a view waits for that switch only if it reads a column that is not in effect yet.
+ * a view waits for that switch only if it reads a column that is not in effect yet, or if the
+ * switch would lie inside one of its windows.
  */
 final class CatalogSwitch {
   private static final Duration MAX_PERIOD = Duration.ofDays(1);
@@ -136,9 +137,9 @@ final class CatalogSwitch {
 
   private boolean canStartEarly(ViewDefinition view) {
     TableInput input = tables.get(view.tableId());
-    return entryVersion > 6
-        && input != null
-        && input.canStartEarly(view, next.findTable(view.tableId()).orElseThrow(), nowMillis);
+    return input != null
+        && input.canStartEarly(
+            view, next.findTable(view.tableId()).orElseThrow(), nowMillis, entryVersion);
   }
 
   private void updateEarlyVersions(ViewChange change, long switchMillis) {

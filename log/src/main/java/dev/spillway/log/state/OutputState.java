@@ -68,12 +68,22 @@ final class OutputState {
     /** Returns the version of {@code next}, in which an unchanged key keeps its partition. */
     Version createSuccessor(ViewDefinition next, ClusterSettings settings, int entryVersion) {
       ViewDefinition current = view.orElseThrow();
+      int nextGroupCount = settings.getResultGroupCount(next);
+      if (entryVersion > 7 && usesOnlyFirstPartition()) {
+        boolean isPinned = nextGroupCount > 1 && PartitionKeys.hasSameKeys(current, next);
+        return new Version(
+            next.tableId(),
+            next.windowMillis(),
+            nextGroupCount,
+            Optional.of(next),
+            isPinned ? PartitionKeys.FIRST_PARTITION : List.of(),
+            List.of());
+      }
       List<Integer> currentKeys =
           partitionKeys.isEmpty() && groupCount > 1
               ? PartitionKeys.listDefaultKeys(current)
               : partitionKeys;
       List<Integer> keys = PartitionKeys.translateKeys(currentKeys, current, next);
-      int nextGroupCount = settings.getResultGroupCount(next);
       List<DataType> currentTypes =
           partitionKeyTypes.isEmpty()
               ? PartitionKeys.listTypes(currentKeys, current)
@@ -89,6 +99,12 @@ final class OutputState {
           Optional.of(next),
           isDefault ? List.of() : keys,
           types);
+    }
+
+    private boolean usesOnlyFirstPartition() {
+      return partitionKeys.isEmpty()
+          ? groupCount == 1
+          : partitionKeys.equals(PartitionKeys.FIRST_PARTITION);
     }
 
     /**

@@ -11,6 +11,9 @@ import java.util.Set;
 
 /** The indexes of the group keys whose hash, in their order, selects the partition of a row. */
 final class PartitionKeys {
+  /** Stands for the keys of a version whose result groups all go to partition 0. */
+  static final List<Integer> FIRST_PARTITION = List.of(-1);
+
   private PartitionKeys() {}
 
   /** Returns the keys for which a row's partition is its result group. */
@@ -33,6 +36,10 @@ final class PartitionKeys {
       return keys.stream().map(index -> nextNames.indexOf(currentNames.get(index))).toList();
     }
     return current.groupKeys().equals(next.groupKeys()) ? keys : List.of();
+  }
+
+  static boolean hasSameKeys(ViewDefinition current, ViewDefinition next) {
+    return !current.groupKeys().isEmpty() && !translateKeys(List.of(0), current, next).isEmpty();
   }
 
   static List<DataType> listTypes(List<Integer> keys, ViewDefinition view) {

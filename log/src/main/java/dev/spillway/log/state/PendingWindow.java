@@ -117,10 +117,11 @@ public final class PendingWindow {
 
   /**
    * Returns the indexes of the group keys whose hash selects a row's partition, as in the view's
-   * earlier versions. It is empty if the partition is the row's result group.
+   * earlier versions. It is empty if the partition is the row's result group, or 0 for all rows.
    */
   public List<Integer> getPartitionKeys() {
-    return definition.version.partitionKeys();
+    List<Integer> keys = definition.version.partitionKeys();
+    return keys.equals(PartitionKeys.FIRST_PARTITION) ? List.of() : keys;
   }
 
   /** Returns the earlier types of those keys, or none if the present ones give the same hash. */

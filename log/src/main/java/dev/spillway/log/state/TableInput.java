@@ -67,16 +67,21 @@ final class TableInput {
 
   /**
    * Returns whether {@code view}, which is compiled for {@code latest}, need not wait for that
-   * definition, because the columns that it reads are in effect already.
+   * definition, because the columns that it reads are in effect already. Any column can change how
+   * a record is read, so no scheduled change may lie inside one of its windows.
    */
-  boolean canStartEarly(ViewDefinition view, TableDefinition latest, long nowMillis) {
-    Collection<TableDefinition> pending =
-        replacedDefinitions.tailMap(Math.max(lastSliceEnd, nowMillis), false).values();
-    if (pending.isEmpty()) {
+  boolean canStartEarly(
+      ViewDefinition view, TableDefinition latest, long nowMillis, int entryVersion) {
+    Map<Long, TableDefinition> pending =
+        replacedDefinitions.tailMap(Math.max(lastSliceEnd, nowMillis), false);
+    boolean splitsWindow =
+        pending.keySet().stream().anyMatch(switchMillis -> switchMillis % view.windowMillis() != 0);
+    if (entryVersion < 7 || pending.isEmpty() || (entryVersion > 7 && splitsWindow)) {
       return false;
     }
     Collection<Column> columns = ViewColumns.getUsedColumns(view, latest).values();
-    return pending.stream().allMatch(table -> Set.copyOf(table.columns()).containsAll(columns));
+    return pending.values().stream()
+        .allMatch(table -> Set.copyOf(table.columns()).containsAll(columns));
   }
 
   ViewColumns getViewColumns() {

@@ -176,7 +176,7 @@ public final class WindowTable {
         OutputState.Version version = OutputState.Version.forView(view, settings);
         TableDefinition table = catalog.findTable(view.tableId()).orElseThrow();
         TableInput input = Objects.requireNonNull(tables.get(table.id()));
-        if (entryVersion > 6 && input.canStartEarly(view, table, nowMillis)) {
+        if (input.canStartEarly(view, table, nowMillis, entryVersion)) {
           long startMillis = version.getFirstWindowStart(input.getLastSliceEnd(), nowMillis);
           outputs.put(view.id(), new OutputState(view.id(), view.name(), version, startMillis));
           input

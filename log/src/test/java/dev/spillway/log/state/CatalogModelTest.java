@@ -234,13 +234,11 @@ class CatalogModelTest {
           assertThat(columns).isEqualTo(change.table.columns());
         }
       }
-      // Only a view that started before a column change can have that change inside a window.
-      List<Column> earlier =
-          columnsByWindow.put(new ComputedWindow(part.windowStartMillis(), view), columns);
-      if (earlier != null && !earlier.equals(columns)) {
-        assertThat(earlier.subList(0, 2)).isNotEqualTo(columns.subList(0, 2));
-        assertThat(part.windowStartMillis()).isLessThan(change.columnSwitchMillis);
-      }
+      assertThat(columns)
+          .as("the columns of the window's first slice")
+          .isEqualTo(
+              columnsByWindow.computeIfAbsent(
+                  new ComputedWindow(part.windowStartMillis(), view), _ -> columns));
     }
   }
 

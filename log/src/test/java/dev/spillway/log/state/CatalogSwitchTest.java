@@ -10,6 +10,7 @@ import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TopK;
 import dev.spillway.engine.plan.ViewDefinition;
@@ -244,6 +245,56 @@ class CatalogSwitchTest {
     sequencer.setViews(createView(VIEW_ID, 1_000), createView(5, 1_000));
 
     assertThat(windows.findDefinitionStart(5)).contains(START + 1_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8, 4000", "7, 2000"})
+  void viewWaitsForAColumnChangeInsideOneOfItsWindows(int entryVersion, long offsetMillis) {
+    sequencer.entryVersion = entryVersion;
+    scheduleColumnChange();
+
+    sequencer.setViews(createView(VIEW_ID, 1_000), createView(5, 2_000));
+
+    assertThat(windows.findDefinitionStart(5)).contains(START + offsetMillis);
+  }
+
+  @Test
+  void keysThatATopKIntroducedStayInTheFirstPartition() {
+    sequencer.setViews(defineView(4, TABLE_ID, 1_000, "", true));
+    Expression otherKey = new Expression.ColumnReference(DataType.STRING, 1);
+    ViewDefinition keyed = withKey(otherKey, Optional.empty());
+    TopK topK = new TopK(List.of(), List.of(), 10, Expression.Literal.TRUE);
+    for (ViewDefinition view :
+        List.of(withKey(otherKey, Optional.of(topK)), keyed, keyed.withIdentity(4, "edited"))) {
+      sequencer.advanceTo(sequencer.timeMillis + 1_000);
+      sequencer.setViews(view);
+    }
+    sequencer.append(ANONYMOUS, 7, 0);
+    sequencer.advanceTo(START + 4_000);
+
+    commitClosedWindows();
+
+    assertThat(sequencer.getPublished(4).getLast().parts())
+        .extracting(PublishedWindows.Part::getRowCount)
+        .containsExactly(2L, 0L);
+  }
+
+  private static ViewDefinition withKey(Expression key, Optional<TopK> topK) {
+    Expression always = Expression.Literal.TRUE;
+    Expression output = new Expression.GroupKeyReference(key.type(), 0);
+    return new ViewDefinition(
+        4,
+        defineView(4, TABLE_ID, 1_000, "", true).name(),
+        "",
+        TABLE_ID,
+        1_000,
+        Optional.empty(),
+        always,
+        List.of(key),
+        List.of(),
+        always,
+        topK,
+        List.of(new NamedExpression("other_key", output)));
   }
 
   @Test
