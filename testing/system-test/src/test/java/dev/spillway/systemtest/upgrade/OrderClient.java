@@ -23,6 +23,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -152,13 +153,29 @@ final class OrderClient {
 
   /** Returns the rows that {@code stream} has now, by partition and offset. */
   List<Row> readRows(String stream) {
+    return readRows(stream, partition -> Long.MAX_VALUE);
+  }
+
+  /**
+   * Returns the rows of {@code stream} at least up to the last of {@code expected} in each
+   * partition, or up to its end if that comes first. The receipts go on with one for each window
+   * since the archive was written, so their number grows with its age.
+   */
+  List<Row> readRowsThrough(String stream, List<Row> expected) {
+    Map<Integer, Long> endOffsets =
+        expected.stream().collect(Collectors.toMap(Row::partition, r -> r.offset() + 1, Math::max));
+    return readRows(stream, partition -> endOffsets.getOrDefault(partition, 0L));
+  }
+
+  private List<Row> readRows(String stream, IntToLongFunction maxEndOffset) {
     try (var consumer = createConsumer()) {
       List<TopicPartition> partitions =
           consumer.partitionsFor(stream).stream()
               .map(info -> new TopicPartition(stream, info.partition()))
               .toList();
       consumer.assign(partitions);
-      Map<TopicPartition, Long> endOffsets = consumer.endOffsets(partitions);
+      Map<TopicPartition, Long> endOffsets = new HashMap<>(consumer.endOffsets(partitions));
+      endOffsets.replaceAll((p, end) -> Math.min(end, maxEndOffset.applyAsLong(p.partition())));
       List<Row> rows = new ArrayList<>();
       await("the end of " + stream)
           .atMost(LocalCluster.TIMEOUT)

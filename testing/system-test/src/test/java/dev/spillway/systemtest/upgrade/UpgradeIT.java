@@ -126,7 +126,8 @@ class UpgradeIT {
     recording
         .rows()
         .forEach(
-            (stream, rows) -> assertThat(client.readRows(stream)).as(stream).containsAll(rows));
+            (stream, rows) ->
+                assertThat(client.readRowsThrough(stream, rows)).as(stream).containsAll(rows));
     for (Acknowledgement expected : recording.acknowledgements()) {
       assertThat(client.sendOrder(expected.protocol(), expected.sequence()))
           .as("the answer to a retry")
