@@ -44,4 +44,6 @@ The directories that a2f426a left in the two original scripts were started with 
 
 **Rejected.** Memory-mapped buffers worked in one run, but needed file I/O in `codec`. One pass over the input for each key range repeats every UDF call. Key groups alone are too coarse: a single node has one.
 
-**Open.** The rows that a top-k keeps go to the ranking merge as one message, and are ordered by a partition key that the runs are not sorted by. They must fit the heap: `topKIsPublishedWithAHeapSmallerThanItsRows`. So must dead letters, which are compressed.
+**Open.** The rows that a top-k keeps go to the ranking merge as one message, and are ordered by a partition key that the runs are not sorted by. They must fit the heap: `topKIsPublishedWithAHeapSmallerThanItsRows`. So must dead letters, which are compressed: [N361](n361-dead-letters-above-heap.md).
+
+**Damaged files.** `SpillTest.damagedFilesChangeNoResult` flips bits in the files and makes them unreadable. It fails without the checksum, and if a lost block is skipped.

@@ -21,6 +21,7 @@ Otherwise it counts with the tree's CPU time, divided among the threads that can
 A second version passed these tests but failed the tester's script: in 63 s of starvation, the sampling's own CPU time and 6 s of the call's exceeded the timeout. The CPU time of the sampler and the compilers is now subtracted.
 
 **Test.** `WorkerProcessTest.doesNotBlameARecordForTheWaitForACore` has one thread, 16 threads, a pool, a child and many short children. `reportsUserCodeThatEndsIt` and `reportsAHangInMoreThreadsThanCores` have the corresponding hangs.
+On one core with three busy processes, the tester's record is a dead letter in 0.5.0 and is counted now.
 
 **Cost.** A call that waits over 100 ms costs a read of three small files per thread every 100 ms. A hang on a loaded host is reported later, and a call that waits for a dead disk waits until it returns.
 

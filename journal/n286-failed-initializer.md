@@ -27,6 +27,9 @@ The host's errors are recognized by their English text.
 **Fix.** `FailedClass` finds that out without ending the executor. At each failing call it checks whether a missing file that the first failure named exists now. For any other cause, `InitializerProbe` initializes the class in a temporary JVM.
 Only a success ends the executor, and its task then runs again without evidence against any record. A class that no probe has seen failing might fail only inside executors, so that case ends one executor per host and minute.
 
+The independent reviewer found that a warm-up's successful calls restarted the 60 s, and that a real success in another view did not. `ExecutorUdfLoader` now notes real successes by function:
+`UdfLoadingTest.onlyASuccessOnRealInputPostponesTheRetryOfAnInitializer`.
+
 **Rejected.** A probe in a second class loader takes milliseconds, but cannot load a native library again, doubles the models in the heap, and leaks whatever the initializer registers or starts.
 Restarts with a backoff reload all models for a lasting defect, and need state across executors.
 

@@ -79,6 +79,9 @@ public final class FaultyFunctions {
     if (action.equals("initialize-with-bug")) {
       return InvalidModel.IS_LOADED;
     }
+    if (action.equals("load-library")) {
+      loadLibrary();
+    }
     if (action.equals("read-model")) {
       return FileModel.IS_LOADED;
     }
@@ -103,6 +106,12 @@ public final class FaultyFunctions {
     } catch (Throwable e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  /** Loads a JNI library of the JDK that no executor uses. */
+  @SuppressWarnings("restricted")
+  private static void loadLibrary() {
+    System.load(System.getProperty("java.home") + "/lib/" + System.mapLibraryName("prefs"));
   }
 
   /** Imitates a library whose shutdown hook closes the resource that a call is using. */

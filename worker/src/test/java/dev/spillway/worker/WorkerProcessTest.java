@@ -13,6 +13,7 @@ import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.sql.SqlPlanner;
 import dev.spillway.transport.security.ClusterSecret;
 import dev.spillway.worker.FakeNode.Peer;
+import dev.spillway.worker.jar.JarCache;
 import dev.spillway.worker.process.ResidentExecutors;
 import dev.spillway.worker.process.WorkerCommand;
 import dev.spillway.worker.protocol.ExecutorRole;
@@ -440,6 +441,54 @@ class WorkerProcessTest {
     assertThat(Partials.hasDeadLetters(result.partial())).isFalse();
   }
 
+  @Test
+  void twoVersionsOfAFunctionLoadTheSameNativeLibrary() throws Exception {
+    Peer worker = startReadyWorker();
+
+    for (TablePlan plan : List.of(PLAN, compilePlanWithOtherJars())) {
+      replacePlan(worker, plan);
+      sendTask(worker, 1, UNREACHABLE_TIMEOUT_MILLIS, false, "load-library");
+
+      assertThat(worker.receiveWorkerMessage())
+          .isInstanceOfSatisfying(
+              TaskCompleted.class,
+              result -> assertThat(Partials.hasDeadLetters(result.partial())).isFalse());
+    }
+  }
+
+  /** A poison mark applies to every call with the id of the one that failed. */
+  @Test
+  void twoVersionsOfAFunctionHaveDifferentCallIds() throws Exception {
+    Peer worker = startReadyWorker();
+    List<Integer> callIds = new ArrayList<>();
+
+    for (TablePlan plan : List.of(PLAN, PLAN, compilePlanWithOtherJars())) {
+      replacePlan(worker, plan);
+      sendTask(worker, 1, UNREACHABLE_TIMEOUT_MILLIS, true, "a");
+      while (worker.receiveWorkerMessage() instanceof WorkerMessage.TaskStarted stage) {
+        if (stage.callId() != 0) {
+          callIds.add(stage.callId());
+        }
+      }
+    }
+
+    assertThat(callIds).hasSize(3);
+    assertThat(callIds.get(1)).isEqualTo(callIds.get(0)).isNotEqualTo(callIds.get(2));
+  }
+
+  private TablePlan compilePlanWithOtherJars() throws IOException {
+    Path otherJar = Files.writeString(directory.resolve("other.jar"), "");
+    List<String> hashes =
+        JarCache.createIn(directory).importJars(List.of(directory.resolve("udfs.jar"), otherJar));
+    var planner = new SqlPlanner(_ -> FaultyFunctions.class.getClassLoader(), () -> hashes);
+    return compilePlan("perform", "perform(command)", planner);
+  }
+
+  private static void replacePlan(Peer worker, TablePlan plan) throws InterruptedException {
+    worker.connection.send(new RouterMessage.LoadPlan(1, 0, plan).encode());
+    assertThat(worker.receiveWorkerMessage()).isInstanceOf(WorkerMessage.PlanReady.class);
+  }
+
   private static WorkerMessage receiveOutcome(Peer worker) throws Exception {
     WorkerMessage message = worker.receiveWorkerMessage();
     return message instanceof WorkerMessage.TaskStarted ? receiveOutcome(worker) : message;
@@ -484,6 +533,11 @@ class WorkerProcessTest {
   }
 
   private static TablePlan compilePlan(String methodName, String condition) {
+    return compilePlan(
+        methodName, condition, new SqlPlanner(FaultyFunctions.class.getClassLoader()));
+  }
+
+  private static TablePlan compilePlan(String methodName, String condition, SqlPlanner planner) {
     String script =
         """
         CREATE TABLE events (command STRING, arrival AS PROCTIME());
@@ -493,8 +547,7 @@ class WorkerProcessTest {
         WHERE %s GROUP BY window_start, window_end;
         """
             .formatted(methodName, condition);
-    Catalog catalog =
-        new SqlPlanner(FaultyFunctions.class.getClassLoader()).apply(Catalog.EMPTY, script);
+    Catalog catalog = planner.apply(Catalog.EMPTY, script);
     return catalog.getTablePlan(catalog.tables().getFirst());
   }
 

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -26,6 +27,7 @@ final class ScanPlanner {
   private static final long SEPARATION_MILLIS = 5000;
 
   private final Clock clock;
+  private final IntPredicate needsSeparateScans;
   private final Map<Integer, Long> separationEndByTableId = new HashMap<>();
 
   /**
@@ -37,7 +39,13 @@ final class ScanPlanner {
   record Scan(TablePlan plan, Set<Integer> outputIds, Set<Integer> expensiveViewIds) {}
 
   ScanPlanner(Clock clock) {
+    this(clock, _ -> false);
+  }
+
+  /** A table is also separated for as long as {@code needsSeparateScans} accepts its id. */
+  ScanPlanner(Clock clock, IntPredicate needsSeparateScans) {
     this.clock = clock;
+    this.needsSeparateScans = needsSeparateScans;
   }
 
   void separate(int tableId) {
@@ -46,7 +54,7 @@ final class ScanPlanner {
 
   boolean isSeparated(int tableId) {
     separationEndByTableId.values().removeIf(endMillis -> endMillis <= clock.getMonotonicMillis());
-    return separationEndByTableId.containsKey(tableId);
+    return separationEndByTableId.containsKey(tableId) || needsSeparateScans.test(tableId);
   }
 
   /**

@@ -162,6 +162,9 @@ final class Dispatcher {
     if (PoisonIsolator.isHeapExhaustion(reason)) {
       RoutedPlan plan = executor.attempts.getFirst().task.ledger.plan;
       assignments.recordHeapExhaustion(executor, plan, clock.getMonotonicNanos());
+      if (executor.isResident) {
+        reservations.separations.recordHeapExhaustion(executor, plan);
+      }
     }
     boolean isCurrent = true;
     for (Attempt attempt : executor.attempts) {

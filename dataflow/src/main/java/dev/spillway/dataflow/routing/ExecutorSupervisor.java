@@ -151,6 +151,7 @@ final class ExecutorSupervisor {
         || plan.isSlow()
         || isWarm
         || isNeededNow
+        || (plan.callsUdf && dispatcher.reservations.separations.hasSeparatedTable())
         || !dispatcher.assignments.isAllowed(executor, plan)
         || (executor.isResident && plans.canDelayOtherTable(plan))) {
       return 0;

@@ -48,6 +48,12 @@ final class RemoteExecutor {
   /** The tables for which it has finished a slow UDF call, which may have loaded a model. */
   final Set<Integer> initializedTableIds = new HashSet<>();
 
+  /** The {@link IsolationGroup#udfIndex} of each plan whose UDFs it may have called. */
+  final Set<Integer> udfIndexes = new HashSet<>();
+
+  /** The tables of those plans. */
+  final Set<Integer> udfTableIds = new HashSet<>();
+
   /** A retiring executor gets no more tasks. */
   boolean isRetiring;
 
@@ -273,6 +279,9 @@ final class RemoteExecutor {
 
   void sendPlan(RoutedPlan plan, int warmUpMillis, long nowNanos) {
     startWork(new RouterMessage.LoadPlan(plan.id, warmUpMillis, plan.plan), nowNanos);
+    if (warmUpMillis > 0) {
+      recordUdfUse(plan);
+    }
     sentPlans.add(plan);
     loadingPlans.add(plan);
   }
@@ -303,7 +312,15 @@ final class RemoteExecutor {
 
   void sendAttempt(Attempt attempt, RouterMessage.RunTask message, long nowNanos) {
     startWork(message, nowNanos);
+    recordUdfUse(attempt.task.ledger.plan);
     attempts.add(attempt);
+  }
+
+  private void recordUdfUse(RoutedPlan plan) {
+    if (plan.callsUdf) {
+      udfTableIds.add(plan.getTableId());
+      udfIndexes.add(plan.isolationGroup.udfIndex());
+    }
   }
 
   /** Returns the running attempt, which must be one of {@code taskId}. */

@@ -7,7 +7,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -19,6 +21,8 @@ import java.util.stream.IntStream;
 final class ResidentReservations {
   /** Bounds the number of processes. Further tables with UDFs share the groups. */
   private static final int MAX_UDF_GROUP_COUNT = 8;
+
+  final UdfSeparations separations = new UdfSeparations();
 
   private final ExecutorPool pool;
   private final Set<IsolationGroup> groups = new LinkedHashSet<>();
@@ -48,6 +52,11 @@ final class ResidentReservations {
     for (IsolationGroup group : groups) {
       reserveResident(group, resident -> resident.hasAttempt(group::equals));
     }
+    for (IsolationGroup group : groups) {
+      if (UdfSeparations.isSeparated(group)) {
+        reserveResident(group, resident -> resident.udfIndexes.contains(group.udfIndex()));
+      }
+    }
     for (RoutedPlan plan : plans) {
       reserveResident(plan.isolationGroup, _ -> plan.hasInput());
     }
@@ -60,6 +69,7 @@ final class ResidentReservations {
    * turn.
    */
   void retireSurplusResident(int configuredCount) {
+    replaceUnusableResident(configuredCount);
     int residentCount = 0;
     RemoteExecutor unreserved = null;
     for (RemoteExecutor executor : pool.getExecutors()) {
@@ -76,6 +86,24 @@ final class ResidentReservations {
     }
   }
 
+  /** A separated group needs a new process if all free ones hold the models of other groups. */
+  private void replaceUnusableResident(int configuredCount) {
+    if (groups.stream()
+        .noneMatch(
+            group -> UdfSeparations.isSeparated(group) && !residentsByGroup.containsKey(group))) {
+      return;
+    }
+    List<RemoteExecutor> residents =
+        pool.getExecutors().stream().filter(executor -> executor.isResident).toList();
+    if (residents.size() >= configuredCount + getSpareCount()
+        && residents.stream().noneMatch(resident -> resident.isRetiring)) {
+      residents.stream()
+          .filter(resident -> !residentsByGroup.containsValue(resident) && resident.isIdle())
+          .findFirst()
+          .ifPresent(resident -> resident.isRetiring = true);
+    }
+  }
+
   /** Returns whether a task of {@code plan} may go to {@code executor}. */
   boolean isAllowed(RemoteExecutor executor, RoutedPlan plan, long nowNanos) {
     if (!executor.isResident || groups.size() <= 1) {
@@ -85,6 +113,9 @@ final class ResidentReservations {
     RemoteExecutor reserved = residentsByGroup.get(group);
     if (executor.equals(reserved)) {
       return true;
+    }
+    if (UdfSeparations.isSeparated(group)) {
+      return false;
     }
     boolean isUnclaimed =
         residentsByGroup.size() == groups.size() && !residentsByGroup.containsValue(executor);
@@ -113,7 +144,12 @@ final class ResidentReservations {
     for (RoutedPlan plan : plans) {
       boolean usesTableGroup = plan.callsUdf || sharesOneGroup;
       int udfIndex = usesTableGroup ? udfIndexByTableId.getOrDefault(plan.getTableId(), 0) : 0;
-      plan.isolationGroup = new IsolationGroup(udfIndex, plan.isSlow());
+      OptionalInt separatedIndex = separations.findIndex(plan);
+      // A second executor for a slow plan would load the large model again.
+      plan.isolationGroup =
+          separatedIndex.isPresent()
+              ? new IsolationGroup(separatedIndex.getAsInt(), false)
+              : new IsolationGroup(udfIndex, plan.isSlow());
       groups.add(plan.isolationGroup);
     }
   }
@@ -139,7 +175,11 @@ final class ResidentReservations {
   }
 
   private static boolean canReserve(RemoteExecutor executor, IsolationGroup group) {
-    return executor.isResident && !executor.isRetiring && !isOccupiedByOtherGroup(executor, group);
+    return executor.isResident
+        && !executor.isRetiring
+        && !isOccupiedByOtherGroup(executor, group)
+        && (!UdfSeparations.isSeparated(group)
+            || executor.udfIndexes.stream().allMatch(index -> index == group.udfIndex()));
   }
 
   private static boolean isOccupiedByOtherGroup(RemoteExecutor executor, IsolationGroup group) {

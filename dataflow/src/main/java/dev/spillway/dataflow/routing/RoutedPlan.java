@@ -4,8 +4,12 @@ import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
 import static dev.spillway.dataflow.routing.Nanos.SECOND;
 
 import dev.spillway.engine.PartialValidator;
+import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.PlanSize;
 import dev.spillway.engine.plan.TablePlan;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** A plan with its measured cost and its current use on this node. */
 final class RoutedPlan {
@@ -32,6 +36,10 @@ final class RoutedPlan {
   final TablePlan plan;
   final int encodedBytes;
   final boolean callsUdf;
+
+  /** The distinct sets of functions that a view calls, without the empty one. */
+  final List<Set<FunctionDefinition>> functionSets;
+
   final PartialValidator validator;
   int openJobCount;
   IsolationGroup isolationGroup = new IsolationGroup(0, false);
@@ -69,6 +77,12 @@ final class RoutedPlan {
     this.id = id;
     this.plan = plan;
     callsUdf = plan.callsUdf();
+    functionSets =
+        plan.views().stream()
+            .map(view -> view.listFunctions().collect(Collectors.toSet()))
+            .filter(functions -> !functions.isEmpty())
+            .distinct()
+            .toList();
     encodedBytes = PlanSize.measureEncoding(plan::writeTo);
     validator = new PartialValidator(plan);
   }

@@ -166,6 +166,11 @@ public final class Router implements JobRunner {
     return plans.isSlow(plan);
   }
 
+  @Override
+  public boolean needsSeparateScans(int tableId) {
+    return dispatcher.reservations.separations.isSeparated(tableId);
+  }
+
   private void tick() {
     long nowNanos = clock.getMonotonicNanos();
     long elapsedNanos = nowNanos - lastTickNanos;
@@ -180,6 +185,7 @@ public final class Router implements JobRunner {
     }
     supervisor.checkExecutors(elapsedNanos);
     monitor.update(dispatcher.reservations, elapsedNanos, nowNanos);
+    dispatcher.reservations.separations.updateSeparations(plans.getPlans(), nowNanos);
     dispatcher.reservations.updateReservations(plans.getPlans());
     dispatcher.assignments.updateAssignments(plans.getPlans(), nowNanos);
     residents.setSpareCount(dispatcher.reservations.getSpareCount());

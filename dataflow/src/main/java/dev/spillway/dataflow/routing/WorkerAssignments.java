@@ -22,12 +22,16 @@ final class WorkerAssignments {
   /** A worker is replaced if another group has this multiple of its group's demand per worker. */
   private static final double IMBALANCE_FACTOR = 4;
 
-  /** The group of the tables that are not separated. Each other group has its table's id. */
+  /**
+   * The group of the tables that are not separated. Each other group has its table's id, or its
+   * index in {@link UdfSeparations}.
+   */
   private static final int SHARED_GROUP = 0;
 
   private final ExecutorPool pool;
   private final Map<Integer, Long> expiryNanosByTableId = new HashMap<>();
   private final Map<RemoteExecutor, Integer> groupsByWorker = new LinkedHashMap<>();
+  private boolean isActive;
 
   WorkerAssignments(ExecutorPool pool) {
     this.pool = pool;
@@ -44,7 +48,7 @@ final class WorkerAssignments {
 
   /** Returns whether {@code executor} may call the UDFs of {@code plan}, also in a warm-up. */
   boolean isAllowed(RemoteExecutor executor, RoutedPlan plan) {
-    if (executor.isResident || !plan.callsUdf || expiryNanosByTableId.isEmpty()) {
+    if (executor.isResident || !plan.callsUdf || !isActive) {
       return true;
     }
     return executor.role == ExecutorRole.BORROWED
@@ -60,14 +64,19 @@ final class WorkerAssignments {
   /** Divides the workers among the groups by their demand. */
   void updateAssignments(Collection<RoutedPlan> plans, long nowNanos) {
     expiryNanosByTableId.values().removeIf(expiryNanos -> nowNanos - expiryNanos > 0);
-    if (expiryNanosByTableId.isEmpty()
-        || plans.stream()
+    if (!expiryNanosByTableId.isEmpty()
+        && plans.stream()
                 .filter(plan -> plan.callsUdf)
                 .map(RoutedPlan::getTableId)
                 .distinct()
                 .count()
             < 2) {
       expiryNanosByTableId.clear();
+    }
+    isActive =
+        !expiryNanosByTableId.isEmpty()
+            || plans.stream().anyMatch(plan -> UdfSeparations.isSeparated(plan.isolationGroup));
+    if (!isActive) {
       groupsByWorker.clear();
       return;
     }
@@ -112,6 +121,9 @@ final class WorkerAssignments {
   }
 
   private int getGroup(RoutedPlan plan) {
+    if (UdfSeparations.isSeparated(plan.isolationGroup)) {
+      return plan.isolationGroup.udfIndex();
+    }
     return expiryNanosByTableId.containsKey(plan.getTableId()) ? plan.getTableId() : SHARED_GROUP;
   }
 }

@@ -4,6 +4,9 @@ import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
 
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.batch.BatchRange;
+import dev.spillway.engine.plan.FunctionDefinition;
+import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.transport.Connection;
 import dev.spillway.transport.ConnectionListener;
 import dev.spillway.transport.WorkerIdentity;
@@ -22,7 +25,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +60,8 @@ final class FakeExecutor implements Connection {
   private final WorkerLease lease = new WorkerLease();
   private final Connection thisRouter = new LeaseConnection(true);
   private final Set<Integer> otherPlanIds = new HashSet<>();
-  private final Map<Integer, Integer> udfTableIdByPlanId = new HashMap<>();
+  private final Map<Integer, TablePlan> plansById = new HashMap<>();
+  private final Set<FunctionDefinition> calledFunctions = new HashSet<>();
   private @Nullable RunTask runningTask;
   private boolean isAlive = true;
   private boolean isPaused;
@@ -141,9 +144,7 @@ final class FakeExecutor implements Connection {
       otherPlanIds.add(request.planId());
     }
     boolean isWarmingUp = request.warmUpMillis() > 0;
-    if (request.plan().callsUdf()) {
-      udfTableIdByPlanId.put(request.planId(), request.plan().table().id());
-    }
+    plansById.put(request.planId(), request.plan());
     replyAfter(
         (50 + request.warmUpMillis()) * MILLISECOND,
         isWarmingUp
@@ -161,8 +162,16 @@ final class FakeExecutor implements Connection {
     if (task.isIsolated()) {
       reply(new WorkerMessage.TaskStarted(task.taskId(), fixture.poisonViewId, 0));
     }
-    Optional.ofNullable(udfTableIdByPlanId.get(task.planId())).ifPresent(modelTableIds::add);
-    if (!isResident && modelTableIds.size() > fixture.maxModelCount) {
+    for (ViewDefinition view : plansById.get(task.planId()).views()) {
+      view.listFunctions()
+          .forEach(
+              function -> {
+                calledFunctions.add(function);
+                modelTableIds.add(view.tableId());
+              });
+    }
+    if (calledFunctions.size() > fixture.maxVersionCount
+        || (!isResident && modelTableIds.size() > fixture.maxModelCount)) {
       fail(task, Poison.OUT_OF_MEMORY);
       return;
     }

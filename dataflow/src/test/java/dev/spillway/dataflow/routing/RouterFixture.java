@@ -65,6 +65,9 @@ final class RouterFixture implements ResidentControl {
   /** The number of tables whose UDFs fit the heap of a worker. */
   int maxModelCount = Integer.MAX_VALUE;
 
+  /** The number of versions of a UDF that fit the heap of any executor. */
+  int maxVersionCount = Integer.MAX_VALUE;
+
   /** The cost of decompressing a batch for a part of its records. */
   long rereadNanos;
 

@@ -276,7 +276,11 @@ class SlowPlanTest {
   }
 
   private static TablePlan createUdfPlan(int tableId, String viewName) {
-    var function = new FunctionDefinition("is_open", "Shops", "isOpen", List.of());
+    return createUdfPlan(
+        tableId, viewName, new FunctionDefinition("is_open", "Shops", "isOpen", List.of()));
+  }
+
+  static TablePlan createUdfPlan(int tableId, String viewName, FunctionDefinition function) {
     var filter = new Expression.UdfCall(DataType.BOOLEAN, function, List.of());
     var view =
         new ViewDefinition(

@@ -27,7 +27,6 @@ final class UdfInvoker implements RowFunction {
   private final @Nullable Object[] argumentValues;
   private final ValueVector result;
   private final EvaluationProgress progress;
-  private boolean hasSucceeded;
 
   UdfInvoker(
       FunctionDefinition function,
@@ -76,16 +75,17 @@ final class UdfInvoker implements RowFunction {
       argumentValues[index] = isNull ? null : getJavaValue(arguments[index], row);
     }
     Object value = invokeMethod();
-    hasSucceeded = true;
+    udfs.reportSuccess(function);
     if (value instanceof Instant instant) {
       value = getEpochMillis(instant);
     }
     result.setObject(row, value);
   }
 
-  /** Hashes the function and its arguments to an id below those of all outputs. */
+  /** Hashes the function's version and its arguments to an id below those of all outputs. */
   private int computeCallId() {
-    WireWriter writer = new WireWriter().writeString(name);
+    WireWriter writer = new WireWriter();
+    function.writeTo(writer);
     for (Object value : argumentValues) {
       writer.writeBoolean(value == null).writeString(String.valueOf(value));
     }
@@ -106,8 +106,7 @@ final class UdfInvoker implements RowFunction {
       if (cause instanceof OutOfMemoryError error) {
         throw error;
       }
-      udfs.reportFailure(function, e instanceof LinkageError ? e : cause, hasSucceeded);
-      hasSucceeded = false;
+      udfs.reportFailure(function, e instanceof LinkageError ? e : cause);
       throw new DataException("function " + name + " threw " + cause);
     } catch (IllegalAccessException e) {
       throw new IllegalStateException("function " + name + " is not public", e);

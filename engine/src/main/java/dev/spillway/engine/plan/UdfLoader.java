@@ -12,9 +12,9 @@ public interface UdfLoader {
   /** Called after each call, on its thread. */
   default void finishCall() {}
 
-  /**
-   * Called for each call that throws {@code cause}. It throws if the record is not at fault. {@code
-   * hasSucceeded} tells whether a call has returned since the previous failure.
-   */
-  default void reportFailure(FunctionDefinition function, Throwable cause, boolean hasSucceeded) {}
+  /** Called for each call that returns. */
+  default void reportSuccess(FunctionDefinition function) {}
+
+  /** Called for each call that throws {@code cause}. It throws if the record is not at fault. */
+  default void reportFailure(FunctionDefinition function, Throwable cause) {}
 }

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * Loads functions in an executor process, on its task thread.
@@ -33,13 +34,19 @@ public final class ExecutorUdfLoader implements UdfLoader {
   private final Map<List<String>, WeakReference<ClassLoader>> loaders = new HashMap<>();
 
   private final Set<FunctionDefinition> failedFunctions = new HashSet<>();
-  private final InitializerFailures initializerFailures = new InitializerFailures(System::nanoTime);
+  private final InitializerFailures initializerFailures;
   private final Map<ClassKey, FailedClass> failedClasses = new HashMap<>();
 
   private record ClassKey(List<Path> jars, String name) {}
 
   /** Failures are logged only while {@code isInputReal}, since warm-up input is synthetic. */
   public ExecutorUdfLoader(JarDownloader downloader, BooleanSupplier isInputReal) {
+    this(downloader, isInputReal, System::nanoTime);
+  }
+
+  ExecutorUdfLoader(
+      JarDownloader downloader, BooleanSupplier isInputReal, LongSupplier monotonicNanos) {
+    initializerFailures = new InitializerFailures(monotonicNanos);
     this.isInputReal = isInputReal;
     this.downloader = downloader;
     String hashes = System.getProperty(CONFIGURED_JARS_PROPERTY, "");
@@ -59,6 +66,7 @@ public final class ExecutorUdfLoader implements UdfLoader {
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
+      NativeLibraryCopies.install(loader, downloader.cache().directory());
       loaders.put(hashes, new WeakReference<>(loader));
     }
     return loader;
@@ -89,10 +97,17 @@ public final class ExecutorUdfLoader implements UdfLoader {
     var _ = Thread.interrupted();
   }
 
+  /** The synthetic arguments of a warm-up may never reach the class that has failed. */
   @Override
-  public void reportFailure(FunctionDefinition function, Throwable cause, boolean hasSucceeded) {
-    initializerFailures.checkFailure(
-        function.name(), cause, isInputReal.getAsBoolean(), hasSucceeded);
+  public void reportSuccess(FunctionDefinition function) {
+    if (initializerFailures.hasFailures() && isInputReal.getAsBoolean()) {
+      initializerFailures.recordSuccess(function.name());
+    }
+  }
+
+  @Override
+  public void reportFailure(FunctionDefinition function, Throwable cause) {
+    initializerFailures.checkFailure(function.name(), cause, isInputReal.getAsBoolean());
     checkFailedClass(function, cause);
     if (isInputReal.getAsBoolean() && failedFunctions.add(function)) {
       System.err.println(

@@ -37,21 +37,21 @@ final class InitializerFailures {
     this.monotonicNanos = monotonicNanos;
   }
 
-  /**
-   * Throws an {@link Error} if {@code failure} must end this executor instead of a record.
-   *
-   * @param hasSucceeded whether a call of the function has returned since its previous failure
-   */
-  void checkFailure(
-      String functionName, Throwable failure, boolean isInputReal, boolean hasSucceeded) {
+  boolean hasFailures() {
+    return !firstFailureNanos.isEmpty();
+  }
+
+  void recordSuccess(String functionName) {
+    firstFailureNanos.remove(functionName);
+  }
+
+  /** Throws an {@link Error} if {@code failure} must end this executor instead of a record. */
+  void checkFailure(String functionName, Throwable failure, boolean isInputReal) {
     List<Throwable> causes = listCauses(failure);
     for (Throwable cause : causes) {
       if (cause instanceof OutOfMemoryError error) {
         throw error;
       }
-    }
-    if (hasSucceeded) {
-      firstFailureNanos.remove(functionName);
     }
     if (causes.stream().anyMatch(InitializerFailures::isInitializerError)
         && (!isInputReal

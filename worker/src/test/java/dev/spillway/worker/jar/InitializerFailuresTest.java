@@ -15,34 +15,36 @@ class InitializerFailuresTest {
 
   @Test
   void failureInAWarmUpEndsTheExecutor() {
-    assertThatThrownBy(() -> failures.checkFailure("score", defect, false, true))
+    assertThatThrownBy(() -> failures.checkFailure("score", defect, false))
         .isInstanceOf(LinkageError.class);
   }
 
   @Test
   void functionThatNeverSucceedsEndsTheExecutorAfterAMinute() {
-    failures.checkFailure("score", defect, true, false);
+    failures.checkFailure("score", defect, true);
     nowNanos.set(TimeUnit.SECONDS.toNanos(61));
 
-    assertThatThrownBy(() -> failures.checkFailure("score", defect, true, false))
+    assertThatThrownBy(() -> failures.checkFailure("score", defect, true))
         .isInstanceOf(LinkageError.class);
   }
 
   @Test
   void defectInARarelyUsedClassKeepsTheExecutor() {
-    failures.checkFailure("score", defect, true, true);
+    failures.checkFailure("score", defect, true);
     nowNanos.set(TimeUnit.DAYS.toNanos(1));
+    failures.recordSuccess("score");
 
-    assertThatNoException().isThrownBy(() -> failures.checkFailure("score", defect, true, true));
+    assertThatNoException().isThrownBy(() -> failures.checkFailure("score", defect, true));
   }
 
   @Test
   void functionThatStopsSucceedingEndsTheExecutorAfterAMinute() {
-    failures.checkFailure("score", defect, true, true);
+    failures.checkFailure("score", defect, true);
     nowNanos.set(TimeUnit.SECONDS.toNanos(61));
-    failures.checkFailure("other", defect, true, true);
+    failures.recordSuccess("other");
+    failures.checkFailure("other", defect, true);
 
-    assertThatThrownBy(() -> failures.checkFailure("score", defect, true, false))
+    assertThatThrownBy(() -> failures.checkFailure("score", defect, true))
         .isInstanceOf(LinkageError.class);
   }
 
@@ -50,7 +52,7 @@ class InitializerFailuresTest {
   void wrappedOutOfMemoryErrorEndsTheExecutor() {
     Exception wrapped = new CompletionException(new OutOfMemoryError());
 
-    assertThatThrownBy(() -> failures.checkFailure("score", wrapped, true, true))
+    assertThatThrownBy(() -> failures.checkFailure("score", wrapped, true))
         .isInstanceOf(OutOfMemoryError.class);
   }
 }

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -23,6 +24,8 @@ class UdfLoadingTest {
   private JarCache cache;
   private List<String> hashes;
   private Path cachedJar;
+  private boolean isInputReal = true;
+  private long nowNanos;
 
   @BeforeEach
   void importJar(@TempDir Path directory) throws IOException {
@@ -81,6 +84,25 @@ class UdfLoadingTest {
     assertThat(Thread.interrupted()).isFalse();
   }
 
+  @Test
+  void onlyASuccessOnRealInputPostponesTheRetryOfAnInitializer() {
+    var function = new FunctionDefinition("convert", "shop.Rates", "convert", hashes);
+    Error failure = new ExceptionInInitializerError(new IllegalStateException());
+    ExecutorUdfLoader loader = createLoader();
+    loader.reportFailure(function, failure);
+    nowNanos += TimeUnit.SECONDS.toNanos(61);
+    loader.reportSuccess(function);
+    loader.reportFailure(function, failure);
+
+    nowNanos += TimeUnit.SECONDS.toNanos(61);
+    isInputReal = false;
+    loader.reportSuccess(function);
+    isInputReal = true;
+
+    assertThatThrownBy(() -> loader.reportFailure(function, failure))
+        .isExactlyInstanceOf(LinkageError.class);
+  }
+
   private ClassLoader loadFunction() {
     return createLoader()
         .getClassLoader(new FunctionDefinition("convert", "shop.Rates", "convert", hashes));
@@ -94,7 +116,7 @@ class UdfLoadingTest {
             node -> {
               throw new IOException("unexpected node " + node);
             });
-    return new ExecutorUdfLoader(withoutNodes, () -> true);
+    return new ExecutorUdfLoader(withoutNodes, () -> isInputReal, () -> nowNanos);
   }
 
   private void damageCachedJar() throws IOException {
