@@ -239,6 +239,23 @@ class WorkerProcessTest {
     replacement.awaitClose();
   }
 
+  @ParameterizedTest
+  @CsvSource({"libzstd-jni-*", "libsnappyjava-*", "zstd-base-*"})
+  void repairsAnUnpackedFileBeforeAStart(String glob) throws Exception {
+    Path file;
+    try (var files = Files.newDirectoryStream(directory, glob)) {
+      file = files.iterator().next();
+    }
+    byte[] content = Files.readAllBytes(file);
+    byte[] damaged = content.clone();
+    damaged[damaged.length / 2] ^= 1;
+    Files.write(file, damaged);
+
+    startReadyWorker();
+
+    assertThat(Files.readAllBytes(file)).isEqualTo(content);
+  }
+
   @Test
   void loadsAMultiReleaseJarAsAPlainJvmDoes() throws Exception {
     Peer worker = startReadyWorker();

@@ -24,7 +24,7 @@ final class BundledFiles {
    * Unpacks zstd's native library, if the jar has one for this system. Otherwise each worker would
    * unpack its own copy at start, and leave it behind when killed.
    */
-  static Optional<Path> unpackZstdLibrary(Path directory) throws IOException {
+  static Optional<Path> unpackZstdLibrary(Path directory, UnpackedFiles files) throws IOException {
     String system = System.getProperty("os.name").toLowerCase(Locale.ROOT);
     String fileName = "libzstd-jni-" + ZstdVersion.VERSION + ".so";
     URL resource =
@@ -32,11 +32,11 @@ final class BundledFiles {
             "/" + system + "/" + System.getProperty("os.arch") + "/" + fileName);
     return resource == null
         ? Optional.empty()
-        : Optional.of(unpack(resource, directory.resolve(fileName)));
+        : Optional.of(files.addFile(() -> unpack(resource, directory.resolve(fileName))));
   }
 
   /** As {@link #unpackZstdLibrary}, for Snappy. Returns the JVM options that select the file. */
-  static List<String> unpackSnappyLibrary(Path directory) throws IOException {
+  static List<String> unpackSnappyLibrary(Path directory, UnpackedFiles files) throws IOException {
     URL resource =
         OSInfo.class.getResource(
             "native/" + OSInfo.getNativeLibFolderPathForCurrentOS() + "/libsnappyjava.so");
@@ -44,7 +44,7 @@ final class BundledFiles {
       return List.of();
     }
     String fileName = "libsnappyjava-" + SnappyLoader.getVersion() + ".so";
-    unpack(resource, directory.resolve(fileName));
+    files.addFile(() -> unpack(resource, directory.resolve(fileName)));
     return List.of(
         "-Dorg.xerial.snappy.lib.path=" + directory, "-Dorg.xerial.snappy.lib.name=" + fileName);
   }

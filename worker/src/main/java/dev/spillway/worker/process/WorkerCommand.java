@@ -62,6 +62,7 @@ public final class WorkerCommand {
 
   private final Path directory;
   private final JarCache jarCache;
+  private final UnpackedFiles files = new UnpackedFiles();
   private final List<String> configuredJarHashes;
   private final List<String> javaOptions = new ArrayList<>();
   private final List<String> udfOnlyC2Options;
@@ -85,9 +86,9 @@ public final class WorkerCommand {
     configuredJarHashes = jarCache.importJars(udfJars);
     javaOptions.addAll(JAVA_OPTIONS);
     javaOptions.add("-D" + JarCache.DIRECTORY_PROPERTY + "=" + jarCache.directory());
-    BundledFiles.unpackZstdLibrary(directory)
+    BundledFiles.unpackZstdLibrary(directory, files)
         .ifPresent(library -> javaOptions.add("-DZstdNativePath=" + library));
-    javaOptions.addAll(BundledFiles.unpackSnappyLibrary(directory));
+    javaOptions.addAll(BundledFiles.unpackSnappyLibrary(directory, files));
     String extraOptions = System.getenv().getOrDefault(JAVA_OPTIONS_VARIABLE, "").strip();
     if (!extraOptions.isEmpty()) {
       javaOptions.addAll(List.of(extraOptions.split("\\s+", -1)));
@@ -97,7 +98,8 @@ public final class WorkerCommand {
         List.of(
             "-XX:+UnlockDiagnosticVMOptions",
             "-XX:-DisplayVMOutput",
-            "-XX:CompilerDirectivesFile=" + BundledFiles.unpackCompilerDirectives(directory));
+            "-XX:CompilerDirectivesFile="
+                + files.addFile(() -> BundledFiles.unpackCompilerDirectives(directory)));
   }
 
   /** Returns the id in the keys and tickets of these executors. */
@@ -189,7 +191,7 @@ public final class WorkerCommand {
             + String.join(",", configuredJarHashes));
     command.add("-cp");
     List<Path> classPath = new ArrayList<>(WorkerClassPath.getEntries());
-    classPath.addFirst(ZstdBaseClasses.writeJar(directory));
+    classPath.addFirst(files.addFile(() -> ZstdBaseClasses.writeJar(directory)));
     command.add(
         classPath.stream().map(Path::toString).collect(Collectors.joining(File.pathSeparator)));
     return new JavaRuntime(command, new AotCache(directory, classPath, command));
@@ -201,6 +203,7 @@ public final class WorkerCommand {
       WorkerIdentity identity,
       List<Address> nodes)
       throws IOException {
+    files.repairFiles();
     String mode = identity.isResident() ? "resident" : "worker";
     List<String> arguments = new ArrayList<>(List.of(mode, Long.toString(identity.workerId())));
     nodes.forEach(node -> arguments.add(node.toString()));

@@ -1,0 +1,59 @@
+package dev.spillway.worker.process;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/**
+ * The files that executors load without a check of their own. A damaged one would crash each new
+ * executor, which counts against its records. Thread-safe.
+ */
+final class UnpackedFiles {
+  private final List<Entry> entries = new ArrayList<>();
+
+  /** Writes one file atomically, and returns its path, which is the same each time. */
+  interface Unpacker {
+    Path unpackFile() throws IOException;
+  }
+
+  private record Entry(Path file, long checksum, Unpacker unpacker) {
+    static Entry create(Unpacker unpacker) throws IOException {
+      Path file = unpacker.unpackFile();
+      return new Entry(file, computeChecksum(file), unpacker);
+    }
+
+    boolean isIntact() {
+      try {
+        return computeChecksum(file) == checksum;
+      } catch (IOException e) {
+        return false;
+      }
+    }
+  }
+
+  /** Runs {@code unpacker}, and returns its file. */
+  synchronized Path addFile(Unpacker unpacker) throws IOException {
+    entries.add(Entry.create(unpacker));
+    return entries.getLast().file;
+  }
+
+  /** Unpacks the missing and damaged files again. */
+  synchronized void repairFiles() throws IOException {
+    for (int index = 0; index < entries.size(); index++) {
+      Entry entry = entries.get(index);
+      if (!entry.isIntact()) {
+        Files.createDirectories(entry.file.getParent());
+        entries.set(index, Entry.create(entry.unpacker));
+      }
+    }
+  }
+
+  private static long computeChecksum(Path file) throws IOException {
+    CRC32C checksum = new CRC32C();
+    checksum.update(Files.readAllBytes(file));
+    return checksum.getValue();
+  }
+}
