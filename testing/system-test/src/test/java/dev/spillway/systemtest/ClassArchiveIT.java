@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.File;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -13,7 +14,7 @@ class ClassArchiveIT {
   @TempDir Path directory;
 
   @Test
-  void restartedNodeMapsTheArchiveOfItsFirstRun() throws Exception {
+  void restartedNodeMapsTheArchiveOfItsFirstRunUnlessItIsDamaged() throws Exception {
     Path archiveDirectory = Files.createDirectories(directory.resolve("user cache/spillway/nodes"));
     try (ManualCluster cluster = new ManualCluster(directory.resolve("cluster"), 1)) {
       cluster.setVariable("XDG_CACHE_HOME", directory.resolve("user cache").toString());
@@ -29,9 +30,24 @@ class ClassArchiveIT {
       cluster.startNode(0);
       cluster.awaitReady(0);
 
-      assertThat(
-              Files.readString(Path.of("/proc/" + cluster.getNode(0).getProcess().pid() + "/maps")))
-          .contains(archives[0].getName());
+      assertThat(readMappings(cluster)).contains(archives[0].getName());
+
+      cluster.killAll();
+      Path archive = archives[0].toPath();
+      byte[] content = Files.readAllBytes(archive);
+      content[content.length / 4] ^= 1;
+      Files.delete(archive);
+      Files.write(archive, content);
+      cluster.startNode(0);
+      cluster.awaitReady(0);
+
+      assertThat(readMappings(cluster).contains(archives[0].getName()))
+          .as("the damaged archive is mapped")
+          .isFalse();
     }
+  }
+
+  private static String readMappings(ManualCluster cluster) throws IOException {
+    return Files.readString(Path.of("/proc/" + cluster.getNode(0).getProcess().pid() + "/maps"));
   }
 }
