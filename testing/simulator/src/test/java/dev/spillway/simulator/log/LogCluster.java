@@ -166,6 +166,12 @@ final class LogCluster {
     logs.remove(nodeId);
   }
 
+  /** Removes the data disk and the record of the members, as a new machine does. */
+  void loseDisks(int nodeId) {
+    disks.remove(nodeId);
+    hostDisks.remove(getAddress(nodeId));
+  }
+
   void cutAllPower() {
     List.copyOf(logs.keySet()).forEach(this::cutPower);
   }

@@ -34,7 +34,7 @@ class LogRecoveryTest {
     for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
       cluster.append(20);
       cluster.cutPower(nodeId);
-      cluster.disks.remove(nodeId);
+      cluster.loseDisks(nodeId);
       cluster.start(nodeId);
       cluster.waitUntilReady();
     }
@@ -49,6 +49,7 @@ class LogRecoveryTest {
     cluster.cutPower(2);
     cluster.append(20);
     cluster.cutAllPower();
+    cluster.loseDisks(1);
     cluster.disks.put(1, oldDisk);
     cluster.start(1);
     cluster.start(2);
@@ -66,7 +67,7 @@ class LogRecoveryTest {
     cluster.append(30);
     cluster.runForMillis(100);
     cluster.cutAllPower();
-    cluster.disks.remove(0);
+    cluster.loseDisks(0);
     IntStream.range(0, 4).forEach(cluster::start);
     cluster.append(1);
     cluster.assertNothingLost();
@@ -137,8 +138,8 @@ class LogRecoveryTest {
     cluster.append(30);
     cluster.runForMillis(100);
     cluster.cutAllPower();
-    cluster.disks.remove(0);
-    cluster.disks.remove(1);
+    cluster.loseDisks(0);
+    cluster.loseDisks(1);
     cluster.start(0);
     cluster.start(1);
     cluster.start(2, true);
@@ -213,7 +214,7 @@ class LogRecoveryTest {
 
     for (boolean isDiskEmpty : List.of(false, true)) {
       if (isDiskEmpty) {
-        cluster.disks.remove(3);
+        cluster.loseDisks(3);
       }
       cluster.start(3);
       cluster.await(cluster.logs.get(3).getRemoval());
@@ -223,7 +224,7 @@ class LogRecoveryTest {
     }
 
     assertThat(cluster.await(cluster.logs.get(0).submit(new Command.Readmit(3)))).isTrue();
-    cluster.disks.remove(3);
+    cluster.loseDisks(3);
     cluster.start(3);
     cluster.waitUntilReady();
   }

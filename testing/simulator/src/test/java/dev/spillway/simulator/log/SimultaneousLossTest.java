@@ -7,6 +7,7 @@ import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.state.ChunkDescriptor;
 import dev.spillway.log.state.Command;
 import dev.spillway.log.state.ProducerKey;
+import dev.spillway.simulator.environment.SimulatedDisk;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -65,6 +66,29 @@ class SimultaneousLossTest {
 
     assertThat(third.storesChunk(chunk.chunkId())).isTrue();
     assertThat(third.getClusterTimeMillis() - commitMillis).isLessThan(4_000);
+  }
+
+  @Test
+  void thirdCopiesOfManyLargeChunksAreReadableAfterThreeSeconds() {
+    LogCluster cluster = new LogCluster(4, 1);
+    int originId = (cluster.getAnyLog().getLeaderId() + 1) % 4;
+    for (int producerId = 0; producerId < 50; producerId++) {
+      appendLargeBatch(cluster, originId, producerId);
+    }
+    cluster.runForMillis(20);
+    ChunkDescriptor chunk =
+        cluster.logs.get(originId).getState().getChunks().stream().toList().getLast();
+    SimulatedDisk thirdDisk = cluster.disks.get(chunk.replicas().getLast());
+    long appendedBytes = 50L * CHUNK_BYTES;
+    assertThat(thirdDisk.getUsedBytes()).isLessThan(appendedBytes / 2);
+
+    cluster.runForMillis(3_000);
+    ReplicatedLog reader = cluster.logs.get((originId + 3) % 4);
+    cluster.network.blockLink(chunk.replicas().get(0), reader.getNodeId());
+    cluster.network.blockLink(chunk.replicas().get(1), reader.getNodeId());
+
+    assertThat(thirdDisk.getUsedBytes()).isGreaterThan(appendedBytes);
+    assertThat(cluster.await(reader.readChunk(chunk.chunkId())).remaining()).isEqualTo(CHUNK_BYTES);
   }
 
   private static void assertReadable(

@@ -54,7 +54,7 @@ class StaleReplicaTest {
     int replicaId =
         replicaIds.stream().filter(nodeId -> nodeId != SENDER_ID).findAny().orElseThrow();
     cluster.cutPower(replicaId);
-    cluster.disks.remove(replicaId);
+    cluster.loseDisks(replicaId);
     cluster.start(replicaId);
     cluster.waitUntil(() -> cluster.logs.get(replicaId).isServing());
     cluster.network.healPartitions();
