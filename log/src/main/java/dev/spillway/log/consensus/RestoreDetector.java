@@ -61,18 +61,19 @@ final class RestoreDetector {
             .sorted(Comparator.comparing(LogSummary::position).reversed())
             .toList();
     List<LogSummary> copies = logs.stream().filter(log -> mayBeCopy(log, logs.getFirst())).toList();
-    setConflict(
+    Optional<String> laterHistory =
         copies.stream()
             .filter(this::hasMajority)
             .findFirst()
-            .map(copy -> describeConflict(copy, logs.getFirst())));
+            .map(copy -> describeConflict(copy, logs.getFirst()));
+    setConflict(laterHistory.or(() -> logs.stream().findFirst().flatMap(this::findLaterMembers)));
     if (copies.isEmpty()) {
       firstDetectionMillis = Optional.empty();
       return true;
     }
     long sinceMillis = firstDetectionMillis.orElse(nowMillis);
     firstDetectionMillis = Optional.of(sinceMillis);
-    return conflict.isEmpty() && nowMillis - sinceMillis > MINORITY_TIMEOUT_MILLIS;
+    return laterHistory.isEmpty() && nowMillis - sinceMillis > MINORITY_TIMEOUT_MILLIS;
   }
 
   /**
@@ -119,6 +120,39 @@ final class RestoreDetector {
             copy.voters().stream().map(VoterId::nodeId).sorted().toList(),
             best.id().nodeId(),
             best.id().nodeId());
+  }
+
+  /** Explains why {@link LogComparison} waits for nodes that two restored voters do not know. */
+  private Optional<String> findLaterMembers(LogSummary best) {
+    MemberAddresses known =
+        replies.values().stream()
+            .filter(reply -> reply.log().equals(Optional.of(best)))
+            .findFirst()
+            .orElseThrow()
+            .members();
+    if (best.voters().size() > 2 || !replies.keySet().containsAll(known.addresses().keySet())) {
+      return Optional.empty();
+    }
+    for (Map.Entry<Integer, LogReply> entry : replies.entrySet()) {
+      MemberAddresses listed = entry.getValue().members();
+      List<Integer> absentIds =
+          listed.addresses().keySet().stream()
+              .filter(id -> !replies.containsKey(id))
+              .sorted()
+              .toList();
+      if (listed.epoch() > known.epoch()
+          && !absentIds.isEmpty()
+          && !known.addresses().containsKey(entry.getKey())) {
+        return Optional.of(
+            "node %d lists the absent members %s; start them, or if the nodes %s were restored from a copy, stop node %d and empty its node.data-dir"
+                .formatted(
+                    entry.getKey(),
+                    absentIds,
+                    new TreeMap<>(known.addresses()).keySet(),
+                    entry.getKey()));
+      }
+    }
+    return Optional.empty();
   }
 
   private void setConflict(Optional<String> current) {

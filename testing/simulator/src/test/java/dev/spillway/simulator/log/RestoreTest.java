@@ -63,6 +63,41 @@ class RestoreTest {
     cluster.assertNothingLost();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "N301: a later list of members also protects against two old disks",
+      withExceptions = AssertionError.class)
+  void laterNodeWithoutAVoteDoesNotBlockARestartOfTwoRestoredNodes() {
+    LogCluster cluster = restartCopyBesideLaterNodeWithoutAVote();
+
+    cluster.waitUntil(() -> isAnyServing(cluster));
+  }
+
+  @Test
+  void restoredNodesNameTheLaterNodeThatBlocksTheirRestart() {
+    LogCluster cluster = restartCopyBesideLaterNodeWithoutAVote();
+    cluster.runForMillis(5_000);
+
+    assertThat(cluster.logs.get(0).getUnreadyReason().orElseThrow())
+        .contains("node 3 lists the absent members [2]");
+    cluster.kill(3);
+    cluster.processes.values().forEach(process -> process.getHost().setSendDelayNanos(0));
+    cluster.assertNothingLost();
+  }
+
+  private static LogCluster restartCopyBesideLaterNodeWithoutAVote() {
+    LogCluster cluster = restoreCopy(2, 4, false);
+    cluster.cutAllPower();
+    cluster.start(3);
+    cluster.runForMillis(2_000);
+    for (int nodeId = 0; nodeId < 2; nodeId++) {
+      cluster.start(nodeId);
+      // The two would resume after two rounds in which the reply of node 3 came last.
+      cluster.processes.get(nodeId).getHost().setSendDelayNanos(TimeUnit.MILLISECONDS.toNanos(60));
+    }
+    return cluster;
+  }
+
   @ParameterizedTest
   @CsvSource({"2, 3, 0", "2, 5, 1", "3, 5, 0", "3, 5, 3", "3, 7, 1", "4, 6, 0"})
   void laterNodesThatStartBeforeTheCopyDoNotUndoTheRestore(
