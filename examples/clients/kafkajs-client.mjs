@@ -11,6 +11,9 @@ const MESSAGES_PER_SEND = 100;
 // A request timeout does not make kafkajs refresh its metadata, so only this moves it off a silent node.
 const METADATA_MAX_AGE_MS = 2000;
 
+// The client retries connections and metadata, and the producer its sends. Both need this setting.
+const RETRY = { retries: Number.MAX_SAFE_INTEGER, initialRetryTime: 50, maxRetryTime: 500 };
+
 async function produceLines(kafka, table) {
   const admin = kafka.admin();
   await admin.connect();
@@ -21,7 +24,7 @@ async function produceLines(kafka, table) {
     idempotent: true,
     metadataMaxAge: METADATA_MAX_AGE_MS,
     createPartitioner: kafkajs.Partitioners.DefaultPartitioner,
-    retry: { retries: Number.MAX_SAFE_INTEGER, initialRetryTime: 50, maxRetryTime: 500 },
+    retry: RETRY,
   });
   await producer.connect();
 
@@ -61,6 +64,7 @@ const createClient = () =>
   new kafkajs.Kafka({
     brokers: brokers.split(','),
     requestTimeout: 5000,
+    retry: RETRY,
     logCreator: () => (entry) => console.error(entry.label, entry.log.message),
   });
 if (command === 'produce' && topic) {

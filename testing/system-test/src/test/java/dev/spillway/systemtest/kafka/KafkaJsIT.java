@@ -11,6 +11,8 @@ import dev.spillway.systemtest.kafka.FaultProxy.Attempt;
 import dev.spillway.systemtest.kafka.FaultProxy.Fault;
 import dev.spillway.systemtest.kafka.FaultProxy.FaultPlan;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -26,9 +28,9 @@ class KafkaJsIT {
       """
       const [brokers, topic, hasKeys] = process.argv.slice(2);
       const { Kafka } = require(process.argv[1]);
-      const producer = new Kafka({ brokers: brokers.split(','), requestTimeout: 5000 })
-        .producer({ idempotent: true, metadataMaxAge: 2000,
-          retry: { retries: Number.MAX_SAFE_INTEGER, maxRetryTime: 500 } });
+      const retry = { retries: Number.MAX_SAFE_INTEGER, maxRetryTime: 500 };
+      const producer = new Kafka({ brokers: brokers.split(','), requestTimeout: 5000, retry })
+        .producer({ idempotent: true, metadataMaxAge: 2000, retry });
       const messages = require('node:fs').readFileSync(0, 'utf8').trim().split('\\n')
         .map((value) => ({ key: hasKeys === 'true' ? value : null, value }));
       producer.connect().then(() => producer.send({ topic, messages })).then(() => process.exit());
@@ -91,6 +93,24 @@ class KafkaJsIT {
       sendEvents(proxy, false, createEvents("rotated", 29));
     }
     assertCountedOnce(cluster, "rotated", 29);
+  }
+
+  /** By default, kafkajs gives up after 6 attempts to connect. */
+  @Test
+  void exampleKeepsConnectingDuringAnOutage() throws Exception {
+    try (var server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+        ClientProcess _ =
+            ClientProcess.start(
+                directory,
+                StockClient.KAFKAJS.createProduceCommand("127.0.0.1:" + server.getLocalPort()),
+                List.of())) {
+      server.setSoTimeout(Math.toIntExact(LocalCluster.TIMEOUT.toMillis()));
+      for (int attempt = 0; attempt < 10; attempt++) {
+        assertThatCode(() -> server.accept().close())
+            .as("attempt %d", attempt)
+            .doesNotThrowAnyException();
+      }
+    }
   }
 
   private static void sendEvents(FaultProxy proxy, boolean hasKeys, List<String> events)
