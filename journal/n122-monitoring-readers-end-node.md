@@ -7,7 +7,7 @@
 **Fix.** The routes for metrics, groups, the catalog, a table and activity each build one response at a time. Lags are streamed from a `LagTable`, which is updated in place, so slow readers share one copy and no text is in memory.
 A catalog's text is bounded by its budget.
 
-**Test.** `ResponseMemoryTest`. In the tester's case, four concurrent readers each get all 78 MB of `/metrics` and 31 MB of `/v1/consumer-groups`.
+**Test.** `ResponseMemoryTest`. One of its tests fails if a route builds several responses at once, and the other if lags are not streamed. In the tester's case, four concurrent readers each get all 78 MB of `/metrics` and 31 MB of `/v1/consumer-groups`.
 
 **Cost.** Readers queue, and get 429 after 10 s. A streamed response counts against the limit of open reads, and its lags can come from two refreshes.
 

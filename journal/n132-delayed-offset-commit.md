@@ -7,7 +7,13 @@
 **Fix.** `CommitOrder` remembers the newest connection that committed each partition for a group and member id. A member's commit on an older connection is rejected.
 A commit without a member id waits 1 s, and is discarded if its connection closes. Rejecting that too would fail the offset resets of librdkafka's admin client, which does not retry.
 
-**Open.** A commit without a member id still applies if the node sees its FIN over 1 s later. Until then it equals a live client's reset in every byte.
+The Java client's commit without a member id is rejected too, because its consumer and its admin client both retry: `GroupStateTest.javaClientsAbandonedCommitWithALateFinDoesNotOverrideALaterOne` failed before,
+and `GroupTest.adminClientAndAssignedConsumerTakeTurnsToCommit` shows the retries. Its `commitAsync` reports a retriable failure then.
+
+**Failed attempt.** We built the same for librdkafka. With version 2.14, an admin client's second reset failed with `NOT_COORDINATOR` after a consumer had committed in between. That is ordinary use, without any fault.
+
+**Open.** Another client's commit without a member id still applies if the node sees its FIN over 1 s later. No fix is possible for librdkafka: until the FIN, which the network can delay for any time, the commit equals a live client's reset in every byte.
+Only a further request could show that the client is alive, and the admin client sends none after any answer. So the node must apply both commits or fail both.
 `GroupStateTest.abandonedCommitWithALateFinDoesNotOverrideALaterOne` is expected to fail.
 
 **Tests.** `GroupStateTest.commitOnAnAbandonedConnectionDoesNotOverrideALaterOne` failed before. On real processes the offset went back in 0 of 4 attempts.

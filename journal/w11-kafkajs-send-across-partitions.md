@@ -31,6 +31,10 @@ These cases need the client's view of what failed, which no request carries.
 | A send mixes messages with and without keys | Its batches get other members at each attempt, and the sequencer has only digests of batches |
 | Overlapping sends | A failed one returns its sequences and later takes new ones, so a sequence no longer names a record |
 
+**Failed attempt at the first case.** We made the node check every request that follows 1 s of silence, also after a prompt response. Then a real kafkajs sent one equal message every 6 s to 12 partitions, without any fault.
+Each send after the first took 5.4 s instead of 20 ms with the manual's settings. With the default settings one failed after 13 s, and with 5 retries one after 8 s. A heartbeat event is far more common than the bug, so we took it out.
+No threshold helps: the client's timeout is unknown, and a retry after it equals a second send at that time in every byte.
+
 | Rejected after reading the client | Why |
 |---|---|
 | Advertise one partition | `findLeaderForPartitions` silently drops messages that name another |

@@ -212,6 +212,18 @@ class GroupStateTest {
   }
 
   @Test
+  void javaClientsAbandonedCommitWithALateFinDoesNotOverrideALaterOne() throws IOException {
+    try (var abandoned = new RawClient(cluster.getPort(0)).negotiateVersions("apache-kafka-java");
+        var replacement = new RawClient(cluster.getPort(0))) {
+      sendCommit(replacement, 1000, "");
+      replacement.receive();
+      sendCommit(abandoned, 100, "");
+      abandoned.receive();
+    }
+    assertThat(fetchOffsets(1).getFirst().committedOffset()).isEqualTo(1000);
+  }
+
+  @Test
   void olderConnectionThatStaysOpenRewindsOffsetsInRequestOrder() throws IOException {
     client.negotiateVersions();
     try (var newer = new RawClient(cluster.getPort(0))) {

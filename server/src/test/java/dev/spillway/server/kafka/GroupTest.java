@@ -103,6 +103,25 @@ class GroupTest {
     }
   }
 
+  /** Each commit but the first two arrives on an older connection than its predecessor. */
+  @Test
+  void adminClientAndAssignedConsumerTakeTurnsToCommit() throws Exception {
+    try (var admin = Admin.create(cluster.createConfig(Map.of()));
+        var consumer = cluster.createConsumer(Map.of("group.id", GROUP))) {
+      consumer.assign(List.of(PARTITION));
+      for (long offset = 0; offset < 4; offset++) {
+        var offsets = Map.of(PARTITION, new OffsetAndMetadata(offset));
+        if (offset % 2 == 0) {
+          admin.alterConsumerGroupOffsets(GROUP, offsets).all().get();
+        } else {
+          consumer.commitSync(offsets);
+        }
+        assertThat(admin.listConsumerGroupOffsets(GROUP).partitionsToOffsetAndMetadata().get())
+            .isEqualTo(offsets);
+      }
+    }
+  }
+
   @Test
   void deletesOnlyGroupsWithoutRecentMembersAndCommits() throws Exception {
     cluster.stopNode(1);

@@ -22,7 +22,8 @@ import org.apache.kafka.common.protocol.Errors;
  * Discards a commit that the network delivers after its client has closed the connection and
  * committed on a newer one. A group's member commits on one connection at a time. Without a member
  * id, another client can send the same bytes to reset offsets, so such a commit waits for the FIN
- * that follows an abandoned request. Thread-safe.
+ * that follows an abandoned request. The Java client need not wait, because even its admin client
+ * retries a rejected commit. Thread-safe.
  */
 final class CommitOrder {
   private static final long CLOSE_TIMEOUT_MILLIS = 1_000;
@@ -52,7 +53,7 @@ final class CommitOrder {
         || recordConnection(body, partitions, openNanos)) {
       return commit.get();
     }
-    if (!body.memberId().isEmpty()) {
+    if (!body.memberId().isEmpty() || session.getSoftwareName().equals("apache-kafka-java")) {
       request.disconnectAfterResponse();
       return completedFuture(Errors.NOT_COORDINATOR);
     }
