@@ -42,9 +42,6 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 
 /** Sends the same bytes to the released build and to this one, and reads their results. */
 final class OrderClient {
-  /** Each day since an archive was written adds about a million receipts of empty windows. */
-  private static final int MAX_ROW_COUNT = 500_000;
-
   static final ObjectMapper JSON = new ObjectMapper();
   static final String RECORDING_FILE = "recording.json";
 
@@ -154,10 +151,7 @@ final class OrderClient {
     }
   }
 
-  /**
-   * Returns the rows that {@code stream} has now, by partition and offset, or its oldest {@link
-   * #MAX_ROW_COUNT}.
-   */
+  /** Returns the rows that {@code stream} has now, by partition and offset. */
   List<Row> readRows(String stream) {
     return readRows(stream, partition -> Long.MAX_VALUE);
   }
@@ -186,14 +180,12 @@ final class OrderClient {
       await("the end of " + stream)
           .atMost(LocalCluster.TIMEOUT)
           .pollInSameThread()
-          .pollInterval(Duration.ZERO)
           .until(
               () -> {
                 consumer
                     .poll(Duration.ofMillis(100))
                     .forEach(row -> rows.add(new Row(row.partition(), row.offset(), row.value())));
-                return rows.size() >= MAX_ROW_COUNT
-                    || partitions.stream().allMatch(p -> consumer.position(p) >= endOffsets.get(p));
+                return partitions.stream().allMatch(p -> consumer.position(p) >= endOffsets.get(p));
               });
       rows.sort(Comparator.comparingInt(Row::partition).thenComparingLong(Row::offset));
       return rows;
