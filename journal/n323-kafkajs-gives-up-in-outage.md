@@ -9,3 +9,6 @@
 **Test.** `KafkaJsIT.exampleKeepsConnectingDuringAnOutage`.
 
 **Cost.** The example waits for a wrong address without end.
+
+**Not fixed at the node.** A producer with the earlier settings still gets `INVALID_RECORD` after such a send, until it is created again. Its next batch has a stored sequence and other values.
+So has a retry that kafkajs has regrouped, or a request that the network has delayed. Storing such a batch would count those twice without an error.

@@ -77,6 +77,10 @@ public final class SequencerState {
     return timeMillis;
   }
 
+  public long getExpiryMillis() {
+    return expiryMillis;
+  }
+
   /** Returns the number of events acknowledged in the cluster's life. */
   public long getEventCount() {
     return eventCount;

@@ -91,6 +91,11 @@ public interface NodeService {
   long getClusterTimeMillis();
 
   /**
+   * Returns the time against which ages are measured. It stands still for a while after an outage.
+   */
+  long getExpiryTimeMillis();
+
+  /**
    * Atomically writes to the replicated key-value store; an empty value deletes its key. Completes
    * with false if the store, which holds 16 MiB, is full. Fails with {@link UnavailableException},
    * and never takes effect, unless the membership still has {@code epoch} at the commit.

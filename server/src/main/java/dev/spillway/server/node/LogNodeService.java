@@ -44,6 +44,7 @@ final class LogNodeService implements NodeService, LogListener {
   private volatile Optional<String> nodeUnreadyReason = Optional.of("the node is starting");
   private volatile boolean isStopping;
   private volatile long clusterTimeMillis;
+  private volatile long expiryTimeMillis;
 
   LogNodeService(
       ReplicatedLog log,
@@ -196,6 +197,11 @@ final class LogNodeService implements NodeService, LogListener {
   }
 
   @Override
+  public long getExpiryTimeMillis() {
+    return expiryTimeMillis;
+  }
+
+  @Override
   public CompletableFuture<Boolean> putValues(int epoch, Map<String, String> values) {
     return access.call(
         current ->
@@ -218,6 +224,7 @@ final class LogNodeService implements NodeService, LogListener {
   /** Keeps an unchanged view, so that each request can compare it by identity. */
   private void refreshView() {
     clusterTimeMillis = log.getState().getTimeMillis();
+    expiryTimeMillis = log.getState().getExpiryMillis();
     ClusterView latest = createView();
     if (!latest.equals(view)) {
       view = latest;

@@ -222,6 +222,11 @@ final class FakeNode implements NodeService {
   }
 
   @Override
+  public long getExpiryTimeMillis() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public long getClusterTimeMillis() {
     throw new UnsupportedOperationException();
   }

@@ -93,6 +93,7 @@ final class FakeCluster implements AutoCloseable {
   volatile Runnable onReadBarrier = () -> {};
   volatile String lastReadPrefix = "";
   volatile long clusterTimeMillis = ARRIVAL_MILLIS;
+  volatile long maxExpiryTimeMillis = Long.MAX_VALUE;
 
   /** Completes the reads and writes of the key-value store. */
   volatile Executor valueSequencer = Runnable::run;
@@ -280,6 +281,11 @@ final class FakeCluster implements AutoCloseable {
     @Override
     public long getClusterTimeMillis() {
       return clusterTimeMillis;
+    }
+
+    @Override
+    public long getExpiryTimeMillis() {
+      return Math.min(clusterTimeMillis, maxExpiryTimeMillis);
     }
 
     @Override

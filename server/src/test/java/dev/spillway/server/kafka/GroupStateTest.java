@@ -374,6 +374,22 @@ class GroupStateTest {
   }
 
   @Test
+  void groupDoesNotAgeInTheFirstMinutesAfterAnOutage() throws Exception {
+    cluster.values.put("kafka/v1/" + GROUP + "/empty-since", "0");
+    sendCommit(client, 1, "");
+    assertThat(receiveCommitError(client)).isEqualTo(Errors.NONE);
+    cluster.maxExpiryTimeMillis = FakeCluster.ARRIVAL_MILLIS;
+    cluster.clusterTimeMillis = FakeCluster.ARRIVAL_MILLIS + Duration.ofDays(8).toMillis();
+    cluster.getCoordinator(0).deleteExpiredGroups();
+    // The store answers at once, so each call runs at least one of the scan's steps.
+    for (int step = 0; step < 10; step++) {
+      cluster.awaitEventLoop();
+    }
+
+    assertThat(fetchOffsets(1).getFirst().committedOffset()).isEqualTo(1);
+  }
+
+  @Test
   void expiryKeepsACommitThatArrivesDuringItsScan() throws Exception {
     cluster.values.put("kafka/v1/" + GROUP + "/empty-since", "0");
     sendCommit(client, 1, "");

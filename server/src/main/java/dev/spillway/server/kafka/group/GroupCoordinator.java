@@ -193,11 +193,11 @@ public final class GroupCoordinator implements AutoCloseable {
     if (!expiringGroupIds.contains(groupId)) {
       return completedFuture(false);
     }
-    long nowMillis = getClusterTimeMillis();
     if (stored.lastUseMillis().isEmpty()) {
-      return store.saveEmptyState(epoch, groupId, nowMillis);
+      return store.saveEmptyState(epoch, groupId, getClusterTimeMillis());
     }
-    return stored.lastUseMillis().getAsLong() < nowMillis - OFFSET_RETENTION.toMillis()
+    return stored.lastUseMillis().getAsLong()
+            < node.getExpiryTimeMillis() - OFFSET_RETENTION.toMillis()
         ? store.deleteGroup(epoch, stored)
         : completedFuture(false);
   }
