@@ -49,8 +49,8 @@ public final class SqlFiles {
    * What a cluster knows of the files that it applied last.
    *
    * @param statementKeys their {@link #listStatementKeys}
-   * @param unlistedTargets the {@link #listTargets} of those that were removed from the list, and
-   *     of none that was edited
+   * @param unlistedTargets the {@link #listTargets} of those that left or joined the list, and of
+   *     none that was edited
    * @param isComplete false if a changed file may be an edit of one whose statements are unknown
    * @param knowsAllTargets false if a file was edited, and another was removed from the list whose
    *     targets are unknown
@@ -209,6 +209,7 @@ public final class SqlFiles {
             .collect(Collectors.toSet());
     List<Step> selected = new ArrayList<>();
     Set<Target> ownedTargets = new HashSet<>();
+    List<List<Step>> conditionalEdits = new ArrayList<>();
     steps.stream()
         .collect(Collectors.groupingBy(Step::target))
         .forEach(
@@ -233,14 +234,58 @@ public final class SqlFiles {
               selected.addAll(targetSteps);
               if (isOwned || targetSteps.stream().anyMatch(Step::isUnconditional)) {
                 ownedTargets.add(target);
+              } else if (resetTargets.contains(target.formatKey())
+                  && history.getFirst().statement.node() instanceof SqlCreateObject) {
+                conditionalEdits.add(history);
               }
             });
     Catalog result =
         previous.isComplete && resetTargets.isEmpty() && hasOnlyAppendedFiles(previousKeys)
             ? applyInOrder(catalog, planner)
             : applySteps(selected, catalog, planner);
+    conditionalEdits.forEach(history -> checkEditIsInEffect(history, result, planner));
     ownedTargets.forEach(target -> target.findDefinitionKey(result).ifPresent(definitionKeys::add));
     return result;
+  }
+
+  /**
+   * Refuses an edited IF NOT EXISTS whose definition a request has changed, unless {@code result}
+   * has what the statements in {@code history} define. A table may have further columns.
+   */
+  private void checkEditIsInEffect(List<Step> history, Catalog result, SqlPlanner planner) {
+    Target target = history.getFirst().target;
+    Catalog dependencies =
+        new Catalog(
+            result.nextId(),
+            target.kind == Kind.VIEW ? result.tables() : List.of(),
+            List.of(),
+            target.kind == Kind.FUNCTION ? List.of() : result.functions());
+    Catalog expected = applySteps(history, dependencies, planner);
+    boolean isInEffect =
+        switch (target.kind) {
+          case TABLE ->
+              containsTable(
+                  result.findTable(target.name).orElseThrow(),
+                  expected.findTable(target.name).orElseThrow());
+          case VIEW ->
+              result
+                  .findView(target.name)
+                  .map(view -> view.withIdentity(0, ""))
+                  .equals(expected.findView(target.name).map(view -> view.withIdentity(0, "")));
+          default -> target.findText(result).equals(target.findText(expected));
+        };
+    if (!isInEffect) {
+      throw new SqlException(
+          ("%s: %s was changed outside the files, so IF NOT EXISTS would ignore this edit; write OR"
+                  + " REPLACE instead to replace it, or undo the edit")
+              .formatted(files.get(history.getFirst().fileIndex).name, target.formatKey()));
+    }
+  }
+
+  private static boolean containsTable(TableDefinition actual, TableDefinition expected) {
+    return actual.atLeastOnce() == expected.atLeastOnce()
+        && actual.columns().containsAll(expected.columns())
+        && actual.computedColumns().containsAll(expected.computedColumns());
   }
 
   /** Refuses an IF NOT EXISTS that may have been edited, and would keep another definition. */

@@ -83,7 +83,24 @@ class SqlFilesTest {
         PLANNER.apply(catalog, "CREATE OR REPLACE " + RandomDdl.formatView("v", "t", "a + 1"));
     Catalog expected = catalog;
 
-    applyFiles(List.of(file.replace("FROM", " FROM")));
+    applyFiles(List.of("-- A comment.\n" + file));
+    assertThatThrownBy(() -> applyFiles(List.of(file.replace("FROM", " FROM"))))
+        .hasMessageContaining("VIEW v was changed outside the files");
+    applyFiles(List.of(TABLE + "CREATE " + RandomDdl.formatView("IF NOT EXISTS v", "t", "a+1")));
+
+    assertThat(catalog).isEqualTo(expected);
+  }
+
+  @Test
+  void editedIfNotExistsOfATableThatAScriptHasAlteredIsNotIgnored() {
+    String file = "CREATE TABLE IF NOT EXISTS t (%s, arrival AS PROCTIME())";
+    applyFiles(List.of(file.formatted("a INT")));
+    catalog = PLANNER.apply(catalog, "ALTER TABLE t ADD (b INT, c INT)");
+    Catalog expected = catalog;
+
+    applyFiles(List.of(file.formatted("b INT, a INT")));
+    assertThatThrownBy(() -> applyFiles(List.of(file.formatted("b INT, a DOUBLE"))))
+        .hasMessageContainingAll("0.sql: TABLE t was changed outside the files", "OR REPLACE");
 
     assertThat(catalog).isEqualTo(expected);
   }

@@ -189,11 +189,11 @@ public final class StartupScripts {
     List<FileVersion> lastFiles = listLastFiles(appliedKeys);
     List<SqlFiles.File> files = new ArrayList<>();
     for (Script script : scripts) {
-      // Up to release 0.2.0, a cluster did not record which files it applied last.
+      // An applied content is an edit only if it replaces another content of the same file.
       boolean isChanged =
-          lastFiles.isEmpty()
-              ? !appliedKeys.contains(script.formatKey())
-              : lastFiles.stream().noneMatch(last -> last.digest.equals(script.version.digest));
+          !appliedKeys.contains(script.formatKey())
+              || (!isInLastFiles(script, lastFiles)
+                  && lastFiles.stream().anyMatch(last -> isReplacedBy(last, script)));
       if (isChanged) {
         lastFiles.forEach(last -> checkNotOlder(script, last));
       }
@@ -203,16 +203,27 @@ public final class StartupScripts {
       SqlFiles sqlFiles = new SqlFiles(files);
 
       return new CatalogService.Edit(
-          new PlannedScript(sqlFiles.applyTo(base, readHistory(appliedKeys), planner), Set.of()),
+          new PlannedScript(
+              sqlFiles.applyTo(base, readHistory(appliedKeys, sqlFiles), planner), Set.of()),
           createMarkers(appliedKeys, sqlFiles));
     } catch (SqlException e) {
       throw new ConfigurationException("cannot apply sql.files: " + e.getReason());
     }
   }
 
-  private SqlFiles.History readHistory(List<String> appliedKeys) {
+  private static boolean isInLastFiles(Script script, List<FileVersion> lastFiles) {
+    return lastFiles.stream().anyMatch(last -> last.digest.equals(script.version.digest));
+  }
+
+  private boolean isReplacedBy(FileVersion last, Script script) {
+    return last.name.equals(script.version.name) && !hasDigest(last.digest);
+  }
+
+  private SqlFiles.History readHistory(List<String> appliedKeys, SqlFiles sqlFiles) {
     List<FileVersion> lastFiles = listLastFiles(appliedKeys);
-    Set<String> unlistedTargets = new HashSet<>();
+    // A file that returns to the list changes the keys of later statements, but edits none.
+    Set<String> unlistedTargets =
+        new HashSet<>(sqlFiles.listTargets(index -> !isInLastFiles(scripts.get(index), lastFiles)));
     Set<String> editedTargets = new HashSet<>();
     boolean hasEditedFile = false;
     boolean hasUnlistedFile = false;
@@ -263,9 +274,7 @@ public final class StartupScripts {
   }
 
   private void checkNotOlder(Script script, FileVersion last) {
-    if (last.name.equals(script.version.name)
-        && last.modifiedMillis > script.version.modifiedMillis
-        && !hasDigest(last.digest)) {
+    if (isReplacedBy(last, script) && last.modifiedMillis > script.version.modifiedMillis) {
       throw new ConfigurationException(
           ("%s was modified at %s, but the cluster has applied another content from %s; copy that"
                   + " file to this node, or touch this one to apply it")

@@ -98,6 +98,23 @@ class StartupScriptsTest {
     assertThat(listColumnNames()).containsExactly("a", "b");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP TABLE IF EXISTS t", "CREATE TABLE t (b INT)"})
+  void fileThatReturnsToTheListDoesNotRunAgain(String statement) throws IOException {
+    Path returning = writeFile("returning.sql", statement, 1);
+    Path later = writeFile("later.sql", "CREATE TABLE IF NOT EXISTS t (c INT)", 1);
+    startNode(writeFile("other.sql", "-- 1", 1), returning, later);
+    catalog =
+        new SqlPlanner(getClass().getClassLoader())
+            .apply(catalog, "CREATE OR REPLACE TABLE t (a INT)");
+    startNode(writeFile("other.sql", "-- 2", 2), later);
+
+    startNode(writeFile("other.sql", "-- 3", 3), returning, later);
+    startNode(writeFile("other.sql", "-- 4", 4), returning, later);
+
+    assertThat(listColumnNames()).containsExactly("a");
+  }
+
   @Test
   void statementThatAnEditRemovesIsUndone() throws IOException {
     Path base = writeFile("base.sql", "CREATE TABLE t (a INT)", 1);

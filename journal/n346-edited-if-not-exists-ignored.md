@@ -1,0 +1,12 @@
+# N346: an edited IF NOT EXISTS was ignored after a change over HTTP
+
+**Found by** the independent operations tester. After an `ALTER TABLE` over HTTP, a column's scale was edited in the file. The node started, and the sum of 1.25 stayed 1.
+
+**Cause.** Since [D3](d3-edited-sql-file-undoes-later-file.md), `IF NOT EXISTS` replaces only what the files made. Otherwise it kept the definition, silently.
+
+**Fix.** The node compiles the edited statements alone, and refuses to start unless the cluster has what they define. So a file can still be edited to match an `ALTER TABLE`.
+Replacing the definition was rejected, because it would undo the request, which was the regression of D3.
+
+**Test.** `SqlFilesTest.editedIfNotExistsOfATableThatAScriptHasAlteredIsNotIgnored`, which failed before. `editedIfNotExistsKeepsADefinitionThatAScriptHasReplaced` now expects the refusal too, and still the same catalog.
+
+**Cost and limits.** Any edit of such a statement, also of its spaces, needs `OR REPLACE` while it differs from the cluster. A column that the edit deletes stays, like one that a request added.
