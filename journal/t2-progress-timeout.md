@@ -8,3 +8,5 @@
 and only if the next window admits a batch.
 
 `RegressionTest` also runs each seed without the faults that were added after it. Their times still depend on the code.
+
+**Cap.** The exclusion had no limit, and now has 60 s. In 3,000 seeds from 730000000 none failed, and the longest exclusion was 30.0 s.

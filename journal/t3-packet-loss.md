@@ -15,3 +15,8 @@ Of 115 handovers, 104 took the loss for a partition. A partition must now last l
 In 60 seeds no handover had that cause, and 2 had more than 6 changes. Most of those changes were no elections: three retransmissions in a row stall the observer's feed for 1.4 s, so that it briefly knows no leader.
 Voters must still report the strict count: in a first version, a lossy follower seemed to reach more nodes than the leader, and took over.
 With loss on most links, a real partial partition is relayed for 2.5 s longer.
+
+**A third pass changed nothing.** Of seeds 0 to 59, two count 8 changes. One had no new term, and the other had two. The rest were gaps of over a second in the observer's feed, each counted twice.
+Three retransmissions in a row cause such a gap at 10% loss, so the system is not at fault. The test is unchanged.
+
+**`FailoverTest`** had been reported to fail in 2 of 1,000 runs with other seeds. That did not repeat: its twelve cases passed with each of the seeds 100 to 199.

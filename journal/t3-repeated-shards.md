@@ -14,3 +14,4 @@ and each speculation that met a dead letter was computed again. A node now does 
 
 **Other schedules.** In 15 of 16 seeds the test's scenario now repeats at most 1.39 s. The other one fails for a reason outside the system: the simulator restarts a voter 15 s late,
 the backlog arrives in the next minute, and that window ends after the progress timeout. The test is unchanged.
+A later run of 24 seeds had the same single failure. Its log shows service 0.1 s after that voter started, and all due windows published within 0.4 s.
