@@ -9,3 +9,7 @@
 **Test.** `RetentionTest.drainsOfSeveralNodesWithSmallDisksNeverLowerTheDefaultSize`.
 
 **Cost.** A drain that leaves large and small disks keeps a limit that the small ones may not hold. They fill and are avoided, or input is refused until the operator sets a size.
+
+**That cost was examined again, and stays.** With one disk of 100,000 bytes and 15 of 3,000, drains down to three nodes keep a limit of 3,200 (`oneLargeDiskKeepsTheDefaultSizeAfterDrainsUntilASizeIsSet`).
+The same three disks also occur while the two small ones are about to be drained, and any lower limit would then delete results that the large one can keep.
+Only the operator knows which case it is. A refusal of input loses nothing, names its cause and ends when a size is set, so it is the safer error.

@@ -7,6 +7,6 @@ With two other members, it then refused to follow the new branch, and it had the
 
 **Fix.** Only a sole voter starts a branch for a second node, because only its disk can resume alone. A draining node follows the branch of any member.
 
-**Test.** `ClusterIdentityTest.nodeThatJoinsWhileTheDrainingSeedLeadsDoesNotSplitTheCluster`. It was not shown on real processes.
+**Test.** `ClusterIdentityTest.nodeThatJoinsWhileTheDrainingSeedLeadsDoesNotSplitTheCluster`. On real processes, four rounds of a drain with a simultaneous join gave exact results under load. Release 0.4.0 passed them too, so they missed the race, and only the simulator shows the bug.
 
 **Cost.** None.

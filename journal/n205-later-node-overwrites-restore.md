@@ -44,9 +44,10 @@ Each remaining case has a twin without a restore. The running nodes have the sam
 
 | Restore | Twin |
 |---|---|
-| The later nodes are enough to resume alone | The early nodes are down |
+| The later nodes are enough to resume alone | The early nodes are down, or were drained |
 | They resume with at most half of the copy's voters, and the others start later | One disk is old, or lags, and the other early nodes are down. Four of five voters must resume, so any wait has an end |
 | The copy has one node | That node's machine was rolled back, and must catch up |
+| The cluster has since grown from a single node, or been recovered by force, and so has a new branch | The early nodes were down meanwhile, and must join that branch |
 
 Only the operator knows the difference, and states it by emptying the later nodes. `RestoreTest.oneDiskFromBeforeTheGrowthCatchesUpWhileTheOtherEarlyNodeIsDown` passes,
 and its twin `laterNodesThatMeetOneRestoredDiskDoNotUndoTheRestore` is expected to fail. Keeping the chunks of every disk that catches up would fill the disks of ordinary restarts.

@@ -172,6 +172,20 @@ class RetentionTest {
   }
 
   @Test
+  void oneLargeDiskKeepsTheDefaultSizeAfterDrainsUntilASizeIsSet() {
+    SequencerFixture sequencer = createSequencerWithDisks(16);
+    sequencer.applyAsLeader(new Command.SetDiskSize(0, 100_000));
+    for (int nodeId = 3; nodeId < 16; nodeId++) {
+      sequencer.applyAsLeader(new Command.Drain(nodeId));
+    }
+    assertThat(computeTotalBytes(sequencer)).isEqualTo(3_200);
+
+    sequencer.applyAsLeader(new Command.SetRetention(Optional.empty(), Optional.of(600L)));
+
+    assertThat(computeTotalBytes(sequencer)).isEqualTo(600);
+  }
+
+  @Test
   void aDrainLowersTheDefaultSizeToWhatTheRemainingDisksAllow() {
     SequencerFixture sequencer = createSequencerWithDisks(4);
     assertThat(computeTotalBytes(sequencer)).isEqualTo(800);
