@@ -82,7 +82,8 @@ final class CatalogSwitch {
           .anyMatch(table -> table.id() == view.tableId() || output.readsTable(table.id()))) {
         jointChanges.add(createChange(output, view, getEarliestJointSwitch(), false));
       } else if (!output.getLatestVersion().getValue().view().equals(Optional.of(view))) {
-        separateChanges.add(createChange(output, view, 0, canStartEarly(view)));
+        separateChanges.add(
+            createChange(output, view, getStatementStart(output, view), canStartEarly(view)));
       }
     }
   }
@@ -133,6 +134,28 @@ final class CatalogSwitch {
         }
       }
     }
+  }
+
+  /**
+   * Returns the acknowledged start of the statement of {@code view}, if it is only compiled again,
+   * and otherwise 0. A replaced function applies to all consecutive versions with that statement.
+   */
+  private long getStatementStart(OutputState output, ViewDefinition view) {
+    long startMillis = 0;
+    for (long versionMillis : output.streamSwitchTimes().toList().reversed()) {
+      ViewDefinition scheduled = output.getVersion(versionMillis).view().orElseThrow();
+      if (entryVersion < 8
+          || !scheduled.sql().equals(view.sql())
+          || scheduled.windowMillis() != view.windowMillis()
+          || scheduled.tableId() != view.tableId()) {
+        break;
+      }
+      startMillis = versionMillis;
+      if (scheduled.listFunctions().toList().equals(view.listFunctions().toList())) {
+        break;
+      }
+    }
+    return startMillis;
   }
 
   private boolean canStartEarly(ViewDefinition view) {

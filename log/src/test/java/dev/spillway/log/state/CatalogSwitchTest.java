@@ -10,6 +10,7 @@ import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TopK;
@@ -256,6 +257,32 @@ class CatalogSwitchTest {
     sequencer.setViews(createView(VIEW_ID, 1_000), createView(5, 2_000));
 
     assertThat(windows.findDefinitionStart(5)).contains(START + offsetMillis);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', false, 3000", "new, false, 3000", "new, true, 3000", "'', true, 1000"})
+  void recompiledViewDoesNotAdvanceAScheduledQuery(
+      String scheduledSql, boolean replacesFunction, long expectedOffsetMillis) {
+    ViewDefinition other = createView(4, 59_000);
+    sequencer.setViews(callFunction("", "first", true), other);
+    setTable(defineTable(TABLE_ID, "removed"));
+    sequencer.append(ANONYMOUS, 1, 0);
+    sequencer.setViews(callFunction(scheduledSql, "first", true), other);
+    assertThat(windows.findDefinitionStart(VIEW_ID)).contains(START + 3_000);
+
+    sequencer.setViews(
+        callFunction(scheduledSql, replacesFunction ? "second" : "first", false), other);
+
+    assertThat(windows.findDefinitionStart(VIEW_ID)).contains(START + expectedOffsetMillis);
+  }
+
+  private static ViewDefinition callFunction(String sql, String methodName, boolean argument) {
+    Expression call =
+        new Expression.UdfCall(
+            DataType.BOOLEAN,
+            new FunctionDefinition("f", "Functions", methodName, List.of()),
+            List.of(new Expression.Literal(DataType.BOOLEAN, argument)));
+    return createView(VIEW_ID, 1_000).mapRecordExpressions(_ -> call).withIdentity(VIEW_ID, sql);
   }
 
   @Test
