@@ -6,6 +6,7 @@ import dev.spillway.engine.TaskExecutor;
 import dev.spillway.engine.WindowMerger;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.LengthBound;
+import dev.spillway.engine.plan.PatternSize;
 import dev.spillway.engine.plan.PlanSize;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
@@ -36,6 +37,7 @@ final class WarmUp {
 
   private static final int BYTES_PER_GROUP_VALUE = 48;
   private static final int MAX_INPUT_BYTES = 8 << 20;
+  private static final int MAX_PATTERN_BYTES = 8 << 20;
   private static final int MAX_RUNNING_PLAN_COUNT = 2;
 
   // Further plans and views would only run the same code, and delay a start.
@@ -130,6 +132,9 @@ final class WarmUp {
   }
 
   private void runStep(TablePlan plan, List<ByteBuffer> partials, int step) {
+    if (step == 0 && PatternSize.estimateBytes(plan.views()) > MAX_PATTERN_BYTES) {
+      unfinishedPlans.remove(plan);
+    }
     if (!unfinishedPlans.contains(plan)) {
       startNextPlan();
       return;

@@ -48,6 +48,7 @@ public final class TaskExecutor {
   private static final int BYTES_PER_EVALUATOR = 300;
   private static final int MAX_PENDING_TEXT_BYTES = 256 << 10;
   private static final int MAX_IDLE_ARENA_BYTES = 4 << 20;
+  private static final int MAX_CACHE_BYTES = 32 << 20;
   private static final int MAX_COMPUTED_BYTES = 8 << 20;
   private static final int MAX_VECTOR_TEXT_BYTES = 1 << 20;
   private static final int MAX_SHARED_STRING_BYTES = 32 << 20;
@@ -136,7 +137,7 @@ public final class TaskExecutor {
             columns,
             new JsonDecoder(arena, compilerThread),
             arrivalTimes,
-            inputs -> new ExpressionCompiler(arena, vectorCapacity, udfs, inputs));
+            inputs -> new ExpressionCompiler(arena, vectorCapacity, MAX_CACHE_BYTES, udfs, inputs));
     Map<Integer, ColumnReader> readers = new LinkedHashMap<>(Map.of(columns.size(), first));
     for (EarlierColumns earlier : plan.earlierColumns()) {
       readers.put(
@@ -163,6 +164,7 @@ public final class TaskExecutor {
     return vectorCount * vectorCapacity * BYTES_PER_VECTOR_VALUE
         + (vectorCount + (long) columnReaders.length * plan.table().columns().size())
             * BYTES_PER_EVALUATOR
+        + columnReaders[0].compiler.estimatePatternBytes()
         + arena.getArray().length;
   }
 

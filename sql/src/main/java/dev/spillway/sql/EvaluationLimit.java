@@ -3,7 +3,7 @@ package dev.spillway.sql;
 import com.google.re2j.Pattern;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.LengthBound;
-import dev.spillway.engine.plan.ScalarFunction;
+import dev.spillway.engine.plan.PatternSize;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.util.HashSet;
 import java.util.List;
@@ -77,13 +77,7 @@ final class EvaluationLimit {
   }
 
   private static int countInstructions(Expression expression) {
-    Set<ScalarFunction> regexFunctions =
-        Set.of(ScalarFunction.REGEXP, ScalarFunction.REGEXP_EXTRACT, ScalarFunction.REGEXP_REPLACE);
-    return expression instanceof Expression.Call call
-            && regexFunctions.contains(call.function())
-            && call.arguments().get(1) instanceof Expression.Literal literal
-            && literal.value() instanceof String regex
-        ? Patterns.countInstructions(Pattern.compile(regex))
-        : 0;
+    String regex = PatternSize.findRegex(expression);
+    return regex == null ? 0 : Patterns.countInstructions(Pattern.compile(regex));
   }
 }

@@ -1,6 +1,5 @@
 package dev.spillway.engine.expression;
 
-import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.LengthBound;
@@ -10,7 +9,6 @@ import dev.spillway.engine.plan.UdfLoader;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.Selection;
 import dev.spillway.engine.vector.ValueVector;
-import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
@@ -30,19 +28,34 @@ public final class ExpressionCompiler {
   private final @Nullable RecordScope recordScope;
   private final Function<Expression, ValueVector> inputs;
 
-  /** Keyed by encoding, because the first hashCode of a record class costs a new JVM tens of ms. */
-  private final Map<ByteBuffer, CachingEvaluator> calls = new HashMap<>();
+  private final PatternMemory patternMemory;
+  private final CallIds callIds = new CallIds();
+
+  /** Keyed by the id of a call and its {@link Demand}. */
+  private final Map<Map.Entry<Integer, Demand>, CachingEvaluator> calls = new HashMap<>();
 
   private long batchNumber = 1;
 
   /**
    * Creates a compiler for batches of up to {@code capacity} rows.
    *
+   * @param maxCacheBytes bounds the cached results of all patterns, with those of the siblings
    * @param inputs returns the vector of a reference or a variable
    */
   public ExpressionCompiler(
-      ByteArena arena, int capacity, UdfLoader udfs, Function<Expression, ValueVector> inputs) {
-    this(arena, capacity, udfs, inputs, new EvaluationProgress(), null);
+      ByteArena arena,
+      int capacity,
+      int maxCacheBytes,
+      UdfLoader udfs,
+      Function<Expression, ValueVector> inputs) {
+    this(
+        arena,
+        capacity,
+        udfs,
+        inputs,
+        new EvaluationProgress(),
+        new PatternMemory(maxCacheBytes),
+        null);
   }
 
   private ExpressionCompiler(
@@ -51,7 +64,9 @@ public final class ExpressionCompiler {
       UdfLoader udfs,
       Function<Expression, ValueVector> inputs,
       EvaluationProgress progress,
+      PatternMemory patternMemory,
       @Nullable RecordScope recordScope) {
+    this.patternMemory = patternMemory;
     this.recordScope = recordScope;
     this.progress = progress;
     this.arena = arena;
@@ -64,6 +79,11 @@ public final class ExpressionCompiler {
     return progress;
   }
 
+  /** Estimates the memory of the patterns and their caches, with those of the siblings. */
+  public long estimatePatternBytes() {
+    return patternMemory.getByteCount();
+  }
+
   /**
    * Returns a compiler with the same arena, functions and progress, for other rows.
    *
@@ -73,7 +93,8 @@ public final class ExpressionCompiler {
       int rowCapacity,
       Function<Expression, ValueVector> rowInputs,
       @Nullable RecordScope rowScope) {
-    return new ExpressionCompiler(arena, rowCapacity, udfs, rowInputs, progress, rowScope);
+    return new ExpressionCompiler(
+        arena, rowCapacity, udfs, rowInputs, progress, patternMemory, rowScope);
   }
 
   /** Discards cached results. Call it whenever the input vectors change. */
@@ -133,16 +154,15 @@ public final class ExpressionCompiler {
       vector.repeatFirstRow();
       return new LeafEvaluator(vector);
     }
-    if (!(expression instanceof Expression.Call || expression instanceof Expression.UdfCall)) {
+    if (!CallIds.isCall(expression)) {
       return new LeafEvaluator(inputs.apply(expression));
     }
     Demand demand = consumerDemand.normalizeFor(expression);
-    WireWriter encoding = new WireWriter().writeEnum(demand);
-    expression.writeTo(encoding);
-    CachingEvaluator evaluator = calls.get(encoding.toBuffer());
+    Map.Entry<Integer, Demand> key = Map.entry(callIds.getId(expression), demand);
+    CachingEvaluator evaluator = calls.get(key);
     if (evaluator == null) {
       evaluator = new CachingEvaluator(compileCall(expression, demand));
-      calls.put(encoding.toBuffer(), evaluator);
+      calls.put(key, evaluator);
     } else {
       evaluator.enableCache();
     }
@@ -214,7 +234,8 @@ public final class ExpressionCompiler {
           NumericFunctions.bindRounding(function, arguments, result);
       case POWER, SQRT, EXP, LN, LOG10, LOG ->
           NumericFunctions.bindDouble(function, first, arguments[arguments.length - 1], result);
-      case REGEXP, REGEXP_EXTRACT, REGEXP_REPLACE -> RegexFunctions.bind(call, arguments, result);
+      case REGEXP, REGEXP_EXTRACT, REGEXP_REPLACE ->
+          RegexFunctions.bind(call, arguments, result, patternMemory);
       default -> StringFunctions.bind(function, arguments, result, progress);
     };
   }

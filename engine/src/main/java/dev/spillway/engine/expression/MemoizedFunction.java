@@ -17,7 +17,10 @@ final class MemoizedFunction implements RowFunction {
   /** With the slot count, this bounds the entries to 4 MiB. */
   private static final int MAX_ENTRY_BYTES = 512;
 
+  private static final int SLOT_BYTES = 2 * Long.BYTES + 1;
+
   private final RowFunction function;
+  private final PatternMemory memory;
   private final ValueVector input;
   private final ValueVector result;
 
@@ -29,11 +32,26 @@ final class MemoizedFunction implements RowFunction {
   private final long[] resultValues;
   private final byte[] resultStates;
 
-  MemoizedFunction(RowFunction function, ValueVector input, ValueVector result) {
+  /** Returns {@code function} itself if {@code memory} has no space for another cache. */
+  static RowFunction wrap(
+      RowFunction function, ValueVector input, ValueVector result, PatternMemory memory) {
+    int slotCount = Math.min(MAX_SLOT_COUNT, 16 * Integer.highestOneBit(input.values.length));
+    return memory.tryReserveSlots(slotCount * SLOT_BYTES)
+        ? new MemoizedFunction(function, input, result, memory, slotCount)
+        : function;
+  }
+
+  private MemoizedFunction(
+      RowFunction function,
+      ValueVector input,
+      ValueVector result,
+      PatternMemory memory,
+      int slotCount) {
+    this.memory = memory;
     this.function = function;
     this.input = input;
     this.result = result;
-    slotCount = Math.min(MAX_SLOT_COUNT, 16 * Integer.highestOneBit(input.values.length));
+    this.slotCount = slotCount;
     inputSlices = new long[slotCount];
     resultValues = new long[slotCount];
     resultStates = new byte[slotCount];
@@ -63,16 +81,30 @@ final class MemoizedFunction implements RowFunction {
   private void storeResult(int slot, int row) {
     long value = result.values[row];
     int resultLength = hasStringResult(row) ? ByteArena.getLength(value) : 0;
-    if (ByteArena.getLength(input.values[row]) + resultLength > MAX_ENTRY_BYTES) {
+    int byteCount = ByteArena.getLength(input.values[row]) + resultLength;
+    if (byteCount > MAX_ENTRY_BYTES || !tryAllocateEntry(byteCount)) {
       return;
-    }
-    if (entryBytes.getSize() > (slotCount - 1) * MAX_ENTRY_BYTES) {
-      entryBytes.setSize(0);
-      Arrays.fill(inputSlices, -1);
     }
     inputSlices[slot] = entryBytes.append(input.arena, input.values[row]);
     resultStates[slot] = result.states[row];
     resultValues[slot] = hasStringResult(row) ? entryBytes.append(result.arena, value) : value;
+  }
+
+  /** Grows the entries' array within its limits, or else drops all entries. */
+  private boolean tryAllocateEntry(int byteCount) {
+    if (byteCount <= entryBytes.getFreeBytes()) {
+      return true;
+    }
+    // The array doubles. It first grows to a size at which dropping the entries is rare.
+    int growthBytes = Math.max(entryBytes.getArray().length, slotCount + MAX_ENTRY_BYTES);
+    if (entryBytes.getArray().length <= slotCount * MAX_ENTRY_BYTES / 2
+        && memory.tryReserveEntries(growthBytes)) {
+      entryBytes.reserve(entryBytes.getFreeBytes() + growthBytes);
+    } else if (entryBytes.getSize() > 0) {
+      entryBytes.setSize(0);
+      Arrays.fill(inputSlices, -1);
+    }
+    return byteCount <= entryBytes.getFreeBytes();
   }
 
   private boolean hasStringResult(int row) {

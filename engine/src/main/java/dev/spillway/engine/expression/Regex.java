@@ -1,6 +1,7 @@
 package dev.spillway.engine.expression;
 
 import com.google.re2j.Pattern;
+import dev.spillway.engine.plan.PatternSize;
 import dev.spillway.engine.vector.DataException;
 import java.util.Map;
 import java.util.function.Function;
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** A compiled regular expression. RE2/J defines every result and failure. Not thread-safe. */
 final class Regex {
   private final int groupCount;
+  private final long byteCount;
   private final Re2Search re2Search;
   private final @Nullable BacktrackingSearch backtrackingSearch;
   private final Map<String, Integer> groupByName;
@@ -17,12 +19,17 @@ final class Regex {
   Regex(String regex, boolean mayBacktrack) {
     Pattern pattern = Pattern.compile(regex);
     groupCount = pattern.groupCount();
+    byteCount = PatternSize.estimateBytes(pattern);
     groupByName = pattern.namedGroups();
     re2Search = new Re2Search(pattern);
     backtrackingSearch =
         mayBacktrack
             ? BacktrackingSearch.tryCreate(regex, re2Search.getMaxUnmeteredLength())
             : null;
+  }
+
+  long estimateBytes() {
+    return byteCount;
   }
 
   boolean hasMatch(String input) {

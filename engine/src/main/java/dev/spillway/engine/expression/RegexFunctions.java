@@ -10,10 +10,15 @@ import dev.spillway.engine.vector.ValueVector;
 public final class RegexFunctions {
   private RegexFunctions() {}
 
-  static RowFunction bind(Expression.Call call, ValueVector[] arguments, ValueVector result) {
-    RowFunction function = bindMatcher(call.function(), arguments, result);
+  static RowFunction bind(
+      Expression.Call call, ValueVector[] arguments, ValueVector result, PatternMemory memory) {
+    Regex regex = new Regex(arguments[1].getString(0), /* mayBacktrack= */ true);
+    memory.addProgram(regex.estimateBytes());
+    RowFunction function = bindMatcher(call.function(), regex, arguments, result);
     boolean hasOneVariable = call.arguments().getLast() instanceof Expression.Literal;
-    return hasOneVariable ? new MemoizedFunction(function, arguments[0], result) : function;
+    return hasOneVariable
+        ? MemoizedFunction.wrap(function, arguments[0], result, memory)
+        : function;
   }
 
   /**
@@ -31,9 +36,8 @@ public final class RegexFunctions {
   }
 
   private static RowFunction bindMatcher(
-      ScalarFunction function, ValueVector[] arguments, ValueVector result) {
+      ScalarFunction function, Regex regex, ValueVector[] arguments, ValueVector result) {
     ValueVector input = arguments[0];
-    Regex regex = new Regex(arguments[1].getString(0), /* mayBacktrack= */ true);
     return switch (function) {
       case REGEXP -> row -> result.setBoolean(row, regex.hasMatch(input.getString(row)));
       case REGEXP_EXTRACT ->

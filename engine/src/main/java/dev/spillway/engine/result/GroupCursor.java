@@ -14,6 +14,7 @@ import dev.spillway.engine.vector.ValueVector;
 /** Presents a window's groups to group expressions, one batch of rows at a time. */
 final class GroupCursor {
   private static final int MAX_BATCH_ROWS = 512;
+  private static final int MAX_CACHE_BYTES = 2 << 20;
   private static final int MAX_BATCH_BYTES = 8 << 20;
 
   /** Smaller rows stay loaded between two chunks, which saves evaluating them again. */
@@ -59,7 +60,7 @@ final class GroupCursor {
             .toArray(ValueVector[]::new);
     rowNumbers = createVector(DataType.BIGINT);
     rows = new Selection(capacity);
-    compiler = new ExpressionCompiler(arena, capacity, NO_UDFS, this::getInput);
+    compiler = new ExpressionCompiler(arena, capacity, MAX_CACHE_BYTES, NO_UDFS, this::getInput);
   }
 
   /**

@@ -1,12 +1,17 @@
 package dev.spillway.server.node;
 
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.PatternSize;
 import dev.spillway.engine.plan.PlanSize;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.sql.SqlException;
+import java.util.List;
 
-/** Refuses a catalog whose copies would take more than a third of a heap of {@code heapBytes}. */
+/**
+ * Refuses a catalog whose copies would take more than a third of a heap of {@code heapBytes}, or
+ * whose patterns would not fit an executor.
+ */
 record CatalogBudget(long heapBytes) {
   /** The node's state, its Raft replica's, and the snapshot encoder's. */
   private static final int STATE_COPY_COUNT = 3;
@@ -19,6 +24,9 @@ record CatalogBudget(long heapBytes) {
 
   private static final int NODE_BYTES = 100;
 
+  /** An executor compiles all views of a table together. */
+  private static final int MAX_TABLE_PATTERN_BYTES = 192 << 20;
+
   /** A change that does not enlarge the catalog is accepted, even if that is above the limit. */
   void checkChange(Catalog current, Catalog next) {
     long limitBytes = heapBytes / 3;
@@ -28,6 +36,25 @@ record CatalogBudget(long heapBytes) {
           ("the catalog would need %d MiB on each node, and may use %d MiB, a third of the heap;"
                   + " drop or simplify definitions, or give all nodes a larger heap")
               .formatted(Math.ceilDiv(byteCount, 1 << 20), limitBytes >> 20));
+    }
+    for (TableDefinition table : next.tables()) {
+      checkPatterns(table, listViews(current, table), listViews(next, table));
+    }
+  }
+
+  private static List<ViewDefinition> listViews(Catalog catalog, TableDefinition table) {
+    return catalog.views().stream().filter(view -> view.tableId() == table.id()).toList();
+  }
+
+  private static void checkPatterns(
+      TableDefinition table, List<ViewDefinition> current, List<ViewDefinition> next) {
+    long byteCount = next.equals(current) ? 0 : PatternSize.estimateBytes(next);
+    if (byteCount > MAX_TABLE_PATTERN_BYTES && byteCount > PatternSize.estimateBytes(current)) {
+      throw new SqlException(
+          ("the regular expressions of the views of table %s would need %d MiB, and may use %d MiB;"
+                  + " use fewer Unicode classes and capturing groups, or drop views")
+              .formatted(
+                  table.name(), Math.ceilDiv(byteCount, 1 << 20), MAX_TABLE_PATTERN_BYTES >> 20));
     }
   }
 
