@@ -14,7 +14,9 @@ import dev.spillway.engine.plan.ViewDefinition;
 import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -24,13 +26,14 @@ import java.util.stream.Stream;
  * converts epochs, and chooses the types of exact numbers.
  */
 final class PlanRefresh {
-  /** Release 0.1.0 read it with a scale of 0, which its definitions keep. */
-  private static final Pattern BARE_DECIMAL =
-      Pattern.compile("(?i)\\b(DECIMAL|DEC|NUMERIC)\\b(?!\\s*\\()");
-
-  /** Release 0.1.0 read it with a scale of 0 too. Later releases refuse it. */
+  /**
+   * A DECIMAL without a scale, in groups 1 and 2, or a literal, quoted name or comment to skip.
+   * Release 0.1.0 read that type with a scale of 0, which its definitions keep.
+   */
   private static final Pattern DECIMAL_WITHOUT_SCALE =
-      Pattern.compile("(?i)\\b(DECIMAL|DEC|NUMERIC)\\s*\\(\\s*(\\d+)\\s*\\)");
+      Pattern.compile(
+          "(?is)'[^']*'|`[^`]*`|\"[^\"]*\"|--[^\\r\\n]*|/\\*.*?\\*/"
+              + "|\\b(DECIMAL|DEC|NUMERIC)\\b(?:\\s*\\(\\s*(\\d+)\\s*\\)|(?!\\s*\\())");
 
   private static final DataType ANY_EXACT_TYPE = DataType.decimal(0, 0);
 
@@ -40,7 +43,7 @@ final class PlanRefresh {
   private List<Integer> aggregateIndexes = List.of();
 
   private PlanRefresh(String sql) {
-    ignoresExactTypes = !BARE_DECIMAL.matcher(sql).find();
+    ignoresExactTypes = streamReadings(sql).count() == 1;
   }
 
   static Catalog refreshCatalog(Catalog stored, UserFunctions userFunctions) {
@@ -57,9 +60,14 @@ final class PlanRefresh {
 
   /** Returns {@code sql}, and then the text for what release 0.1.0 read in it, if that differs. */
   private static Stream<String> streamReadings(String sql) {
-    String withPrecisions = BARE_DECIMAL.matcher(sql).replaceAll("$1(10)");
-    return Stream.of(sql, DECIMAL_WITHOUT_SCALE.matcher(withPrecisions).replaceAll("$1($2, 0)"))
+    return Stream.of(sql, DECIMAL_WITHOUT_SCALE.matcher(sql).replaceAll(PlanRefresh::addScale))
         .distinct();
+  }
+
+  private static String addScale(MatchResult match) {
+    return match.group(1) == null
+        ? "$0"
+        : "$1(" + Objects.requireNonNullElse(match.group(2), "10") + ", 0)";
   }
 
   private static TableDefinition refreshTable(
