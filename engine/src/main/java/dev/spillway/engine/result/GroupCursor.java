@@ -15,6 +15,10 @@ import dev.spillway.engine.vector.ValueVector;
 final class GroupCursor {
   private static final int MAX_BATCH_ROWS = 512;
   private static final int MAX_CACHE_BYTES = 2 << 20;
+
+  /** Many windows can be open at once, so their caches follow their state, which is bounded. */
+  private static final long CACHE_BYTES_PER_GROUP = 64;
+
   private static final int MAX_BATCH_BYTES = 8 << 20;
 
   /** Smaller rows stay loaded between two chunks, which saves evaluating them again. */
@@ -60,7 +64,8 @@ final class GroupCursor {
             .toArray(ValueVector[]::new);
     rowNumbers = createVector(DataType.BIGINT);
     rows = new Selection(capacity);
-    compiler = new ExpressionCompiler(arena, capacity, MAX_CACHE_BYTES, NO_UDFS, this::getInput);
+    int cacheBytes = (int) Math.min(MAX_CACHE_BYTES, CACHE_BYTES_PER_GROUP * table.getGroupCount());
+    compiler = new ExpressionCompiler(arena, capacity, cacheBytes, NO_UDFS, this::getInput);
   }
 
   /**
