@@ -9,4 +9,7 @@ whose write fails at any change of the membership. The second also hit release 0
 
 **Test.** `GroupStateTest.librdkafkaGetsItsOffsetsAcrossAChangeOfTheMembership`.
 
-**Cost.** An answer from another node does not record the group's views, so N130's protection of that group starts at its next assignment.
+The first version of that answer ignored the group's members: [N320](n320-moved-group-skips-recreated-view.md).
+
+**Not reproduced.** One kcat of that tester exited with "Broker: Unknown topic or partition". In 24 kills and pauses of the leader, all 576 kcat groups read a row, and none of 53,413 Metadata responses had an error.
+librdkafka 2.0.2 also reports that code when its own cache has no entry for a subscribed topic (`rd_kafka_metadata_topic_filter`, and the normalization of that code in `rdkafka_cgrp.c`), so the message does not show that a node sent it.

@@ -11,7 +11,7 @@ const MESSAGES_PER_SEND = 100;
 // A request timeout does not make kafkajs refresh its metadata, so only this moves it off a silent node.
 const METADATA_MAX_AGE_MS = 2000;
 
-// The client retries connections and metadata, and the producer its sends. Both need this setting.
+// The client, the producer and the consumer each retry their own requests, and need this setting.
 const RETRY = { retries: Number.MAX_SAFE_INTEGER, initialRetryTime: 50, maxRetryTime: 500 };
 
 async function produceLines(kafka, table) {
@@ -51,6 +51,7 @@ async function produceLines(kafka, table) {
 async function printRows(kafka, view, groupId) {
   const consumer = kafka.consumer({
     groupId,
+    retry: RETRY,
     maxWaitTimeInMs: 50,
     metadataMaxAge: METADATA_MAX_AGE_MS,
   });
