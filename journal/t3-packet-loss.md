@@ -19,4 +19,5 @@ With loss on most links, a real partial partition is relayed for 2.5 s longer.
 **A third pass changed nothing.** Of seeds 0 to 59, two count 8 changes. One had no new term, and the other had two. The rest were gaps of over a second in the observer's feed, each counted twice.
 Three retransmissions in a row cause such a gap at 10% loss, so the system is not at fault. The test is unchanged.
 
-**`FailoverTest`** had been reported to fail in 2 of 1,000 runs with other seeds. That did not repeat: its twelve cases passed with each of the seeds 100 to 199.
+**`FailoverTest`** had been reported to fail in 2 of 1,000 runs with other seeds. In 4,200 runs with the seeds 100 to 449, three failed. All cut the leader's incoming links, and missed a bound narrowly: the work moved after 602 and 608 ms instead of under 600,
+and commits paused for 361 ms instead of under 360. Every other assertion held. So the bounds lie just inside the tail of the failover time, and we changed neither them nor the timeouts.
