@@ -22,7 +22,7 @@ interface Accumulator {
       case SUM ->
           aggregate.type().kind() == TypeKind.DOUBLE
               ? new DoubleSumAccumulator()
-              : new ExactSumAccumulator();
+              : new ExactSumAccumulator(ValueVector.canBeWide(aggregate.argument().type()));
       case MIN, MAX ->
           KeyEncoding.isFixedWidth(aggregate.type())
               ? new LongExtremeAccumulator(isMaximum)

@@ -15,6 +15,9 @@ import java.util.Map;
 /**
  * SUM of integers and unscaled decimals. A group's sum is a long plus, once that has overflowed, a
  * BigInteger. Only the final total must fit the result type.
+ *
+ * <p>If a single value can exceed a long, every group has a slot for that BigInteger. Admission
+ * reserves the memory of an empty group, and a map entry would be several times as large.
  */
 final class ExactSumAccumulator implements Accumulator {
   private static final byte EMPTY = 0;
@@ -29,15 +32,25 @@ final class ExactSumAccumulator implements Accumulator {
   private long[] sums = new long[0];
   private byte[] states = new byte[0];
 
+  /** Per group: the overflow in big-endian two's complement, in {@link #slotBytes} bytes. */
+  private byte[] overflowSlots = new byte[0];
+
+  private final int slotBytes;
+
+  ExactSumAccumulator(boolean hasWideValues) {
+    slotBytes = hasWideValues ? MAX_SUM_BYTES : 0;
+  }
+
   @Override
   public void grow(int capacity) {
     sums = Arrays.copyOf(sums, capacity);
     states = Arrays.copyOf(states, capacity);
+    overflowSlots = Arrays.copyOf(overflowSlots, Math.multiplyExact(slotBytes, capacity));
   }
 
   @Override
   public long getMemoryBytes() {
-    return 9L * sums.length + (long) OVERFLOW_ENTRY_BYTES * overflowByGroup.size();
+    return (9L + slotBytes) * sums.length + (long) OVERFLOW_ENTRY_BYTES * overflowByGroup.size();
   }
 
   @Override
@@ -112,13 +125,33 @@ final class ExactSumAccumulator implements Accumulator {
   }
 
   private void addOverflow(int group, BigInteger value) {
-    overflowByGroup.merge(group, value, BigInteger::add);
+    if (slotBytes == 0 || !tryWriteSlot(group, readSlot(group).add(value))) {
+      overflowByGroup.merge(group, value, BigInteger::add);
+    }
     states[group] = OVERFLOWED;
+  }
+
+  private boolean tryWriteSlot(int group, BigInteger value) {
+    byte[] bytes = value.toByteArray();
+    if (bytes.length > slotBytes) {
+      return false;
+    }
+    int start = (group + 1) * slotBytes - bytes.length;
+    Arrays.fill(overflowSlots, group * slotBytes, start, (byte) (value.signum() < 0 ? -1 : 0));
+    System.arraycopy(bytes, 0, overflowSlots, start, bytes.length);
+    return true;
+  }
+
+  private BigInteger readSlot(int group) {
+    return slotBytes == 0
+        ? BigInteger.ZERO
+        : new BigInteger(overflowSlots, group * slotBytes, slotBytes);
   }
 
   private BigInteger getWideSum(int group) {
     return overflowByGroup
         .getOrDefault(group, BigInteger.ZERO)
+        .add(readSlot(group))
         .add(BigInteger.valueOf(sums[group]));
   }
 }
