@@ -54,12 +54,14 @@ public final class AddSourceOffset implements Transformation<SourceRecord> {
   }
 
   private Position computePosition(SourceRecord record) {
-    if (!RecordId.hasTopicId(record.sourceOffset())) {
-      throw new ConnectException(
-          "the record has no source topic id; AddSourceOffset needs connector.class="
-              + "dev.spillway.connect.TopicSourceConnector");
-    }
-    RecordId id = RecordId.parseSourceOffset(record.sourceOffset(), Uuid.ZERO_UUID).orElseThrow();
+    RecordId id =
+        RecordId.parseSourceOffset(record.sourceOffset())
+            .filter(RecordId::hasTopicId)
+            .orElseThrow(
+                () ->
+                    new ConnectException(
+                        "the record has no source topic id; AddSourceOffset needs connector.class="
+                            + "dev.spillway.connect.TopicSourceConnector"));
     Position previous = positionsByPartition.get(record.sourcePartition());
     if (previous != null && id.equals(previous.id())) {
       // Connect transforms a record again after a retriable failure of send().

@@ -33,21 +33,22 @@ record RecordId(Uuid topicId, int leaderEpoch, long offset, long checksum) {
         topicId, record.leaderEpoch().orElse(UNKNOWN), record.offset(), checksum.getValue());
   }
 
-  static boolean hasTopicId(Map<String, ?> sourceOffset) {
-    return sourceOffset != null && sourceOffset.containsKey(TOPIC_ID);
+  boolean hasTopicId() {
+    return !topicId.equals(Uuid.ZERO_UUID);
   }
 
-  /**
-   * An offset that MirrorSourceConnector or an operator has saved has only {@code offset}, and is
-   * assumed to belong to {@code defaultTopicId}.
-   */
-  static Optional<RecordId> parseSourceOffset(Map<String, ?> sourceOffset, Uuid defaultTopicId) {
+  RecordId withTopicId(Uuid id) {
+    return new RecordId(id, leaderEpoch, offset, checksum);
+  }
+
+  /** An offset that MirrorSourceConnector or an operator has saved has only {@code offset}. */
+  static Optional<RecordId> parseSourceOffset(Map<String, ?> sourceOffset) {
     if (sourceOffset == null || getNumber(sourceOffset, OFFSET) < 0) {
       return Optional.empty();
     }
     return Optional.of(
         new RecordId(
-            sourceOffset.get(TOPIC_ID) instanceof String id ? Uuid.fromString(id) : defaultTopicId,
+            sourceOffset.get(TOPIC_ID) instanceof String id ? Uuid.fromString(id) : Uuid.ZERO_UUID,
             (int) getNumber(sourceOffset, LEADER_EPOCH),
             getNumber(sourceOffset, OFFSET),
             getNumber(sourceOffset, CHECKSUM)));

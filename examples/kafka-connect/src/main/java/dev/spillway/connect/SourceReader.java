@@ -9,7 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -45,7 +45,7 @@ final class SourceReader implements AutoCloseable {
   private final boolean startsAtEnd;
   private final Supplier<Consumer<byte[], byte[]>> consumerFactory;
   private final TopicIdReader topicIdReader;
-  private final BiFunction<TopicPartition, Uuid, Optional<RecordId>> savedIdReader;
+  private final Function<TopicPartition, Optional<RecordId>> savedIdReader;
   private final Map<TopicPartition, RecordId> lastIds = new HashMap<>();
   private Optional<Consumer<byte[], byte[]>> openConsumer = Optional.empty();
   private Map<String, Uuid> topicIds = Map.of();
@@ -56,14 +56,14 @@ final class SourceReader implements AutoCloseable {
   /**
    * @param startsAtEnd whether a partition without a saved offset starts at its end
    * @param consumerFactory creates consumers with {@code auto.offset.reset=earliest}
-   * @param savedIdReader returns the saved offset of a partition, given its current topic id
+   * @param savedIdReader returns the saved offset of a partition
    */
   SourceReader(
       Set<TopicPartition> partitions,
       boolean startsAtEnd,
       Supplier<Consumer<byte[], byte[]>> consumerFactory,
       TopicIdReader topicIdReader,
-      BiFunction<TopicPartition, Uuid, Optional<RecordId>> savedIdReader) {
+      Function<TopicPartition, Optional<RecordId>> savedIdReader) {
     this.partitions = partitions;
     this.startsAtEnd = startsAtEnd;
     this.consumerFactory = consumerFactory;
@@ -141,17 +141,36 @@ final class SourceReader implements AutoCloseable {
   private void openConsumer() {
     List<TopicPartition> existingPartitions =
         partitions.stream().filter(partition -> topicIds.containsKey(partition.topic())).toList();
-    for (TopicPartition partition : existingPartitions) {
-      if (!lastIds.containsKey(partition)) {
-        savedIdReader
-            .apply(partition, Objects.requireNonNull(topicIds.get(partition.topic())))
-            .ifPresent(id -> lastIds.put(partition, id));
-      }
-    }
+    loadSavedIds(existingPartitions);
     Consumer<byte[], byte[]> consumer = consumerFactory.get();
     openConsumer = Optional.of(consumer);
     consumer.assign(existingPartitions);
     existingPartitions.forEach(partition -> seekPartition(consumer, partition));
+  }
+
+  /** An offset without a topic id belongs to a former topic if another offset of its topic does. */
+  private void loadSavedIds(List<TopicPartition> existingPartitions) {
+    Map<TopicPartition, RecordId> savedIds = new HashMap<>();
+    Map<String, Uuid> assumedTopicIds = new HashMap<>(topicIds);
+    for (TopicPartition partition : existingPartitions) {
+      if (!lastIds.containsKey(partition)) {
+        savedIdReader.apply(partition).ifPresent(id -> savedIds.put(partition, id));
+      }
+    }
+    savedIds.forEach(
+        (partition, id) -> {
+          if (id.hasTopicId() && !id.topicId().equals(topicIds.get(partition.topic()))) {
+            assumedTopicIds.put(partition.topic(), id.topicId());
+          }
+        });
+    savedIds.forEach(
+        (partition, id) ->
+            lastIds.put(
+                partition,
+                id.hasTopicId()
+                    ? id
+                    : id.withTopicId(
+                        Objects.requireNonNull(assumedTopicIds.get(partition.topic())))));
   }
 
   private void seekPartition(Consumer<byte[], byte[]> consumer, TopicPartition partition) {

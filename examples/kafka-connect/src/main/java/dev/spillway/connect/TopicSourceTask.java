@@ -70,12 +70,11 @@ public final class TopicSourceTask extends SourceTask {
             "latest".equals(resetPolicy),
             () -> new KafkaConsumer<>(consumerSettings, deserializer, deserializer),
             this::readTopicIds,
-            (partition, topicId) ->
+            partition ->
                 RecordId.parseSourceOffset(
                     context
                         .offsetStorageReader()
-                        .offset(createSourcePartition(partition.topic(), partition.partition())),
-                    topicId));
+                        .offset(createSourcePartition(partition.topic(), partition.partition()))));
   }
 
   private static Map<String, Object> getClientSettings(

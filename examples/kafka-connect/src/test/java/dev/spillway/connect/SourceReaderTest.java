@@ -20,14 +20,17 @@ import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.connect.errors.RetriableException;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SourceReaderTest {
   private static final TopicPartition PARTITION = new TopicPartition("events", 0);
+  private static final TopicPartition OTHER_PARTITION = new TopicPartition("events", 1);
 
   private final List<ConsumerRecord<byte[], byte[]>> log = new ArrayList<>();
   private final List<OffsetAndMetadata> validatedSeeks = new ArrayList<>();
   private Uuid topicId = Uuid.randomUuid();
   private Map<String, ?> savedOffset = Map.of();
+  private Map<String, ?> otherSavedOffset = Map.of();
   private boolean isLookupFailing;
   private SourceReader reader = createReader();
 
@@ -48,6 +51,32 @@ class SourceReaderTest {
     savedOffset = Map.of("offset", 1L);
 
     assertThat(readOffsets()).containsExactly(2L);
+  }
+
+  @Test
+  void offsetWithoutATopicIdBelongsToTheTopicOfAnotherPartitionsOffset()
+      throws InterruptedException {
+    appendRecords(3, 1, 100);
+    savedOffset = Map.of("offset", 1L);
+    otherSavedOffset = new RecordId(Uuid.randomUuid(), 1, 5, 0).toSourceOffset();
+
+    assertThat(readOffsets()).containsExactly(0L, 1L, 2L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "N222: an offset without a topic id is applied to a recreated topic",
+      withExceptions = AssertionError.class)
+  void copiesAllOfATopicThatWasCreatedAgainAfterAnOffsetWithoutAnId() throws InterruptedException {
+    appendRecords(2, 1, 100);
+    savedOffset = Map.of("offset", 1L);
+    readOffsets();
+    log.clear();
+    topicId = Uuid.randomUuid();
+    appendRecords(3, 1, 200);
+    reader = createReader();
+
+    assertThat(readOffsets()).containsExactly(0L, 1L, 2L);
   }
 
   @Test
@@ -127,7 +156,7 @@ class SourceReaderTest {
 
   private SourceReader createReader() {
     return new SourceReader(
-        Set.of(PARTITION),
+        Set.of(PARTITION, OTHER_PARTITION),
         false,
         this::createConsumer,
         topics -> {
@@ -136,7 +165,9 @@ class SourceReaderTest {
           }
           return Map.of(PARTITION.topic(), topicId);
         },
-        (partition, currentId) -> RecordId.parseSourceOffset(savedOffset, currentId));
+        partition ->
+            RecordId.parseSourceOffset(
+                partition.equals(PARTITION) ? savedOffset : otherSavedOffset));
   }
 
   private Consumer<byte[], byte[]> createConsumer() {
@@ -154,7 +185,7 @@ class SourceReaderTest {
             super.seek(partition, position);
           }
         };
-    consumer.updateBeginningOffsets(Map.of(PARTITION, 0L));
+    consumer.updateBeginningOffsets(Map.of(PARTITION, 0L, OTHER_PARTITION, 0L));
     return consumer;
   }
 }
