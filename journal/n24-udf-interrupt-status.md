@@ -6,4 +6,4 @@
 
 **Fix.** `ExecutorUdfLoader` clears it after every call. A first version did so in the engine, which may use no thread. The executor itself never interrupts that thread.
 
-**Test.** `UdfLoadingTest.interruptStatusEndsWithItsCall`.
+**Test.** `UdfLoadingTest.interruptStatusEndsWithItsCall` fails if the status is not cleared. It does not reach the engine, so `DeadLetterTest.loaderFinishesCallsThatReturnAndCallsThatThrow` was added, which fails without the call of the loader.

@@ -6,6 +6,7 @@
 
 **Fix.** A batch that exceeds the quota of empty disks gets 413 or `MESSAGE_TOO_LARGE`. The sizes are those that nodes already report for retention.
 
-**Test.** `FullDiskIT.aBatchWhoseResultFitsOnlyOneDiskIsRefused`, which expected the 429.
+**Test.** `FullDiskIT.aBatchWhoseResultFitsOnlyOneDiskIsRefused`, which expected the 429, and fails with the fix reverted.
+That change left the retriable refusal without a test. `aBatchWhoseResultFitsOnlyEmptyDisksIsRefusedUntilTheyAreFreed` restores it.
 
 **Cost.** None. A batch that would fit once other data is deleted still gets 429.

@@ -6,6 +6,6 @@
 
 **Fix.** `CaseConversion` converts a string above 1,024 characters in parts, and expands `İ` first.
 
-**Test.** `CaseConversionTest`.
+**Test.** `CaseConversionTest`. It still passed with the JDK's methods back in `StringFunctions`, so `DeadLetterTest.caseConversionOfMillionsOfExpandingCharactersEnds` runs a whole task, and times out then.
 
 **Cost and limits.** In such a string, only 32 characters on each side are certain to decide whether a `Σ` ends its word. A `Σ` still takes the JDK microseconds, so these parts report progress.

@@ -8,4 +8,6 @@
 | N55 | `autoscale` ended at the client's timeout of 60 s, like a one-off command | After its first answer, only a rejection ends it. It also leaves a node that does not serve | `AutoscaleCommandTest` |
 | N56 | `cluster start` appended to its logs until the disk was full | At 64 MiB a log is copied to `NAME.log.1` and truncated | `ChildProcessTest` |
 
+The tests of N54 and N55 fail with their fixes reverted. `ChildProcessTest` still passed if the supervisor never rotated a log, so `ClusterLifecycleIT.rotatesALogAbove64MiB` was added, which fails then.
+
 **Cost.** A line that is written between the copy and the truncation is lost. A pipe would lose none, but a paused supervisor would then block its nodes.
