@@ -10,3 +10,6 @@ Replacing the definition was rejected, because it would undo the request, which 
 **Test.** `SqlFilesTest.editedIfNotExistsOfATableThatAScriptHasAlteredIsNotIgnored`, which failed before. `editedIfNotExistsKeepsADefinitionThatAScriptHasReplaced` now expects the refusal too, and still the same catalog.
 
 **Cost and limits.** Any edit of such a statement, also of its spaces, needs `OR REPLACE` while it differs from the cluster. A column that the edit deletes stays, like one that a request added.
+
+**After the fix.** Its tester found the same silence without any request, in a file that had once left the list: the cluster had deleted its statements' keys, and so saw no edit.
+The keys of a definition that no file names are now retained while it exists. They count again only for an `IF NOT EXISTS`. Test: `StartupScriptsTest.editedIfNotExistsAppliesInAFileThatHasLeftTheList`.

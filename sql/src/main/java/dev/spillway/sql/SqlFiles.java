@@ -42,6 +42,9 @@ public final class SqlFiles {
   private static final char KEY_SEPARATOR = '/';
   private static final String DEFINITION_PREFIX = "definition ";
 
+  /** Precedes the key of a statement whose definition exists, but is named by no file any more. */
+  private static final String RETAINED_PREFIX = "retained ";
+
   /** {@code name} is for messages. */
   public record File(String name, String text, boolean isChanged) {}
 
@@ -116,7 +119,9 @@ public final class SqlFiles {
   private final List<File> files;
   private final List<Step> steps = new ArrayList<>();
 
-  /** The keys of the definitions that only the files have made, after {@link #applyTo}. */
+  /**
+   * After {@link #applyTo}, the retained keys and those of definitions that only files have made.
+   */
   private final Set<String> definitionKeys = new HashSet<>();
 
   /** Throws {@link SqlException} for a syntax error. */
@@ -197,7 +202,7 @@ public final class SqlFiles {
 
   /** The reason of a {@link SqlException} names the file and the position, if there is one. */
   public Catalog applyTo(Catalog catalog, History previous, SqlPlanner planner) {
-    Set<String> previousKeys = previous.statementKeys;
+    Set<String> previousKeys = restoreRetainedKeys(previous.statementKeys);
     Set<String> removedKeys = new HashSet<>(previousKeys);
     removedKeys.removeAll(listStatementKeys());
     Set<String> changedTargets = listTargets(fileIndex -> files.get(fileIndex).isChanged);
@@ -245,7 +250,57 @@ public final class SqlFiles {
             : applySteps(selected, catalog, planner);
     conditionalEdits.forEach(history -> checkEditIsInEffect(history, result, planner));
     ownedTargets.forEach(target -> target.findDefinitionKey(result).ifPresent(definitionKeys::add));
+    retainKeys(previous.statementKeys, result);
     return result;
+  }
+
+  /** A retained key counts again only where it shows that an IF NOT EXISTS has been edited. */
+  private Set<String> restoreRetainedKeys(Set<String> keys) {
+    Set<Target> conditionalTargets =
+        steps.stream()
+            .filter(step -> step.statement.node() instanceof SqlCreateObject)
+            .map(Step::target)
+            .collect(Collectors.toCollection(HashSet::new));
+    steps.stream()
+        .filter(Step::isUnconditional)
+        .map(Step::target)
+        .forEach(conditionalTargets::remove);
+    return keys.stream()
+        .filter(
+            key ->
+                !key.startsWith(RETAINED_PREFIX) || conditionalTargets.contains(parseTarget(key)))
+        .map(SqlFiles::removeRetainedPrefix)
+        .collect(Collectors.toSet());
+  }
+
+  /** Keeps the keys of the definitions in {@code catalog} that the files no longer name. */
+  private void retainKeys(Set<String> keys, Catalog catalog) {
+    Set<Target> namedTargets = steps.stream().map(Step::target).collect(Collectors.toSet());
+    for (String key : keys) {
+      if (!key.startsWith(DEFINITION_PREFIX) && !namedTargets.contains(parseTarget(key))) {
+        parseTarget(key)
+            .findDefinitionKey(catalog)
+            .ifPresent(
+                definitionKey -> {
+                  definitionKeys.add(RETAINED_PREFIX + removeRetainedPrefix(key));
+                  if (keys.contains(definitionKey)) {
+                    definitionKeys.add(definitionKey);
+                  }
+                });
+      }
+    }
+  }
+
+  private static String removeRetainedPrefix(String key) {
+    return key.startsWith(RETAINED_PREFIX) ? key.substring(RETAINED_PREFIX.length()) : key;
+  }
+
+  private static Target parseTarget(String statementKey) {
+    String key = removeRetainedPrefix(statementKey);
+    int nameStart = key.indexOf(' ') + 1;
+    return new Target(
+        Kind.valueOf(key.substring(0, nameStart - 1)),
+        key.substring(nameStart, key.lastIndexOf(KEY_SEPARATOR)));
   }
 
   /**

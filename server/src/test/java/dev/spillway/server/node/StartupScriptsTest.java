@@ -115,6 +115,24 @@ class StartupScriptsTest {
     assertThat(listColumnNames()).containsExactly("a");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void editedIfNotExistsAppliesInAFileThatHasLeftTheList(int unchangedStartCount)
+      throws IOException {
+    Path returning = writeFile("returning.sql", "CREATE TABLE IF NOT EXISTS t (a INT)", 1);
+    startNode(returning, writeFile("other.sql", "-- 1", 1));
+    startNode(writeFile("other.sql", "-- 2", 2));
+    Path other = writeFile("other.sql", "-- 3", 3);
+    startNode(other);
+    for (int index = 0; index < unchangedStartCount; index++) {
+      startNode(returning, writeFile("other.sql", "-- " + (3 + index), 3 + index));
+    }
+
+    startNode(writeFile("returning.sql", "CREATE TABLE IF NOT EXISTS t (b INT)", 5), other);
+
+    assertThat(listColumnNames()).containsExactly("b");
+  }
+
   @Test
   void statementThatAnEditRemovesIsUndone() throws IOException {
     Path base = writeFile("base.sql", "CREATE TABLE t (a INT)", 1);
