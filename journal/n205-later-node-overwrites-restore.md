@@ -31,6 +31,9 @@ If such a majority has no trace of the node that holds the best log, its disks w
 **Fix.** `RestoreDetector` then holds back the comparison of logs on every node, and `/readyz` names both ways out. Nothing is deleted.
 If only a minority of those voters has replied, it waits 10 s for the others. One reply that knows more ends the wait at once.
 
+The tester of this change found that the wait ended when one restored node of two was stopped for 4 s, because its reply expired. Each node now remembers that majority until it hears a leader (`waitOutlastsTheStopOfRestoredNodes`, which failed before).
+A restarted node has forgotten it, so the 10 s above apply to it again.
+
 **Rejected.** Ignoring the later logs would need no operator. But a restored copy of two nodes among five is also two old disks, and then the later events must survive.
 
 **Tests.** `RestoreTest.laterNodesThatStartBeforeTheCopyDoNotUndoTheRestore` failed in all six cases before. On real processes, with a copy of three among five, 0.5.0 lost 128 of 128 requests of the copy.

@@ -28,6 +28,10 @@ final class RestoreDetector {
 
   private final Map<Integer, LogReply> replies = new TreeMap<>();
   private final Map<Integer, Long> receivedMillisByNodeId = new TreeMap<>();
+
+  /** The voters of the copy whose majority has replied. It stays a copy when some of them stop. */
+  private Set<VoterId> restoredVoters = Set.of();
+
   private Optional<Long> firstDetectionMillis = Optional.empty();
   private volatile Optional<String> conflict = Optional.empty();
 
@@ -39,6 +43,7 @@ final class RestoreDetector {
   void reset() {
     replies.clear();
     receivedMillisByNodeId.clear();
+    restoredVoters = Set.of();
     firstDetectionMillis = Optional.empty();
     conflict = Optional.empty();
   }
@@ -61,9 +66,13 @@ final class RestoreDetector {
             .sorted(Comparator.comparing(LogSummary::position).reversed())
             .toList();
     List<LogSummary> copies = logs.stream().filter(log -> mayBeCopy(log, logs.getFirst())).toList();
+    copies.stream()
+        .filter(this::hasMajority)
+        .findFirst()
+        .ifPresent(copy -> restoredVoters = Set.copyOf(copy.voters()));
     Optional<String> laterHistory =
         copies.stream()
-            .filter(this::hasMajority)
+            .filter(copy -> restoredVoters.equals(Set.copyOf(copy.voters())))
             .findFirst()
             .map(copy -> describeConflict(copy, logs.getFirst()));
     setConflict(laterHistory.or(() -> logs.stream().findFirst().flatMap(this::findLaterMembers)));
@@ -115,7 +124,7 @@ final class RestoreDetector {
   }
 
   private static String describeConflict(LogSummary copy, LogSummary best) {
-    return "the voters %s seem restored from a copy, and node %d has a later history; to keep the copy, stop the nodes that were added since and empty their node.data-dir; to keep the later history, force a recovery on node %d"
+    return "the voters %s seem restored from a copy, and node %d has a later history; to keep the copy, stop the nodes that were added since and empty their node.data-dir; to keep the later history, force a recovery on node %d, which loses the data that only the restored nodes had"
         .formatted(
             copy.voters().stream().map(VoterId::nodeId).sorted().toList(),
             best.id().nodeId(),

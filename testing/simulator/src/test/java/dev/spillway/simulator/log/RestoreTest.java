@@ -134,6 +134,27 @@ class RestoreTest {
   }
 
   @Test
+  void waitOutlastsTheStopOfRestoredNodes() {
+    LogCluster cluster = restoreStoppedCopy(2, 5, 0);
+    startLaterNodesFirst(cluster, 5, 2_000);
+    cluster.runForMillis(15_000);
+
+    cluster.kill(0);
+    cluster.runForMillis(15_000);
+    cluster.kill(1);
+    cluster.runForMillis(5_000);
+    cluster.start(0);
+    cluster.runForMillis(5_000);
+    cluster.start(1);
+    cluster.runForMillis(15_000);
+
+    assertThat(isAnyServing(cluster)).as("a node serves").isFalse();
+    IntStream.range(2, 5).forEach(cluster::kill);
+    cluster.waitUntilReady();
+    assertEventCount(cluster, 0);
+  }
+
+  @Test
   void forcedRecoveryKeepsTheLaterHistoryBesideACopy() {
     LogCluster cluster = restoreStoppedCopy(2, 5, 0);
     startLaterNodesFirst(cluster, 5, 2_000);
