@@ -4,10 +4,13 @@
 
 **Cause.** Each set of jars has its own class loader, and the JVM binds a library's path to one loader. The second version's initializer failed with `UnsatisfiedLinkError`.
 
-**Fix.** `NativeLibraryCopies` replaces the JDK's map of each loader's libraries. If another loader has the requested path, it loads a temporary copy of the file. It acts only where the JDK would throw.
+**Fix.** If the executor has run other jars, it ends with a report of the conflict instead of a dead letter. `UdfSeparations` then gives each version its own executors, as for a [full heap](n363-models-exceed-resident-heap.md).
 
-**Rejected.** `ClassLoader.findLibrary` does not see `System.load`. Rewriting those calls would change every class that has one. Sharing the library's handle would let the second `JNI_OnLoad` overwrite the first version's cached classes.
+**Failed attempt.** The first fix let the second loader load a temporary copy of the file. The tester of that change showed that the copy shares C++ singletons and linked libraries with the original,
+so the new version's initializer changed the old version's results: a sum of 365,095 instead of 460, without any dead letter. Only separate processes isolate native state.
 
-**Test.** `WorkerProcessTest.twoVersionsOfAFunctionLoadTheSameNativeLibrary`. The tester's script counts all events, also with the second function.
+**Test.** `WorkerProcessTest.secondVersionThatLoadsANativeLibraryEndsTheExecutor` and `UdfSeparationsTest.conflictingVersionsGetTheirOwnExecutors`. Both testers' scripts count every event with the right version, on one and three nodes.
 
-**Cost.** It depends on two private fields of JDK 25, and on one more `--add-opens`. Without them an executor logs that and behaves as before. Libraries that the copy depends on stay shared.
+**Cost.** Such a replacement costs a few executors. A dry run has all views in one plan, so its batch can wait until only one version remains.
+
+**Open.** One view's expressions run in one process. If they call both versions, the second one's calls stay dead letters: `viewWithTwoVersionsOfANativeLibraryCountsItsRecords`.

@@ -52,7 +52,7 @@ final class Watchdog {
   private volatile @Nullable WorkerSession session;
 
   Watchdog(JarDownloader jars, boolean isTraining) {
-    udfs = new ExecutorUdfLoader(jars, () -> !isTraining && isRunningTask());
+    udfs = new ExecutorUdfLoader(jars, () -> !isTraining && isRunningTask(), this::canIsolateJars);
     threads.setThreadContentionMonitoringEnabled(true);
   }
 
@@ -194,6 +194,11 @@ final class Watchdog {
     WorkerSession current = session;
     Evaluation evaluation = current == null ? null : current.getEvaluation();
     return evaluation != null && evaluation.isTask();
+  }
+
+  private boolean canIsolateJars() {
+    WorkerSession current = session;
+    return current != null && current.isViewUsingOneJarSet();
   }
 
   private static boolean isExitCall(StackTraceElement frame) {

@@ -5,8 +5,10 @@ import dev.spillway.engine.SyntheticInput;
 import dev.spillway.engine.TaskExecutor;
 import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.expression.EvaluationProgress;
+import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.UdfLoader;
+import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.transport.Connection;
 import dev.spillway.transport.ConnectionListener;
 import dev.spillway.worker.protocol.ExecutorRole;
@@ -161,6 +163,21 @@ public final class WorkerSession implements ConnectionListener {
   /** Returns the running evaluation, if any. Thread-safe. */
   @Nullable Evaluation getEvaluation() {
     return evaluation;
+  }
+
+  /** Returns whether a task is running, in a view whose functions all have the same jars. */
+  boolean isViewUsingOneJarSet() {
+    Evaluation running = evaluation;
+    return running != null
+        && running.message instanceof RunTask task
+        && plans.findPlan(task.planId()).stream()
+                .flatMap(plan -> plan.views().stream())
+                .filter(view -> view.id() == running.progress.getViewId())
+                .flatMap(ViewDefinition::listFunctions)
+                .map(FunctionDefinition::jarHashes)
+                .distinct()
+                .count()
+            == 1;
   }
 
   /** Tells the router that {@code running} is alive, unless it has ended. Thread-safe. */

@@ -459,18 +459,54 @@ class WorkerProcessTest {
   }
 
   @Test
-  void twoVersionsOfAFunctionLoadTheSameNativeLibrary() throws Exception {
+  void secondVersionThatLoadsANativeLibraryEndsTheExecutor() throws Exception {
     Peer worker = startReadyWorker();
+    sendTask(worker, 1, UNREACHABLE_TIMEOUT_MILLIS, false, "load-library");
+    assertCounted(worker.receiveWorkerMessage());
+    replacePlan(worker, compilePlanWithOtherJars());
 
-    for (TablePlan plan : List.of(PLAN, compilePlanWithOtherJars())) {
-      replacePlan(worker, plan);
-      sendTask(worker, 1, UNREACHABLE_TIMEOUT_MILLIS, false, "load-library");
+    sendTask(worker, 2, UNREACHABLE_TIMEOUT_MILLIS, false, "load-library");
 
-      assertThat(worker.receiveWorkerMessage())
-          .isInstanceOfSatisfying(
-              TaskCompleted.class,
-              result -> assertThat(Partials.hasDeadLetters(result.partial())).isFalse());
-    }
+    assertThat(worker.receiveWorkerMessage())
+        .isInstanceOfSatisfying(
+            TaskFailed.class,
+            failure -> assertThat(failure.reason()).contains(TaskFailed.LIBRARY_CONFLICT));
+    assertExited();
+  }
+
+  /** No other executor could run this view, so ending this one would only stall it. */
+  @Test
+  void viewWithTwoVersionsOfANativeLibraryKeepsTheExecutor() throws Exception {
+    assertThat(runViewWithTwoVersions()).isInstanceOf(TaskCompleted.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "N362: the functions of one view cannot load a JNI library from two sets of jars",
+      withExceptions = AssertionError.class)
+  void viewWithTwoVersionsOfANativeLibraryCountsItsRecords() throws Exception {
+    assertCounted(runViewWithTwoVersions());
+  }
+
+  private WorkerMessage runViewWithTwoVersions() throws Exception {
+    Catalog catalog =
+        createPlannerWithOtherJars()
+            .apply(
+                Catalog.EMPTY,
+                "CREATE FUNCTION other AS 'dev.spillway.worker.FaultyFunctions.perform'");
+    SqlPlanner planner = new SqlPlanner(FaultyFunctions.class.getClassLoader());
+    Peer worker = startReadyWorker();
+    replacePlan(
+        worker, compilePlan("perform", "perform(command) AND other(command)", planner, catalog));
+    sendTask(worker, 1, UNREACHABLE_TIMEOUT_MILLIS, false, "load-library");
+    return worker.receiveWorkerMessage();
+  }
+
+  private static void assertCounted(WorkerMessage outcome) {
+    assertThat(outcome)
+        .isInstanceOfSatisfying(
+            TaskCompleted.class,
+            result -> assertThat(Partials.hasDeadLetters(result.partial())).isFalse());
   }
 
   /** A poison mark applies to every call with the id of the one that failed. */
@@ -494,11 +530,14 @@ class WorkerProcessTest {
   }
 
   private TablePlan compilePlanWithOtherJars() throws IOException {
+    return compilePlan("perform", "perform(command)", createPlannerWithOtherJars(), Catalog.EMPTY);
+  }
+
+  private SqlPlanner createPlannerWithOtherJars() throws IOException {
     Path otherJar = Files.writeString(directory.resolve("other.jar"), "");
     List<String> hashes =
         JarCache.createIn(directory).importJars(List.of(directory.resolve("udfs.jar"), otherJar));
-    var planner = new SqlPlanner(_ -> FaultyFunctions.class.getClassLoader(), () -> hashes);
-    return compilePlan("perform", "perform(command)", planner);
+    return new SqlPlanner(_ -> FaultyFunctions.class.getClassLoader(), () -> hashes);
   }
 
   private static void replacePlan(Peer worker, TablePlan plan) throws InterruptedException {
@@ -551,10 +590,14 @@ class WorkerProcessTest {
 
   private static TablePlan compilePlan(String methodName, String condition) {
     return compilePlan(
-        methodName, condition, new SqlPlanner(FaultyFunctions.class.getClassLoader()));
+        methodName,
+        condition,
+        new SqlPlanner(FaultyFunctions.class.getClassLoader()),
+        Catalog.EMPTY);
   }
 
-  private static TablePlan compilePlan(String methodName, String condition, SqlPlanner planner) {
+  private static TablePlan compilePlan(
+      String methodName, String condition, SqlPlanner planner, Catalog earlier) {
     String script =
         """
         CREATE TABLE events (command STRING, arrival AS PROCTIME());
@@ -564,7 +607,7 @@ class WorkerProcessTest {
         WHERE %s GROUP BY window_start, window_end;
         """
             .formatted(methodName, condition);
-    Catalog catalog = planner.apply(Catalog.EMPTY, script);
+    Catalog catalog = planner.apply(earlier, script);
     return catalog.getTablePlan(catalog.tables().getFirst());
   }
 

@@ -159,11 +159,11 @@ final class Dispatcher {
    * @param reason its report of what the current task did, or null
    */
   void abandonAttempts(RemoteExecutor executor, @Nullable String reason) {
-    if (PoisonIsolator.isHeapExhaustion(reason)) {
+    if (PoisonIsolator.isResourceConflict(reason)) {
       RoutedPlan plan = executor.attempts.getFirst().task.ledger.plan;
-      assignments.recordHeapExhaustion(executor, plan, clock.getMonotonicNanos());
+      assignments.recordConflict(executor, plan, clock.getMonotonicNanos());
       if (executor.isResident) {
-        reservations.separations.recordHeapExhaustion(executor, plan);
+        reservations.separations.recordConflict(executor, plan);
       }
     }
     boolean isCurrent = true;

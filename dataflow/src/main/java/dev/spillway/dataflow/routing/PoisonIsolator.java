@@ -8,6 +8,7 @@ import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.log.state.Command;
 import dev.spillway.worker.protocol.ExitCodes;
 import dev.spillway.worker.protocol.ResidentControl;
+import dev.spillway.worker.protocol.WorkerMessage.TaskFailed;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -79,9 +80,14 @@ final class PoisonIsolator {
         Integer.MAX_VALUE);
   }
 
-  /** Returns whether an executor's report of a failed task names its full heap. */
-  static boolean isHeapExhaustion(@Nullable String reason) {
-    return reason != null && reason.contains(OutOfMemoryError.class.getName());
+  /** Returns whether other UDFs in the same executor can have caused its report of a failure. */
+  static boolean isResourceConflict(@Nullable String reason) {
+    return reason != null
+        && (reason.contains(OutOfMemoryError.class.getName()) || isLibraryConflict(reason));
+  }
+
+  private static boolean isLibraryConflict(@Nullable String reason) {
+    return reason != null && reason.contains(TaskFailed.LIBRARY_CONFLICT);
   }
 
   /** Adds the marks of imported dead letters. A dry run's records have no offsets yet. */
@@ -128,9 +134,12 @@ final class PoisonIsolator {
       task.minExecutorAgeNanos = (MIN_AGE_MILLIS + jitterMillis) * MILLISECOND;
       task.prefersResident |= !executor.isResident;
     }
-    if (!executor.isResident && isHeapExhaustion(reason)) {
+    if (!executor.isResident && isResourceConflict(reason)) {
       // A worker serves all tables, so the UDFs of others may have filled its heap.
       task.prefersResident = true;
+      taskQueue.accept(task);
+    } else if (isLibraryConflict(reason) && task.ledger.plan.functionSets.size() < 2) {
+      // An earlier task has loaded the other version, so a new executor will succeed.
       taskQueue.accept(task);
     } else if (attempt.isStarted && reason != null) {
       // Concurrent attempts can report the same short timeout, which a valid record may exceed.

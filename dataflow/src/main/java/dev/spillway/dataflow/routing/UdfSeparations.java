@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Gives the UDFs of a table resident executors of their own, after they have filled the heap of one
  * together. The models of two tables or views, or of two versions of a function, may fit only one
- * at a time, and a full heap would then count against valid records.
+ * at a time, and a full heap would then count against valid records. The same applies to versions
+ * that load one JNI library.
  */
 final class UdfSeparations {
   private static final Logger LOG = LoggerFactory.getLogger(UdfSeparations.class);
@@ -64,8 +65,11 @@ final class UdfSeparations {
     return !separationsByTableId.isEmpty();
   }
 
-  /** Notes that a task of {@code plan} has filled the heap of {@code resident}. */
-  void recordHeapExhaustion(RemoteExecutor resident, RoutedPlan plan) {
+  /**
+   * Notes that a task of {@code plan} has filled the heap of {@code resident}, or found its JNI
+   * library taken.
+   */
+  void recordConflict(RemoteExecutor resident, RoutedPlan plan) {
     if (plan.callsUdf) {
       failedTableIds.add(plan.getTableId());
       if (resident.udfTableIds.size() > 1) {
@@ -100,7 +104,7 @@ final class UdfSeparations {
     for (Key key : keys) {
       if (!indexesByKey.containsKey(key) && indexesByKey.size() < MAX_GROUP_COUNT) {
         LOG.warn(
-            "The UDFs of table {} have filled an executor's heap, so {} gets its own executor",
+            "The UDFs of table {} exceed a heap or share a JNI library, so {} gets its own executor",
             key.tableId,
             key.code.stream().map(Code::name).sorted().toList());
         indexesByKey.put(key, --lastIndex);

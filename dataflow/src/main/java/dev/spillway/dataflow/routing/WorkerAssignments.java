@@ -38,7 +38,7 @@ final class WorkerAssignments {
   }
 
   /** A resident executor is reserved for the table, so its full heap is not due to sharing. */
-  void recordHeapExhaustion(RemoteExecutor executor, RoutedPlan plan, long nowNanos) {
+  void recordConflict(RemoteExecutor executor, RoutedPlan plan, long nowNanos) {
     if (executor.isResident) {
       expiryNanosByTableId.remove(plan.getTableId());
     } else if (plan.callsUdf) {

@@ -172,7 +172,8 @@ final class FakeExecutor implements Connection {
     }
     if (calledFunctions.size() > fixture.maxVersionCount
         || (!isResident && modelTableIds.size() > fixture.maxModelCount)) {
-      fail(task, Poison.OUT_OF_MEMORY);
+      fixture.failedTaskCount++;
+      replyAfter(0, new WorkerMessage.TaskFailed(task.taskId(), fixture.conflictReason));
       return;
     }
     long recordCount = task.ranges().stream().mapToLong(BatchRange::recordCount).sum();

@@ -68,6 +68,9 @@ final class RouterFixture implements ResidentControl {
   /** The number of versions of a UDF that fit the heap of any executor. */
   int maxVersionCount = Integer.MAX_VALUE;
 
+  /** The report of an executor that exceeds one of these counts. */
+  String conflictReason = OutOfMemoryError.class.getName();
+
   /** The cost of decompressing a batch for a part of its records. */
   long rereadNanos;
 

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.worker.protocol.WorkerMessage.TaskFailed;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -19,9 +21,16 @@ class UdfSeparationsTest {
   private static final TablePlan OTHER_TABLE_PLAN = SlowPlanTest.createUdfPlan(3);
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 4, 16})
-  void versionsThatExceedOneHeapGetTheirOwnExecutors(int nodeCores) {
+  @CsvSource({
+    "1, java.lang.OutOfMemoryError",
+    "4, java.lang.OutOfMemoryError",
+    "16, java.lang.OutOfMemoryError",
+    "1, " + TaskFailed.LIBRARY_CONFLICT,
+    "16, " + TaskFailed.LIBRARY_CONFLICT
+  })
+  void conflictingVersionsGetTheirOwnExecutors(int nodeCores, String reason) {
     RouterFixture node = createNode(nodeCores);
+    node.conflictReason = reason;
     node.maxVersionCount = 1;
     runLoad(node, 5, OLD_PLAN);
     runLoad(node, 10, OLD_PLAN, NEW_PLAN);

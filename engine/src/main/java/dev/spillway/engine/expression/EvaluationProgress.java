@@ -109,6 +109,10 @@ public final class EvaluationProgress {
     stepCount.lazySet(stepCount.get() + count);
   }
 
+  public int getViewId() {
+    return viewId;
+  }
+
   public long getStepCount() {
     return stepCount.get();
   }

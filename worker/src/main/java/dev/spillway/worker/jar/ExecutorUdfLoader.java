@@ -3,6 +3,7 @@ package dev.spillway.worker.jar;
 import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.UdfLoader;
 import dev.spillway.worker.protocol.ExitCodes;
+import dev.spillway.worker.protocol.WorkerMessage.TaskFailed;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ref.WeakReference;
@@ -28,6 +29,7 @@ public final class ExecutorUdfLoader implements UdfLoader {
 
   private final JarDownloader downloader;
   private final BooleanSupplier isInputReal;
+  private final BooleanSupplier canIsolateJars;
   private final List<String> configuredHashes;
 
   /** Weak, so that the static fields of a replaced version are freed with its last plan. */
@@ -37,15 +39,27 @@ public final class ExecutorUdfLoader implements UdfLoader {
   private final InitializerFailures initializerFailures;
   private final Map<ClassKey, FailedClass> failedClasses = new HashMap<>();
 
+  /** How often a call has used other jars than the previous one, starting with the first call. */
+  private long loaderChangeCount;
+
   private record ClassKey(List<Path> jars, String name) {}
 
-  /** Failures are logged only while {@code isInputReal}, since warm-up input is synthetic. */
-  public ExecutorUdfLoader(JarDownloader downloader, BooleanSupplier isInputReal) {
-    this(downloader, isInputReal, System::nanoTime);
+  /**
+   * Failures are logged only while {@code isInputReal}, since warm-up input is synthetic.
+   *
+   * @param canIsolateJars whether the current view calls the functions of only one set of jars
+   */
+  public ExecutorUdfLoader(
+      JarDownloader downloader, BooleanSupplier isInputReal, BooleanSupplier canIsolateJars) {
+    this(downloader, isInputReal, canIsolateJars, System::nanoTime);
   }
 
   ExecutorUdfLoader(
-      JarDownloader downloader, BooleanSupplier isInputReal, LongSupplier monotonicNanos) {
+      JarDownloader downloader,
+      BooleanSupplier isInputReal,
+      BooleanSupplier canIsolateJars,
+      LongSupplier monotonicNanos) {
+    this.canIsolateJars = canIsolateJars;
     initializerFailures = new InitializerFailures(monotonicNanos);
     this.isInputReal = isInputReal;
     this.downloader = downloader;
@@ -66,7 +80,6 @@ public final class ExecutorUdfLoader implements UdfLoader {
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
-      NativeLibraryCopies.install(loader, downloader.cache().directory());
       loaders.put(hashes, new WeakReference<>(loader));
     }
     return loader;
@@ -88,6 +101,7 @@ public final class ExecutorUdfLoader implements UdfLoader {
     Thread.currentThread().setContextClassLoader(classLoader);
     if (!classLoader.equals(ClassLoader.getSystemClassLoader())) {
       SystemClassLoader.replaceWith(classLoader);
+      loaderChangeCount++;
     }
   }
 
@@ -107,6 +121,7 @@ public final class ExecutorUdfLoader implements UdfLoader {
 
   @Override
   public void reportFailure(FunctionDefinition function, Throwable cause) {
+    checkLibraryConflict(function, cause);
     initializerFailures.checkFailure(function.name(), cause, isInputReal.getAsBoolean());
     checkFailedClass(function, cause);
     if (isInputReal.getAsBoolean() && failedFunctions.add(function)) {
@@ -116,6 +131,24 @@ public final class ExecutorUdfLoader implements UdfLoader {
               + " failed, so its record becomes a dead letter. This executor logs only its first"
               + " failure:");
       cause.printStackTrace();
+    }
+  }
+
+  /**
+   * The JVM binds a JNI library to one class loader. The router then gives each set of jars its own
+   * executors, which helps only if this one has run another set.
+   */
+  private void checkLibraryConflict(FunctionDefinition function, Throwable failure) {
+    if (loaderChangeCount > 1
+        && InitializerFailures.listCauses(failure).stream()
+            .filter(LinkageError.class::isInstance)
+            .anyMatch(
+                cause -> String.valueOf(cause.getMessage()).contains(TaskFailed.LIBRARY_CONFLICT))
+        && canIsolateJars.getAsBoolean()) {
+      throw new IllegalStateException(
+          "a JNI library of function %s is %s"
+              .formatted(function.name(), TaskFailed.LIBRARY_CONFLICT),
+          failure);
     }
   }
 

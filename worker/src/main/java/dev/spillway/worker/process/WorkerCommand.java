@@ -45,8 +45,6 @@ public final class WorkerCommand {
           "-XX:+VerifySharedSpaces",
           // For SystemClassLoader.
           "--add-opens=java.base/java.lang=ALL-UNNAMED",
-          // For NativeLibraryCopies.
-          "--add-opens=java.base/jdk.internal.loader=ALL-UNNAMED",
           "--enable-native-access=ALL-UNNAMED");
 
   /** Reflection through method handles generates classes, which delays the first UDF call. */

@@ -135,6 +135,9 @@ public sealed interface WorkerMessage {
 
   /** The last message of an executor that a task has crashed, hung or made exit. */
   record TaskFailed(long taskId, String reason) implements WorkerMessage {
+    /** In a reason, and in the JVM's error, if another version of a UDF holds its JNI library. */
+    public static final String LIBRARY_CONFLICT = "already loaded in another classloader";
+
     private static final int TAG = 6;
 
     @Override

@@ -116,7 +116,7 @@ class UdfLoadingTest {
             node -> {
               throw new IOException("unexpected node " + node);
             });
-    return new ExecutorUdfLoader(withoutNodes, () -> isInputReal, () -> nowNanos);
+    return new ExecutorUdfLoader(withoutNodes, () -> isInputReal, () -> true, () -> nowNanos);
   }
 
   private void damageCachedJar() throws IOException {
