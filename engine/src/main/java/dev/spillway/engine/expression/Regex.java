@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A compiled regular expression. RE2/J defines every result and failure. Not thread-safe. */
 final class Regex {
+  /** A plan can have thousands of patterns, so none keeps a longer text after its search. */
+  private static final int MAX_RETAINED_LENGTH = 256;
+
   private final int groupCount;
   private final long byteCount;
   private final Re2Search re2Search;
@@ -52,29 +55,41 @@ final class Regex {
       String input, Function<RegexSearch, T> operation) {
     if (backtrackingSearch != null && backtrackingSearch.supportsInput(input)) {
       try {
-        backtrackingSearch.setInput(input);
-        return operation.apply(backtrackingSearch);
+        return applySearch(backtrackingSearch, input, operation);
       } catch (DataException _) {
         // It exceeded a limit. RE2/J decides whether the row fails.
       }
     }
-    re2Search.setInput(input);
-    return operation.apply(re2Search);
+    return applySearch(re2Search, input, operation);
+  }
+
+  private static <T extends @Nullable Object> T applySearch(
+      RegexSearch search, String input, Function<RegexSearch, T> operation) {
+    search.setInput(input);
+    try {
+      return operation.apply(search);
+    } finally {
+      if (input.length() > MAX_RETAINED_LENGTH) {
+        search.setInput("");
+      }
+    }
   }
 
   private String replaceMatches(RegexSearch search, String input, String replacementText) {
     if (!search.findNext()) {
       return input;
     }
-    if (lastReplacement == null || !lastReplacement.hasText(replacementText)) {
-      lastReplacement = new RegexReplacement(replacementText, groupCount, groupByName);
+    RegexReplacement replacement = lastReplacement;
+    if (replacement == null || !replacement.hasText(replacementText)) {
+      replacement = new RegexReplacement(replacementText, groupCount, groupByName);
+      lastReplacement = replacementText.length() > MAX_RETAINED_LENGTH ? null : replacement;
     }
     StringBuilder output = new StringBuilder();
     int copiedEnd = 0;
     do {
       output.append(input, copiedEnd, search.getMatchStart());
       copiedEnd = search.getMatchEnd();
-      lastReplacement.appendTo(output, search, input.length());
+      replacement.appendTo(output, search, input.length());
     } while (search.findNext());
     return output.append(input, copiedEnd, input.length()).toString();
   }

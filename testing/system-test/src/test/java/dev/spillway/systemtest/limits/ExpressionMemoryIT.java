@@ -56,6 +56,16 @@ class ExpressionMemoryIT {
   }
 
   @Test
+  void patternsDoNotKeepACopyOfALongInput() throws IOException {
+    String category = defineCase(200, index -> "^x" + index + "y");
+    node.deployScript(
+        defineView("categories", defineQuery("input", category + " AS answer", ", content")));
+
+    assertThat(readAnswer("categories", "{\"content\":\"x199y" + "z".repeat(4_000_000) + "\"}"))
+        .isEqualTo(199);
+  }
+
+  @Test
   void longLiteralIsNotCopiedForEachOperatorAboveIt() throws IOException {
     for (int view = 0; view < 7; view++) {
       String sum =
