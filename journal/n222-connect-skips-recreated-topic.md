@@ -12,11 +12,13 @@ The task finds the offsets that Kafka's task has saved, and takes them for the c
 **Tests.** `KafkaConnectIT.copiesAllOfATopicThatWasCreatedAgainDuringAStop` was expected to fail before. `SourceReaderTest` covers a running task.
 With a real broker, release 0.5.0 counted 14,490 of 20,000 records. Now all are counted, whether Connect is stopped, paused or running.
 
+The independent tester of the change read that the first version, with `auto.offset.reset=latest`, moved to the end again with each new consumer (`SourceReaderTest.startsAtTheEndOnlyOnce` failed before), ignored other values of that setting, and bounded a poll only by 10,000 records.
+
 **Open.** The independent tester of the change showed that a partition which stays idle after the upgrade keeps its offset without an id: 350 of 400 records of a recreated topic were counted.
 Such an offset now takes an outdated id from another partition of its topic and task: `SourceReaderTest.offsetWithoutATopicIdBelongsToTheTopicOfAnotherPartitionsOffset` failed before.
 Without one, nothing that is stored says which topic it belongs to. Connect saves an offset only with a record that it has sent, and sending old records again counts them twice if the table has forgotten the partition or got them through `ClearPartition`.
 
-**Cost.** One lookup per poll that has records, at most 50 per second, so a poll now takes up to 10,000 records. Users change `connector.class`, and lose the mirror task's own metrics.
+**Cost.** One lookup for up to 8 MiB of polled records, at most 50 per second. Users change `connector.class`, and lose the mirror task's own metrics.
 
 | Rejected | Why |
 |---|---|

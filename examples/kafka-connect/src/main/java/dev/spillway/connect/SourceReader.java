@@ -33,6 +33,11 @@ final class SourceReader implements AutoCloseable {
   /** A consumer can wait for good at its position in a topic that was created again. */
   private static final long IDLE_LOOKUP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** One lookup covers several polls, until their records reach this size. */
+  private static final long MAX_READ_BYTES = 8 << 20;
+
+  private static final int RECORD_OVERHEAD_BYTES = 500;
+
   interface TopicIdReader {
     /** Returns the ids of those {@code topics} that exist. */
     Map<String, Uuid> readTopicIds(Set<String> topics) throws InterruptedException;
@@ -42,14 +47,14 @@ final class SourceReader implements AutoCloseable {
 
   private final Set<TopicPartition> partitions;
   private final Set<String> topics;
-  private final boolean startsAtEnd;
+  private boolean startsAtEnd;
   private final Supplier<Consumer<byte[], byte[]>> consumerFactory;
   private final TopicIdReader topicIdReader;
   private final Function<TopicPartition, Optional<RecordId>> savedIdReader;
   private final Map<TopicPartition, RecordId> lastIds = new HashMap<>();
   private Optional<Consumer<byte[], byte[]>> openConsumer = Optional.empty();
   private Map<String, Uuid> topicIds = Map.of();
-  private ConsumerRecords<byte[], byte[]> uncheckedRecords = ConsumerRecords.empty();
+  private final List<ConsumerRecord<byte[], byte[]>> uncheckedRecords = new ArrayList<>();
   private long lookupNanos = System.nanoTime();
   private long fullLookupNanos = lookupNanos;
 
@@ -69,7 +74,7 @@ final class SourceReader implements AutoCloseable {
     this.consumerFactory = consumerFactory;
     this.topicIdReader = topicIdReader;
     this.savedIdReader = savedIdReader;
-    topics = getTopics(partitions);
+    topics = partitions.stream().map(TopicPartition::topic).collect(Collectors.toSet());
   }
 
   /** A call that fails in the consumer or in a lookup can be repeated, and loses no record. */
@@ -85,13 +90,15 @@ final class SourceReader implements AutoCloseable {
     }
     boolean isFullLookupDue = System.nanoTime() - fullLookupNanos >= IDLE_LOOKUP_INTERVAL_NANOS;
     if (uncheckedRecords.isEmpty() && !isFullLookupDue) {
-      uncheckedRecords = openConsumer.orElseThrow().poll(timeout);
+      pollRecords(openConsumer.orElseThrow(), timeout);
     }
-    if (!hasSameIds(isFullLookupDue ? topics : getTopics(uncheckedRecords.partitions()))) {
+    Set<String> polledTopics =
+        uncheckedRecords.stream().map(ConsumerRecord::topic).collect(Collectors.toSet());
+    if (!hasSameIds(isFullLookupDue ? topics : polledTopics)) {
       close();
       return List.of();
     }
-    List<IdentifiedRecord> records = new ArrayList<>(uncheckedRecords.count());
+    List<IdentifiedRecord> records = new ArrayList<>(uncheckedRecords.size());
     for (ConsumerRecord<byte[], byte[]> record : uncheckedRecords) {
       var partition = new TopicPartition(record.topic(), record.partition());
       var id = RecordId.forRecord(Objects.requireNonNull(topicIds.get(record.topic())), record);
@@ -104,8 +111,23 @@ final class SourceReader implements AutoCloseable {
         records.add(new IdentifiedRecord(id, record));
       }
     }
-    uncheckedRecords = ConsumerRecords.empty();
+    uncheckedRecords.clear();
     return records;
+  }
+
+  private void pollRecords(Consumer<byte[], byte[]> consumer, Duration timeout) {
+    long byteCount = 0;
+    ConsumerRecords<byte[], byte[]> records;
+    do {
+      records = consumer.poll(uncheckedRecords.isEmpty() ? timeout : Duration.ZERO);
+      for (ConsumerRecord<byte[], byte[]> record : records) {
+        uncheckedRecords.add(record);
+        byteCount +=
+            (long) RECORD_OVERHEAD_BYTES
+                + record.serializedKeySize()
+                + record.serializedValueSize();
+      }
+    } while (!records.isEmpty() && byteCount < MAX_READ_BYTES);
   }
 
   private static void checkSuccessor(TopicPartition partition, RecordId lastId, RecordId id) {
@@ -132,6 +154,14 @@ final class SourceReader implements AutoCloseable {
   private Map<String, Uuid> readTopicIds(Set<String> checkedTopics) throws InterruptedException {
     lookupNanos = System.nanoTime();
     Map<String, Uuid> ids = topicIdReader.readTopicIds(checkedTopics);
+    ids.forEach(
+        (topic, id) -> {
+          if (id.equals(Uuid.ZERO_UUID)) {
+            throw new ConnectException(
+                "the source topic %s has no topic id; use MirrorSourceConnector with ClearPartition"
+                    .formatted(topic));
+          }
+        });
     if (checkedTopics.size() == topics.size()) {
       fullLookupNanos = System.nanoTime();
     }
@@ -142,6 +172,10 @@ final class SourceReader implements AutoCloseable {
     List<TopicPartition> existingPartitions =
         partitions.stream().filter(partition -> topicIds.containsKey(partition.topic())).toList();
     loadSavedIds(existingPartitions);
+    if (startsAtEnd) {
+      loadEndOffsets(existingPartitions);
+      startsAtEnd = false;
+    }
     Consumer<byte[], byte[]> consumer = consumerFactory.get();
     openConsumer = Optional.of(consumer);
     consumer.assign(existingPartitions);
@@ -173,11 +207,27 @@ final class SourceReader implements AutoCloseable {
                         Objects.requireNonNull(assumedTopicIds.get(partition.topic())))));
   }
 
+  /** Fixes where the partitions without a saved offset start, also for a later consumer. */
+  private void loadEndOffsets(List<TopicPartition> existingPartitions) {
+    try (Consumer<byte[], byte[]> consumer = consumerFactory.get()) {
+      consumer
+          .endOffsets(
+              existingPartitions.stream()
+                  .filter(partition -> !lastIds.containsKey(partition))
+                  .toList())
+          .forEach(
+              (partition, endOffset) -> {
+                Uuid topicId = Objects.requireNonNull(topicIds.get(partition.topic()));
+                lastIds.put(
+                    partition,
+                    new RecordId(topicId, RecordId.UNKNOWN, endOffset - 1, RecordId.UNKNOWN));
+              });
+    }
+  }
+
   private void seekPartition(Consumer<byte[], byte[]> consumer, TopicPartition partition) {
     RecordId lastId = lastIds.get(partition);
-    if (lastId == null && startsAtEnd) {
-      consumer.seekToEnd(List.of(partition));
-    } else if (lastId == null || !lastId.topicId().equals(topicIds.get(partition.topic()))) {
+    if (lastId == null || !lastId.topicId().equals(topicIds.get(partition.topic()))) {
       consumer.seekToBeginning(List.of(partition));
     } else if (lastId.checksum() == RecordId.UNKNOWN) {
       consumer.seek(partition, lastId.offset() + 1);
@@ -189,14 +239,10 @@ final class SourceReader implements AutoCloseable {
     }
   }
 
-  private static Set<String> getTopics(Set<TopicPartition> partitions) {
-    return partitions.stream().map(TopicPartition::topic).collect(Collectors.toSet());
-  }
-
   /** A later read continues after the last returned records, with a new consumer. */
   @Override
   public void close() {
-    uncheckedRecords = ConsumerRecords.empty();
+    uncheckedRecords.clear();
     Optional<Consumer<byte[], byte[]>> closedConsumer = openConsumer;
     openConsumer = Optional.empty();
     closedConsumer.ifPresent(Consumer::close);

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
@@ -36,9 +37,6 @@ public final class TopicSourceTask extends SourceTask {
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
   private static final int LOOKUP_TIMEOUT_MILLIS = 10_000;
 
-  /** Each poll costs a lookup of topic ids, so it is larger than the consumer's default. */
-  private static final int MAX_POLL_RECORD_COUNT = 10_000;
-
   private String clusterAlias;
   private ReplicationPolicy replicationPolicy;
   private Admin admin;
@@ -58,8 +56,11 @@ public final class TopicSourceTask extends SourceTask {
     Map<String, Object> consumerSettings = getClientSettings(config, "consumer.");
     consumerSettings.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
     consumerSettings.putIfAbsent(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
-    consumerSettings.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, MAX_POLL_RECORD_COUNT);
     Object resetPolicy = consumerSettings.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
+    if (resetPolicy != null && !Set.of("earliest", "latest").contains(resetPolicy.toString())) {
+      throw new ConnectException(
+          "source.consumer.auto.offset.reset must be earliest or latest, not " + resetPolicy);
+    }
     var deserializer = new ByteArrayDeserializer();
     admin = Admin.create(getClientSettings(config, "admin."));
     reader =
@@ -135,13 +136,8 @@ public final class TopicSourceTask extends SourceTask {
     for (var entry : admin.describeTopics(topics, options).topicNameValues().entrySet()) {
       String topic = entry.getKey();
       try {
-        Uuid id = entry.getValue().get().topicId();
-        if (id == null || id.equals(Uuid.ZERO_UUID)) {
-          throw new ConnectException(
-              "the source topic %s has no topic id; use MirrorSourceConnector with ClearPartition"
-                  .formatted(topic));
-        }
-        ids.put(topic, id);
+        ids.put(
+            topic, Objects.requireNonNullElse(entry.getValue().get().topicId(), Uuid.ZERO_UUID));
       } catch (ExecutionException e) {
         if (!(e.getCause() instanceof UnknownTopicOrPartitionException)) {
           String message = "cannot read the id of the source topic " + topic;

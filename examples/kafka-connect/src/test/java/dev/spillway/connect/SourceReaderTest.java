@@ -31,6 +31,7 @@ class SourceReaderTest {
   private Uuid topicId = Uuid.randomUuid();
   private Map<String, ?> savedOffset = Map.of();
   private Map<String, ?> otherSavedOffset = Map.of();
+  private boolean startsAtEnd;
   private boolean isLookupFailing;
   private SourceReader reader = createReader();
 
@@ -113,6 +114,25 @@ class SourceReaderTest {
   }
 
   @Test
+  void refusesATopicWithoutAnId() {
+    topicId = Uuid.ZERO_UUID;
+
+    assertThatThrownBy(this::readOffsets).hasMessageContaining("no topic id");
+  }
+
+  @Test
+  void startsAtTheEndOnlyOnce() throws InterruptedException {
+    appendRecords(2, 1, 100);
+    startsAtEnd = true;
+    reader = createReader();
+    assertThat(readOffsets()).isEmpty();
+    reader.close();
+    appendRecords(1, 1, 100);
+
+    assertThat(readOffsets()).containsExactly(2L);
+  }
+
+  @Test
   void keepsPolledRecordsWhileTheLookupFails() throws InterruptedException {
     readOffsets();
     appendRecords(2, 1, 100);
@@ -157,7 +177,7 @@ class SourceReaderTest {
   private SourceReader createReader() {
     return new SourceReader(
         Set.of(PARTITION, OTHER_PARTITION),
-        false,
+        startsAtEnd,
         this::createConsumer,
         topics -> {
           if (isLookupFailing) {
@@ -186,6 +206,7 @@ class SourceReaderTest {
           }
         };
     consumer.updateBeginningOffsets(Map.of(PARTITION, 0L, OTHER_PARTITION, 0L));
+    consumer.updateEndOffsets(Map.of(PARTITION, (long) log.size(), OTHER_PARTITION, 0L));
     return consumer;
   }
 }
