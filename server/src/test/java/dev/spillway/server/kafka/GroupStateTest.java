@@ -4,11 +4,16 @@ import static dev.spillway.server.kafka.FakeCluster.VIEW;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
 import org.apache.kafka.common.message.JoinGroupResponseData;
@@ -22,6 +27,7 @@ import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartition;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -246,6 +252,30 @@ class GroupStateTest {
     cluster.recreateView();
     cluster.streams.publishRows(0, 1_000, "first", "second");
     assertThat(fetchOffsets(1).getFirst().committedOffset()).isZero();
+  }
+
+  /** The leader has assigned nothing, as it does while the view is dropped. */
+  @Test
+  @ExpectedToFail(
+      value = "N325: the creation of a view starts no rebalance of its subscribers",
+      withExceptions = AssertionError.class)
+  void groupWithoutAssignmentsRebalancesWhenItsViewIsCreated() throws Exception {
+    JoinGroupRequestData join = createJoin(GROUP, 0);
+    ByteBuffer subscription =
+        ConsumerProtocol.serializeSubscription(new Subscription(List.of(VIEW)));
+    join.protocols().iterator().next().setMetadata(Utils.toArray(subscription));
+    client.send(join, 2);
+    String memberId = ((JoinGroupResponseData) client.receive()).memberId();
+    client.send(
+        new SyncGroupRequestData().setGroupId(GROUP).setMemberId(memberId).setGenerationId(1), 2);
+    client.receive();
+    cluster.recreateView();
+    cluster.awaitEventLoop();
+    client.send(
+        new HeartbeatRequestData().setGroupId(GROUP).setMemberId(memberId).setGenerationId(1), 2);
+
+    assertThat(Errors.forCode(((HeartbeatResponseData) client.receive()).errorCode()))
+        .isEqualTo(Errors.REBALANCE_IN_PROGRESS);
   }
 
   /** The view is recorded by a node that is not the coordinator, which also answers for it. */
