@@ -11,4 +11,4 @@ Their decimal results were right, for 0.1.0 with `DECIMAL(10, 0)` and for 0.2.0 
 
 **Cost.** The first start after an upgrade from 0.5.0 loads the planner.
 
-**After the fix.** Its tester found that a literal such as `'Dec'` got a scale too, so that no plan matched. Literals, quoted names and comments are now skipped, and the test has all three.
+**After the fix.** Its tester found that a literal such as `'Dec'` got a scale too, so that no plan matched. Literals, quoted names and comments are now skipped, and the test has all three. A second tester found that `//` starts a comment too.

@@ -32,7 +32,7 @@ final class PlanRefresh {
    */
   private static final Pattern DECIMAL_WITHOUT_SCALE =
       Pattern.compile(
-          "(?is)'[^']*'|`[^`]*`|\"[^\"]*\"|--[^\\r\\n]*|/\\*.*?\\*/"
+          "(?is)'[^']*'|`[^`]*`|\"[^\"]*\"|(?:--|//)[^\\r\\n]*|/\\*.*?\\*/"
               + "|\\b(DECIMAL|DEC|NUMERIC)\\b(?:\\s*\\(\\s*(\\d+)\\s*\\)|(?!\\s*\\())");
 
   private static final DataType ANY_EXACT_TYPE = DataType.decimal(0, 0);

@@ -125,7 +125,8 @@ class PlanUpgradeTest {
         Fixtures.expand(
             """
             CREATE TABLE events (d DOUBLE, p %1$s, digits AS %2$s, arrival AS PROCTIME());
-            CREATE VIEW v AS SELECT SUM(digits + %2$s) AS a, SUM(CAST(d AS %1$s) + p) AS b,
+            CREATE VIEW v AS SELECT SUM(digits + %2$s) AS a, // the day's sum
+              SUM(CAST(d AS %1$s) + p) AS b,
               COUNT(*) FILTER (WHERE CAST(d AS STRING) = 'Dec') AS `numeric(3)` -- December's
             FROM $windows $group""");
     Catalog expected =
