@@ -20,6 +20,10 @@ Otherwise it counts with the tree's CPU time, divided among the threads that can
 **Wrong guess.** That the JVM is idle during a blocked call. The sampling code makes the JIT compiler run, which tripled the time to a report on a loaded host. Compiler threads are now left out.
 A second version passed these tests but failed the tester's script: in 63 s of starvation, the sampling's own CPU time and 6 s of the call's exceeded the timeout. The CPU time of the sampler and the compilers is now subtracted.
 
+The tester of this change then showed that 64 polling threads, or a loop of synchronous writes, hid a hang for minutes: some thread was nearly always runnable or waiting for the disk.
+A thread that has run in the interval, and averages under 0.5 ms per run, no longer keeps the interval from counting, and only the longest delay of such threads is subtracted, as in 0.5.0. `ProcessTreeSampleTest` shows both.
+With the tester's script on a loaded host, the first hang was marked in both views within 30 s. The second took 88 s, and once only one view had it after 105 s.
+
 **Test.** `WorkerProcessTest.doesNotBlameARecordForTheWaitForACore` has one thread, 16 threads, a pool, a child and many short children. `reportsUserCodeThatEndsIt` and `reportsAHangInMoreThreadsThanCores` have the corresponding hangs.
 On one core with three busy processes, the tester's record is a dead letter in 0.5.0 and is counted now.
 

@@ -35,7 +35,15 @@ final class ProcessTreeSample {
   private static final Pattern BACKGROUND_THREAD =
       Pattern.compile("\\((C[12] CompilerThre|VM Periodic Tas)\\)");
 
-  private final Map<Path, Long> runQueueNanosByThread = new HashMap<>();
+  /** The scheduler lets a computing thread run for longer than this, however busy the host is. */
+  private static final long MAX_POLL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
+  private static final int MIN_POLL_COUNT = 4;
+
+  private final Map<Path, ThreadState> statesByThread = new HashMap<>();
+
+  /** The first sample of the current wait. */
+  private final Map<Path, ThreadState> initialStatesByThread;
 
   /** This grows with elapsed time, so it would add up to the timeout of a starved call. */
   private final Map<Path, Long> backgroundCpuNanosByThread = new HashMap<>();
@@ -43,13 +51,24 @@ final class ProcessTreeSample {
   /** Includes the threads and children that have ended. */
   private long cpuNanos;
 
-  /** The threads that run, or wait for a core or for the disk. */
-  private int activeThreadCount;
+  /** An active thread runs, or waits for a core or for the disk. */
+  record ThreadState(boolean isActive, long cpuNanos, long runQueueNanos, long runCount) {
+    static final ThreadState NEW = new ThreadState(false, 0, 0, 0);
 
-  private ProcessTreeSample() {}
+    /** Returns whether it has mostly blocked again as soon as it ran, as on a timer. */
+    boolean isPollingSince(ThreadState initial) {
+      long count = runCount - initial.runCount;
+      return count >= MIN_POLL_COUNT && cpuNanos - initial.cpuNanos < count * MAX_POLL_NANOS;
+    }
+  }
 
-  static ProcessTreeSample takeSample() {
-    ProcessTreeSample sample = new ProcessTreeSample();
+  ProcessTreeSample(@Nullable ProcessTreeSample previous) {
+    initialStatesByThread = previous == null ? statesByThread : previous.initialStatesByThread;
+  }
+
+  /** {@code previous} is null at the start of a wait. */
+  static ProcessTreeSample takeSample(@Nullable ProcessTreeSample previous) {
+    ProcessTreeSample sample = new ProcessTreeSample(previous);
     Path ownThread;
     try {
       // The link has the form PID/task/TID.
@@ -77,11 +96,26 @@ final class ProcessTreeSample {
    * negative, and only a sum of them is accurate.
    */
   long estimateUnloadedNanos(@Nullable ProcessTreeSample previous, long intervalNanos) {
-    long blockedNanos = activeThreadCount > 0 ? 0 : intervalNanos;
     if (previous == null) {
-      return blockedNanos;
+      return statesByThread.values().stream().anyMatch(ThreadState::isActive) ? 0 : intervalNanos;
     }
-    blockedNanos -= sumIncreases(previous.runQueueNanosByThread, runQueueNanosByThread);
+    int activeThreadCount = 0;
+    long delayNanos = 0;
+    // Many polling threads would hide a hang, so only the longest of their delays counts.
+    long pollingDelayNanos = 0;
+    for (var entry : statesByThread.entrySet()) {
+      ThreadState state = entry.getValue();
+      ThreadState last = previous.statesByThread.getOrDefault(entry.getKey(), ThreadState.NEW);
+      ThreadState initial = initialStatesByThread.getOrDefault(entry.getKey(), ThreadState.NEW);
+      long nanos = Math.max(0, state.runQueueNanos - last.runQueueNanos);
+      if (state.runCount > last.runCount && state.isPollingSince(initial)) {
+        pollingDelayNanos = Math.max(pollingDelayNanos, nanos);
+      } else {
+        delayNanos += nanos;
+        activeThreadCount += state.isActive ? 1 : 0;
+      }
+    }
+    long blockedNanos = activeThreadCount > 0 ? 0 : intervalNanos - delayNanos - pollingDelayNanos;
     long backgroundNanos =
         sumIncreases(previous.backgroundCpuNanosByThread, backgroundCpuNanosByThread);
     int coreCount = Math.clamp(activeThreadCount, 1, Runtime.getRuntime().availableProcessors());
@@ -112,14 +146,24 @@ final class ProcessTreeSample {
     List<String> fields = splitStatFields(stat);
     List<String> counters = splitFields(readText(thread.resolve("schedstat")));
     boolean isBackground = isSampler || BACKGROUND_THREAD.matcher(stat).find();
-    if (!isBackground && !fields.isEmpty() && List.of("R", "D").contains(fields.getFirst())) {
-      activeThreadCount++;
+    boolean isActive = !fields.isEmpty() && List.of("R", "D").contains(fields.getFirst());
+    ThreadState state =
+        counters.size() < 3
+            ? new ThreadState(isActive, 0, 0, 0)
+            : new ThreadState(
+                isActive,
+                Long.parseLong(counters.get(0)),
+                Long.parseLong(counters.get(1)),
+                Long.parseLong(counters.get(2)));
+    if (isBackground) {
+      backgroundCpuNanosByThread.put(thread, state.cpuNanos);
+    } else {
+      putState(thread, state);
     }
-    if (counters.size() > 1 && isBackground) {
-      backgroundCpuNanosByThread.put(thread, Long.parseLong(counters.getFirst()));
-    } else if (counters.size() > 1) {
-      runQueueNanosByThread.put(thread, Long.parseLong(counters.get(1)));
-    }
+  }
+
+  void putState(Path thread, ThreadState state) {
+    statesByThread.put(thread, state);
   }
 
   private static List<Path> listThreads(Path process) {

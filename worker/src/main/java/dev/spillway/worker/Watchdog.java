@@ -148,7 +148,7 @@ final class Watchdog {
       workNumber = evaluation.getWorkNumber();
       boolean isSameStep = stageNumber == previousStageNumber && workNumber == previousWorkNumber;
       ProcessTreeSample previousSample = sample;
-      sample = isSameStep && isWaiting ? ProcessTreeSample.takeSample() : null;
+      sample = isSameStep && isWaiting ? ProcessTreeSample.takeSample(previousSample) : null;
       long unloadedNanos =
           sample == null ? usedNanos : sample.estimateUnloadedNanos(previousSample, usedNanos);
       stepNanos = isSameStep ? stepNanos + unloadedNanos : 0;

@@ -46,6 +46,15 @@ public final class FaultyFunctions {
     if (action.equals("compute-in-short-processes")) {
       runCommand("for step in $(seq 100); do awk 'BEGIN { while (count++ < 200000); }'; done");
     }
+    if (action.equals("block-beside-polling-threads")) {
+      for (int index = 0; index < 64; index++) {
+        Thread.ofPlatform().daemon().start(() -> perform("poll"));
+      }
+      perform("block");
+    }
+    while (action.equals("poll")) {
+      LockSupport.parkNanos(5_000_000);
+    }
     if (action.equals("spin-in-process")) {
       runCommand("while kill -0 $PPID; do :; done");
     }

@@ -91,6 +91,7 @@ class WorkerProcessTest {
     "block, longer than 1000 ms",
     "spin-in-process, longer than 1000 ms",
     "spin-in-short-processes, longer than 1000 ms",
+    "block-beside-polling-threads, longer than 1000 ms",
     "block-in-process, longer than 1000 ms",
     "exit, System.exit"
   })

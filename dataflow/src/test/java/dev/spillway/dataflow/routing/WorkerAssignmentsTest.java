@@ -35,6 +35,9 @@ class WorkerAssignmentsTest {
 
     assertThat(fixture.failedTaskCount).isPositive().isEqualTo(failedTaskCount);
     assertThat(fixture.router.getStatus().backlogRecordCount()).isLessThan(10_000);
+    assertThat(fixture.getWorkers())
+        .map(worker -> worker.modelTableIds)
+        .contains(Set.of(2), Set.of(3));
     for (int tableId : List.of(2, 3)) {
       assertThat(Collections.frequency(samples, Set.of(tableId))).isGreaterThan(samples.size() / 3);
     }
