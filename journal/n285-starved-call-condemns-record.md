@@ -22,7 +22,7 @@ A second version passed these tests but failed the tester's script: in 63 s of s
 
 The tester of this change then showed that 64 polling threads, or a loop of synchronous writes, hid a hang for minutes: some thread was nearly always runnable or waiting for the disk.
 A thread that has run in the interval, and averages under 0.5 ms per run, no longer keeps the interval from counting, and only the longest delay of such threads is subtracted, as in 0.5.0. `ProcessTreeSampleTest` shows both.
-With the tester's script on a loaded host, the first hang was marked in both views within 30 s. The second took 88 s, and once only one view had it after 105 s.
+With the tester's script on a loaded host, the first hang was marked in both views within 77 s. The second took 88 s, and once only one view had it after 105 s.
 
 **Test.** `WorkerProcessTest.doesNotBlameARecordForTheWaitForACore` has one thread, 16 threads, a pool, a child and many short children. `reportsUserCodeThatEndsIt` and `reportsAHangInMoreThreadsThanCores` have the corresponding hangs.
 On one core with three busy processes, the tester's record is a dead letter in 0.5.0 and is counted now.
