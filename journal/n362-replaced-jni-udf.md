@@ -11,6 +11,10 @@ so the new version's initializer changed the old version's results: a sum of 365
 
 **Test.** `WorkerProcessTest.secondVersionThatLoadsANativeLibraryEndsTheExecutor` and `UdfSeparationsTest.conflictingVersionsGetTheirOwnExecutors`. Both testers' scripts count every event with the right version, on one and three nodes.
 
-**Cost.** Such a replacement costs a few executors. A dry run has all views in one plan, so its batch can wait until only one version remains.
+**Cost.** Such a replacement costs a few executors.
+
+**Follow-ups.** The tester of this fix found two gaps. A UDF that catches the failed load fails at its native method instead, so any `UnsatisfiedLinkError` now counts as a conflict. A really missing symbol becomes a dead letter in the separated executor.
+A dry run has all views in one plan, and ended two executors a second without an answer. It now ends at the first conflict with the batch's worst case, so the batch is refused as too large:
+`BatchSizerTest.libraryConflictEndsADryRunWithTheWorstCase`.
 
 **Open.** One view's expressions run in one process. If they call both versions, the second one's calls stay dead letters: `viewWithTwoVersionsOfANativeLibraryCountsItsRecords`.

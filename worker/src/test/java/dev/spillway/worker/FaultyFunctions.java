@@ -91,6 +91,13 @@ public final class FaultyFunctions {
     if (action.equals("load-library")) {
       loadLibrary();
     }
+    if (action.equals("ignore-failed-load")) {
+      try {
+        loadLibrary();
+      } catch (UnsatisfiedLinkError _) {
+        callUnlinkedMethod();
+      }
+    }
     if (action.equals("read-model")) {
       return FileModel.IS_LOADED;
     }
@@ -122,6 +129,8 @@ public final class FaultyFunctions {
   private static void loadLibrary() {
     System.load(System.getProperty("java.home") + "/lib/" + System.mapLibraryName("prefs"));
   }
+
+  private static native void callUnlinkedMethod();
 
   /** Imitates a library whose shutdown hook closes the resource that a call is using. */
   private static void failAfterShutdownHook() {

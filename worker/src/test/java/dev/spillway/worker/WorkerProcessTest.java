@@ -459,14 +459,15 @@ class WorkerProcessTest {
     assertThat(Partials.hasDeadLetters(result.partial())).isFalse();
   }
 
-  @Test
-  void secondVersionThatLoadsANativeLibraryEndsTheExecutor() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"load-library", "ignore-failed-load"})
+  void secondVersionThatLoadsANativeLibraryEndsTheExecutor(String action) throws Exception {
     Peer worker = startReadyWorker();
     sendTask(worker, 1, UNREACHABLE_TIMEOUT_MILLIS, false, "load-library");
     assertCounted(worker.receiveWorkerMessage());
     replacePlan(worker, compilePlanWithOtherJars());
 
-    sendTask(worker, 2, UNREACHABLE_TIMEOUT_MILLIS, false, "load-library");
+    sendTask(worker, 2, UNREACHABLE_TIMEOUT_MILLIS, false, action);
 
     assertThat(worker.receiveWorkerMessage())
         .isInstanceOfSatisfying(

@@ -119,8 +119,8 @@ final class BatchSizer {
         Math.clamp(DecompressedSize.readFormatBound(batch.batch()), 1, batch.recordCount());
     UnaryOperator<BatchSize> includeNodes =
         size -> size.withState(includeOtherNodes(size.state(), recordCount, table, cluster));
-    BatchSize worstCase =
-        includeNodes.apply(table.bound.computeSize(batch.batch(), recordCount, sizes));
+    BatchSize ownWorstCase = table.bound.computeSize(batch.batch(), recordCount, sizes);
+    BatchSize worstCase = includeNodes.apply(ownWorstCase);
     if (limits.findOversizeReason(worstCase).isEmpty()
         && TableSize.forReservation(worstCase.getReservation()).getDiskBytes()
             <= cluster.diskQuotaBytes) {
@@ -138,6 +138,7 @@ final class BatchSizer {
                     table.plan,
                     table.bound,
                     batch,
+                    ownWorstCase,
                     cluster.timeMillis,
                     limits.maxBatchStateBytes()))
         .getResult()

@@ -173,6 +173,12 @@ final class Dispatcher {
       if (task.isOpen()) {
         task.ledger.listener.onExecutorLost();
       }
+      if (task.isOpen()
+          && isCurrent
+          && PoisonIsolator.isLibraryConflict(reason)
+          && task.ledger.plan.hasSeveralJarSets()) {
+        task.ledger.listener.onLibraryConflict();
+      }
       // The listener may have cancelled the job.
       if (task.isOpen()) {
         metrics.retries.inc();

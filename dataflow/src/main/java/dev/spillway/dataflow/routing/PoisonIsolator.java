@@ -86,7 +86,7 @@ final class PoisonIsolator {
         && (reason.contains(OutOfMemoryError.class.getName()) || isLibraryConflict(reason));
   }
 
-  private static boolean isLibraryConflict(@Nullable String reason) {
+  static boolean isLibraryConflict(@Nullable String reason) {
     return reason != null && reason.contains(TaskFailed.LIBRARY_CONFLICT);
   }
 
@@ -138,7 +138,7 @@ final class PoisonIsolator {
       // A worker serves all tables, so the UDFs of others may have filled its heap.
       task.prefersResident = true;
       taskQueue.accept(task);
-    } else if (isLibraryConflict(reason) && task.ledger.plan.functionSets.size() < 2) {
+    } else if (isLibraryConflict(reason) && !task.ledger.plan.hasSeveralJarSets()) {
       // An earlier task has loaded the other version, so a new executor will succeed.
       taskQueue.accept(task);
     } else if (attempt.isStarted && reason != null) {

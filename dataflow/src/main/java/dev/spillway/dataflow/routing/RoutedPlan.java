@@ -92,6 +92,15 @@ final class RoutedPlan {
     return Nanos.toSeconds(recentServiceNanos) / INPUT_MEMORY_SECONDS;
   }
 
+  boolean hasSeveralJarSets() {
+    return functionSets.stream()
+            .flatMap(Set::stream)
+            .map(FunctionDefinition::jarHashes)
+            .distinct()
+            .count()
+        > 1;
+  }
+
   int getTableId() {
     return plan.table().id();
   }

@@ -83,6 +83,7 @@ final class RouterFixture implements ResidentControl {
   long residentCpuNanos;
   int attemptCount;
   int failedTaskCount;
+  int libraryConflictCount;
   long longestTaskNanos;
   long workerCpuNanos;
   long workerMillis;
@@ -189,6 +190,11 @@ final class RouterFixture implements ResidentControl {
           @Override
           public boolean isDryRun() {
             return isJobDryRun;
+          }
+
+          @Override
+          public void onLibraryConflict() {
+            libraryConflictCount++;
           }
 
           @Override

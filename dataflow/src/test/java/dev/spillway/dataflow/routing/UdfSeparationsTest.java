@@ -86,6 +86,22 @@ class UdfSeparationsTest {
   }
 
   @Test
+  void jobWhoseViewsNeedOneLibraryTwiceLearnsOfTheConflict() {
+    RouterFixture node = createNode(1);
+    node.maxVersionCount = 1;
+    node.conflictReason = TaskFailed.LIBRARY_CONFLICT;
+    runLoad(node, 2, OLD_PLAN, NEW_PLAN);
+    assertThat(node.libraryConflictCount).isZero();
+
+    runLoad(
+        node,
+        2,
+        OLD_PLAN.withViews(List.of(OLD_PLAN.views().getFirst(), NEW_PLAN.views().getFirst())));
+
+    assertThat(node.libraryConflictCount).isPositive();
+  }
+
+  @Test
   void versionsThatFitShareAnExecutor() {
     RouterFixture node = createNode(1);
 

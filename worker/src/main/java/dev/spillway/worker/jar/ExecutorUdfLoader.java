@@ -136,17 +136,18 @@ public final class ExecutorUdfLoader implements UdfLoader {
 
   /**
    * The JVM binds a JNI library to one class loader. The router then gives each set of jars its own
-   * executors, which helps only if this one has run another set.
+   * executors, which helps only if this one has run another set. A UDF that ignores the failed load
+   * fails at its native method instead, so any {@link UnsatisfiedLinkError} counts, also in the
+   * text of a repeated failure.
    */
   private void checkLibraryConflict(FunctionDefinition function, Throwable failure) {
     if (loaderChangeCount > 1
         && InitializerFailures.listCauses(failure).stream()
             .filter(LinkageError.class::isInstance)
-            .anyMatch(
-                cause -> String.valueOf(cause.getMessage()).contains(TaskFailed.LIBRARY_CONFLICT))
+            .anyMatch(cause -> cause.toString().contains(UnsatisfiedLinkError.class.getName()))
         && canIsolateJars.getAsBoolean()) {
       throw new IllegalStateException(
-          "a JNI library of function %s is %s"
+          "a JNI library of function %s may be %s"
               .formatted(function.name(), TaskFailed.LIBRARY_CONFLICT),
           failure);
     }

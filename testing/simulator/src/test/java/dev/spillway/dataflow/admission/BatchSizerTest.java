@@ -74,27 +74,13 @@ class BatchSizerTest {
 
   @Test
   void aDryRunIsCancelledOnceItsViewTakesNoMoreInput() {
-    String script =
-        """
-        CREATE TABLE events (name STRING, arrival AS PROCTIME());
-        CREATE VIEW padded AS SELECT MAX(RPAD(name, 1000000, '.')) AS last_name
-        FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival), INTERVAL '1' SECOND))
-        GROUP BY window_start;
-        """;
-    Catalog catalog = new SqlPlanner(getClass().getClassLoader()).apply(Catalog.EMPTY, script);
+    Catalog catalog = createPaddedCatalog();
     TablePlan oldPlan = catalog.getTablePlan(catalog.tables().getFirst());
     var plans = new ArrayList<>(List.of(oldPlan, new TablePlan(oldPlan.table(), List.of())));
     StalledRunner runner = new StalledRunner();
     BatchSizer sizer =
         new BatchSizer(DataflowConfig.DEFAULT.getAdmissionLimits(), runner, _ -> plans);
-    ProducerBatch batch =
-        new ProducerBatch(
-            oldPlan.table().id(),
-            0,
-            ProducerKey.ANONYMOUS,
-            10_000,
-            0,
-            ByteBuffer.allocate(400_000));
+    ProducerBatch batch = createLargeBatch(oldPlan);
     var cluster = new BatchSizer.Cluster(catalog, 1, 1, 0, Long.MAX_VALUE);
     var measurement = sizer.computeSize(batch, cluster);
     assertThat(measurement).isNotDone();
@@ -144,11 +130,46 @@ class BatchSizerTest {
     assertThat(size.state().totalBytes()).isGreaterThan(2L * Long.BYTES * recordCount);
   }
 
+  @Test
+  void libraryConflictEndsADryRunWithTheWorstCase() {
+    Catalog catalog = createPaddedCatalog();
+    TablePlan plan = catalog.getTablePlan(catalog.tables().getFirst());
+    StalledRunner runner = new StalledRunner();
+    var limits = DataflowConfig.DEFAULT.getAdmissionLimits();
+    var measurement =
+        new BatchSizer(limits, runner, _ -> List.of(plan))
+            .computeSize(
+                createLargeBatch(plan), new BatchSizer.Cluster(catalog, 1, 1, 0, Long.MAX_VALUE));
+
+    runner.listeners.getFirst().onLibraryConflict();
+
+    assertThat(runner.isCancelled).isTrue();
+    assertThat(limits.findOversizeReason(measurement.resultNow())).isPresent();
+  }
+
+  private Catalog createPaddedCatalog() {
+    String script =
+        """
+        CREATE TABLE events (name STRING, arrival AS PROCTIME());
+        CREATE VIEW padded AS SELECT MAX(RPAD(name, 1000000, '.')) AS last_name
+        FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival), INTERVAL '1' SECOND))
+        GROUP BY window_start;
+        """;
+    return new SqlPlanner(getClass().getClassLoader()).apply(Catalog.EMPTY, script);
+  }
+
+  private static ProducerBatch createLargeBatch(TablePlan plan) {
+    return new ProducerBatch(
+        plan.table().id(), 0, ProducerKey.ANONYMOUS, 10_000, 0, ByteBuffer.allocate(400_000));
+  }
+
   private static final class StalledRunner implements JobRunner, Job {
+    final List<JobListener> listeners = new ArrayList<>();
     boolean isCancelled;
 
     @Override
     public Job openJob(TablePlan plan, long endMillis, JobListener listener) {
+      listeners.add(listener);
       return this;
     }
 
