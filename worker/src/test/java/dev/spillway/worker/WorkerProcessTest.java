@@ -437,7 +437,8 @@ class WorkerProcessTest {
       throws Exception {
     Peer worker = startReadyWorker();
     for (int taskId = 1; taskId <= 2; taskId++) {
-      sendTask(worker, taskId, UNREACHABLE_TIMEOUT_MILLIS, false, "a", action);
+      // A task of several records would be aborted if its probe is slow.
+      sendTask(worker, taskId, UNREACHABLE_TIMEOUT_MILLIS, false, action);
       TaskCompleted result = (TaskCompleted) worker.receiveWorkerMessage();
       assertThat(Partials.hasDeadLetters(result.partial())).isTrue();
     }
