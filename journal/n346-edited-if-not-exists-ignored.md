@@ -13,3 +13,9 @@ Replacing the definition was rejected, because it would undo the request, which 
 
 **After the fix.** Its tester found the same silence without any request, in a file that had once left the list: the cluster had deleted its statements' keys, and so saw no edit.
 The keys of a definition that no file names are now retained while it exists. They count again only for an `IF NOT EXISTS`. Test: `StartupScriptsTest.editedIfNotExistsAppliesInAFileThatHasLeftTheList`.
+
+That change caused a regression, which the next tester found: an `IF NOT EXISTS` in a new file replaced the table of an unlisted one. The cluster now records the names of unlisted files, and only such a file uses retained keys.
+Test: `StartupScriptsTest.ifNotExistsInANewFileKeepsTheTableOfAnUnlistedFile`.
+
+**Still open.** Releases 0.3.0 to 0.5.0 kept no name or statement of an unlisted file. Its edited return cannot be told from a new file, whose `IF NOT EXISTS` must keep the definition.
+`StartupScriptsTest.editedIfNotExistsAppliesInAFileThatLeftTheListUnderRelease5` shows it.

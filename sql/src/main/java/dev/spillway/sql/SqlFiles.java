@@ -45,8 +45,17 @@ public final class SqlFiles {
   /** Precedes the key of a statement whose definition exists, but is named by no file any more. */
   private static final String RETAINED_PREFIX = "retained ";
 
-  /** {@code name} is for messages. */
-  public record File(String name, String text, boolean isChanged) {}
+  /**
+   * One listed file.
+   *
+   * @param name for messages
+   * @param isReturning whether a file of this name has left the list earlier
+   */
+  public record File(String name, String text, boolean isChanged, boolean isReturning) {
+    public File(String name, String text, boolean isChanged) {
+      this(name, text, isChanged, false);
+    }
+  }
 
   /**
    * What a cluster knows of the files that it applied last.
@@ -254,11 +263,12 @@ public final class SqlFiles {
     return result;
   }
 
-  /** A retained key counts again only where it shows that an IF NOT EXISTS has been edited. */
+  /** A retained key counts again only for an IF NOT EXISTS in a file that returns to the list. */
   private Set<String> restoreRetainedKeys(Set<String> keys) {
     Set<Target> conditionalTargets =
         steps.stream()
             .filter(step -> step.statement.node() instanceof SqlCreateObject)
+            .filter(step -> files.get(step.fileIndex).isReturning)
             .map(Step::target)
             .collect(Collectors.toCollection(HashSet::new));
     steps.stream()

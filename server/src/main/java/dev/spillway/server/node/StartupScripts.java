@@ -50,6 +50,9 @@ public final class StartupScripts {
   /** Followed by the digest of a file, a slash, and a definition that it names. */
   private static final String TARGET_PREFIX = KEY_PREFIX + "target/";
 
+  /** Followed by the name of a file that has left the list. */
+  private static final String UNLISTED_PREFIX = KEY_PREFIX + "unlisted/";
+
   /** Is absent if a release before 0.4.0, which recorded less, applied the last files. */
   private static final String FORMAT_KEY = KEY_PREFIX + "format/2";
 
@@ -197,7 +200,8 @@ public final class StartupScripts {
       if (isChanged) {
         lastFiles.forEach(last -> checkNotOlder(script, last));
       }
-      files.add(new SqlFiles.File(script.file.toString(), script.text, isChanged));
+      boolean isReturning = appliedKeys.contains(UNLISTED_PREFIX + script.version.name);
+      files.add(new SqlFiles.File(script.file.toString(), script.text, isChanged, isReturning));
     }
     try {
       SqlFiles sqlFiles = new SqlFiles(files);
@@ -302,6 +306,8 @@ public final class StartupScripts {
         markers.put(TARGET_PREFIX + script.version.digest + "/" + target, "applied");
       }
     }
+    listLastFiles(appliedKeys).forEach(last -> markers.put(UNLISTED_PREFIX + last.name, "applied"));
+    scripts.forEach(script -> markers.put(UNLISTED_PREFIX + script.version.name, ""));
     markers.put(FORMAT_KEY, "applied");
     return markers;
   }

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StartupScriptsTest {
   @TempDir Path directory;
@@ -129,6 +130,31 @@ class StartupScriptsTest {
     }
 
     startNode(writeFile("returning.sql", "CREATE TABLE IF NOT EXISTS t (b INT)", 5), other);
+
+    assertThat(listColumnNames()).containsExactly("b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "IF NOT EXISTS"})
+  void ifNotExistsInANewFileKeepsTheTableOfAnUnlistedFile(String condition) throws IOException {
+    startNode(writeFile("1.sql", "CREATE TABLE " + condition + " t (a INT)", 1));
+    startNode(writeFile("2.sql", "-- Another file.", 2));
+
+    startNode(writeFile("3.sql", "CREATE TABLE IF NOT EXISTS t (b INT)", 3));
+
+    assertThat(listColumnNames()).containsExactly("a");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "N346: earlier releases deleted their record of a file that left the list",
+      withExceptions = AssertionError.class)
+  void editedIfNotExistsAppliesInAFileThatLeftTheListUnderRelease5() throws IOException {
+    startNode(writeFile("1.sql", "CREATE TABLE IF NOT EXISTS t (a INT)", 1));
+    startNode(writeFile("2.sql", "-- Another file.", 2));
+    values.keySet().removeIf(key -> key.matches("startup-sql/(statement|unlisted)/.*"));
+
+    startNode(writeFile("1.sql", "CREATE TABLE IF NOT EXISTS t (b INT)", 3));
 
     assertThat(listColumnNames()).containsExactly("b");
   }
