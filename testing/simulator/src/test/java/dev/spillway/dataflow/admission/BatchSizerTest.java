@@ -20,10 +20,12 @@ import dev.spillway.sql.SqlPlanner;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BatchSizerTest {
 
@@ -132,6 +134,18 @@ class BatchSizerTest {
 
   @Test
   void libraryConflictEndsADryRunWithTheWorstCase() {
+    assertThat(findOversizeReasonAfterALibraryConflict()).isPresent();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "N362: a dry run does not measure the views with different jars separately",
+      withExceptions = AssertionError.class)
+  void batchIsMeasuredDespiteALibraryConflict() {
+    assertThat(findOversizeReasonAfterALibraryConflict()).isEmpty();
+  }
+
+  private Optional<?> findOversizeReasonAfterALibraryConflict() {
     Catalog catalog = createPaddedCatalog();
     TablePlan plan = catalog.getTablePlan(catalog.tables().getFirst());
     StalledRunner runner = new StalledRunner();
@@ -144,7 +158,7 @@ class BatchSizerTest {
     runner.listeners.getFirst().onLibraryConflict();
 
     assertThat(runner.isCancelled).isTrue();
-    assertThat(limits.findOversizeReason(measurement.resultNow())).isPresent();
+    return limits.findOversizeReason(measurement.resultNow());
   }
 
   private Catalog createPaddedCatalog() {
