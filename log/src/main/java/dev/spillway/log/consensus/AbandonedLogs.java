@@ -19,7 +19,9 @@ final class AbandonedLogs {
   /**
    * Returns whether the cluster may have continued from an earlier point than {@code log}. A higher
    * log has every entry that a majority holds, so in one history its last entry is not older than
-   * theirs. A voter that has not replied may still turn out to belong to that majority.
+   * theirs. A voter that has not replied may still turn out to belong to that majority. A deposed
+   * leader also has a lower log that ends later, but a majority knows the id of each node that was
+   * added.
    *
    * @param replies by node id
    */
@@ -27,7 +29,9 @@ final class AbandonedLogs {
     Predicate<LogSummary> isContinuation =
         other ->
             other.position().compareTo(log.position()) < 0
-                && other.lastEntryMillis() > log.lastEntryMillis();
+                && other.lastEntryMillis() > log.lastEntryMillis()
+                && !other.voters().contains(log.id())
+                && !other.learners().contains(log.id());
     Predicate<VoterId> mayHaveContinued =
         id ->
             !replies.containsKey(id.nodeId())

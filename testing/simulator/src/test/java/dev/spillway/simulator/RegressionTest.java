@@ -57,6 +57,7 @@ class RegressionTest {
     "202050178, newer results overtook a pane at the limit of uncommitted chunks",
     "202160144, the same for a long window",
     "202212306, the checker expected a pane whose only copy was on a stopped node",
+    "850029238, two deposed leaders were taken for a restored copy",
     "301070810, the same for input",
     "301016665, lost messages raised the hedge timeout of chunks to a second",
   })
