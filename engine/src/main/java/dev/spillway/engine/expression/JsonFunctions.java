@@ -101,6 +101,7 @@ final class JsonFunctions {
         return;
       }
       boolean isFound = false;
+      int arenaSize = result.arena.getSize();
       cursor.open(array.values[row]);
       while (!isFound && cursor.advance()) {
         if (value.isAbsent(row)) {
@@ -108,6 +109,8 @@ final class JsonFunctions {
         } else {
           cursor.decode(cursor.getValue(), element, 0);
           isFound = !element.isAbsent(0) && Comparisons.compare(element, 0, value, row) == 0;
+          // Releases the unescaped copy of the element.
+          result.arena.setSize(arenaSize);
         }
       }
       result.setBoolean(row, isFound);

@@ -63,7 +63,7 @@ public final class CollectionIndex {
         index >= 0 && entries[index] >> Integer.SIZE == hash;
         index--) {
       cursor.openAt(object, (int) entries[index]);
-      if (cursor.advance() && arena.isSameText(cursor.getName(), name)) {
+      if (cursor.advance() && cursor.hasName(name)) {
         return cursor.getValue();
       }
     }

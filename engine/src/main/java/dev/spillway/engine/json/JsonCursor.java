@@ -78,6 +78,14 @@ public sealed class JsonCursor permits CollectionCursor {
     return JsonScanner.unescape(arena, nameStart, nameEnd);
   }
 
+  /** Returns whether the current member has the name {@code name}, and retains no copy of it. */
+  boolean hasName(long name) {
+    int arenaSize = arena.getSize();
+    boolean isSame = arena.isSameText(getName(), name);
+    arena.setSize(arenaSize);
+    return isSame;
+  }
+
   /** Returns the slice of the current value's text. */
   public long getValue() {
     return ByteArena.createSlice(valueStart, position - valueStart);
@@ -120,7 +128,7 @@ public sealed class JsonCursor permits CollectionCursor {
     long value = -1;
     open(object);
     while (advance()) {
-      if (arena.isSameText(getName(), name)) {
+      if (hasName(name)) {
         value = getValue();
       }
     }
@@ -132,11 +140,12 @@ public sealed class JsonCursor permits CollectionCursor {
     String foldedName = JsonMember.foldCase(name);
     long value = -1;
     open(object);
+    int arenaSize = arena.getSize();
     while (advance()) {
-      long memberName = getName();
-      if (JsonMember.foldCase(arena.getString(memberName)).equals(foldedName)) {
+      if (JsonMember.foldCase(arena.getString(getName())).equals(foldedName)) {
         value = getValue();
       }
+      arena.setSize(arenaSize);
     }
     return value;
   }

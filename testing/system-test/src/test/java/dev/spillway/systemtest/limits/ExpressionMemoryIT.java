@@ -16,6 +16,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Views within the limits whose compiled expressions could take far more memory than their SQL. */
 class ExpressionMemoryIT {
@@ -63,6 +65,32 @@ class ExpressionMemoryIT {
 
     assertThat(readAnswer("categories", "{\"content\":\"x199y" + "z".repeat(4_000_000) + "\"}"))
         .isEqualTo(199);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "members['k%d'] = 1",
+        "ARRAY_CONTAINS(elements, 'k%d')",
+        "JSON_VALUE(content, '$.k%d') = '1'"
+      })
+  void searchKeepsNoCopyOfEscapedText(String search) throws IOException {
+    String condition = joinTexts(300, " OR ", search::formatted);
+    node.deployScript(
+        "ALTER TABLE input ADD members MAP<STRING, INT>; ALTER TABLE input ADD elements ARRAY<STRING>;"
+            + defineView(
+                "hits",
+                defineQuery("input", "COUNT(*) FILTER (WHERE " + condition + ") AS answer", "")));
+    IntFunction<String> text = index -> "\"\\n%01000d\"".formatted(index);
+    String event =
+        search.contains("elements")
+            ? "{\"elements\":[%s,\"k299\"]}".formatted(joinTexts(4_000, ",", text))
+            : "{\"%s\":{%s:0,\"k299\":1}}"
+                .formatted(
+                    search.contains("members") ? "members" : "content",
+                    joinTexts(4_000, ":0,", text));
+
+    assertThat(readAnswer("hits", event)).isOne();
   }
 
   @Test
