@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The repair of replicas after nodes are lost or added. */
 class ChunkRepairTest {
@@ -87,6 +88,31 @@ class ChunkRepairTest {
           .filteredOn(log -> log.storesChunk(chunk.chunkId()))
           .hasSizeGreaterThanOrEqualTo(nodeCount - 1);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "N306: readiness counts a listed replica that has no copy yet",
+      withExceptions = AssertionError.class)
+  void replacedDiskThatIsFullIsReadyOnlyWhenTwoNodesStoreEachChunk() {
+    LogCluster cluster = new LogCluster(3, 1, RESERVED_BYTES);
+    ProducerBatch batch =
+        new ProducerBatch(
+            1, 0, ProducerKey.forKafka(7, 0, 0), 1, 0, ByteBuffer.allocate(2 * CHUNK_BYTES));
+    cluster.await(cluster.logs.get(0).append(batch));
+    ChunkDescriptor chunk = cluster.logs.get(0).getState().getChunks().stream().toList().getFirst();
+    int replacedId = chunk.replicas().get(1);
+    SimulatedDisk full = new SimulatedDisk(cluster.random.split());
+    setFreeBytes(full, RESERVED_BYTES / 2);
+
+    cluster.kill(replacedId);
+    cluster.disks.put(replacedId, full);
+    cluster.start(replacedId);
+    cluster.waitUntilReady();
+
+    assertThat(cluster.logs.values())
+        .filteredOn(log -> log.storesChunk(chunk.chunkId()))
+        .hasSizeGreaterThanOrEqualTo(2);
   }
 
   @Test
