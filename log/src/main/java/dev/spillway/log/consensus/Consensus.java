@@ -354,7 +354,7 @@ public final class Consensus implements PeerListener {
       stopReplica();
       reloadImage();
     }
-    if (isAdmitted && replica == null && !identities.isSuperseded()) {
+    if (isAdmitted && replica == null && identities.mayResume()) {
       comparison.accept(senderId, reply).ifPresent(this::leaveRecovery);
     }
   }

@@ -31,6 +31,9 @@ final class IdentityManager implements ClusterDiscovery.Participant {
   /** Added to the fence timeout, after which a member that is still responsive must be running. */
   private static final long DUPLICATE_MARGIN_MILLIS = 5_000;
 
+  /** Three rounds of announcements. */
+  private static final long RESUME_DELAY_MILLIS = 750;
+
   private static final long HOST_RECORD_RETRY_MILLIS = 1_000;
 
   private final LogConfig config;
@@ -203,10 +206,15 @@ final class IdentityManager implements ClusterDiscovery.Participant {
         && (hasUnknownSeed || !hostRecord.isDirectoryCurrent());
   }
 
+  /** Returns whether the node has listened for a successor of its branch, and heard of none. */
+  boolean mayResume() {
+    return discovery.getListeningMillis() >= RESUME_DELAY_MILLIS && !isSuperseded();
+  }
+
   /**
    * Returns whether the node must not resume its branch, because it is about to join a successor.
    */
-  boolean isSuperseded() {
+  private boolean isSuperseded() {
     return !network.isBound()
         && network.getIdentity().equals(selector.getInitialIdentity())
         && discovery.getContacts().stream().anyMatch(selector::isSuccessor);

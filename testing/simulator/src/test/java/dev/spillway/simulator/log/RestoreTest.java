@@ -168,6 +168,22 @@ class RestoreTest {
   }
 
   @Test
+  void restoredNodesThatStartAfterAForcedRecoveryDoNotResumeTheCopy() {
+    LogCluster cluster = restoreStoppedCopy(2, 5, 0);
+    cluster.start(4, true);
+    List.of(2, 3).forEach(cluster::start);
+    cluster.waitUntil(() -> cluster.logs.get(4).isServing());
+    for (int nodeId = 2; nodeId < 5; nodeId++) {
+      cluster.processes.get(nodeId).getHost().setSendDelayNanos(TimeUnit.MILLISECONDS.toNanos(20));
+    }
+
+    List.of(0, 1).forEach(cluster::start);
+
+    cluster.waitUntil(() -> cluster.logs.get(0).isServing());
+    assertThat(cluster.logs.get(0).getState().getEventCount()).isEqualTo(5);
+  }
+
+  @Test
   void oneDiskFromBeforeTheGrowthCatchesUpWhileTheOtherEarlyNodeIsDown() {
     LogCluster cluster = restoreStoppedCopy(2, 5, 0);
 
