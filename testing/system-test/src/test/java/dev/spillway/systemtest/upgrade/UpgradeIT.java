@@ -41,7 +41,7 @@ class UpgradeIT {
   @TempDir private Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"})
+  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"})
   void opensTheDataOfARelease(String release) throws Exception {
     extractArchive(release);
     Recording recording =
