@@ -234,6 +234,47 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Activity"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/timeline:
+    get:
+      operationId: getTimeline
+      summary: Read when this node finished each stage of the latest windows
+      x-right: read
+      parameters:
+        - {name: limit, in: query, description: The number of window ends. A node keeps 120., schema: {type: integer, minimum: 1, default: 10}}
+      responses:
+        "200":
+          description: The window ends, oldest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [node, windows]
+                properties:
+                  node: {type: integer}
+                  windows:
+                    type: array
+                    items:
+                      type: object
+                      required: [window_end, stage_end_ms, critical_paths]
+                      properties:
+                        window_end: {type: string, format: date-time}
+                        stage_end_ms:
+                          description: The time from the window's end until this node last finished each stage.
+                          type: object
+                          additionalProperties: {type: integer}
+                        critical_paths:
+                          description: By view, the stages for which this node's last result waited.
+                          type: object
+                          additionalProperties:
+                            type: array
+                            items:
+                              type: object
+                              required: [stage, node, ms]
+                              properties:
+                                stage: {type: string}
+                                node: {type: integer, description: "The node that is responsible, or -1."}
+                                ms: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
   /v1/nodes/{id}/drain:
     post:
       operationId: drainNode

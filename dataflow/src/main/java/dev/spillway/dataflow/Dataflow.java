@@ -9,6 +9,7 @@ import dev.spillway.dataflow.runtime.ComputeThreads;
 import dev.spillway.dataflow.runtime.DataflowMetrics;
 import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.dataflow.runtime.SpillArea;
+import dev.spillway.dataflow.runtime.WindowTimeline;
 import dev.spillway.log.LogListener;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.state.BatchDescriptor;
@@ -87,6 +88,10 @@ public final class Dataflow {
             this::speculate,
             registry);
     warmUp = new WarmUp(environment.compute().merge().getFirst(), config.warmUpRoundCount());
+  }
+
+  public WindowTimeline getTimeline() {
+    return metrics.timeline;
   }
 
   /** Attaches to the log and the network. Call once, on the main loop. */

@@ -125,7 +125,7 @@ final class UnitJob implements JobListener {
     tableWork = context.computeQueue().createSequence(context.threads().combine(), table::getSize);
     long deadlineMillis = getDeadlineMillis();
     endsWindow = deadlineMillis == slice.endMillis();
-    trace = DelayTrace.startAt(deadlineMillis, context.getNodeId());
+    trace = DelayTrace.startAt(deadlineMillis);
     isRecovery = slice.isClosed();
     if (isRecovery) {
       endStep(Step.FAILOVER, findIngestNodeId());

@@ -8,7 +8,7 @@ import java.util.List;
 
 /** The wire protocol between the nodes that hold contributions and those that merge them. */
 public final class Exchange {
-  private static final int VERSION = 5;
+  private static final int VERSION = 6;
   private static final Kind[] KINDS = Kind.values();
 
   private final Sender network;

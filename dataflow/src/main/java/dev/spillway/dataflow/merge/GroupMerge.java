@@ -98,7 +98,7 @@ final class GroupMerge {
     this.isHedge = isHedge;
     context = dependencies.context;
     table = new MergeTable(context, thread, target, window);
-    trace = DelayTrace.startAt(window.endMillis(), context.getNodeId());
+    trace = DelayTrace.startAt(window.endMillis());
     input = new Input();
   }
 

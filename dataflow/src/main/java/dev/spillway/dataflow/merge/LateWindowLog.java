@@ -1,11 +1,11 @@
 package dev.spillway.dataflow.merge;
 
+import dev.spillway.dataflow.exchange.MergeTarget;
 import dev.spillway.dataflow.exchange.Source;
 import dev.spillway.dataflow.runtime.DelayTrace;
 import dev.spillway.dataflow.runtime.DelayTrace.Step;
 import dev.spillway.dataflow.runtime.NodeContext;
 import java.time.Instant;
-import java.util.Locale;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,19 +26,22 @@ final class LateWindowLog {
   void recordCommit(GroupMerge merge) {
     DelayTrace trace =
         merge.getTrace().append(Step.RESULT_COMMIT, context.getNodeId(), context.getTimeMillis());
-    long delayMillis = trace.timeMillis() - merge.getWindow().endMillis();
-    String stepName = trace.longestStep().name().toLowerCase(Locale.ROOT);
+    if (merge.getTarget().kind() != MergeTarget.Kind.DEAD_LETTERS) {
+      context.metrics().timeline.recordResult(merge.getWindow().getName(), trace);
+    }
+    long delayMillis = trace.getDelayMillis();
     if (delayMillis > LATE_MILLIS && merge.getWindow().endMillis() != lastLoggedEndMillis) {
       lastLoggedEndMillis = merge.getWindow().endMillis();
-      context.metrics().lateWindows.labelValues(stepName).inc();
+      DelayTrace.Span longest = trace.getLongestSpan();
+      context.metrics().lateWindows.labelValues(longest.step().getLabel()).inc();
       LOG.warn(
           "Late window: {} ending {} committed after {} ms; longest stage {} on node {}, {} ms",
           merge.getWindow().getName(),
           Instant.ofEpochMilli(merge.getWindow().endMillis()),
           delayMillis,
-          stepName,
-          trace.longestNodeId() == DelayTrace.UNKNOWN_NODE_ID ? "unknown" : trace.longestNodeId(),
-          trace.longestMillis());
+          longest.step().getLabel(),
+          longest.nodeId() == DelayTrace.UNKNOWN_NODE_ID ? "unknown" : longest.nodeId(),
+          longest.millis());
     }
   }
 

@@ -16,6 +16,7 @@ public final class DataflowMetrics {
   public final Counter suspendedMerges;
   public final Counter hedgedMerges;
   public final Counter spilledBytes;
+  public final WindowTimeline timeline = new WindowTimeline();
 
   public DataflowMetrics(PrometheusRegistry registry) {
     Counter contributions =

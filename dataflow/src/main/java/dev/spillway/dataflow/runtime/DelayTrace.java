@@ -2,14 +2,20 @@ package dev.spillway.dataflow.runtime;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
 
 /**
- * The longest step so far on one path from a window's end to its result. A merge continues the
- * trace of its last contribution, so the trace of a result follows the critical path.
+ * The steps so far on one path from a window's end to its result. A merge continues the trace of
+ * its last contribution, so the trace of a result follows the critical path.
  *
+ * @param windowEndMillis the sequencer time at which the trace starts
  * @param timeMillis the sequencer time at which the latest step ended
+ * @param spans the steps that took at least a millisecond, in their order
  */
-public record DelayTrace(long timeMillis, Step longestStep, int longestNodeId, long longestMillis) {
+public record DelayTrace(long windowEndMillis, long timeMillis, List<Span> spans) {
   public static final int UNKNOWN_NODE_ID = -1;
 
   private static final Step[] STEPS = Step.values();
@@ -23,28 +29,54 @@ public record DelayTrace(long timeMillis, Step longestStep, int longestNodeId, l
     SPLIT,
     EXCHANGE,
     MERGE,
-    RESULT_COMMIT
+    RESULT_COMMIT;
+
+    public String getLabel() {
+      return name().toLowerCase(Locale.ROOT);
+    }
   }
 
-  public static DelayTrace startAt(long endMillis, int nodeId) {
-    return new DelayTrace(endMillis, Step.CLOSING_ENTRY, nodeId, 0);
+  /** The duration of one step, and the node that is responsible for it. */
+  public record Span(Step step, int nodeId, long millis) {}
+
+  public static DelayTrace startAt(long windowEndMillis) {
+    return new DelayTrace(windowEndMillis, windowEndMillis, List.of());
   }
 
   /** Returns the trace after {@code step} has ended on {@code nodeId} at {@code nowMillis}. */
   public DelayTrace append(Step step, int nodeId, long nowMillis) {
-    long stepMillis = Math.max(0, nowMillis - timeMillis);
-    return stepMillis > longestMillis
-        ? new DelayTrace(nowMillis, step, nodeId, stepMillis)
-        : new DelayTrace(timeMillis + stepMillis, longestStep, longestNodeId, longestMillis);
+    if (nowMillis <= timeMillis) {
+      return this;
+    }
+    List<Span> extended = new ArrayList<>(spans);
+    extended.add(new Span(step, nodeId, nowMillis - timeMillis));
+    return new DelayTrace(windowEndMillis, nowMillis, List.copyOf(extended));
+  }
+
+  public long getDelayMillis() {
+    return timeMillis - windowEndMillis;
+  }
+
+  /** Returns the longest step. The delay must be positive. */
+  public Span getLongestSpan() {
+    return spans.stream().max(Comparator.comparingLong(Span::millis)).orElseThrow();
   }
 
   public static DelayTrace readFrom(WireReader reader) {
+    long windowEndMillis = reader.readVarLong();
+    List<Span> spans =
+        reader.readList(
+            span -> new Span(span.readEnum(STEPS), span.readVarInt(), span.readVarLong()));
     return new DelayTrace(
-        reader.readVarLong(), reader.readEnum(STEPS), reader.readVarInt(), reader.readVarLong());
+        windowEndMillis, windowEndMillis + spans.stream().mapToLong(Span::millis).sum(), spans);
   }
 
   public void writeTo(WireWriter writer) {
-    writer.writeVarLong(timeMillis).writeEnum(longestStep);
-    writer.writeVarInt(longestNodeId).writeVarLong(longestMillis);
+    writer
+        .writeVarLong(windowEndMillis)
+        .writeList(
+            spans,
+            (span, output) ->
+                output.writeEnum(span.step).writeVarInt(span.nodeId).writeVarLong(span.millis));
   }
 }

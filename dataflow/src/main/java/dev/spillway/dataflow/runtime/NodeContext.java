@@ -56,6 +56,7 @@ public record NodeContext(
   public DelayTrace endStep(DelayTrace trace, DelayTrace.Step step, int responsibleNodeId) {
     DelayTrace extended = trace.append(step, responsibleNodeId, getTimeMillis());
     long stepMillis = extended.timeMillis() - trace.timeMillis();
+    metrics.timeline.recordStep(step, extended);
     switch (step) {
       case CLOSING_ENTRY -> recordStage(StageMetrics.Stage.CLOSING_ENTRY, stepMillis);
       case LAST_TASKS -> recordStage(StageMetrics.Stage.LAST_TASKS, stepMillis);

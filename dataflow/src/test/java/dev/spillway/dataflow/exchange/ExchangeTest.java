@@ -104,7 +104,7 @@ class ExchangeTest implements Exchange.Sender, Exchange.Receiver {
                   new ContributionId(
                       new MergeTarget(2, 0, 0, 0, MergeTarget.Kind.DIRECT, group),
                       new Source.UnitPart(0, 1, 3));
-              return new Contribution(id, 1000, DelayTrace.startAt(1000, 0), ByteBuffer.wrap(rows));
+              return new Contribution(id, 1000, DelayTrace.startAt(1000), ByteBuffer.wrap(rows));
             })
         .toList();
   }

@@ -48,6 +48,9 @@ public interface NodeService {
 
   CompletableFuture<ClusterStatus> getStatus();
 
+  /** Returns this node's timing of at most {@code limit} latest window ends, oldest first. */
+  List<WindowTiming> listWindowTimings(int limit);
+
   /** Returns an id that no producer has had, or nothing while the node is not registered. */
   OptionalLong allocateProducerId();
 

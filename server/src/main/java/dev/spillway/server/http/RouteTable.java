@@ -14,6 +14,7 @@ import dev.spillway.server.http.cluster.ConsumerGroupApi;
 import dev.spillway.server.http.cluster.MetricsApi;
 import dev.spillway.server.http.cluster.RetentionApi;
 import dev.spillway.server.http.cluster.StatusApi;
+import dev.spillway.server.http.cluster.TimelineApi;
 import dev.spillway.server.http.ingest.IngestApi;
 import dev.spillway.server.http.protocol.ApiException;
 import dev.spillway.server.http.protocol.Quota;
@@ -140,6 +141,7 @@ final class RouteTable {
         forPost("/v1/explain", READ, CatalogApi.MAX_SQL_BYTES, catalog::explain),
         forPost("/v1/sql", ADMIN, CatalogApi.MAX_SQL_BYTES, catalog::executeSql),
         forGet("/v1/status", READ, status::getStatus),
+        forGet("/v1/timeline", READ, runSerially(new TimelineApi(node)::getTimeline), "limit"),
         forGet("/v1/activity", READ, runSerially(_ -> activity.getActivity())),
         forPost(
             "/v1/nodes/{id}/drain",

@@ -1,5 +1,7 @@
 package dev.spillway.server.node;
 
+import dev.spillway.dataflow.runtime.WindowTimeline;
+import dev.spillway.server.api.WindowTiming;
 import dev.spillway.log.LogListener;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.ReplicatedLog;
@@ -36,6 +38,7 @@ final class LogNodeService implements NodeService, LogListener {
   private final ReplicatedLog log;
   private final LogAccess access;
   private final CatalogService catalogs;
+  private final WindowTimeline timeline;
   private final ResultStreams results;
   private final ProducerRejections rejections = new ProducerRejections();
   private final AtomicInteger pendingAppendCount = new AtomicInteger();
@@ -51,10 +54,12 @@ final class LogNodeService implements NodeService, LogListener {
       Scheduler mainLoop,
       LogAccess access,
       CatalogService catalogs,
+      WindowTimeline timeline,
       PrometheusRegistry registry) {
     this.log = log;
     this.access = access;
     this.catalogs = catalogs;
+    this.timeline = timeline;
     results = new LogResultStreams(log, mainLoop, registry);
     view = createView();
     log.addListener(this);
@@ -97,6 +102,11 @@ final class LogNodeService implements NodeService, LogListener {
   @Override
   public CompletableFuture<?> awaitLatestCluster() {
     return access.readLatest(_ -> view);
+  }
+
+  @Override
+  public List<WindowTiming> listWindowTimings(int limit) {
+    return timeline.listLatestEntries(limit).stream().map(WindowTimings::convertEntry).toList();
   }
 
   @Override

@@ -99,7 +99,6 @@ public final class Node implements AutoCloseable {
         new CatalogService(access, config.process().getJarCache(), config.process().udfJars());
     log.addListener(catalogs);
     new CatalogCopy(log, config.dataDirectory(), startThread("catalog-writer")).start(mainLoop);
-    LogNodeService service = new LogNodeService(log, mainLoop, access, catalogs, registry);
     Router router = new Router(config.router(), log, Clock.SYSTEM, mainLoop, registry, residents);
     Dataflow dataflow =
         new Dataflow(
@@ -114,6 +113,8 @@ public final class Node implements AutoCloseable {
                 new LazyFileDisk(directory.resolve("spill")),
                 config.log().reservedDiskBytes()),
             registry);
+    LogNodeService service =
+        new LogNodeService(log, mainLoop, access, catalogs, dataflow.getTimeline(), registry);
     // Whatever can fail comes before the log starts, so that a failed start fences no incarnation.
     KafkaServer kafka = startEndpoints(service);
     awaitLoading(chunkLoading);

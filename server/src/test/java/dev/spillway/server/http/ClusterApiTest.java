@@ -21,6 +21,18 @@ class ClusterApiTest extends EndpointFixture {
   }
 
   @Test
+  void timelineNamesTheStagesOfEachWindow() throws Exception {
+    assertThat(getJson("/v1/timeline?limit=1").at("/windows/0"))
+        .isEqualTo(
+            JSON.readTree(
+                """
+                {"window_end": "1970-01-01T00:00:01.000Z", "stage_end_ms": {"merge": 7},
+                 "critical_paths": {"sales": [{"stage": "merge", "node": 0, "ms": 7}]}}
+                """));
+    assertError(sendGet("/v1/timeline?limit=0"), 400, "invalid_request", "limit");
+  }
+
+  @Test
   void statusAndProbesFollowTheNode() throws Exception {
     JsonNode status = getJson("/v1/status");
     assertThat(status.toString())

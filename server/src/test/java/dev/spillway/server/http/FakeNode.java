@@ -20,6 +20,7 @@ import dev.spillway.server.api.ClusterStatus;
 import dev.spillway.server.api.ClusterView;
 import dev.spillway.server.api.NodeService;
 import dev.spillway.server.api.RetentionService;
+import dev.spillway.server.api.WindowTiming;
 import dev.spillway.sql.SqlPlanner;
 import dev.spillway.transport.Address;
 import java.util.Collection;
@@ -155,6 +156,13 @@ final class FakeNode implements NodeService {
   public CompletableFuture<Map<RetentionService.Subscription, RetentionService.Lag>> loadGroupLags(
       boolean isLocalOnly, Executor executor) {
     return isLocalOnly ? completedFuture(localLags) : groupLagLoader.get();
+  }
+
+  @Override
+  public List<WindowTiming> listWindowTimings(int limit) {
+    return List.of(
+        new WindowTiming(
+            1000, Map.of("merge", 7L), Map.of("sales", List.of(new WindowTiming.Span("merge", 0, 7)))));
   }
 
   @Override

@@ -19,6 +19,7 @@ import dev.spillway.server.api.ClusterView;
 import dev.spillway.server.api.NodeService;
 import dev.spillway.server.api.ResultStreams;
 import dev.spillway.server.api.RetentionService;
+import dev.spillway.server.api.WindowTiming;
 import dev.spillway.server.kafka.group.GroupCoordinator;
 import dev.spillway.server.kafka.metadata.MetadataCache;
 import dev.spillway.server.kafka.produce.ProducerThrottle;
@@ -266,6 +267,11 @@ final class FakeCluster implements AutoCloseable {
     public CompletableFuture<Map<RetentionService.Subscription, RetentionService.Lag>>
         loadGroupLags(boolean isLocalOnly, Executor executor) {
       return CompletableFuture.completedFuture(Map.of());
+    }
+
+    @Override
+    public List<WindowTiming> listWindowTimings(int limit) {
+      throw new UnsupportedOperationException();
     }
 
     @Override
