@@ -85,8 +85,7 @@ class CoverLedgerTest {
   private List<Source> accept(Source source, boolean canWholeUnitArrive) {
     assertThat(ledger.isMissing(source)).isTrue();
     var id = new ContributionId(new MergeTarget(1, 1000, 0, 0, MergeTarget.Kind.DIRECT, 0), source);
-    var contribution =
-        new Contribution(id, 2000, DelayTrace.startAt(2000), ByteBuffer.allocate(0));
+    var contribution = new Contribution(id, 2000, DelayTrace.startAt(2000), ByteBuffer.allocate(0));
     return ledger.accept(contribution, canWholeUnitArrive).stream()
         .map(entry -> entry.id().source())
         .toList();

@@ -1,7 +1,6 @@
 package dev.spillway.server.node;
 
 import dev.spillway.dataflow.runtime.WindowTimeline;
-import dev.spillway.server.api.WindowTiming;
 import dev.spillway.log.LogListener;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.ReplicatedLog;
@@ -15,6 +14,7 @@ import dev.spillway.server.api.ClusterView;
 import dev.spillway.server.api.NodeService;
 import dev.spillway.server.api.ResultStreams;
 import dev.spillway.server.api.RetentionService;
+import dev.spillway.server.api.WindowTiming;
 import dev.spillway.server.kafka.group.GroupLags;
 import dev.spillway.server.kafka.metadata.MetadataCache;
 import dev.spillway.server.streams.LogResultStreams;

@@ -162,7 +162,9 @@ final class FakeNode implements NodeService {
   public List<WindowTiming> listWindowTimings(int limit) {
     return List.of(
         new WindowTiming(
-            1000, Map.of("merge", 7L), Map.of("sales", List.of(new WindowTiming.Span("merge", 0, 7)))));
+            1000,
+            Map.of("merge", 7L),
+            Map.of("sales", List.of(new WindowTiming.Span("merge", 0, 7)))));
   }
 
   @Override

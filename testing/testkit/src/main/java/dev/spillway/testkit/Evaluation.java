@@ -5,6 +5,7 @@ import dev.spillway.testkit.check.ResultChecker.CheckedWindow;
 import dev.spillway.testkit.context.RunClock;
 import dev.spillway.testkit.generator.DelayHistograms;
 import dev.spillway.testkit.generator.EventRange;
+import dev.spillway.testkit.generator.IngestTotals;
 import dev.spillway.testkit.generator.OraclePool;
 import dev.spillway.testkit.generator.SendSummary.WindowAcks;
 import dev.spillway.testkit.generator.Shard;
@@ -19,6 +20,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -115,28 +117,44 @@ final class Evaluation {
             views));
   }
 
-  /** Returns the delays by the second of the scheduled send. The shards compute concurrently. */
+  /** Returns the delays by the second of the scheduled send. */
   SortedMap<Integer, DelayHistograms> computeDelays() {
     SortedMap<Integer, DelayHistograms> bySecond = new TreeMap<>();
-    List<CompletableFuture<Map<Integer, DelayHistograms>>> parts =
-        shards.stream()
-            .map(
-                shard ->
-                    CompletableFuture.supplyAsync(
-                        () -> computeShardDelays(shard), Thread::startVirtualThread))
-            .toList();
-    for (CompletableFuture<Map<Integer, DelayHistograms>> part : parts) {
-      part.join()
-          .forEach((second, delays) -> bySecond.merge(second, delays, DelayHistograms::addAll));
+    for (Map<Integer, DelayHistograms> part : callShards(shard -> shard.computeDelays(timings))) {
+      part.forEach((second, delays) -> bySecond.merge(second, delays, DelayHistograms::addAll));
     }
     return bySecond;
   }
 
-  private Map<Integer, DelayHistograms> computeShardDelays(Shard shard) {
-    try {
-      return shard.computeDelays(timings);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+  /** Splits the time before the acknowledgement, for the events scheduled in {@code seconds}. */
+  List<IngestTotals> computeIngestTotals(Set<Integer> seconds, long lateMicros) {
+    IngestTotals.Query query = new IngestTotals.Query(timings, seconds, lateMicros);
+    return callShards(shard -> shard.computeIngestTotals(query)).stream()
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /** Calls all shards concurrently. */
+  private <T> List<T> callShards(ShardCall<T> call) {
+    List<CompletableFuture<T>> results =
+        shards.stream()
+            .map(
+                shard ->
+                    CompletableFuture.supplyAsync(
+                        () -> call.callUnchecked(shard), Thread::startVirtualThread))
+            .toList();
+    return results.stream().map(CompletableFuture::join).toList();
+  }
+
+  private interface ShardCall<T> {
+    T call(Shard shard) throws IOException;
+
+    default T callUnchecked(Shard shard) {
+      try {
+        return call(shard);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
   }
 

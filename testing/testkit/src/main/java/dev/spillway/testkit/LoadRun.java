@@ -8,6 +8,7 @@ import dev.spillway.testkit.check.TopicLog;
 import dev.spillway.testkit.check.Violations;
 import dev.spillway.testkit.context.RunClock;
 import dev.spillway.testkit.context.Target;
+import dev.spillway.testkit.generator.IngestTotals;
 import dev.spillway.testkit.generator.LocalShard;
 import dev.spillway.testkit.generator.OraclePool;
 import dev.spillway.testkit.generator.RemoteShard;
@@ -18,9 +19,14 @@ import dev.spillway.testkit.generator.TrailerProducer;
 import dev.spillway.testkit.generator.UnsentRange;
 import dev.spillway.testkit.report.BurstAnalysis;
 import dev.spillway.testkit.report.ClusterMonitor;
+import dev.spillway.testkit.report.DelayBreakdown;
 import dev.spillway.testkit.report.Figures;
 import dev.spillway.testkit.report.Hardware;
 import dev.spillway.testkit.report.LoadReport;
+import dev.spillway.testkit.report.LoadReport.Phase;
+import dev.spillway.testkit.report.LoadReport.PhaseFigures;
+import dev.spillway.testkit.report.NodeTimeline;
+import dev.spillway.testkit.report.WindowTimelines;
 import dev.spillway.testkit.workload.LoadSpec;
 import dev.spillway.testkit.workload.Schedule;
 import java.io.Closeable;
@@ -33,8 +39,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -243,6 +251,11 @@ public final class LoadRun implements Closeable {
     List<LoadReport.WindowFigures> windows = evaluation.getWindowFigures();
     Map<Violations.Kind, Long> violationCounts = violations.getCounts();
     boolean isExact = violationCounts.isEmpty();
+    Map<Phase, PhaseFigures> phases =
+        isExact ? Figures.computePhases(spec.rates(), delaysBySecond, windows) : Map.of();
+    List<NodeTimeline> nodeTimelines = monitor.getTimelines();
+    WindowTimelines timelines = new WindowTimelines(nodeTimelines);
+    List<IngestTotals> totals = computeIngestTotals(evaluation, phases, delaysBySecond.keySet());
     return new LoadReport(
         LoadReport.FORMAT_VERSION,
         options.command(),
@@ -260,12 +273,30 @@ public final class LoadRun implements Closeable {
         sent.maxLagMicros() / 1e3,
         subscribers.stream().mapToLong(Subscriber::getBlockedMicros).max().orElse(0) / 1e3,
         evaluation.getClockOffsets(),
-        isExact ? Figures.computePhases(spec.rates(), delaysBySecond, windows) : Map.of(),
+        phases,
         Figures.computeCluster(spec.rates(), monitor.getSamples(), counters),
         BurstAnalysis.computeFigures(spec.rates(), windows, monitor.getIntervals()),
-        BurstAnalysis.listLateWindows(spec.rates(), windows, monitor.getIntervals()),
+        totals.isEmpty() ? null : DelayBreakdown.compute(totals, windows, timelines),
+        BurstAnalysis.listLateWindows(spec.rates(), windows, timelines),
         Figures.computeSeconds(delaysBySecond, unsentBySecond, monitor.getSamples()),
-        windows);
+        windows,
+        nodeTimelines);
+  }
+
+  /** Asks the shards also if there are no figures, because remote generators wait for the query. */
+  private List<IngestTotals> computeIngestTotals(
+      Evaluation evaluation, Map<Phase, PhaseFigures> phases, Set<Integer> seconds) {
+    Phase phase = Figures.selectMainPhase(phases);
+    PhaseFigures figures = phases.get(phase);
+    if (figures == null) {
+      return evaluation.computeIngestTotals(Set.of(), 0);
+    }
+    return evaluation.computeIngestTotals(
+        seconds.stream()
+            .filter(second -> Figures.isInPhase(spec.rates(), phase, second))
+            .collect(Collectors.toSet()),
+        // A histogram reports the highest value of a bucket, whose width is up to 0.1%.
+        (long) (figures.delay().p99() * 999));
   }
 
   @Override

@@ -16,10 +16,17 @@ final class AckLog {
    * @param arrivalMillis the arrival time that the server reported, on its clock
    * @param contentIndex differs from {@code firstIndex} if a pre-encoded batch was sent in their
    *     time
+   * @param nodeId the node to which the producer first meant to send the events
    */
-  record Range(long firstIndex, int count, long arrivalMillis, long ackMicros, long contentIndex) {
-    Range(long firstIndex, int count, long arrivalMillis, long ackMicros) {
-      this(firstIndex, count, arrivalMillis, ackMicros, firstIndex);
+  record Range(
+      long firstIndex,
+      int count,
+      long arrivalMillis,
+      long ackMicros,
+      long contentIndex,
+      int nodeId) {
+    Range(long firstIndex, int count, long arrivalMillis, long ackMicros, int nodeId) {
+      this(firstIndex, count, arrivalMillis, ackMicros, firstIndex, nodeId);
     }
   }
 
@@ -29,6 +36,7 @@ final class AckLog {
   private int openCount;
   private long openArrivalMillis;
   private long openAckMicros;
+  private int openNodeId;
   private long failureCount;
   private @Nullable String firstFailure;
   private long completedCount;
@@ -37,14 +45,17 @@ final class AckLog {
     this.stride = stride;
   }
 
-  synchronized void recordAck(long firstIndex, int count, long arrivalMillis, long ackMicros) {
+  synchronized void recordAck(
+      long firstIndex, int count, long arrivalMillis, long ackMicros, int nodeId) {
     if (firstIndex != openFirstIndex + (long) openCount * stride
         || arrivalMillis != openArrivalMillis
+        || nodeId != openNodeId
         || ackMicros - openAckMicros > TIME_RESOLUTION_MICROS) {
       closeRange();
       openFirstIndex = firstIndex;
       openArrivalMillis = arrivalMillis;
       openAckMicros = ackMicros;
+      openNodeId = nodeId;
     }
     openCount += count;
     completedCount += count;
@@ -83,7 +94,8 @@ final class AckLog {
 
   private void closeRange() {
     if (openCount > 0) {
-      ranges.add(new Range(openFirstIndex, openCount, openArrivalMillis, openAckMicros));
+      ranges.add(
+          new Range(openFirstIndex, openCount, openArrivalMillis, openAckMicros, openNodeId));
       openCount = 0;
     }
   }

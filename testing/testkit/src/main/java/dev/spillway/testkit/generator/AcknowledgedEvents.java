@@ -1,5 +1,6 @@
 package dev.spillway.testkit.generator;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.spillway.testkit.context.RunClock;
@@ -19,9 +20,20 @@ final class AcknowledgedEvents {
   private final EventGenerator generator;
   private final long stride;
   private final Map<Long, List<Range>> rangesByWindow;
+  private final Map<Integer, SendLags> lagsByProducer;
 
-  AcknowledgedEvents(EventGenerator generator, Stream<Range> ranges) {
+  private record TotalsKey(int nodeId, boolean isLate) {}
+
+  private static final class Sums {
+    long eventCount;
+    long lagMicros;
+    long ackMicros;
+  }
+
+  AcknowledgedEvents(
+      EventGenerator generator, Stream<Range> ranges, Map<Integer, SendLags> lagsByProducer) {
     this.generator = generator;
+    this.lagsByProducer = lagsByProducer;
     stride = generator.getSpec().producers().count();
     rangesByWindow =
         ranges.collect(groupingBy(range -> View.getWindowStart(range.arrivalMillis())));
@@ -62,6 +74,48 @@ final class AcknowledgedEvents {
             (total, part) ->
                 part.forEach(
                     (second, delays) -> total.merge(second, delays, DelayHistograms::addAll)));
+  }
+
+  List<IngestTotals> computeIngestTotals(IngestTotals.Query query) {
+    return query.windows().parallelStream()
+        .flatMap(window -> computeWindowTotals(query, window))
+        .toList();
+  }
+
+  private Stream<IngestTotals> computeWindowTotals(IngestTotals.Query query, WindowTiming window) {
+    Map<TotalsKey, Sums> sumsByKey = new HashMap<>();
+    for (Range range : rangesByWindow.getOrDefault(window.windowStart(), List.of())) {
+      SendLags lags = requireNonNull(lagsByProducer.get((int) (range.firstIndex() % stride)));
+      Sums timely =
+          sumsByKey.computeIfAbsent(new TotalsKey(range.nodeId(), false), _ -> new Sums());
+      Sums late = sumsByKey.computeIfAbsent(new TotalsKey(range.nodeId(), true), _ -> new Sums());
+      for (int offset = 0; offset < range.count(); offset++) {
+        long micros =
+            generator.getSchedule().getScheduledMicros(range.firstIndex() + offset * stride);
+        if (query.seconds().contains((int) (micros / 1_000_000))) {
+          long ingestMicros = Math.max(0, window.computeIngestMicros(micros, range.ackMicros()));
+          long lagMicros = Math.min(ingestMicros, lags.getLagMicros(micros));
+          Sums sums =
+              ingestMicros + window.computeResultDelayMicros() >= query.lateMicros()
+                  ? late
+                  : timely;
+          sums.eventCount++;
+          sums.lagMicros += lagMicros;
+          sums.ackMicros += ingestMicros - lagMicros;
+        }
+      }
+    }
+    return sumsByKey.entrySet().stream()
+        .filter(entry -> entry.getValue().eventCount > 0)
+        .map(
+            entry ->
+                new IngestTotals(
+                    window.windowStart(),
+                    entry.getKey().nodeId,
+                    entry.getKey().isLate,
+                    entry.getValue().eventCount,
+                    entry.getValue().lagMicros,
+                    entry.getValue().ackMicros));
   }
 
   private void recordDelays(Map<Integer, DelayHistograms> delaysBySecond, WindowTiming window) {

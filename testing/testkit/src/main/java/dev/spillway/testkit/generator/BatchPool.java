@@ -9,10 +9,10 @@ import dev.spillway.testkit.workload.Schedule;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.Locale;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.zip.CRC32C;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
@@ -21,8 +21,9 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 
 /**
  * The compressed batches of one producer. Each batch size has a ring with 1 s of events from the
- * part of the schedule that first needs it, so a window has as many keys as with new events. Not
- * thread-safe.
+ * part of the schedule that first needs it, so a window has as many keys as with new events. Sizes
+ * above that of the linger time serve a backlog, which a stock producer also sends in larger
+ * batches. Not thread-safe.
  */
 final class BatchPool {
   // The positions of fields in the header of a Kafka batch.
@@ -30,14 +31,21 @@ final class BatchPool {
   private static final int PRODUCER_ID_POSITION = 43;
   private static final int BASE_SEQUENCE_POSITION = 53;
 
+  /** The most linger times of the peak rate that one batch holds. */
+  private static final int MAX_BACKLOG_FACTOR = 8;
+
+  /** Bounds the uncompressed size of a batch that serves a backlog. */
+  private static final int MAX_BATCH_BYTES = 1 << 20;
+
   private final EventGenerator generator;
   private final EventEncoder encoder;
   private final Compression compression;
   private final long stride;
   private final long lingerMicros;
   private final int maxCount;
+  private final int maxBacklogCount;
   private final int ringLength;
-  private final Map<Integer, Queue<Batch>> ringsByCount = new HashMap<>();
+  private final NavigableMap<Integer, Queue<Batch>> ringsByCount = new TreeMap<>();
 
   /** The encoding of {@code events}, without a producer's id and sequence. */
   record Batch(EventRange events, ByteBuffer bytes) {
@@ -70,19 +78,21 @@ final class BatchPool {
     lingerMicros = 1000L * Math.max(1, spec.producers().lingerMillis());
     maxCount =
         (int) Math.max(1, spec.rates().burstRate() * (double) lingerMicros / 1e6 / (double) stride);
+    int fullCount = MAX_BATCH_BYTES / encoder.encodeEvent(generator.generateEvent(0)).length;
+    maxBacklogCount = Math.clamp(fullCount, maxCount, MAX_BACKLOG_FACTOR * maxCount);
     ringLength = (int) Math.ceilDiv(1_000_000, lingerMicros);
     fillRings(producerIndex);
   }
 
-  /** Returns the batch to send for the events from {@code firstIndex}, which is in the schedule. */
-  Batch takeBatch(long firstIndex) {
-    Queue<Batch> ring = requireNonNull(ringsByCount.get(computeCount(firstIndex)));
+  /** Returns the largest batch of at most {@code dueCount} events, which must be positive. */
+  Batch takeBatch(int dueCount) {
+    Queue<Batch> ring = requireNonNull(ringsByCount.floorEntry(dueCount)).getValue();
     ring.add(ring.element());
     return ring.remove();
   }
 
   /** Returns {@link #maxCount}, halved until that many events are due within the linger time. */
-  private int computeCount(long firstIndex) {
+  int computeCount(long firstIndex) {
     Schedule schedule = generator.getSchedule();
     long endIndex = schedule.countDueEvents(schedule.getScheduledMicros(firstIndex) + lingerMicros);
     int count = maxCount;
@@ -93,14 +103,28 @@ final class BatchPool {
   }
 
   private void fillRings(int producerIndex) {
-    for (long index = producerIndex; index < generator.getSchedule().getEventCount(); ) {
+    NavigableMap<Integer, Long> firstIndexByCount = new TreeMap<>();
+    long index = producerIndex;
+    do {
       int count = computeCount(index);
-      Queue<Batch> ring = ringsByCount.computeIfAbsent(count, _ -> new ArrayDeque<>());
-      if (ring.size() < ringLength) {
-        ring.add(encodeBatch(new EventRange(index, count)));
-      }
+      firstIndexByCount.putIfAbsent(count, index);
       index += count * stride;
+    } while (index < generator.getSchedule().getEventCount());
+    long peakIndex = firstIndexByCount.lastEntry().getValue();
+    for (int count = maxCount; count > 0; count /= 2) {
+      fillRing(firstIndexByCount.getOrDefault(count, peakIndex), count, ringLength);
     }
+    for (int factor = 2; factor * maxCount <= maxBacklogCount; factor *= 2) {
+      fillRing(peakIndex, factor * maxCount, Math.ceilDiv(ringLength, factor));
+    }
+  }
+
+  private void fillRing(long firstIndex, int count, int length) {
+    Queue<Batch> ring = new ArrayDeque<>();
+    while (ring.size() < length) {
+      ring.add(encodeBatch(new EventRange(firstIndex + stride * count * ring.size(), count)));
+    }
+    ringsByCount.put(count, ring);
   }
 
   private Batch encodeBatch(EventRange events) {

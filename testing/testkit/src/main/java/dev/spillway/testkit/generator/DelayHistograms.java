@@ -22,7 +22,7 @@ public record DelayHistograms(Histogram delay, Histogram raw, Histogram ack) {
   }
 
   public void recordEvent(long scheduledMicros, long ackMicros, WindowTiming window) {
-    long ingestMicros = Math.min(ackMicros, window.endMicros()) - scheduledMicros;
+    long ingestMicros = window.computeIngestMicros(scheduledMicros, ackMicros);
     delay.recordValue(Math.max(0, window.computeResultDelayMicros() + ingestMicros));
     raw.recordValue(Math.max(0, window.lastRowMicros() - scheduledMicros));
     ack.recordValue(Math.max(0, ackMicros - scheduledMicros));

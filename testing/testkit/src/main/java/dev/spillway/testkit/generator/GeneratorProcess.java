@@ -55,6 +55,7 @@ public final class GeneratorProcess {
         entry.getValue().writeTo(channel.output);
       }
       channel.output.flush();
+      channel.sendJson(shard.computeIngestTotals(channel.receiveJson(IngestTotals.Query.class)));
     }
   }
 

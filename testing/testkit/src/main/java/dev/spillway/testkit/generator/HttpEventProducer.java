@@ -92,9 +92,10 @@ final class HttpEventProducer implements EventProducer {
         clock.sleepUntil(scheduledMicros + settings.lingerMillis() * 1000L);
         int count = 1 + Math.min(queuedEvents.availablePermits(), maxCount - 1);
         queuedEvents.acquire(count - 1);
+        int nodeId = nodeIndex % target.httpAddresses().size();
         HttpResponse<String> response =
             post(encodeBody(encoder, firstIndex, count), sequence, count);
-        recordResponse(response, firstIndex, count, clock.getMicros());
+        recordResponse(response, firstIndex, count, clock.getMicros(), nodeId);
         firstIndex += (long) count * settings.count();
       }
     } catch (InterruptedException e) {
@@ -103,7 +104,7 @@ final class HttpEventProducer implements EventProducer {
   }
 
   private void recordResponse(
-      HttpResponse<String> response, long firstIndex, int count, long ackMicros) {
+      HttpResponse<String> response, long firstIndex, int count, long ackMicros, int nodeId) {
     try {
       if (response.statusCode() != 200) {
         acks.recordFailure(count, "HTTP " + response.statusCode() + ": " + response.body());
@@ -111,7 +112,7 @@ final class HttpEventProducer implements EventProducer {
       }
       Acknowledgement ack = Acknowledgement.parse(response.body());
       if (ack.eventCount() == count) {
-        acks.recordAck(firstIndex, count, ack.arrivalMillis(), ackMicros);
+        acks.recordAck(firstIndex, count, ack.arrivalMillis(), ackMicros, nodeId);
       } else {
         acks.recordFailure(count, "expected event_count " + count + " in " + response.body());
       }

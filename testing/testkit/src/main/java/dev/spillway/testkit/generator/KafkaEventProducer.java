@@ -12,10 +12,12 @@ import dev.spillway.testkit.workload.ProducerSettings;
 import dev.spillway.testkit.workload.ProducerSettings.Partitioning;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,11 @@ final class KafkaEventProducer implements EventProducer {
   private final String tableName;
   private final Partitioning partitioning;
   private final @Nullable Integer partition;
+
+  /** The leader of each partition. It is read again after an acknowledgement, so once per batch. */
+  private int[] leaderIds = new int[0];
+
+  private volatile boolean areLeadersStale = true;
   private @Nullable RunClock clock;
   private @Nullable EventEncoder encoder;
 
@@ -79,6 +86,7 @@ final class KafkaEventProducer implements EventProducer {
     Event event = generator.generateEvent(eventIndex);
     byte[] key = createKey(event.viewerId());
     byte[] value = requireNonNull(encoder).encodeEvent(event);
+    int[] sendLeaderIds = getLeaderIds();
     producer.send(
         new ProducerRecord<>(tableName, partition, CREATE_TIME, key, value),
         (metadata, failure) -> {
@@ -87,9 +95,29 @@ final class KafkaEventProducer implements EventProducer {
           } else if (metadata.timestamp() <= CREATE_TIME) {
             acks.recordFailure(1, "the acknowledgement has no LogAppendTime");
           } else {
-            acks.recordAck(eventIndex, 1, metadata.timestamp(), requireNonNull(clock).getMicros());
+            acks.recordAck(
+                eventIndex,
+                1,
+                metadata.timestamp(),
+                requireNonNull(clock).getMicros(),
+                sendLeaderIds[metadata.partition() % sendLeaderIds.length]);
+            if (!areLeadersStale) {
+              areLeadersStale = true;
+            }
           }
         });
+  }
+
+  private int[] getLeaderIds() {
+    if (areLeadersStale) {
+      areLeadersStale = false;
+      List<PartitionInfo> partitions = producer.partitionsFor(tableName);
+      leaderIds = new int[partitions.size()];
+      for (PartitionInfo info : partitions) {
+        leaderIds[info.partition()] = info.leader() == null ? -1 : info.leader().id();
+      }
+    }
+    return leaderIds;
   }
 
   @Override

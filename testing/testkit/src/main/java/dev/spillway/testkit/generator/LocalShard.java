@@ -65,7 +65,9 @@ public final class LocalShard implements Shard {
   @Override
   public SendSummary awaitAcknowledgements() throws InterruptedException {
     List<String> failures = producers.awaitOutcomes(stallTimeout);
-    events = new AcknowledgedEvents(generator, producers.getAcknowledgedRanges());
+    events =
+        new AcknowledgedEvents(
+            generator, producers.getAcknowledgedRanges(), producers.getLagsByProducer());
     return new SendSummary(
         producers.getRetryCount(),
         failures,
@@ -82,6 +84,11 @@ public final class LocalShard implements Shard {
   @Override
   public Map<Integer, DelayHistograms> computeDelays(List<WindowTiming> windows) {
     return requireNonNull(events).computeDelays(windows);
+  }
+
+  @Override
+  public List<IngestTotals> computeIngestTotals(IngestTotals.Query query) {
+    return requireNonNull(events).computeIngestTotals(query);
   }
 
   @Override

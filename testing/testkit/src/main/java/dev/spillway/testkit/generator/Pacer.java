@@ -24,6 +24,7 @@ final class Pacer implements Runnable {
   private final int stride;
   private final EventProducer[] producers;
   private final long[] nextIndexes;
+  private final SendLags lags = new SendLags();
   private volatile long sentCount;
   private volatile long maxLagMicros;
   private volatile boolean isStopped;
@@ -63,6 +64,7 @@ final class Pacer implements Runnable {
           return;
         }
         // A pacer that is behind catches up in steps, so that its producers advance together.
+        long previousTickMicros = tickMicros;
         tickMicros = Math.min(nowMicros, tickMicros + 20 * TICK_MICROS);
         dueCount = schedule.countDueEvents(tickMicros);
         for (int index = 0; index < producers.length; index++) {
@@ -71,6 +73,7 @@ final class Pacer implements Runnable {
             count++;
           }
         }
+        lags.recordTick(previousTickMicros, tickMicros, clock.getMicros());
         sentCount = count;
       }
     } catch (InterruptedException e) {
@@ -84,6 +87,10 @@ final class Pacer implements Runnable {
 
   List<UnsentRange> getUnsentRanges() {
     return unsentRanges;
+  }
+
+  SendLags getLags() {
+    return lags;
   }
 
   long getSentCount() {

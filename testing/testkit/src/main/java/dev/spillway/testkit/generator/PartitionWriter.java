@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -50,20 +50,26 @@ final class PartitionWriter implements AutoCloseable {
   private final NetworkClient client;
   private final TopicPartition partition;
   private final long backoffMillis;
-  private final Thread thread =
-      Thread.ofPlatform().daemon().name("partition-writer").unstarted(this::writeBatches);
-  private final NavigableMap<Long, Delivery> unsentBySequence = new ConcurrentSkipListMap<>();
+  private final NavigableMap<Long, Delivery> retriesBySequence = new TreeMap<>();
   private final AtomicLong retryCount = new AtomicLong();
   private InitProducerIdResponseData identity = new InitProducerIdResponseData().setProducerId(-1);
-  private long nextSequence;
+  private @Nullable Thread thread;
   private int inFlightCount;
   private @Nullable Node inFlightNode;
   private boolean isDraining;
   private long resumeMillis;
   private volatile boolean isClosed;
 
-  private record Delivery(
+  /** A batch and the handlers of its outcome. {@code onAck} gets its arrival time. */
+  record Delivery(
       long sequence, BatchPool.Batch batch, LongConsumer onAck, Consumer<String> onFailure) {}
+
+  /** Is asked for a batch only when it can be sent at once, on the writer's thread. */
+  interface BatchSource {
+    boolean hasBatch();
+
+    Delivery takeBatch(int nodeId);
+  }
 
   /** Blocks until the table's metadata and a producer id have arrived. */
   PartitionWriter(Target target, int producerIndex) {
@@ -114,14 +120,13 @@ final class PartitionWriter implements AutoCloseable {
     }
   }
 
-  void start() {
-    thread.start();
+  void start(BatchSource source) {
+    thread =
+        Thread.ofPlatform().daemon().name("partition-writer").start(() -> writeBatches(source));
   }
 
-  /** Queues {@code batch}; {@code onAck} gets its arrival time. Call this from one thread. */
-  void send(BatchPool.Batch batch, LongConsumer onAck, Consumer<String> onFailure) {
-    unsentBySequence.put(nextSequence, new Delivery(nextSequence, batch, onAck, onFailure));
-    nextSequence += batch.events().count();
+  /** Tells the writer that its source has a batch. Thread-safe. */
+  void wakeUp() {
     client.wakeup();
   }
 
@@ -132,7 +137,7 @@ final class PartitionWriter implements AutoCloseable {
   @Override
   public void close() {
     isClosed = true;
-    if (!thread.isAlive()) {
+    if (thread == null) {
       client.close();
     }
   }
@@ -160,16 +165,20 @@ final class PartitionWriter implements AutoCloseable {
     }
   }
 
-  private void writeBatches() {
+  private void writeBatches(BatchSource source) {
     try (client) {
       while (!isClosed) {
         isDraining &= inFlightCount > 0;
-        while (!unsentBySequence.isEmpty()) {
+        while (!retriesBySequence.isEmpty() || source.hasBatch()) {
           Optional<Node> leader = findReadyLeader();
           if (leader.isEmpty()) {
             break;
           }
-          sendBatch(leader.get(), unsentBySequence.pollFirstEntry().getValue());
+          sendBatch(
+              leader.get(),
+              retriesBySequence.isEmpty()
+                  ? source.takeBatch(leader.get().id())
+                  : retriesBySequence.pollFirstEntry().getValue());
         }
         client.poll(POLL_MILLIS, Time.SYSTEM.milliseconds());
       }
@@ -233,7 +242,7 @@ final class PartitionWriter implements AutoCloseable {
       delivery.onAck().accept(outcome.logAppendTimeMs());
     } else if (error.exception() instanceof RetriableException
         || (isDraining && error == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER)) {
-      unsentBySequence.put(delivery.sequence(), delivery);
+      retriesBySequence.put(delivery.sequence(), delivery);
       retryCount.addAndGet(delivery.batch().events().count());
       isDraining = true;
       resumeMillis = Time.SYSTEM.milliseconds() + backoffMillis;

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,6 +31,7 @@ final class ProducerGroup implements AutoCloseable {
   private final ProducerSettings settings;
   private final Map<Integer, AckLog> ackLogs = new TreeMap<>();
   private final Map<Integer, EventProducer> producers = new ConcurrentSkipListMap<>();
+  private final Map<Integer, SendLags> lagsByProducer = new HashMap<>();
   private final List<Pacer> pacers = new ArrayList<>();
   private final List<CompletableFuture<Void>> pacerRuns = new ArrayList<>();
   private final ExecutorService threads =
@@ -100,6 +102,7 @@ final class ProducerGroup implements AutoCloseable {
     for (Map<Integer, EventProducer> assignment : assignments) {
       Pacer pacer = new Pacer(generator, clock, assignment);
       pacers.add(pacer);
+      assignment.keySet().forEach(index -> lagsByProducer.put(index, pacer.getLags()));
       pacerRuns.add(CompletableFuture.runAsync(pacer, threads));
     }
   }
@@ -145,6 +148,10 @@ final class ProducerGroup implements AutoCloseable {
 
   Stream<AckLog.Range> getAcknowledgedRanges() {
     return ackLogs.values().stream().flatMap(log -> log.getRanges().stream());
+  }
+
+  Map<Integer, SendLags> getLagsByProducer() {
+    return lagsByProducer;
   }
 
   List<UnsentRange> getUnsentRanges() {

@@ -71,6 +71,12 @@ public final class RemoteShard implements Shard {
   }
 
   @Override
+  public List<IngestTotals> computeIngestTotals(IngestTotals.Query query) throws IOException {
+    channel.sendJson(query);
+    return List.of(channel.receiveJson(IngestTotals[].class));
+  }
+
+  @Override
   public void close() throws IOException {
     channel.close();
   }

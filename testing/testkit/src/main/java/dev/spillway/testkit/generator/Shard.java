@@ -25,4 +25,7 @@ public interface Shard extends Closeable {
 
   /** Returns the delays of the events in these windows, by the second of their scheduled send. */
   Map<Integer, DelayHistograms> computeDelays(List<WindowTiming> windows) throws IOException;
+
+  /** Splits the time before the acknowledgement, by window and node. */
+  List<IngestTotals> computeIngestTotals(IngestTotals.Query query) throws IOException;
 }

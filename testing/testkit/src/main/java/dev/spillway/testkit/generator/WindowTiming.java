@@ -5,6 +5,11 @@ package dev.spillway.testkit.generator;
  * clock, corrected for the offset of the server's clock.
  */
 public record WindowTiming(long windowStart, long endMicros, long lastRowMicros) {
+  /** Returns the part of an event's delay that lies before the window's end. */
+  long computeIngestMicros(long scheduledMicros, long ackMicros) {
+    return Math.min(ackMicros, endMicros) - scheduledMicros;
+  }
+
   public long computeResultDelayMicros() {
     return lastRowMicros - endMicros;
   }

@@ -5,7 +5,10 @@ import dev.spillway.testkit.report.LoadReport.BurstFigures;
 import dev.spillway.testkit.report.LoadReport.LateWindow;
 import dev.spillway.testkit.report.LoadReport.ViewDelay;
 import dev.spillway.testkit.report.LoadReport.WindowFigures;
+import dev.spillway.testkit.report.NodeTimeline.Span;
 import dev.spillway.testkit.workload.RateProfile;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,8 +29,6 @@ public final class BurstAnalysis {
       "spillway_merge_contributions_total{outcome=\"accepted\"}";
   private static final Pattern STAGE_SUM_SERIES =
       Pattern.compile("spillway_stage_seconds_sum\\{stage=\"(\\w+)\"}");
-  private static final Pattern LATE_SERIES =
-      Pattern.compile("spillway_late_windows_total\\{stage=\"(\\w+)\"}");
 
   private BurstAnalysis() {}
 
@@ -35,8 +36,7 @@ public final class BurstAnalysis {
   static boolean isNeeded(String series) {
     return series.equals(CONTRIBUTION_SERIES)
         || series.startsWith("spillway_stage_seconds_sum")
-        || series.startsWith("spillway_stage_seconds_count")
-        || LATE_SERIES.matcher(series).matches();
+        || series.startsWith("spillway_stage_seconds_count");
   }
 
   public static @Nullable BurstFigures computeFigures(
@@ -77,27 +77,18 @@ public final class BurstAnalysis {
 
   /** Returns the late windows after the warm-up. */
   public static List<LateWindow> listLateWindows(
-      RateProfile rates, List<WindowFigures> windows, List<ScrapeInterval> intervals) {
+      RateProfile rates, List<WindowFigures> windows, WindowTimelines timelines) {
     return windows.stream()
         .filter(window -> window.endSeconds() > rates.warmUpSeconds())
         .filter(window -> window.delayMillis() > LATE_MILLIS)
-        .map(
-            window ->
-                new LateWindow(
-                    window.endSeconds(), window.delayMillis(), findLongestStage(window, intervals)))
+        .map(window -> createLateWindow(window, timelines.findCriticalPath(window)))
         .toList();
   }
 
-  private static @Nullable String findLongestStage(
-      WindowFigures window, List<ScrapeInterval> intervals) {
-    return intervals.stream()
-        .filter(interval -> interval.endSeconds() >= getLastRowSeconds(window))
-        .limit(1)
-        .flatMap(interval -> interval.increases().entrySet().stream())
-        .filter(entry -> entry.getValue() > 0 && LATE_SERIES.matcher(entry.getKey()).matches())
-        .max(Map.Entry.comparingByValue())
-        .map(entry -> LATE_SERIES.matcher(entry.getKey()).replaceFirst("$1"))
-        .orElse(null);
+  private static LateWindow createLateWindow(WindowFigures window, List<Span> path) {
+    Span longest = Collections.max(path, Comparator.comparingDouble(Span::millis));
+    return new LateWindow(
+        window.endSeconds(), window.delayMillis(), longest.stage(), longest.nodeId());
   }
 
   private static Map<String, Double> computeStageMeans(Map<String, Double> increases) {

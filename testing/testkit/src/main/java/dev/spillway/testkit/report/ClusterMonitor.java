@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,12 +21,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Samples {@code /v1/status} of any node and {@code /metrics} of every node during a run. A node
- * that does not answer is skipped. Thread-safe.
+ * Samples {@code /v1/status} of any node and {@code /metrics} and {@code /v1/timeline} of every
+ * node during a run. A node that does not answer is skipped. Thread-safe.
  */
 public final class ClusterMonitor implements AutoCloseable {
   private static final long STATUS_INTERVAL_MILLIS = 200;
@@ -36,6 +38,9 @@ public final class ClusterMonitor implements AutoCloseable {
   /** Where in a window the metrics are scraped: away from the work on the previous window. */
   private static final long SCRAPE_PHASE_MICROS = 550_000;
 
+  /** Covers a node that misses several requests, which follow each other at the normal interval. */
+  private static final String TIMELINE_PATH = "/v1/timeline?limit=20";
+
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /** The cluster-wide state at a time on the run's clock. */
@@ -45,6 +50,8 @@ public final class ClusterMonitor implements AutoCloseable {
   public record ScrapeInterval(
       double startSeconds, double endSeconds, int nodeCount, Map<String, Double> increases) {}
 
+  private record TimelineKey(int nodeId, long windowEndMillis) {}
+
   private final Target target;
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -53,6 +60,7 @@ public final class ClusterMonitor implements AutoCloseable {
   private final List<StatusSample> samples = new ArrayList<>();
   private final CounterTotals counters = new CounterTotals();
   private final List<ScrapeInterval> intervals = new ArrayList<>();
+  private final Map<TimelineKey, NodeTimeline> timelines = new LinkedHashMap<>();
   private @Nullable RunClock clock;
   private int statusNodeIndex;
 
@@ -60,13 +68,13 @@ public final class ClusterMonitor implements AutoCloseable {
     this.target = target;
   }
 
-  private List<Optional<String>> fetchAllMetrics() {
+  private List<Optional<String>> fetchFromAllNodes(String path) {
     List<CompletableFuture<Optional<String>>> responses =
         IntStream.range(0, target.httpAddresses().size())
             .mapToObj(
                 index ->
                     CompletableFuture.supplyAsync(
-                        () -> fetchBody(index, "/metrics"), Thread::startVirtualThread))
+                        () -> fetchBody(index, path), Thread::startVirtualThread))
             .toList();
     return responses.stream().map(CompletableFuture::join).toList();
   }
@@ -74,7 +82,7 @@ public final class ClusterMonitor implements AutoCloseable {
   private void scrapeMetrics(RunClock runClock) {
     synchronized (counters) {
       double seconds = runClock.getMicros() / 1e6;
-      List<Optional<String>> responses = fetchAllMetrics();
+      List<Optional<String>> responses = fetchFromAllNodes("/metrics");
       Map<String, Double> previous = counters.getIncreases();
       for (int index = 0; index < responses.size(); index++) {
         Optional<String> text = responses.get(index);
@@ -92,10 +100,31 @@ public final class ClusterMonitor implements AutoCloseable {
 
   private void scrapeIfDue(RunClock runClock, RateProfile rates) {
     double seconds = runClock.getMicros() / 1e6;
-    if ((long) seconds % NORMAL_SCRAPE_INTERVAL_SECONDS == 0
-        || Figures.overlapsBurst(rates, seconds, Double.POSITIVE_INFINITY)) {
+    boolean isDue = (long) seconds % NORMAL_SCRAPE_INTERVAL_SECONDS == 0;
+    if (isDue || Figures.overlapsBurst(rates, seconds, Double.POSITIVE_INFINITY)) {
       scrapeMetrics(runClock);
     }
+    if (isDue) {
+      fetchTimelines();
+    }
+  }
+
+  private void fetchTimelines() {
+    for (Optional<String> body : fetchFromAllNodes(TIMELINE_PATH)) {
+      body.flatMap(text -> parseJson(text, NodeTimeline::parseResponse))
+          .ifPresent(this::addTimelines);
+    }
+  }
+
+  /** A later response has more of a window that was still in progress. */
+  private synchronized void addTimelines(List<NodeTimeline> latest) {
+    for (NodeTimeline timeline : latest) {
+      timelines.put(new TimelineKey(timeline.nodeId(), timeline.windowEndMillis()), timeline);
+    }
+  }
+
+  public synchronized List<NodeTimeline> getTimelines() {
+    return List.copyOf(timelines.values());
   }
 
   /** Samples the status from now on, and counts the metrics from the end of the warm-up. */
@@ -108,7 +137,8 @@ public final class ClusterMonitor implements AutoCloseable {
     executor.scheduleWithFixedDelay(
         () -> sampleStatus(runClock), 0, STATUS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     // A node's first response loads many classes, which would delay the first timed window.
-    executor.execute(this::fetchAllMetrics);
+    executor.execute(() -> fetchFromAllNodes("/metrics"));
+    executor.execute(this::fetchTimelines);
     long warmUpMicros = (long) (rates.warmUpSeconds() * 1e6);
     long delayMicros = warmUpMicros - runClock.getMicros();
     executor.schedule(() -> scrapeMetrics(runClock), delayMicros, TimeUnit.MICROSECONDS);
@@ -139,6 +169,7 @@ public final class ClusterMonitor implements AutoCloseable {
   /** Returns the increase of each counter series until now, summed over the nodes. */
   public SortedMap<String, Double> readCounterIncreases() {
     scrapeMetrics(requireNonNull(clock));
+    fetchTimelines();
     synchronized (counters) {
       return counters.getIncreases();
     }
@@ -146,7 +177,8 @@ public final class ClusterMonitor implements AutoCloseable {
 
   private void sampleStatus(RunClock clock) {
     Optional<StatusSample> sample =
-        fetchBody(statusNodeIndex, "/v1/status").flatMap(body -> parseStatus(body, clock));
+        fetchBody(statusNodeIndex, "/v1/status")
+            .flatMap(body -> parseJson(body, status -> parseStatus(status, clock)));
     if (sample.isEmpty()) {
       statusNodeIndex++;
       return;
@@ -156,14 +188,16 @@ public final class ClusterMonitor implements AutoCloseable {
     }
   }
 
-  private static Optional<StatusSample> parseStatus(String body, RunClock clock) {
+  private static StatusSample parseStatus(JsonNode status, RunClock clock) {
+    return new StatusSample(
+        clock.getMicros(),
+        status.required("worker_count").asInt(),
+        status.required("plan").asText().equals("burst"));
+  }
+
+  private static <T> Optional<T> parseJson(String body, Function<JsonNode, T> parser) {
     try {
-      JsonNode status = JSON.readTree(body);
-      return Optional.of(
-          new StatusSample(
-              clock.getMicros(),
-              status.required("worker_count").asInt(),
-              status.required("plan").asText().equals("burst")));
+      return Optional.of(parser.apply(JSON.readTree(body)));
     } catch (IOException | IllegalArgumentException e) {
       return Optional.empty();
     }

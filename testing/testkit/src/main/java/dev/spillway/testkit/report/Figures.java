@@ -67,8 +67,13 @@ public final class Figures {
     return phases;
   }
 
+  /** Returns the phase of the summary and the breakdown. */
+  public static Phase selectMainPhase(Map<Phase, PhaseFigures> phases) {
+    return phases.containsKey(Phase.BURST) ? Phase.BURST : Phase.ALL;
+  }
+
   /** Classifies the second from {@code start}. One that overlaps a burst belongs to the burst. */
-  private static boolean isInPhase(RateProfile rates, Phase phase, double start) {
+  public static boolean isInPhase(RateProfile rates, Phase phase, double start) {
     return start + 1 > rates.warmUpSeconds()
         && switch (phase) {
           case ALL -> true;

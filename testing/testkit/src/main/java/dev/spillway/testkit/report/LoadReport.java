@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param subscriberBlockedMillis the longest total time that one consumer waited for its parser
  * @param phases the delay figures; empty if the run is not exact
  * @param cluster null if no HTTP address answered
+ * @param breakdown null if the run has no figures
  * @param burst null if no burst holds its rate for at least 2 s
  */
 public record LoadReport(
@@ -38,9 +39,11 @@ public record LoadReport(
     Map<Phase, PhaseFigures> phases,
     @Nullable ClusterFigures cluster,
     @Nullable BurstFigures burst,
+    @Nullable DelayBreakdown breakdown,
     List<LateWindow> lateWindows,
     List<SecondFigures> seconds,
-    List<WindowFigures> windows) {
+    List<WindowFigures> windows,
+    List<NodeTimeline> timelines) {
 
   public static final int FORMAT_VERSION = 1;
 
@@ -115,13 +118,9 @@ public record LoadReport(
       double contributionsPerOwner,
       Map<String, ViewDelay> viewMeans) {}
 
-  /**
-   * A window whose last row was late.
-   *
-   * @param longestStage the stage that most owners named for the results that they committed late
-   *     in the same scrape interval; null if none did
-   */
-  public record LateWindow(double endSeconds, double delayMillis, @Nullable String longestStage) {}
+  /** A window whose last row was late, and the longest stage on its critical path. */
+  public record LateWindow(
+      double endSeconds, double delayMillis, String longestStage, int nodeId) {}
 
   /** The events that were scheduled in one second, and the most workers during it. */
   public record SecondFigures(

@@ -12,7 +12,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.StringJoiner;
 
 /** Formats a {@link LoadReport} as text. The last line is the summary. */
@@ -35,6 +34,9 @@ final class ReportFormatter {
     formatter.addWindows();
     formatter.addLateWindows();
     formatter.addPhases();
+    if (report.breakdown() != null) {
+      formatter.lines.addAll(BreakdownFormatter.formatLines(report.breakdown()));
+    }
     formatter.addBurst();
     formatter.addCosts();
     formatter.lines.addAll(report.check().violationExamples());
@@ -87,10 +89,13 @@ final class ReportFormatter {
         .forEach(
             window ->
                 addLine(
-                    "%6.1f s: %6.0f ms %s",
+                    "%6.1f s: %6.0f ms %s%s",
                     window.endSeconds(),
                     window.delayMillis(),
-                    Objects.requireNonNullElse(window.longestStage(), "(no late commit)")));
+                    window.longestStage(),
+                    window.nodeId() == NodeTimeline.NO_NODE_ID
+                        ? ""
+                        : " on node " + window.nodeId()));
   }
 
   private void addBurst() {
@@ -209,7 +214,7 @@ final class ReportFormatter {
 
   private void addSummary() {
     LoadReport.Check check = report.check();
-    Phase phase = report.phases().containsKey(Phase.BURST) ? Phase.BURST : Phase.ALL;
+    Phase phase = Figures.selectMainPhase(report.phases());
     PhaseFigures figures = report.phases().get(phase);
     if (!check.exact()) {
       addLine("FAILED events=%d violations=%s", check.eventCount(), check.violationCounts());

@@ -104,30 +104,6 @@ class LoadReportTest {
   }
 
   @Test
-  void namesTheStageThatMostOwnersBlamedForALateWindow() {
-    List<WindowFigures> windows =
-        List.of(
-            new WindowFigures("", 9, 1, 1, 100, Map.of()),
-            new WindowFigures("", 10, 1, 1, 1400, Map.of()),
-            new WindowFigures("", 12, 1, 1, 310, Map.of()));
-    String series = "spillway_late_windows_total{stage=\"%s\"}";
-    List<ScrapeInterval> intervals =
-        List.of(
-            new ScrapeInterval(9.8, 10.8, 3, Map.of(series.formatted("split"), 9.0)),
-            new ScrapeInterval(
-                10.8,
-                11.8,
-                3,
-                Map.of(series.formatted("merge"), 1.0, series.formatted("exchange"), 2.0)),
-            new ScrapeInterval(11.8, 12.8, 3, Map.of(series.formatted("merge"), 0.0)));
-
-    assertThat(BurstAnalysis.listLateWindows(RATES, windows, intervals))
-        .containsExactly(
-            new LoadReport.LateWindow(10, 1400, "exchange"),
-            new LoadReport.LateWindow(12, 310, null));
-  }
-
-  @Test
   void endsWithASummaryThatHasNoFiguresAfterAViolation() {
     assertThat(report.toString().lines().toList().getLast())
         .startsWith("EXACT")
@@ -195,8 +171,10 @@ class LoadReportTest {
         Figures.computePhases(RATES, delays, windows),
         Figures.computeCluster(RATES, samples, Map.of()),
         BurstAnalysis.computeFigures(RATES, windows, List.of()),
-        BurstAnalysis.listLateWindows(RATES, windows, List.of()),
+        DelayBreakdownTest.BREAKDOWN,
+        List.of(),
         Figures.computeSeconds(delays, Map.of(), samples),
-        windows);
+        windows,
+        DelayBreakdownTest.TIMELINES);
   }
 }
