@@ -180,6 +180,14 @@ final class ClusterFile {
         });
   }
 
+  void recordCluster(ClusterIdentity identity, MemberAddresses members) throws IOException {
+    update(
+        next -> {
+          next.identity = identity;
+          next.members = members;
+        });
+  }
+
   void recordMembers(MemberAddresses current) throws IOException {
     if (current.epoch() > content.members.epoch()
         && !current.addresses().equals(content.members.addresses())) {

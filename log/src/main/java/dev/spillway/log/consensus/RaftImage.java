@@ -43,6 +43,7 @@ final class RaftImage {
   static RaftImage createFromSnapshot(VoterId id, int term, long index, Snapshot content) {
     RaftImage image = new RaftImage(id);
     image.term = term;
+    image.isVoting = true;
     image.setSnapshot(
         MODELS
             .createSnapshotChunkBuilder()

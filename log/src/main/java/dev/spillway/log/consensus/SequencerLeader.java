@@ -121,9 +121,18 @@ final class SequencerLeader {
           .findLive(member.incarnation())
           .ifPresent(incarnation -> accept(session, heartbeat, incarnation));
 
-    } else if (heartbeat.hasLeader() && !heartbeat.needsResend() && state.getClusterId() != 0) {
+    } else if (heartbeat.hasLeader() && !heartbeat.needsResend() && isAcceptingRegistrations()) {
       heartbeat.registration().ifPresent(request -> register(session, heartbeat, request));
     }
+  }
+
+  /** No node of a new or restored cluster serves before all its voters hold the first state. */
+  private boolean isAcceptingRegistrations() {
+    SequencerState state = replica.getState();
+    return state.getClusterId() != 0
+        && (voters.hasTargetCount()
+            || state.getMembership().getMembers().stream()
+                .anyMatch(member -> member.incarnation() != 0));
   }
 
   /** Fences the incarnations that have exited, without waiting for the next tick. */

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,16 +30,27 @@ final class SnapshotFiles {
     void run() throws IOException;
   }
 
-  private final LogEnvironment environment;
   private final Disk disk;
+  private final Executor snapshotWriter;
+  private final Executor consensusLoop;
   private final RandomGenerator random;
   private @Nullable WrittenFile prepared;
   private int cleanUpCount;
 
   SnapshotFiles(LogEnvironment environment, RandomGenerator random) {
-    this.environment = environment;
+    this(
+        environment.consensusDisk(),
+        environment.snapshotWriter(),
+        environment.consensusLoop(),
+        random);
+  }
+
+  SnapshotFiles(
+      Disk disk, Executor snapshotWriter, Executor consensusLoop, RandomGenerator random) {
+    this.disk = disk;
+    this.snapshotWriter = snapshotWriter;
+    this.consensusLoop = consensusLoop;
     this.random = random;
-    disk = environment.consensusDisk();
   }
 
   /** Returns nothing if the file is missing or damaged. */
@@ -58,15 +70,13 @@ final class SnapshotFiles {
     runInBackground(
         () -> {
           write(file);
-          environment
-              .consensusLoop()
-              .execute(
-                  () -> {
-                    if (cleanUpCount == expectedCleanUpCount) {
-                      prepared = file;
-                      onPrepared.run();
-                    }
-                  });
+          consensusLoop.execute(
+              () -> {
+                if (cleanUpCount == expectedCleanUpCount) {
+                  prepared = file;
+                  onPrepared.run();
+                }
+              });
         });
   }
 
@@ -93,16 +103,14 @@ final class SnapshotFiles {
   }
 
   void runInBackground(OptionalTask task) {
-    environment
-        .snapshotWriter()
-        .execute(
-            () -> {
-              try {
-                task.run();
-              } catch (IOException e) {
-                LOGGER.warn("cannot write or delete a Raft snapshot: {}", e.toString());
-              }
-            });
+    snapshotWriter.execute(
+        () -> {
+          try {
+            task.run();
+          } catch (IOException e) {
+            LOGGER.warn("cannot write or delete a Raft snapshot: {}", e.toString());
+          }
+        });
   }
 
   private String createName() {

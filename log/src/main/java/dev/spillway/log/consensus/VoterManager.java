@@ -88,7 +88,11 @@ final class VoterManager {
   }
 
   boolean isComplete() {
-    return isSettled && getVoters().size() >= getTargetCount();
+    return isSettled && hasTargetCount();
+  }
+
+  boolean hasTargetCount() {
+    return getVoters().size() >= getTargetCount();
   }
 
   void step() {

@@ -176,6 +176,17 @@ public final class SequencerState {
         && chunks.stream().noneMatch(chunk -> chunk.replicas().contains(member.nodeId()));
   }
 
+  /**
+   * Makes this state, which no node is running, the first one of a cluster with {@code
+   * newClusterId}. The numbers that the previous cluster may have issued later are skipped.
+   *
+   * @param nowMillis the wall time, by which the previous cluster has stopped
+   */
+  public void continueAsNewCluster(long newClusterId, long nowMillis) {
+    clusterId = newClusterId;
+    nodes.skipLostIds();
+  }
+
   /** Applies an encoded entry to a copy of the state that nobody listens to. */
   public void applyEncoded(ByteBuffer entry) {
     apply(SequencerEntry.decode(entry), StateListener.NONE);
