@@ -5,6 +5,7 @@ import dev.spillway.engine.SyntheticInput;
 import dev.spillway.engine.TaskExecutor;
 import dev.spillway.engine.WindowMerger;
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.LengthBound;
 import dev.spillway.engine.plan.PatternSize;
 import dev.spillway.engine.plan.PlanSize;
@@ -171,13 +172,14 @@ final class WarmUp {
     Combiner combiner = new Combiner(plan);
     partials.forEach(combiner::add);
     for (ViewDefinition view : plan.views()) {
-      ByteBuffer rows = combiner.split(view.id(), KEY_GROUP_COUNT)[0];
+      ByteBuffer rows = combiner.split(view.id(), KeyGroups.onePerPartition(KEY_GROUP_COUNT))[0];
       WindowMerger merger = new WindowMerger(plan, view.id());
       // The first contribution inserts every key, and the second finds every key.
       merger.add(rows);
       merger.add(rows);
       if (view.getDistribution().isRanked()) {
-        ByteBuffer candidates = merger.selectCandidates(0, view.windowMillis(), 1).getFirst();
+        ByteBuffer candidates =
+            merger.selectCandidates(0, view.windowMillis(), KeyGroups.SINGLE).getFirst();
         merger = new WindowMerger(plan, view.id());
         merger.addCandidates(candidates);
       }

@@ -3,13 +3,14 @@ package dev.spillway.engine;
 import dev.spillway.engine.aggregate.GroupTable;
 import dev.spillway.engine.aggregate.GroupTables;
 import dev.spillway.engine.aggregate.OutputState;
-import dev.spillway.engine.plan.Distribution;
+import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -79,7 +80,7 @@ public final class Combiner {
     Totals table = getTotals(-plan.table().id());
     for (ViewDefinition view : plan.views()) {
       Totals moved = getTotals(-view.id());
-      table.state.merge(moved.state.split(1)[0]);
+      table.state.merge(moved.state.split(KeyGroups.SINGLE)[0]);
       table.deadLetterCount += moved.deadLetterCount;
       totalsByOutputId.put(-view.id(), createDeadLetterTotals());
       getTotals(view.id()).deadLetterDigest = 0;
@@ -109,9 +110,9 @@ public final class Combiner {
    * whole record count and the output's whole dead-letter count. Dead letters, and the row of a
    * view without keys, go to key group 0. The combiner does not change.
    */
-  public ByteBuffer[] split(int outputId, int keyGroupCount) {
+  public ByteBuffer[] split(int outputId, KeyGroups keyGroups) {
     Totals totals = getTotals(outputId);
-    ByteBuffer[] parts = totals.state.split(keyGroupCount);
+    ByteBuffer[] parts = totals.state.split(keyGroups);
     for (int keyGroup = 0; keyGroup < parts.length; keyGroup++) {
       parts[keyGroup] =
           new EncodedState(
@@ -135,13 +136,12 @@ public final class Combiner {
    * Passes all groups to {@code consumer} in blocks of about {@code blockBytes}, and then removes
    * them. The counts and dead letters remain. If {@code consumer} throws, nothing changes.
    */
-  public void drainGroups(int keyGroupCount, int blockBytes, BlockConsumer consumer) {
+  public void drainGroups(
+      IntFunction<KeyGroups> keyGroupsByViewId, int blockBytes, BlockConsumer consumer) {
     for (int index = 0; index < plan.views().size(); index++) {
       ViewDefinition view = plan.views().get(index);
       GroupTable table = tables.getTable(index);
-      int[][] members =
-          table.listGroupsByKeyGroup(
-              view.getDistribution() == Distribution.SINGLE ? 1 : keyGroupCount);
+      int[][] members = table.listGroupsByKeyGroup(keyGroupsByViewId.apply(view.id()));
       for (int keyGroup = 0; keyGroup < members.length; keyGroup++) {
         for (int[] groups : table.sliceGroups(members[keyGroup], blockBytes)) {
           EncodedState block = new EncodedState(view.id(), 0, 0, 0, 0, table.encodeGroups(groups));

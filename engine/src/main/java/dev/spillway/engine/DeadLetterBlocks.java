@@ -5,6 +5,7 @@ import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.aggregate.OutputState;
 import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.batch.RecordBatchWriter;
+import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.result.RowSource;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -53,9 +54,9 @@ final class DeadLetterBlocks implements OutputState {
 
   /** Puts every block into key group 0. */
   @Override
-  public ByteBuffer[] split(int keyGroupCount) {
-    ByteBuffer[] encoded = new ByteBuffer[keyGroupCount];
-    for (int keyGroup = 0; keyGroup < keyGroupCount; keyGroup++) {
+  public ByteBuffer[] split(KeyGroups keyGroups) {
+    ByteBuffer[] encoded = new ByteBuffer[keyGroups.count()];
+    for (int keyGroup = 0; keyGroup < encoded.length; keyGroup++) {
       List<Block> members = keyGroup == 0 ? blocks : List.of();
       WireWriter writer =
           new WireWriter(Integer.BYTES + (keyGroup == 0 ? Math.toIntExact(memoryBytes) : 0))

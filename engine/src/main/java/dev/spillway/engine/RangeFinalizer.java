@@ -2,6 +2,7 @@ package dev.spillway.engine;
 
 import dev.spillway.engine.aggregate.GroupTable;
 import dev.spillway.engine.aggregate.SortedRuns;
+import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.Partitioning;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.result.RowSource;
@@ -32,14 +33,14 @@ final class RangeFinalizer {
 
   /** Each range competes with the candidates of the earlier ones. */
   List<Candidates> selectCandidates(
-      Function<GroupTable, ViewFinalizer> createFinalizer, int resultGroupCount) {
+      Function<GroupTable, ViewFinalizer> createFinalizer, KeyGroups resultGroups) {
     List<Candidates> best = List.of();
     for (var ranges = runs.readRanges(); ranges.hasNext(); ) {
       SortedRuns.Range range = ranges.next();
       GroupTable table = copyGroups(range.table(), range.groups());
       best.forEach(candidates -> table.merge(candidates.groups()));
       List<Candidates> selected =
-          new ArrayList<>(createFinalizer.apply(table).selectCandidates(resultGroupCount));
+          new ArrayList<>(createFinalizer.apply(table).selectCandidates(resultGroups));
       for (int group = 0; group < best.size(); group++) {
         Candidates candidates = selected.get(group);
         long unlistedCount =

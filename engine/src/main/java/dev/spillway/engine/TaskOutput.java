@@ -2,6 +2,7 @@ package dev.spillway.engine;
 
 import dev.spillway.engine.aggregate.GroupTables;
 import dev.spillway.engine.batch.BatchRange;
+import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.vector.ByteArena;
 import java.nio.ByteBuffer;
@@ -187,7 +188,12 @@ final class TaskOutput {
 
     EncodedState encode(int outputId, long coveredCount) {
       return new EncodedState(
-          outputId, coveredCount, recordCount, digest, 0, encoder.finish().split(1)[0]);
+          outputId,
+          coveredCount,
+          recordCount,
+          digest,
+          0,
+          encoder.finish().split(KeyGroups.SINGLE)[0]);
     }
   }
 

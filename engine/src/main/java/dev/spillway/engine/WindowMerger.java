@@ -5,6 +5,7 @@ import dev.spillway.codec.WireReader;
 import dev.spillway.engine.aggregate.GroupTable;
 import dev.spillway.engine.aggregate.OutputState;
 import dev.spillway.engine.aggregate.SortedRuns;
+import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.Partitioning;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
@@ -119,7 +120,8 @@ public final class WindowMerger {
   }
 
   /** Returns this key group's best groups for each result group, with their complete aggregates. */
-  public List<ByteBuffer> selectCandidates(long windowStart, long windowEnd, int resultGroupCount) {
+  public List<ByteBuffer> selectCandidates(
+      long windowStart, long windowEnd, KeyGroups resultGroups) {
     if (view == null) {
       throw new IllegalStateException("the dead letters have no top-k");
     }
@@ -127,8 +129,8 @@ public final class WindowMerger {
         getFinalizerFactory(windowStart, windowEnd);
     List<ViewFinalizer.Candidates> candidatesByGroup =
         runs == null
-            ? createFinalizer.apply((GroupTable) state).selectCandidates(resultGroupCount)
-            : takeRuns().selectCandidates(createFinalizer, resultGroupCount);
+            ? createFinalizer.apply((GroupTable) state).selectCandidates(resultGroups)
+            : takeRuns().selectCandidates(createFinalizer, resultGroups);
     return candidatesByGroup.stream()
         .map(
             candidates ->
@@ -174,7 +176,7 @@ public final class WindowMerger {
       if (Objects.requireNonNull(view).topK().isEmpty()) {
         return createEncoder(takeRuns().encodeRows(createFinalizer, partitioning, windowEnd - 1));
       }
-      var candidates = takeRuns().selectCandidates(createFinalizer, 1).getFirst();
+      var candidates = takeRuns().selectCandidates(createFinalizer, KeyGroups.SINGLE).getFirst();
       state.merge(candidates.groups());
       omittedGroupCount += candidates.unlistedOmissionCount();
     }

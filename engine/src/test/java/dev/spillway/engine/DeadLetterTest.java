@@ -17,6 +17,7 @@ import dev.spillway.engine.plan.AggregateFunction;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.FunctionDefinition;
+import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.UdfLoader;
@@ -154,7 +155,7 @@ class DeadLetterTest {
     combiner.add(new TaskExecutor(plan, Pipeline.UDFS).execute(List.of(marked)));
     WindowMerger merger = new WindowMerger(-1, Optional.empty(), BatchSize.MAX_ROW_BYTES);
 
-    merger.add(combiner.split(-1, 1)[0]);
+    merger.add(combiner.split(-1, KeyGroups.SINGLE)[0]);
 
     assertThat(merger.finish(0, 1000).encodeAll().rowCount()).isEqualTo(1);
   }
@@ -276,7 +277,7 @@ class DeadLetterTest {
 
   private static ResultChunk mergeOutput(Combiner combiner, int outputId) {
     WindowMerger merger = new WindowMerger(COUNT_PLAN, outputId);
-    merger.add(combiner.split(outputId, 1)[0]);
+    merger.add(combiner.split(outputId, KeyGroups.SINGLE)[0]);
     return merger.finish(Pipeline.WINDOW_START, Pipeline.WINDOW_START + 1000).encodeAll();
   }
 

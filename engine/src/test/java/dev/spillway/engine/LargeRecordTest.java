@@ -11,6 +11,7 @@ import dev.spillway.engine.batch.DecompressedSize;
 import dev.spillway.engine.plan.AggregateFunction;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.plan.TablePlan;
 import java.nio.ByteBuffer;
@@ -173,7 +174,7 @@ class LargeRecordTest {
     Combiner combiner = new Combiner(plan);
     combiner.add(computePartial(plan, createEvent(8 * MEBIBYTE), "{'name':'b'}"));
     WindowMerger merger = new WindowMerger(1, Optional.of(plan.views().getFirst()), 20 * MEBIBYTE);
-    merger.add(combiner.split(1, 1)[0]);
+    merger.add(combiner.split(1, KeyGroups.SINGLE)[0]);
 
     List<String> rows = new ArrayList<>();
     for (var record :

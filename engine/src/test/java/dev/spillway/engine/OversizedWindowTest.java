@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.engine.batch.BatchRange;
+import dev.spillway.engine.plan.KeyGroups;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -83,12 +84,12 @@ class OversizedWindowTest {
     try (DiskBlocks blocks = new DiskBlocks(new RandomAccessFile(arguments[0], "rw"))) {
       for (int index = 0; index < BATCH_COUNT; index++) {
         combiner.add(executor.execute(List.of(createBatch(index * BATCH_RECORD_COUNT, isValid))));
-        combiner.drainGroups(1, BLOCK_BYTES, (_, _, rows) -> merger.add(rows));
+        combiner.drainGroups(_ -> KeyGroups.SINGLE, BLOCK_BYTES, (_, _, rows) -> merger.add(rows));
         if (isValid) {
           merger.spillGroups(BLOCK_BYTES, blocks::storeBlock);
         }
       }
-      merger.add(combiner.split(outputId, 1)[0]);
+      merger.add(combiner.split(outputId, KeyGroups.SINGLE)[0]);
       ResultEncoder encoder = merger.finish(0, 1000);
       int rowCount = 0;
       ResultChunk chunk;

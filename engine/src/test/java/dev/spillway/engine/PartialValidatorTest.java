@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.spillway.codec.FormatException;
 import dev.spillway.engine.Plans.ViewBuilder;
+import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.TablePlan;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -78,7 +79,7 @@ class PartialValidatorTest {
     combiner.add(mutated);
     for (int outputId : List.of(1, 2, 3, 4, 5, Plans.DEAD_LETTERS)) {
       WindowMerger merger = new WindowMerger(PLAN, outputId);
-      for (ByteBuffer contribution : combiner.split(outputId, 2)) {
+      for (ByteBuffer contribution : combiner.split(outputId, KeyGroups.onePerPartition(2))) {
         merger.add(contribution);
       }
       assertThat(merger.finish(0, 1_000).encodeAll().rowCount()).isPositive();

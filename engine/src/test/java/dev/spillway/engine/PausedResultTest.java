@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.spillway.engine.Plans.ViewBuilder;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.Partitioning;
 import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.plan.TablePlan;
@@ -55,7 +56,7 @@ class PausedResultTest {
     combiner.add(
         new TaskExecutor(plan, Pipeline.UDFS)
             .execute(List.of(Pipeline.createRange(0, 0, createEvents()))));
-    ByteBuffer groups = combiner.split(1, 1)[0];
+    ByteBuffer groups = combiner.split(1, KeyGroups.SINGLE)[0];
     List<ResultEncoder> encoders = new ArrayList<>();
     long initialBytes = measureUsedHeap();
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.plan.Distribution;
+import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.TablePlan;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -106,7 +107,8 @@ final class Pipeline {
       if (outputId == Plans.DEAD_LETTERS) {
         combiner.moveDeadLettersToTable();
       }
-      ByteBuffer[] contributions = combiner.split(outputId, keyGroupCount);
+      ByteBuffer[] contributions =
+          combiner.split(outputId, KeyGroups.onePerPartition(keyGroupCount));
       for (int keyGroup = 0; keyGroup < keyGroupCount; keyGroup++) {
         mergers.get(keyGroup).add(contributions[keyGroup]);
       }
@@ -120,7 +122,10 @@ final class Pipeline {
               .toList();
       for (WindowMerger merger : mergers) {
         var candidates =
-            merger.selectCandidates(WINDOW_START, WINDOW_START + 1000, rankers.size()).iterator();
+            merger
+                .selectCandidates(
+                    WINDOW_START, WINDOW_START + 1000, KeyGroups.onePerPartition(rankers.size()))
+                .iterator();
         rankers.forEach(ranker -> ranker.addCandidates(candidates.next()));
       }
       mergers = rankers;

@@ -14,6 +14,7 @@ import dev.spillway.engine.Plans.ViewBuilder;
 import dev.spillway.engine.plan.AggregateFunction;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.Partitioning;
 import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.plan.TablePlan;
@@ -88,7 +89,8 @@ class SpilledMergeTest {
         plan,
         merger -> {
           List<String> rows = new ArrayList<>();
-          for (ByteBuffer candidates : merger.selectCandidates(START, START + 1000, 3)) {
+          for (ByteBuffer candidates :
+              merger.selectCandidates(START, START + 1000, KeyGroups.onePerPartition(3))) {
             WindowMerger ranking = new WindowMerger(plan, 1);
             ranking.addCandidates(candidates);
             rows.addAll(readRows(ranking.finish(START, START + 1000)));
@@ -120,12 +122,12 @@ class SpilledMergeTest {
       retained.add(partial);
       drained.add(partial);
       if (task < 11) {
-        drained.drainGroups(1, BLOCK_BYTES, (_, _, rows) -> spilled.add(rows));
+        drained.drainGroups(_ -> KeyGroups.SINGLE, BLOCK_BYTES, (_, _, rows) -> spilled.add(rows));
         spilled.spillGroups(BLOCK_BYTES, block -> block::duplicate);
       }
     }
-    inMemory.add(retained.split(1, 1)[0]);
-    spilled.add(drained.split(1, 1)[0]);
+    inMemory.add(retained.split(1, KeyGroups.SINGLE)[0]);
+    spilled.add(drained.split(1, KeyGroups.SINGLE)[0]);
 
     assertThat(spilled.getRecordCount()).isEqualTo(4_800);
     assertThat(finish.apply(spilled)).isEqualTo(finish.apply(inMemory));

@@ -16,6 +16,7 @@ import dev.spillway.engine.TaskExecutor;
 import dev.spillway.engine.WindowMerger;
 import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.plan.Distribution;
+import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.Partitioning;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
@@ -108,7 +109,10 @@ final class LocalPipeline {
     int resultGroupCount = view.getDistribution().getResultGroupCount(keyGroupCount);
     List<List<ByteBuffer>> candidates =
         mergers.stream()
-            .map(merger -> merger.selectCandidates(WINDOW_START, windowEnd, resultGroupCount))
+            .map(
+                merger ->
+                    merger.selectCandidates(
+                        WINDOW_START, windowEnd, KeyGroups.onePerPartition(resultGroupCount)))
             .toList();
     List<WindowMerger> rankers = new ArrayList<>();
     while (rankers.size() < resultGroupCount) {
@@ -178,7 +182,7 @@ final class LocalPipeline {
         Stream.generate(() -> new WindowMerger(plan, outputId)).limit(keyGroupCount).toList();
     Collections.shuffle(nodes, random);
     for (Combiner node : nodes) {
-      ByteBuffer[] contributions = node.split(outputId, keyGroupCount);
+      ByteBuffer[] contributions = node.split(outputId, KeyGroups.onePerPartition(keyGroupCount));
       for (int keyGroup = 0; keyGroup < keyGroupCount; keyGroup++) {
         mergers.get(keyGroup).add(contributions[keyGroup]);
       }

@@ -4,6 +4,7 @@ import dev.spillway.engine.Combiner;
 import dev.spillway.engine.TaskExecutor;
 import dev.spillway.engine.WindowMerger;
 import dev.spillway.engine.plan.Distribution;
+import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.nio.ByteBuffer;
@@ -75,7 +76,8 @@ public class MergeBenchmark {
     }
     combiner = combinePartials(partials);
     for (ViewDefinition view : plan.views()) {
-      ByteBuffer[] contributions = combiner.split(view.id(), KEY_GROUP_COUNT);
+      ByteBuffer[] contributions =
+          combiner.split(view.id(), KeyGroups.onePerPartition(KEY_GROUP_COUNT));
       contributionsByView.add(contributions);
       for (ByteBuffer contribution : contributions) {
         WindowMerger merger = new WindowMerger(plan, view.id());
@@ -95,7 +97,7 @@ public class MergeBenchmark {
   public void split(Counter counter, Blackhole blackhole) {
     counter.rows += combiner.getKeyCount();
     for (ViewDefinition view : plan.views()) {
-      blackhole.consume(combiner.split(view.id(), KEY_GROUP_COUNT));
+      blackhole.consume(combiner.split(view.id(), KeyGroups.onePerPartition(KEY_GROUP_COUNT)));
     }
   }
 
@@ -125,7 +127,7 @@ public class MergeBenchmark {
   public void selectTopK(Counter counter, Blackhole blackhole) {
     for (WindowMerger merger : topKMergers) {
       counter.rows += merger.getKeyCount();
-      blackhole.consume(merger.selectCandidates(0, 1000, 1));
+      blackhole.consume(merger.selectCandidates(0, 1000, KeyGroups.SINGLE));
     }
   }
 

@@ -21,12 +21,14 @@ import dev.spillway.dataflow.runtime.RecordCounts;
 import dev.spillway.engine.Combiner;
 import dev.spillway.engine.Partials;
 import dev.spillway.engine.StateSize;
+import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.log.state.CoverUnit;
 import dev.spillway.log.state.InputChunk;
 import dev.spillway.log.state.PendingWindow;
 import dev.spillway.log.state.Slice;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -116,7 +118,19 @@ final class UnitJob implements JobListener {
     this.scan = scan;
     context = dependencies.context;
     outputIds = new HashSet<>(scan.outputIds());
-    table = new UnitTable(context, scan.plan(), this::isFileNeeded);
+    Map<Integer, KeyGroups> keyGroupsByViewId = new HashMap<>();
+    listWindows()
+        .forEach(
+            window ->
+                keyGroupsByViewId.put(
+                    window.outputId(),
+                    KeyGroups.onePerPartition(Math.max(1, window.getKeyGroupCount()))));
+    table =
+        new UnitTable(
+            context,
+            scan.plan(),
+            viewId -> keyGroupsByViewId.getOrDefault(viewId, KeyGroups.SINGLE),
+            this::isFileNeeded);
     flushRecordCount =
         dependencies.limits.maxKeyCount()
             / FLUSHES_PER_KEY_LIMIT
@@ -329,11 +343,15 @@ final class UnitJob implements JobListener {
     }
     Map<MergeTarget, Output> outputsByTarget = new LinkedHashMap<>();
     for (List<MergeTarget> targets : targetsByState) {
-      ByteBuffer[] rowsByGroup = combiner.split(targets.getFirst().getStateId(), targets.size());
+      ByteBuffer[] rowsByGroup =
+          combiner.split(
+              targets.getFirst().getStateId(), KeyGroups.onePerPartition(targets.size()));
       for (int group = 0; group < rowsByGroup.length; group++) {
         MergeTarget target = targets.get(group);
         outputsByTarget.put(
-            target, new Output(rowsByGroup[group], table.findSpilledRows(target, targets.size())));
+            target,
+            new Output(
+                rowsByGroup[group], table.findSpilledRows(target.getStateId(), target.group())));
       }
     }
     table.clearSize();

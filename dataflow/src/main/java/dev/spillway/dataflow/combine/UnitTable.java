@@ -1,12 +1,12 @@
 package dev.spillway.dataflow.combine;
 
 import dev.spillway.dataflow.admission.TableSize;
-import dev.spillway.dataflow.exchange.MergeTarget;
 import dev.spillway.dataflow.exchange.SpilledRows;
 import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.dataflow.runtime.SpillArea;
 import dev.spillway.dataflow.runtime.SpillFile;
 import dev.spillway.engine.Combiner;
+import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.TablePlan;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,7 @@ final class UnitTable {
   private final SpillArea spillArea;
   private final TablePlan plan;
   private final int keyGroupCount;
+  private final IntFunction<KeyGroups> keyGroupsByViewId;
   private final BooleanSupplier isFileNeeded;
   private final Map<KeyGroup, List<SpillFile.Block>> blocksByKeyGroup = new HashMap<>();
 
@@ -47,7 +49,12 @@ final class UnitTable {
 
   private record KeyGroup(int viewId, int index) {}
 
-  UnitTable(NodeContext context, TablePlan plan, BooleanSupplier isFileNeeded) {
+  UnitTable(
+      NodeContext context,
+      TablePlan plan,
+      IntFunction<KeyGroups> keyGroupsByViewId,
+      BooleanSupplier isFileNeeded) {
+    this.keyGroupsByViewId = keyGroupsByViewId;
     this.context = context;
     this.plan = plan;
     this.isFileNeeded = isFileNeeded;
@@ -100,16 +107,9 @@ final class UnitTable {
     size = TableSize.EMPTY;
   }
 
-  /**
-   * Requires {@link #takeCombiner}. The window of {@code target} has {@code targetCount} groups.
-   */
-  Optional<SpilledRows> findSpilledRows(MergeTarget target, int targetCount) {
-    int viewId = target.getStateId();
-    if (!blocksByKeyGroup.isEmpty() && targetCount != keyGroupCount && targetCount != 1) {
-      throw new IllegalStateException(
-          "%s has %d key groups, expected %d".formatted(target, targetCount, keyGroupCount));
-    }
-    return Optional.ofNullable(blocksByKeyGroup.get(new KeyGroup(viewId, target.group())))
+  /** Requires {@link #takeCombiner}. */
+  Optional<SpilledRows> findSpilledRows(int viewId, int keyGroup) {
+    return Optional.ofNullable(blocksByKeyGroup.get(new KeyGroup(viewId, keyGroup)))
         .map(
             blocks ->
                 new SpilledRows(
@@ -127,7 +127,7 @@ final class UnitTable {
         (viewId, keyGroup, rows) ->
             written.add(Map.entry(new KeyGroup(viewId, keyGroup), output.appendBlock(rows)));
     if (!output.tryWrite(
-        size.memoryBytes(), () -> table.drainGroups(keyGroupCount, blockBytes, writer))) {
+        size.memoryBytes(), () -> table.drainGroups(keyGroupsByViewId, blockBytes, writer))) {
       return false;
     }
     for (var entry : written) {

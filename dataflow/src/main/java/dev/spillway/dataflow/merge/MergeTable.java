@@ -12,6 +12,7 @@ import dev.spillway.engine.StateSize;
 import dev.spillway.engine.WindowMerger;
 import dev.spillway.engine.plan.ExpensiveCalls;
 import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.Partitioning;
 import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.plan.ViewDefinition;
@@ -155,14 +156,14 @@ final class MergeTable {
   /** Ends the merge in the candidates of each result group. */
   void selectCandidates(Consumer<List<ByteBuffer>> callback) {
     long expectedCount = window.getRecordCount(0);
-    int groupCount = window.getRowGroupCount();
+    KeyGroups resultGroups = KeyGroups.onePerPartition(window.getRowGroupCount());
     work.submit(
         getMaxInlineFinishBytes(),
         () -> {
           size = TableSize.EMPTY;
           List<ByteBuffer> candidates =
               takeMerger(expectedCount)
-                  .selectCandidates(window.startMillis(), window.endMillis(), groupCount);
+                  .selectCandidates(window.startMillis(), window.endMillis(), resultGroups);
           releaseState();
           return candidates;
         },

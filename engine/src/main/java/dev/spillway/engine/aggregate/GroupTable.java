@@ -6,6 +6,7 @@ import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.Partitioning;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.vector.DataException;
@@ -186,22 +187,25 @@ public final class GroupTable implements OutputState {
   }
 
   @Override
-  public ByteBuffer[] split(int keyGroupCount) {
-    int[][] members = listGroupsByKeyGroup(keyGroupCount);
-    ByteBuffer[] encoded = new ByteBuffer[keyGroupCount];
-    for (int keyGroup = 0; keyGroup < keyGroupCount; keyGroup++) {
+  public ByteBuffer[] split(KeyGroups keyGroups) {
+    int[][] members = listGroupsByKeyGroup(keyGroups);
+    ByteBuffer[] encoded = new ByteBuffer[members.length];
+    for (int keyGroup = 0; keyGroup < members.length; keyGroup++) {
       encoded[keyGroup] = encodeGroups(members[keyGroup]);
     }
     return encoded;
   }
 
   /** Returns the groups of each key group, without the empty ones. */
-  public int[][] listGroupsByKeyGroup(int keyGroupCount) {
+  public int[][] listGroupsByKeyGroup(KeyGroups keyGroups) {
+    int keyGroupCount = keyGroups.count();
     int[] keyGroupByGroup = new int[keys.getSize()];
     int[] sizes = new int[keyGroupCount];
     for (int group = 0; group < keyGroupByGroup.length; group++) {
       keyGroupByGroup[group] =
-          keyGroupCount == 1 ? 0 : reduceHash(keys.computeKeyHash(group), keyGroupCount);
+          keyGroupCount == 1
+              ? 0
+              : keyGroups.getKeyGroup(keyGroups.getVirtualGroup(keys.computeKeyHash(group)));
       sizes[keyGroupByGroup[group]] += emptyGroups.get(group) ? 0 : 1;
     }
     int[][] members = new int[keyGroupCount][];
@@ -238,10 +242,11 @@ public final class GroupTable implements OutputState {
     return slices;
   }
 
-  public int getResultGroup(int group, int resultGroupCount) {
-    return resultGroupCount == 1
+  public int getResultGroup(int group, KeyGroups resultGroups) {
+    return resultGroups.count() == 1
         ? 0
-        : reduceHash(keys.computeDistributionHash(group), resultGroupCount);
+        : resultGroups.getKeyGroup(
+            resultGroups.getVirtualGroup(keys.computeDistributionHash(group)));
   }
 
   /** Returns a function from a group to its partition. */
@@ -250,11 +255,8 @@ public final class GroupTable implements OutputState {
         partitioning.keyTypes().isEmpty()
             ? group -> keys.computePartitionHash(group, partitioning.keyIndexes())
             : new ConvertedKeyHash(keys, keyTypes, partitioning);
-    return group -> reduceHash(computeHash.applyAsLong(group), partitioning.partitionCount());
-  }
-
-  private static int reduceHash(long hash, int bucketCount) {
-    return (int) (((hash >>> 32) * bucketCount) >>> 32);
+    return group ->
+        KeyGroups.reduceHash(computeHash.applyAsLong(group), partitioning.partitionCount());
   }
 
   /** Encodes {@code groups} for {@link #merge}. */

@@ -1,5 +1,6 @@
 package dev.spillway.engine.aggregate;
 
+import dev.spillway.engine.plan.KeyGroups;
 import java.nio.ByteBuffer;
 
 /** The mergeable state of one output: a view's groups, or a table's dead letters. */
@@ -8,7 +9,7 @@ public interface OutputState {
   void merge(ByteBuffer encoded);
 
   /** Encodes the state, without changing it, as one buffer per key group. */
-  ByteBuffer[] split(int keyGroupCount);
+  ByteBuffer[] split(KeyGroups keyGroups);
 
   long getKeyCount();
 

@@ -5,6 +5,7 @@ import dev.spillway.engine.batch.RecordBatchWriter;
 import dev.spillway.engine.expression.Evaluator;
 import dev.spillway.engine.json.JsonOutput;
 import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.Partitioning;
 import dev.spillway.engine.plan.TopK;
 import dev.spillway.engine.plan.ViewDefinition;
@@ -47,6 +48,8 @@ public final class ViewFinalizer {
   /** The partition of the rows in the current writer. */
   private int writtenPartition;
 
+  private KeyGroups resultGroups = KeyGroups.SINGLE;
+
   /** One per result group. */
   private Omissions[] omissions = {new Omissions()};
 
@@ -85,12 +88,14 @@ public final class ViewFinalizer {
   }
 
   /** Returns the candidates of each result group. */
-  public List<Candidates> selectCandidates(int resultGroupCount) {
+  public List<Candidates> selectCandidates(KeyGroups rankingGroups) {
+    resultGroups = rankingGroups;
+    int resultGroupCount = resultGroups.count();
     omissions = Stream.generate(Omissions::new).limit(resultGroupCount).toArray(Omissions[]::new);
     List<IntStream.Builder> members =
         Stream.generate(IntStream::builder).limit(resultGroupCount).toList();
     for (int group : rankGroups(view.topK().orElseThrow()).groups) {
-      members.get(table.getResultGroup(group, resultGroupCount)).add(group);
+      members.get(table.getResultGroup(group, resultGroups)).add(group);
     }
     List<Candidates> candidates = new ArrayList<>();
     for (int resultGroup = 0; resultGroup < resultGroupCount; resultGroup++) {
@@ -266,7 +271,7 @@ public final class ViewFinalizer {
       String reason = failures.getReason(row);
       if (reason != null) {
         int group = groups[start + row];
-        Omissions omitted = omissions[table.getResultGroup(group, omissions.length)];
+        Omissions omitted = omissions[table.getResultGroup(group, resultGroups)];
         if (omitted.count++ == 0 || table.compareGroups(group, omitted.firstGroup) < 0) {
           omitted.firstGroup = group;
           omitted.firstReason = reason;

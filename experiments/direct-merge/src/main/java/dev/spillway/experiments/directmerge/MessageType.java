@@ -2,6 +2,7 @@ package dev.spillway.experiments.directmerge;
 
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.Combiner;
+import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.nio.ByteBuffer;
@@ -28,7 +29,8 @@ enum MessageType {
     List<WireWriter> writers =
         Stream.generate(CONTRIBUTIONS::startMessage).limit(Window.NODE_COUNT).toList();
     for (ViewDefinition view : plan.views()) {
-      ByteBuffer[] contributions = combiner.split(view.id(), Window.NODE_COUNT);
+      ByteBuffer[] contributions =
+          combiner.split(view.id(), KeyGroups.onePerPartition(Window.NODE_COUNT));
       for (int owner = 0; owner < Window.NODE_COUNT; owner++) {
         writers.get(owner).writeBytes(contributions[owner]);
       }

@@ -5,6 +5,7 @@ import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.Combiner;
 import dev.spillway.engine.WindowMerger;
 import dev.spillway.engine.plan.Distribution;
+import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.transport.PeerChannel;
 import dev.spillway.transport.PeerNetwork;
@@ -61,7 +62,9 @@ final class NodeTables {
       if (plan.views().get(viewIndex).getDistribution() == Distribution.TOP_K) {
         WireWriter message = MessageType.CANDIDATES.startMessage().writeVarInt(viewIndex);
         message.writeBytes(
-            merger.selectCandidates(Window.START_MILLIS, Window.END_MILLIS, 1).getFirst());
+            merger
+                .selectCandidates(Window.START_MILLIS, Window.END_MILLIS, KeyGroups.SINGLE)
+                .getFirst());
         network.send(viewIndex % Window.NODE_COUNT, PeerChannel.EXCHANGE, message.toBuffer());
       } else {
         finishResult(merger);

@@ -6,6 +6,7 @@ import dev.spillway.engine.WindowMerger;
 import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.batch.RecordBatchWriter;
 import dev.spillway.engine.plan.Distribution;
+import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.vector.ByteArena;
@@ -105,7 +106,8 @@ record Window(TablePlan plan, List<List<Task>> tasksByNode, Set<ByteBuffer> expe
     Set<ByteBuffer> results = new HashSet<>();
     for (ViewDefinition view : plan.views()) {
       int groupCount = view.getDistribution() == Distribution.KEYED ? NODE_COUNT : 1;
-      for (ByteBuffer contribution : combiner.split(view.id(), groupCount)) {
+      for (ByteBuffer contribution :
+          combiner.split(view.id(), KeyGroups.onePerPartition(groupCount))) {
         WindowMerger merger = new WindowMerger(plan, view.id());
         merger.add(contribution);
         results.add(merger.finish(START_MILLIS, END_MILLIS).encodeAll().batches());

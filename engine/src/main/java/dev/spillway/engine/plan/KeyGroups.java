@@ -1,0 +1,62 @@
+package dev.spillway.engine.plan;
+
+/**
+ * Divides the keys of a view among {@code count} merges.
+ *
+ * <p>A key's hash selects one of a fixed number of <em>virtual groups</em>, and each Kafka
+ * partition is {@link #VIRTUAL_GROUPS_PER_PARTITION} consecutive ones. Neither ever changes. A
+ * <em>key group</em> is a range of virtual groups inside one partition, so its rows need only one
+ * chunk. Key group {@code g} lies in partition {@code g % partitionCount}, and the key groups of a
+ * partition have equal sizes.
+ *
+ * <p>With 2 partitions and 3 key groups, group 0 is the first half of partition 0, group 2 is its
+ * second half, and group 1 is all of partition 1. A fourth key group would halve partition 1, and
+ * leave groups 0 and 2 as they are.
+ *
+ * @param count at least {@code partitionCount}
+ */
+public record KeyGroups(int partitionCount, int count) {
+  public static final int VIRTUAL_GROUPS_PER_PARTITION = 4096;
+
+  /** All keys in one group. */
+  public static final KeyGroups SINGLE = onePerPartition(1);
+
+  public KeyGroups {
+    if (partitionCount < 1
+        || count < partitionCount
+        || count > (long) partitionCount * VIRTUAL_GROUPS_PER_PARTITION) {
+      throw new IllegalArgumentException(
+          "count %d must be 1 to %d times partitionCount %d"
+              .formatted(count, VIRTUAL_GROUPS_PER_PARTITION, partitionCount));
+    }
+  }
+
+  public static KeyGroups onePerPartition(int partitionCount) {
+    return new KeyGroups(partitionCount, partitionCount);
+  }
+
+  /** Returns the one of {@code bucketCount} equal ranges of hashes that contains {@code hash}. */
+  public static int reduceHash(long hash, int bucketCount) {
+    return (int) (((hash >>> 32) * bucketCount) >>> 32);
+  }
+
+  /** Returns the virtual group of a key's {@code hash}. It does not depend on {@code count}. */
+  public int getVirtualGroup(long hash) {
+    return reduceHash(hash, partitionCount * VIRTUAL_GROUPS_PER_PARTITION);
+  }
+
+  /** Returns the key group whose range contains {@code virtualGroup}. */
+  public int getKeyGroup(int virtualGroup) {
+    int partition = virtualGroup / VIRTUAL_GROUPS_PER_PARTITION;
+    if (count == partitionCount) {
+      return partition;
+    }
+    int rangeCount = Math.ceilDiv(count - partition, partitionCount);
+    int rangeIndex =
+        virtualGroup % VIRTUAL_GROUPS_PER_PARTITION * rangeCount / VIRTUAL_GROUPS_PER_PARTITION;
+    // The ranges are numbered from both ends inward, as in 0, 2, 4, 3, 1. A new one is then in the
+    // middle, where it takes half as many keys away from the others' ranges as at an end.
+    int rangeNumber = Math.min(2 * rangeIndex, 2 * (rangeCount - rangeIndex) - 1);
+    return rangeNumber * partitionCount + partition;
+  }
+}
