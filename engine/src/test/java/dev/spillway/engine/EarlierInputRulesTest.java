@@ -75,9 +75,8 @@ class EarlierInputRulesTest {
           4 | {'op':'u','after':{'id':1},'before':null}                       |
           4 | {'op':'u','after':{'other':1}}                                  | null
           4 | {'data':{'id':1}}                                               | null
-          4 | {'id':1,'properties':{'name':'a'}}                              | 'v1'
-          5 | {'id':1,'properties':{'name':'a'}}                              | null
-          5 | {'payload':{'op':'c','source':{},'after':{'id':1}}}             | 'v1'
+          4 | {'id':1,'data':{'name':'a'}}                                    | 'v1'
+          5 | {'id':1,'data':{'name':'a'}}                                    | null
           """)
   void tableRejectsExactlyTheRecordsThatTheEarlierReleaseDid(
       int entryVersion, String event, String expectedView) {

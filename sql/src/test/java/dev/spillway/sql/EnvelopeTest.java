@@ -26,15 +26,20 @@ class EnvelopeTest {
           """
       {'batch':[{'product':8},{'product':9}]} --> declare batch as an ARRAY
       {'kind':'a','x':{'object':{'Product':8}}} --> its member x has object.Product
-      {'id':'e','order':{'product':8,'quantity':3}} --> declare order as a ROW
+      {'id':'e','region':'eu','data':{'object':{'product':8}}} --> its member data has object.product
+      {'id':'e','Records':[{'product':8}]} --> declare Records as an ARRAY
+      {'id':'e','specversion':'1.0','data_base64':'eyJwcm9kdWN0Ijo4fQ=='} --> base64
+      {'id':'e','region':'eu','detail-type':'a','detail':{'product':8}} --> declare detail as a ROW
+      {'id':'e','TopicArn':'a','Message':'{\\'product\\':8}'} --> JSON_VALUE
+      {'id':'e','receiptHandle':'a','body':'{\\'product\\':8}'} --> JSON_VALUE
       {'id':'e','payload':{'product':8}} --> declare payload as a ROW
       {'specversion':'1.0','id':'e','region':'eu','data':{'product':8}} --> declare data as a ROW
       {'id':'e','schema':{},'payload':{'product':8}} --> declare payload as a ROW
       {'Message':'{\\'product\\':8}'} --> JSON_VALUE
       {'data':'eyJwcm9kdWN0Ijo4fQ=='} --> base64
-      {'source':{},'op':'t','ts_ms':1,'region':'eu'} --> Debezium event has op
+      {'source':{'db':'shop'},'op':'t','ts_ms':1,'region':'eu'} --> Debezium event has op
       {'before':{'product':8},'op':'d'} --> Debezium event has op
-      {'before':null,'after':null,'source':{},'op':'d','region':'eu'} --> Debezium event has op
+      {'before':null,'after':null,'source':{'connector':'mysql'},'op':'d','region':'eu'} --> Debezium event has op
       {'after':'{}','updateDescription':null,'op':'c'} --> JSON_VALUE
       """)
   void wrapperIsADeadLetterWithARemedy(String record, String expectedReason) {
@@ -55,7 +60,12 @@ class EnvelopeTest {
         "{'product':8}",
         "{'product':8,'user':{'id':5}}",
         "{'product':8,'recommended':[{'product':7,'quantity':50}]}",
-        "{'product':8,'quantity':1,'data':{'region':'eu'}}",
+        "{'product':8,'context':{'id':'s','region':'eu','ts_ms':1}}",
+        "{'product':8,'properties':{'id':'s','region':'eu'}}",
+        "{'product':8,'detail':{'region':'eu'},'body':'{\\'id\\':1,\\'region\\':2}'}",
+        "{'product':8,'events':[{'id':1,'quantity':2}],'after':{'region':'eu'}}",
+        "{'product':8,'context':{'data':{'id':'s','region':'eu'}}}",
+        "{'product':8,'op':'m','source':{'page':1}}",
         "{'product':8,'quantity':null,'data':{'product':7,'quantity':1}}",
         "{'product':8,'op':'u','before':3,'after':5}",
         "{'product':8,'op':'d','source':{'page':1}}",
@@ -185,8 +195,9 @@ class EnvelopeTest {
       payload | STRING | {'schema':{},'payload':{'after':{'id':1},'source':{},'op':'c'}} | 1
       payload | STRING | {'schema':{},'payload':{'before':{'id':1},'source':{},'op':'d'}} | 1
       payload | STRING | {'payload':{'after':{'id':1}}} | 0
-      event | STRING | {'Event':{'id':1,'event':'click'}} | 1
-      `value` | DOUBLE | {'key':'k','value':{'id':1}} | 1
+      event | STRING | {'Event':{'id':1,'event':'click'}} | 0
+      data | STRING | {'data':{'id':1,'data':'x'}} | 0
+      data | STRING | {'specversion':'1.0','data':{'id':1,'data':'x'}} | 1
       before | BIGINT | {'before':null,'after':{'id':1,'before':3},'op':'c'} | 1
       payload | STRING | {'schema':{},'payload':{'id':1}} | 0
       payload | STRING | {'id':2,'payload':{'id':1,'payload':'x'}} | 0
@@ -231,7 +242,7 @@ class EnvelopeTest {
     TablePlan plan = new TablePlan(catalog.tables().getFirst(), catalog.views(), List.of(earlier));
     List<String> records =
         List.of(
-            "{\"k\": 1, \"properties\": {\"coupon\": \"X\"}}",
+            "{\"k\": 1, \"payload\": {\"coupon\": \"X\"}}",
             "{\"data\": {\"k\": 2}}",
             "{\"k\": 3}",
             "invalid");

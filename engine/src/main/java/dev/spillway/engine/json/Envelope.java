@@ -55,11 +55,6 @@ final class Envelope {
     wrapperCheck = new WrapperCheck(arena, root);
   }
 
-  /** Release 0.3.0 accepted Debezium's envelope inside a scalar column. */
-  void setChecksDebeziumRows(boolean checksDebeziumRows) {
-    wrapperCheck.checksDebeziumRows = checksDebeziumRows;
-  }
-
   /** Sets the flags of the table's top-level columns, once all are declared. */
   void flagColumns() {
     boolean hasOrdinaryColumn =
@@ -171,11 +166,8 @@ final class Envelope {
       return false;
     }
     Set<String> columns = wrapperCheck.listColumns(object);
-    Set<String> rowColumns = wrapperCheck.listColumns(getValue("before"));
-    rowColumns.addAll(wrapperCheck.listColumns(getValue("after")));
-    return rowColumns.isEmpty()
-        ? 2 * columns.size() > root.getChildColumns().size()
-        : columns.containsAll(rowColumns);
+    return columns.containsAll(wrapperCheck.listColumns(getValue("before")))
+        && columns.containsAll(wrapperCheck.listColumns(getValue("after")));
   }
 
   private long getDebeziumEvent() {

@@ -179,14 +179,12 @@ public final class JsonDecoder {
   public void checkEarlierRules(long text, int row, int entryVersion) {
     int arenaSize = arena.getSize();
     try {
-      envelope.setChecksDebeziumRows(false);
       switch (entryVersion) {
         case 3 -> earlierRules.checkVersion3Types(findObject(text, false), root, row);
         case 4 -> earlierRules.checkVersion4Envelopes(findObject(text, true));
         default -> decode(text, row);
       }
     } finally {
-      envelope.setChecksDebeziumRows(true);
       arena.setSize(arenaSize);
     }
   }

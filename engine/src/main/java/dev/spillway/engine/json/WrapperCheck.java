@@ -5,48 +5,45 @@ import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.Bytes;
 import dev.spillway.engine.vector.DataException;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses a record that holds its events inside an undeclared member, since reading the record
- * itself would give a row of NULLs.
+ * Refuses a record that holds its events inside one of its members, since reading the record itself
+ * would give a row of NULLs.
  *
- * <p>A sparse event can have a nested object that happens to use a column's name. So a member
- * counts as a wrapper only if one object in it has more of the missing columns than the record has
- * columns. Less evidence suffices for the member names that envelopes commonly use.
+ * <p>Any member of a record without a column can hold the event. In a record with a column, only a
+ * <em>body</em> can: a member with one of the {@link #GENERIC_BODY_NAMES}, or the body of a named
+ * envelope whose required members the record has. So {@code {"id":1,"context":{"country":"DE"}}} is
+ * an event, and {@code {"id":1,"data":{"country":"DE"}}} is refused.
  */
 final class WrapperCheck {
   /** No type can be declared for a deeper object. */
   private static final int MAX_DEPTH = 16;
 
-  private static final Set<String> COMMON_WRAPPER_NAMES =
-      Set.of(
-          "after",
-          "batch",
-          "before",
-          "body",
-          "data",
-          "data_base64",
-          "detail",
-          "event",
-          "events",
-          "message",
-          "messages",
-          "payload",
-          "properties",
-          "record",
-          "records",
-          "value");
+  private static final Set<String> GENERIC_BODY_NAMES = Set.of("data", "payload", "records");
+  private static final List<String> DEBEZIUM_BODY_NAMES = List.of("after", "before");
 
-  /** Members of CloudEvents, EventBridge and Debezium, whose metadata a table may declare. */
-  private static final Set<String> SIGNATURE_NAMES = Set.of("specversion", "detail-type", "after");
+  /**
+   * The bodies of Kafka Connect, Debezium, CloudEvents, EventBridge, SNS and SQS, by the member that
+   * identifies the envelope. All names are in lower case.
+   */
+  private static final Map<String, List<String>> BODY_NAMES_BY_SIGNATURE =
+      Map.of(
+          Envelope.SCHEMA_NAME, List.of("payload"),
+          Envelope.OPERATION_NAME, DEBEZIUM_BODY_NAMES,
+          "specversion", List.of("data", "data_base64"),
+          "detail-type", List.of("detail"),
+          "topicarn", List.of("message"),
+          "receipthandle", List.of("body"));
+
+  private static final Set<String> ENVELOPE_BODY_NAMES = listEnvelopeBodyNames();
 
   /** The base64 encoding of a brace, a quote and a letter starts with "eyJ". */
   private static final int BASE64_OBJECT_PREFIX = 'e' | 'y' << 8 | 'J' << 16;
@@ -57,11 +54,17 @@ final class WrapperCheck {
   /** The columns that the current record has, in lower case. */
   private final Set<String> presentColumns = new HashSet<>();
 
-  boolean checksDebeziumRows = true;
-
   WrapperCheck(ByteArena arena, JsonMember root) {
     this.arena = arena;
     this.root = root;
+  }
+
+  private static Set<String> listEnvelopeBodyNames() {
+    Set<String> names = new HashSet<>();
+    for (List<String> bodyNames : BODY_NAMES_BY_SIGNATURE.values()) {
+      names.addAll(bodyNames);
+    }
+    return names;
   }
 
   /** Returns whether the string content at {@code start} may be JSON text, plain or in base64. */
@@ -73,38 +76,39 @@ final class WrapperCheck {
   /** Throws {@link DataException} if the valid object {@code record} is a wrapper. */
   void checkRecord(long record) {
     presentColumns.clear();
-    boolean hasSignature = false;
+    Set<String> envelopeBodyNames = new HashSet<>();
     JsonCursor cursor = new JsonCursor(arena);
     cursor.open(record);
     while (cursor.advance()) {
       String name = JsonMember.foldCase(arena.getString(cursor.getName()));
-      hasSignature |= SIGNATURE_NAMES.contains(name);
+      envelopeBodyNames.addAll(BODY_NAMES_BY_SIGNATURE.getOrDefault(name, List.of()));
       if (root.hasColumn(name)) {
         presentColumns.add(name);
       }
     }
-    int requiredCount = hasSignature ? 1 : presentColumns.size();
     cursor.open(record);
     while (cursor.advance()) {
       String name = arena.getString(cursor.getName());
-      if (!root.hasColumn(name)) {
-        boolean isCommon = COMMON_WRAPPER_NAMES.contains(JsonMember.foldCase(name));
-        String path =
-            findColumnPath(cursor.getValue(), isCommon ? requiredCount : Integer.MAX_VALUE, 1);
+      String foldedName = JsonMember.foldCase(name);
+      boolean isEnvelopeBody = envelopeBodyNames.contains(foldedName);
+      if (root.hasColumn(name)) {
+        if (isEnvelopeBody && isAmbiguousColumn(name)) {
+          checkAmbiguousColumn(name, cursor.getValue());
+        }
+      } else if (presentColumns.isEmpty() || isEnvelopeBody || GENERIC_BODY_NAMES.contains(foldedName)) {
+        String path = findMissingColumn(cursor.getValue(), 1);
         if (path != null) {
           throw createException(name, cursor.getValue(), path);
         }
-      } else if (isAmbiguousColumn(name)) {
-        checkAmbiguousColumn(name, cursor.getValue());
       }
     }
   }
 
-  /** Returns whether {@code name} is both a scalar column and a common name of a wrapper. */
+  /** Returns whether {@code name} is both a scalar column and the body of a named envelope. */
   boolean isAmbiguousColumn(String name) {
     JsonMember column = root.findColumnIgnoringCase(name);
     return column != null
-        && COMMON_WRAPPER_NAMES.contains(JsonMember.foldCase(name))
+        && ENVELOPE_BODY_NAMES.contains(JsonMember.foldCase(name))
         && switch (column.type.kind()) {
           case ROW, ARRAY, MAP -> false;
           default -> true;
@@ -144,11 +148,10 @@ final class WrapperCheck {
   /** Connect's envelope can hold that of Debezium. */
   private void checkDebeziumRows(String name, long value) {
     JsonCursor cursor = new JsonCursor(arena);
-    if (checksDebeziumRows
-        && cursor.getFirstByte(value) == '{'
+    if (cursor.getFirstByte(value) == '{'
         && cursor.findMemberIgnoringCase(value, Envelope.OPERATION_NAME) >= 0
         && cursor.findMemberIgnoringCase(value, "source") >= 0) {
-      for (String row : List.of("after", "before")) {
+      for (String row : DEBEZIUM_BODY_NAMES) {
         checkColumns(
             name, value, row + ".", listColumns(cursor.findMemberIgnoringCase(value, row)));
       }
@@ -163,12 +166,8 @@ final class WrapperCheck {
     }
   }
 
-  /**
-   * Returns the path to a missing column in an event inside {@code value}, or null.
-   *
-   * @param requiredCount an object with this many columns, one of them missing, is an event too
-   */
-  private @Nullable String findColumnPath(long value, int requiredCount, int depth) {
+  /** Returns the path to a column inside {@code value} that the record lacks, or null. */
+  private @Nullable String findMissingColumn(long value, int depth) {
     JsonCursor cursor = new JsonCursor(arena);
     long container = cursor.getFirstByte(value) == '"' ? decodeJsonText(cursor, value) : value;
     if (container < 0
@@ -177,27 +176,18 @@ final class WrapperCheck {
       return null;
     }
     boolean isObject = cursor.getFirstByte(container) == '{';
-    Set<String> columns = new HashSet<>();
-    List<String> missingColumns = new ArrayList<>();
     cursor.open(container);
     while (cursor.advance()) {
       String name = isObject ? arena.getString(cursor.getName()) : "";
-      String foldedName = JsonMember.foldCase(name);
-      if (isObject
-          && root.hasColumn(foldedName)
-          && columns.add(foldedName)
-          && !presentColumns.contains(foldedName)) {
-        missingColumns.add(name);
+      if (isObject && root.hasColumn(name) && !presentColumns.contains(JsonMember.foldCase(name))) {
+        return name;
       }
-      String path = findColumnPath(cursor.getValue(), requiredCount, depth + 1);
+      String path = findMissingColumn(cursor.getValue(), depth + 1);
       if (path != null) {
         return isObject ? name + "." + path : path;
       }
     }
-    boolean isEvent =
-        missingColumns.size() > presentColumns.size()
-            || (!missingColumns.isEmpty() && columns.size() >= requiredCount);
-    return isEvent ? missingColumns.getFirst() : null;
+    return null;
   }
 
   /** Appends the JSON that {@code string} encodes and returns its slice, or -1. */

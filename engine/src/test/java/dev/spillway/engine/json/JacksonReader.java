@@ -146,37 +146,26 @@ final class JacksonReader {
 
   private static boolean isTopLevelEvent(Node record, Node source, Map<String, Node> members) {
     Set<Column> present = listPresentColumns(record);
-    List<Column> rowColumns =
-        members.values().stream()
+    return !present.isEmpty()
+        && source.children.stream().noneMatch(member -> member.name.matches("(?i)connector|db"))
+        && members.values().stream()
             .filter(member -> member.name.matches("before|after"))
-            .flatMap(row -> listPresentColumns(row).stream())
-            .toList();
-    return source.children.stream().noneMatch(member -> member.name.matches("(?i)connector|db"))
-        && present.containsAll(rowColumns)
-        && (!rowColumns.isEmpty() || 2 * present.size() > listColumns(List.of()).size());
+            .allMatch(row -> present.containsAll(listPresentColumns(row)));
   }
 
-  /** The generated records have no JSON text in strings, which {@code EnvelopeTest} covers. */
+  /**
+   * The generated records have no JSON text in strings and no envelope of a cloud service, which
+   * {@code EnvelopeTest} covers.
+   */
   private static boolean isWrapper(Node record, Node member) {
     Set<Column> present = listPresentColumns(record);
-    boolean hasSignature =
-        record.children.stream()
-            .anyMatch(other -> other.name.matches("(?i)specversion|detail-type|after"));
-    boolean isCommon =
-        member.name.matches(
-            "(?i)after|batch|before|body|data(_base64)?|detail|(event|message|record)s?|payload|properties|value");
     return findColumns(List.of(), member.name).isEmpty()
+        && (present.isEmpty()
+            || member.name.matches("(?i)data|payload|records")
+            || (member.name.matches("(?i)before|after")
+                && record.children.stream().anyMatch(other -> other.name.matches("(?i)op"))))
         && listDescendants(member, 16)
-            .map(JacksonReader::listPresentColumns)
-            .anyMatch(
-                nested -> {
-                  long missingCount =
-                      nested.stream().filter(column -> !present.contains(column)).count();
-                  return missingCount
-                      > (isCommon && (hasSignature || nested.size() >= present.size())
-                          ? 0
-                          : present.size());
-                });
+            .anyMatch(nested -> !present.containsAll(listPresentColumns(nested)));
   }
 
   private static Stream<Node> listDescendants(Node node, int depth) {
