@@ -123,7 +123,7 @@ public final class TaskExecutor {
       ExpressionCompiler compiler = columnReaderByView[index].compiler;
       views[index] =
           view.unnest().isPresent()
-              ? new UnnestAggregator(view, compiler, textByRow, maxRowCount)
+              ? new UnnestAggregator(view, compiler, textByRow.length, maxRowCount)
               : new ViewAggregator(view, compiler, vectorCapacity);
     }
     literalBytes = arena.getSize();

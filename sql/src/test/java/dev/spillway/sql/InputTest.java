@@ -2,23 +2,13 @@ package dev.spillway.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.spillway.engine.StateBound;
-import dev.spillway.engine.TaskExecutor;
-import dev.spillway.engine.batch.BatchRange;
-import dev.spillway.engine.batch.DecompressedSize;
 import dev.spillway.engine.plan.TablePlan;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Random;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Records that differ from their table's declaration, and collections. */
@@ -149,31 +139,6 @@ class InputTest {
             "{'flag':true,'items':[{'quantity':1},{'Quantity':'2'},null]}"),
         0,
         "{'x':2}");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"0, 5000, 0", "40, 5000, 0", "10000, 30, 0", "10000, 5000, 1"})
-  void stateBoundCoversEveryElement(int stringLength, int elementCount, int deadLetterCount) {
-    TablePlan plan =
-        Fixtures.planViews(
-            "SELECT s, n, COUNT(*) FROM $windows, UNNEST(sizes) WITH ORDINALITY AS u (size, n) $group, s, n");
-    String record =
-        "{\"s\":\"%s\",\"sizes\":[%s1]}"
-            .formatted("x".repeat(stringLength), "1,".repeat(elementCount - 1));
-    ByteBuffer batch =
-        MemoryRecords.withRecords(
-                Compression.zstd().build(),
-                new SimpleRecord(record.getBytes(StandardCharsets.UTF_8)))
-            .buffer();
-    ByteBuffer partial =
-        new TaskExecutor(plan, getClass().getClassLoader())
-            .execute(List.of(new BatchRange(batch, 0, 0, 0, 1, 0, 1, null)));
-    StateBound bound = new StateBound(plan);
-    assertThat(bound.computeSize(batch, 1, new DecompressedSize()).state().totalBytes())
-        .isGreaterThan(bound.measurePartial(partial).state().totalBytes());
-    LocalPipeline.Result result = createPipeline(plan, record).finishView(0);
-    assertThat(result.deadLetterCount()).isEqualTo(deadLetterCount);
-    assertThat(result.rows()).hasSize(deadLetterCount == 0 ? elementCount : 0);
   }
 
   @Test

@@ -16,6 +16,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Records with many elements, whose rows also read the rest of the record. */
@@ -73,6 +74,37 @@ class LargeUnnestTest {
             .formatted("X".repeat(2_000_000), joinElements(100_000, _ -> "1"));
 
     assertThat(executeRecord(query, record).getWorkNumber()).isBetween(10_000L, 50_000L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"300, 80", "2000, 5000", "65536, 1024"})
+  void longKeyMayRepeatInEachRow(int keyLength, int elementCount) {
+    assertThat(countRowsByKey(keyLength, elementCount).finishView(0).rows())
+        .containsExactly("{\"x\":" + (elementCount + 1) + "}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"65536, 1025, more than 64 MiB", "0, 4194305, the limit is 4194304"})
+  void recordAboveALimitCountsNoElement(int keyLength, int elementCount, String expectedReason) {
+    LocalPipeline pipeline = countRowsByKey(keyLength, elementCount);
+
+    assertThat(pipeline.finishView(0).rows()).containsExactly("{\"x\":1}");
+    assertThat(pipeline.finishDeadLetters().rows().stream().map(row -> row.substring(0, 500)))
+        .singleElement()
+        .asString()
+        .contains(expectedReason);
+  }
+
+  /**
+   * Sends a record with {@code elementCount} elements, and one with one element and the same key.
+   */
+  private static LocalPipeline countRowsByKey(int keyLength, int elementCount) {
+    String prefix = "{\"s\": \"" + "x".repeat(keyLength) + "\", \"sizes\": [";
+    return new LocalPipeline(
+        Fixtures.planViews("SELECT COUNT(*) AS x FROM $windows, UNNEST(sizes) AS size $group, s"),
+        LocalPipeline.encode(
+            List.of(prefix + "1,".repeat(elementCount - 1) + "1]}", prefix + "1]}")),
+        0);
   }
 
   /** Each label occurs twice, the second time with an escaped name. */

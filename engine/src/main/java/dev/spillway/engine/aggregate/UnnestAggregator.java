@@ -6,7 +6,6 @@ import dev.spillway.engine.expression.RecordScope;
 import dev.spillway.engine.json.CollectionCursor;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
-import dev.spillway.engine.plan.LengthBound;
 import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.plan.Unnest;
 import dev.spillway.engine.plan.ViewDefinition;
@@ -28,6 +27,12 @@ import java.util.Set;
  * for that, they are evaluated twice: first only to find a failure.
  */
 public final class UnnestAggregator implements RecordAggregator {
+  /** An event of 8 MiB, the limit over HTTP, has fewer elements. */
+  private static final int MAX_ELEMENT_COUNT = 1 << 22;
+
+  /** Bounds the strings that all rows of one record pass to group keys, MIN and MAX. */
+  private static final long MAX_STORED_MEBIBYTES = 64;
+
   /** Bounds the bytes of record columns that the rows of a vector repeat, and may each copy. */
   private static final int MAX_REPEATED_BYTES = 1 << 20;
 
@@ -39,7 +44,6 @@ public final class UnnestAggregator implements RecordAggregator {
 
   private final Unnest unnest;
   private final ByteArena arena;
-  private final long[] textByRecord;
   private final int capacity;
   private final CollectionCursor cursor;
   private final ExpressionCompiler recordCompiler;
@@ -47,8 +51,7 @@ public final class UnnestAggregator implements RecordAggregator {
   private final Evaluator collection;
   private final Selection records;
   private final RowFailures recordFailures;
-  private final LengthBound storedStrings;
-  private final long[] allowedBytesByRecord;
+  private final long[] storedBytesByRecord;
 
   /** The text columns of the record that its rows read. */
   private final Set<ValueVector> repeatedTexts = new HashSet<>();
@@ -69,23 +72,21 @@ public final class UnnestAggregator implements RecordAggregator {
   private int retainedBytes;
 
   /**
-   * @param textByRecord holds the slice of each record's text
+   * @param recordCapacity the most records of a vector
    * @param capacity the most rows of a vector, and at most that of {@code recordCompiler}
    */
   public UnnestAggregator(
-      ViewDefinition view, ExpressionCompiler recordCompiler, long[] textByRecord, int capacity) {
+      ViewDefinition view, ExpressionCompiler recordCompiler, int recordCapacity, int capacity) {
     unnest = view.unnest().orElseThrow();
     this.recordCompiler = recordCompiler;
-    this.textByRecord = textByRecord;
     this.capacity = capacity;
     recordFilter = recordCompiler.compileCondition(unnest.recordFilter());
     collection = recordCompiler.compile(unnest.collection());
     arena = collection.getResult().arena;
     cursor = new CollectionCursor(arena);
-    records = new Selection(textByRecord.length);
-    recordFailures = new RowFailures(textByRecord.length);
-    storedStrings = LengthBound.sum(view.listStoredExpressions());
-    allowedBytesByRecord = new long[textByRecord.length];
+    records = new Selection(recordCapacity);
+    recordFailures = new RowFailures(recordCapacity);
+    storedBytesByRecord = new long[recordCapacity];
     values = new ValueVector(unnest.collection().type().getElementType(), arena, capacity);
     keys = new ValueVector(DataType.STRING, arena, capacity);
     ordinals = new ValueVector(DataType.INT, arena, capacity);
@@ -142,17 +143,20 @@ public final class UnnestAggregator implements RecordAggregator {
 
   private void addRecord(int record, Runnable addRows) {
     int elementCount = countElements(record);
+    if (elementCount > MAX_ELEMENT_COUNT) {
+      recordFailures.add(
+          record,
+          "UNNEST: the collection has "
+              + elementCount
+              + " elements; the limit is "
+              + MAX_ELEMENT_COUNT);
+      return;
+    }
     int maxRowCount = getMaxRowCount(record);
     if (rowCount + Math.max(1, elementCount) > maxRowCount) {
       flushRows(addRows);
     }
-    long allowedBytes =
-        (long)
-            (storedStrings.constantBytes() * Math.max(1, elementCount)
-                + Unnest.MAX_STRING_COPIES
-                    * storedStrings.getMaxFactor()
-                    * ByteArena.getLength(textByRecord[record]));
-    allowedBytesByRecord[record] = allowedBytes;
+    storedBytesByRecord[record] = 0;
     if (elementCount == 0) {
       if (unnest.isOuter()) {
         appendRow(record, NO_ELEMENT, 0);
@@ -164,7 +168,7 @@ public final class UnnestAggregator implements RecordAggregator {
       appendElements(record, maxRowCount, () -> {});
       flushRows(() -> {});
       if (recordFailures.getReason(record) == null) {
-        allowedBytesByRecord[record] = allowedBytes;
+        storedBytesByRecord[record] = 0;
         appendElements(record, maxRowCount, addRows);
         flushRows(addRows);
       }
@@ -240,15 +244,15 @@ public final class UnnestAggregator implements RecordAggregator {
     for (int row = 0; row < rowCount; row++) {
       int record = recordByRow[row];
       String reason = rowFailures.getReason(row);
-      allowedBytesByRecord[record] -= storedBytesByRow[row];
+      storedBytesByRecord[record] += storedBytesByRow[row];
       if (reason != null) {
         recordFailures.add(record, reason);
-      } else if (allowedBytesByRecord[record] < 0) {
+      } else if (storedBytesByRecord[record] > MAX_STORED_MEBIBYTES << 20) {
         recordFailures.add(
             record,
             "UNNEST: the keys, MIN and MAX of the record's rows have more than "
-                + Unnest.MAX_STRING_COPIES
-                + " times its bytes");
+                + MAX_STORED_MEBIBYTES
+                + " MiB of strings");
       }
     }
     for (int row = 0; row < rowCount && !recordFailures.isEmpty(); row++) {

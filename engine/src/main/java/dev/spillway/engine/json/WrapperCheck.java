@@ -31,17 +31,23 @@ final class WrapperCheck {
   private static final List<String> DEBEZIUM_BODY_NAMES = List.of("after", "before");
 
   /**
-   * The bodies of Kafka Connect, Debezium, CloudEvents, EventBridge, SNS and SQS, by the member that
-   * identifies the envelope. All names are in lower case.
+   * The bodies of Kafka Connect, Debezium, CloudEvents, EventBridge, SNS and SQS, by the member
+   * that identifies the envelope. All names are in lower case.
    */
   private static final Map<String, List<String>> BODY_NAMES_BY_SIGNATURE =
       Map.of(
-          Envelope.SCHEMA_NAME, List.of("payload"),
-          Envelope.OPERATION_NAME, DEBEZIUM_BODY_NAMES,
-          "specversion", List.of("data", "data_base64"),
-          "detail-type", List.of("detail"),
-          "topicarn", List.of("message"),
-          "receipthandle", List.of("body"));
+          Envelope.SCHEMA_NAME,
+          List.of("payload"),
+          Envelope.OPERATION_NAME,
+          DEBEZIUM_BODY_NAMES,
+          "specversion",
+          List.of("data", "data_base64"),
+          "detail-type",
+          List.of("detail"),
+          "topicarn",
+          List.of("message"),
+          "receipthandle",
+          List.of("body"));
 
   private static final Set<String> ENVELOPE_BODY_NAMES = listEnvelopeBodyNames();
 
@@ -95,7 +101,9 @@ final class WrapperCheck {
         if (isEnvelopeBody && isAmbiguousColumn(name)) {
           checkAmbiguousColumn(name, cursor.getValue());
         }
-      } else if (presentColumns.isEmpty() || isEnvelopeBody || GENERIC_BODY_NAMES.contains(foldedName)) {
+      } else if (presentColumns.isEmpty()
+          || isEnvelopeBody
+          || GENERIC_BODY_NAMES.contains(foldedName)) {
         String path = findMissingColumn(cursor.getValue(), 1);
         if (path != null) {
           throw createException(name, cursor.getValue(), path);
