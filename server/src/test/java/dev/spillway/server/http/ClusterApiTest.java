@@ -26,7 +26,7 @@ class ClusterApiTest extends EndpointFixture {
         .isEqualTo(
             JSON.readTree(
                 """
-                {"window_end": "1970-01-01T00:00:01.000Z", "stage_end_ms": {"merge": 7},
+                {"window_end": "1970-01-01T00:00:01Z", "stage_end_ms": {"merge": 7},
                  "critical_paths": {"sales": [{"stage": "merge", "node": 0, "ms": 7}]}}
                 """));
     assertError(sendGet("/v1/timeline?limit=0"), 400, "invalid_request", "limit");
