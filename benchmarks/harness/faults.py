@@ -6,7 +6,9 @@ import os
 import random
 import signal
 import sys
+import threading
 import time
+from collections import Counter
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -27,6 +29,9 @@ HELP = """at the first window end after SECOND of the run; repeatable, or separa
 FAULT is stall:NODE[:SECONDS] (default: 5), half-cpu:NODE[:SECONDS] (default: 15), kill:NODE,
 terminate:NODE, kill-workers[:SHARE], kill-nodes or rolling-restart. NODE is leader, follower or an
 index; each fault picks another follower"""
+
+_pause_lock = threading.Lock()
+_pause_counts = Counter()
 
 
 @dataclass(frozen=True)
@@ -100,11 +105,11 @@ class _Injection:
             return
         sleep_until(self.epoch_seconds)
         if self.fault.kind == "stall":
-            _pause(pids, self.fault.value)
+            pause_processes(pids, self.fault.value)
         elif self.fault.kind == "half-cpu":
             for period in range(round(self.fault.value / CPU_PERIOD_SECONDS)):
                 sleep_until(self.epoch_seconds + period * CPU_PERIOD_SECONDS)
-                _pause(pids, CPU_PERIOD_SECONDS / 2)
+                pause_processes(pids, CPU_PERIOD_SECONDS / 2)
         else:
             _send_signal(pids, signal.SIGTERM if self.fault.kind == "terminate" else signal.SIGKILL)
 
@@ -146,12 +151,17 @@ class _Injection:
         print(f"the rolling restart took {time.time() - self.epoch_seconds:.0f} s", file=sys.stderr)
 
 
-def _pause(pids, seconds):
-    try:
+def pause_processes(pids, seconds):
+    """Stops the processes for `seconds`. One with overlapping pauses continues after the last."""
+    with _pause_lock:
+        _pause_counts.update(pids)
         _send_signal(pids, signal.SIGSTOP)
+    try:
         time.sleep(seconds)
     finally:
-        _send_signal(pids, signal.SIGCONT)
+        with _pause_lock:
+            _pause_counts.subtract(pids)
+            _send_signal([pid for pid in pids if _pause_counts[pid] == 0], signal.SIGCONT)
 
 
 def _send_signal(pids, number):

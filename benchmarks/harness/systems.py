@@ -129,7 +129,7 @@ class SpillwayCluster:
     def measure_cpu_seconds(self, table):
         """Returns the CPU time so far by role. A killed node's executors keep their last value."""
         total = table.sum_tree_seconds(self._process.pid)
-        workers = sum(map(table.sum_tree_seconds, self._read_pids("launcher/pid")))
+        workers = sum(map(table.sum_tree_seconds, self.list_launcher_pids()))
         executors = {
             pid: table.sum_tree_seconds(pid) - table.get_own_seconds(pid)
             for pid in self._read_pids("node-*/pid")
@@ -150,6 +150,9 @@ class SpillwayCluster:
 
     def list_node_pids(self, index):
         return self._read_pids(f"node-{index}/pid")
+
+    def list_launcher_pids(self):
+        return self._read_pids("launcher/pid")
 
     def list_worker_pids(self):
         return ProcessTable().find_children(read_pid(self.directory / "data/launcher/pid"))

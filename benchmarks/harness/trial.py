@@ -44,7 +44,7 @@ class Trial:
     burst_cores: dict
     peak_resident_bytes: int
     fault_table: str = ""
-    start_delay_line: str = ""
+    condition_lines: tuple = ()
 
     def is_exact(self):
         return self.report["check"]["exact"]
@@ -60,8 +60,7 @@ class Trial:
         if self.cpu_cost:
             roles = ", ".join(f"{role} {cost:.2f}" for role, cost in self.cpu_cost.items())
             lines.append(f"CPU-seconds per million events: {roles} (load {self.load_cpu_cost:.2f})")
-        if self.start_delay_line:
-            lines.append(self.start_delay_line)
+        lines += self.condition_lines
         if self.fault_table:
             lines += ["", self.fault_table]
         return "\n".join([*lines, self.format_summary()])
