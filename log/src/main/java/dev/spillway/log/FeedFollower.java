@@ -35,11 +35,11 @@ final class FeedFollower {
   private final ChunkReplicator replicator;
   private final List<LogListener> listeners = new CopyOnWriteArrayList<>();
   private final CompletableFuture<Void> removal = new CompletableFuture<>();
+  private final ClusterTimeEstimate clusterTime = new ClusterTimeEstimate();
   private SequencerState state = new SequencerState();
   private Membership membership = Membership.EMPTY;
   private List<Integer> voterIds = List.of();
   private boolean areVotersSettled;
-  private long clockOffsetMillis;
   private int feedTerm;
   private boolean hasRegistered;
   private volatile int incarnation;
@@ -84,7 +84,7 @@ final class FeedFollower {
 
   long getClusterTimeMillis() {
     return Math.max(
-        state.getTimeMillis(), environment.clock().getMonotonicMillis() + clockOffsetMillis);
+        state.getTimeMillis(), clusterTime.getTimeMillis(environment.clock().getMonotonicMillis()));
   }
 
   CompletableFuture<Void> getRemoval() {
@@ -148,7 +148,7 @@ final class FeedFollower {
   }
 
   private void finishUpdate() {
-    clockOffsetMillis = state.getTimeMillis() - environment.clock().getMonotonicMillis();
+    clusterTime.recordEntry(state.getTimeMillis(), environment.clock().getMonotonicMillis());
     appender.recordEntryTime(state.getTimeMillis());
     checkClusterId();
     if (state.getMembership().getEpoch() != membership.getEpoch()) {

@@ -206,7 +206,7 @@ public final class ReplicatedLog {
     return follower.getVoterIds();
   }
 
-  /** Estimates the sequencer's present time. It is low by the time that a commit takes. */
+  /** Estimates the sequencer's present time. It is low by the time of the fastest commit. */
   public long getClusterTimeMillis() {
     return follower.getClusterTimeMillis();
   }
