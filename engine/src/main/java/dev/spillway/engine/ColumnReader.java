@@ -1,5 +1,6 @@
 package dev.spillway.engine;
 
+import dev.spillway.engine.plan.EpochUnit;
 import dev.spillway.engine.expression.ExpressionCompiler;
 import dev.spillway.engine.json.JsonDecoder;
 import dev.spillway.engine.plan.Column;
@@ -24,6 +25,7 @@ final class ColumnReader {
   /** {@code createCompiler} receives the function that binds the compiler's inputs. */
   ColumnReader(
       List<Column> columns,
+      EpochUnit epochUnit,
       JsonDecoder decoder,
       ValueVector arrivalTimes,
       Function<Function<Expression, ValueVector>, ExpressionCompiler> createCompiler) {
@@ -36,7 +38,7 @@ final class ColumnReader {
         createCompiler.apply(
             reference -> {
               if (reference instanceof Expression.ColumnReference column) {
-                return decoder.bindColumn(columns.get(column.index()), capacity);
+                return decoder.bindColumn(columns.get(column.index()), capacity, epochUnit);
               }
               if (reference != Expression.Variable.ARRIVAL_TIME) {
                 throw new IllegalArgumentException(

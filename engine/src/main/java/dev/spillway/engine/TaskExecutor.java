@@ -1,5 +1,6 @@
 package dev.spillway.engine;
 
+import dev.spillway.engine.plan.EpochUnit;
 import dev.spillway.engine.aggregate.GroupTables;
 import dev.spillway.engine.aggregate.RecordAggregator;
 import dev.spillway.engine.aggregate.UnnestAggregator;
@@ -132,18 +133,21 @@ public final class TaskExecutor {
   private Map<Integer, ColumnReader> createColumnReaders(
       UdfLoader udfs, @Nullable Executor compilerThread) {
     List<Column> columns = plan.table().columns();
+    EpochUnit epochUnit = plan.table().epochUnit();
     ColumnReader first =
         new ColumnReader(
             columns,
+ epochUnit,
             new JsonDecoder(arena, compilerThread),
             arrivalTimes,
-            inputs -> new ExpressionCompiler(arena, vectorCapacity, MAX_CACHE_BYTES, udfs, inputs));
+            inputs -> new ExpressionCompiler(arena, vectorCapacity, MAX_CACHE_BYTES, epochUnit, udfs, inputs));
     Map<Integer, ColumnReader> readers = new LinkedHashMap<>(Map.of(columns.size(), first));
     for (EarlierColumns earlier : plan.earlierColumns()) {
       readers.put(
           earlier.columnCount(),
           new ColumnReader(
               columns.subList(0, earlier.columnCount()),
+ epochUnit,
               new JsonDecoder(arena, compilerThread),
               arrivalTimes,
               inputs -> first.compiler.createSibling(vectorCapacity, inputs, null)));

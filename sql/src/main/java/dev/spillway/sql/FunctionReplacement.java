@@ -32,13 +32,7 @@ record FunctionReplacement(FunctionDefinition function, UserFunctions.Signature 
         table.computedColumns().stream()
             .map(column -> new NamedExpression(column.name(), replaceCalls(column.expression())))
             .toList();
-    return new TableDefinition(
-        table.id(),
-        table.name(),
-        table.sql(),
-        table.atLeastOnce(),
-        table.columns(),
-        computedColumns);
+    return table.withComputedColumns(computedColumns);
   }
 
   ViewDefinition applyTo(ViewDefinition view) {

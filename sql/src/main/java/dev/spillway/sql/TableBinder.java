@@ -1,5 +1,8 @@
 package dev.spillway.sql;
 
+import dev.spillway.engine.plan.EpochUnit;
+import java.util.Arrays;
+import java.util.TreeSet;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.DataType;
@@ -37,13 +40,15 @@ final class TableBinder {
   static final int MAX_ROW_DEPTH = 16;
 
   private static final Map<String, List<String>> OPTION_VALUES =
-      Map.of("format", List.of("json"), "delivery", List.of("exactly-once", "at-least-once"));
+      Map.of("format", List.of("json"), "delivery", List.of("exactly-once", "at-least-once"), EpochUnit.OPTION_NAME, Arrays.stream(EpochUnit.values()).map(unit -> unit.name().toLowerCase(Locale.ROOT)).toList());
 
   private final Catalog catalog;
   private final UserFunctions userFunctions;
   private final List<Column> columns = new ArrayList<>();
   private final List<NamedExpression> computedColumns = new ArrayList<>();
   private final Set<List<String>> declaredPaths = new HashSet<>();
+  private boolean isAtLeastOnce;
+  private EpochUnit epochUnit = EpochUnit.AUTO;
 
   TableBinder(Catalog catalog, UserFunctions userFunctions) {
     this.catalog = catalog;
@@ -53,9 +58,9 @@ final class TableBinder {
   TableDefinition bindTable(String name, String sql, SqlCreateTable statement) {
     checkClauses(statement);
     bindColumns(name, statement, statement.getColumnList());
-    boolean isAtLeastOnce = "at-least-once".equals(bindOptions(statement).get("delivery"));
+    applyOptions(statement);
     return new TableDefinition(
-        catalog.nextId(), name, sql, isAtLeastOnce, columns, computedColumns);
+        catalog.nextId(), name, sql, isAtLeastOnce, epochUnit, columns, computedColumns);
   }
 
   /** Existing columns keep their indexes, so the views of {@code table} stay valid. */
@@ -65,17 +70,15 @@ final class TableBinder {
     computedColumns.addAll(table.computedColumns());
     columns.forEach(column -> declaredPaths.add(column.path()));
     computedColumns.forEach(column -> declaredPaths.add(List.of(column.name())));
-    boolean isAtLeastOnce = table.atLeastOnce();
+    isAtLeastOnce = table.atLeastOnce();
+    epochUnit = table.epochUnit();
     switch (statement) {
       case SqlAlterTableAdd add -> {
         List<SqlTableColumn> declarations = listAddedColumns(add);
         declarations.removeIf(declaration -> isIdempotent && hasColumn(table, declaration));
         bindColumns(table.name(), add, declarations);
       }
-      case SqlAlterTableOptions set when set.getPartitionSpec() == null -> {
-        String delivery = bindOptions(set).get("delivery");
-        isAtLeastOnce = delivery == null ? isAtLeastOnce : delivery.equals("at-least-once");
-      }
+      case SqlAlterTableOptions set when set.getPartitionSpec() == null -> applyOptions(set);
       default ->
           throw new SqlException(
               statement,
@@ -87,6 +90,7 @@ final class TableBinder {
         table.name(),
         table.sql() + ";\n" + sql,
         isAtLeastOnce,
+        epochUnit,
         columns,
         computedColumns);
   }
@@ -242,6 +246,18 @@ final class TableBinder {
     return path;
   }
 
+  private void applyOptions(SqlCall statement) {
+    Map<String, String> options = bindOptions(statement);
+    String delivery = options.get("delivery");
+    if (delivery != null) {
+      isAtLeastOnce = delivery.equals("at-least-once");
+    }
+    String unitName = options.get(EpochUnit.OPTION_NAME);
+    if (unitName != null) {
+      epochUnit = EpochUnit.valueOf(unitName.toUpperCase(Locale.ROOT));
+    }
+  }
+
   private static Map<String, String> bindOptions(SqlCall statement) {
     Map<String, String> options = new HashMap<>();
     // The statement's own accessor returns a map, without the positions that errors need.
@@ -261,7 +277,7 @@ final class TableBinder {
     List<String> allowedValues = OPTION_VALUES.get(key);
     if (allowedValues == null) {
       throw new SqlException(
-          option.getKey(), "unknown option '" + key + "'; the options are 'format' and 'delivery'");
+          option.getKey(), "unknown option '" + key + "'; the options are " + new TreeSet<>(OPTION_VALUES.keySet()));
     }
     if (!allowedValues.contains(value)) {
       throw new SqlException(

@@ -133,7 +133,7 @@ final class RandomEvents {
             "uuuu-DDD'T'HH:mm:ss.SSSXXX");
     int variant = random.nextInt(8);
     String json =
-        variant == 7 && time.getEpochSecond() >= 100_000_000
+        variant == 7 && time.getEpochSecond() >= 946_684_800
             ? String.valueOf(time.toEpochMilli() * (random.nextBoolean() ? 1 : 1000))
             : "\""
                 + (variant < patterns.size()

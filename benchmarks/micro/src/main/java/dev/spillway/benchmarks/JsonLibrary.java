@@ -1,5 +1,6 @@
 package dev.spillway.benchmarks;
 
+import dev.spillway.engine.plan.EpochUnit;
 import com.alibaba.fastjson2.JSONReader;
 import com.alibaba.fastjson2.util.Fnv;
 import com.fasterxml.jackson.core.JsonFactory;
@@ -144,7 +145,7 @@ public enum JsonLibrary {
     }
 
     private static ValueVector bindColumn(JsonDecoder decoder, String name, DataType type) {
-      return decoder.bindColumn(new Column(List.of(name), type), 1);
+      return decoder.bindColumn(new Column(List.of(name), type), 1, EpochUnit.AUTO);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.spillway.engine.expression;
 
+import dev.spillway.engine.plan.EpochUnit;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.LengthBound;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class ExpressionCompiler {
   private final ByteArena arena;
   private final int capacity;
+  private final EpochUnit epochUnit;
   private final UdfLoader udfs;
   private final EvaluationProgress progress;
   private final @Nullable RecordScope recordScope;
@@ -40,18 +42,20 @@ public final class ExpressionCompiler {
    * Creates a compiler for batches of up to {@code capacity} rows.
    *
    * @param maxCacheBytes bounds the cached results of all patterns, with those of the siblings
+   * @param epochUnit the unit of the times that are numbers in an ARRAY or a MAP
    * @param inputs returns the vector of a reference or a variable
    */
   public ExpressionCompiler(
       ByteArena arena,
       int capacity,
       int maxCacheBytes,
+      EpochUnit epochUnit,
       UdfLoader udfs,
       Function<Expression, ValueVector> inputs) {
     this(
         arena,
         capacity,
-        udfs,
+ epochUnit,       udfs,
         inputs,
         new EvaluationProgress(),
         new PatternMemory(maxCacheBytes),
@@ -61,7 +65,7 @@ public final class ExpressionCompiler {
   private ExpressionCompiler(
       ByteArena arena,
       int capacity,
-      UdfLoader udfs,
+ EpochUnit epochUnit,     UdfLoader udfs,
       Function<Expression, ValueVector> inputs,
       EvaluationProgress progress,
       PatternMemory patternMemory,
@@ -71,6 +75,7 @@ public final class ExpressionCompiler {
     this.progress = progress;
     this.arena = arena;
     this.capacity = capacity;
+    this.epochUnit = epochUnit;
     this.udfs = udfs;
     this.inputs = inputs;
   }
@@ -94,7 +99,7 @@ public final class ExpressionCompiler {
       Function<Expression, ValueVector> rowInputs,
       @Nullable RecordScope rowScope) {
     return new ExpressionCompiler(
-        arena, rowCapacity, udfs, rowInputs, progress, patternMemory, rowScope);
+        arena, rowCapacity, epochUnit, udfs, rowInputs, progress, patternMemory, rowScope);
   }
 
   /** Discards cached results. Call it whenever the input vectors change. */
@@ -241,7 +246,7 @@ public final class ExpressionCompiler {
   }
 
   private ValueVector createVector(DataType type) {
-    return new ValueVector(type, arena, capacity);
+    return new ValueVector(type, arena, capacity, epochUnit);
   }
 
   private static final class LeafEvaluator implements Evaluator {

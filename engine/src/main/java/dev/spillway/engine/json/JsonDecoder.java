@@ -1,5 +1,6 @@
 package dev.spillway.engine.json;
 
+import dev.spillway.engine.plan.EpochUnit;
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.TypeKind;
@@ -107,13 +108,13 @@ public final class JsonDecoder {
   }
 
   /** Returns the vector that receives {@code column}. Call it before the first decode. */
-  public ValueVector bindColumn(Column column, int capacity) {
+  public ValueVector bindColumn(Column column, int capacity, EpochUnit epochUnit) {
     List<String> path = column.path();
     JsonMember member = findOrAddMember(path);
     if (member.vector != null) {
       return member.vector;
     }
-    ValueVector vector = new ValueVector(column.type(), arena, capacity);
+    ValueVector vector = new ValueVector(column.type(), arena, capacity, epochUnit);
     member.vector = vector;
     member.type = column.type();
     member.columnName = column.getName();
@@ -124,7 +125,7 @@ public final class JsonDecoder {
       ancestor.descendantVectors[count] = vector;
     }
     if (path.size() > 1) {
-      bindColumn(new Column(path.subList(0, path.size() - 1), DataType.ROW), capacity);
+      bindColumn(new Column(path.subList(0, path.size() - 1), DataType.ROW), capacity, epochUnit);
     }
     return vector;
   }

@@ -19,23 +19,18 @@ final class StringDecoder {
       value = JsonScanner.unescape(vector.arena, start, end);
     }
     if (vector.type.kind() == TypeKind.TIMESTAMP) {
-      value = parseTimestamp(vector.arena, value);
+      value = parseTime(vector, value);
     }
     vector.setRaw(row, value);
     return end + 1;
   }
 
-  /** Nine leading digits are an epoch number, because a date has at most eight. */
-  private static long parseTimestamp(ByteArena arena, long text) {
-    byte[] bytes = arena.getArray();
-    int offset = ByteArena.getOffset(text);
-    int length = ByteArena.getLength(text);
-    boolean isEpochNumber =
-        length > Long.BYTES
-            && JsonScanner.countDigits(Bytes.getWord(bytes, offset)) == Long.BYTES
-            && JsonScanner.countDigits(Bytes.getWord(bytes, offset + Long.BYTES)) > 0;
-    return isEpochNumber
-        ? Timestamps.convertEpochText(arena.getString(text))
-        : Timestamps.parse(bytes, offset, offset + length);
+  private static long parseTime(ValueVector vector, long text) {
+    byte[] bytes = vector.arena.getArray();
+    int start = ByteArena.getOffset(text);
+    int end = start + ByteArena.getLength(text);
+    return EpochNumbers.isQuotedNumber(bytes, start, end, vector.epochUnit)
+        ? EpochNumbers.convertQuotedNumber(vector.arena.getString(text), vector.epochUnit)
+        : Timestamps.parse(bytes, start, end);
   }
 }

@@ -59,7 +59,7 @@ final class ValueDecoder {
     } else if (JsonScanner.isNumberStart(first) && kind == TypeKind.BOOLEAN) {
       vector.setBoolean(row, Booleans.parse(arena.getString(text)));
     } else if (JsonScanner.isNumberStart(first) && kind == TypeKind.TIMESTAMP) {
-      vector.setRaw(row, Timestamps.convertEpochNumber(Decimals.parse(arena.getString(text))));
+      vector.setRaw(row, EpochNumbers.convertNumber(arena.getString(text), vector.epochUnit));
     } else {
       throw new DataException("expected " + vector.type + ", found " + describeValue(first));
     }

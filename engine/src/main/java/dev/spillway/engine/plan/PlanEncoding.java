@@ -5,7 +5,7 @@ import java.util.function.Function;
 
 /** The version of the binary plan format, which catalogs and table plans share. */
 public final class PlanEncoding {
-  public static final int VERSION = 3;
+  public static final int VERSION = 4;
   private static final int MIN_VERSION = 1;
 
   private PlanEncoding() {}

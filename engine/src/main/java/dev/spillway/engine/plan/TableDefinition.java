@@ -11,6 +11,7 @@ import java.util.TreeSet;
  *
  * @param sql the CREATE TABLE statement, and the ALTER TABLE statements since
  * @param atLeastOnce whether producers without idempotence are accepted
+ * @param epochUnit the unit of a number in a column that holds a time
  * @param columns the JSON members, flattened; {@link Expression.ColumnReference} indexes this list
  * @param computedColumns used by the planner only, which inlines them into views
  */
@@ -19,6 +20,7 @@ public record TableDefinition(
     String name,
     String sql,
     boolean atLeastOnce,
+    EpochUnit epochUnit,
     List<Column> columns,
     List<NamedExpression> computedColumns) {
   /** A table that declares one of these reads the envelope itself, not the event in it. */
@@ -30,13 +32,18 @@ public record TableDefinition(
     computedColumns = List.copyOf(computedColumns);
   }
 
+  /** Creates a table that declares no {@code epochUnit}. */
+  public TableDefinition(int id, String name, String sql, boolean atLeastOnce, List<Column> columns, List<NamedExpression> computedColumns) {
+    this(id, name, sql, atLeastOnce, EpochUnit.AUTO, columns, computedColumns);
+  }
+
   /**
    * Returns whether each column of {@code earlier} has the same index here, and reads the same
-   * member.
+   * member in the same way.
    */
   public boolean extendsColumnsOf(TableDefinition earlier) {
     int columnCount = earlier.columns.size();
-    if (columns.size() < columnCount || !columns.subList(0, columnCount).equals(earlier.columns)) {
+    if (epochUnit != earlier.epochUnit || columns.size() < columnCount || !columns.subList(0, columnCount).equals(earlier.columns)) {
       return false;
     }
     Set<String> conflictingNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
@@ -49,12 +56,12 @@ public record TableDefinition(
   }
 
   public TableDefinition withComputedColumns(List<NamedExpression> otherColumns) {
-    return new TableDefinition(id, name, sql, atLeastOnce, columns, otherColumns);
+    return new TableDefinition(id, name, sql, atLeastOnce, epochUnit, columns, otherColumns);
   }
 
   /** Returns a copy with another id and statement. */
   public TableDefinition withIdentity(int otherId, String otherSql) {
-    return new TableDefinition(otherId, name, otherSql, atLeastOnce, columns, computedColumns);
+    return new TableDefinition(otherId, name, otherSql, atLeastOnce, epochUnit, columns, computedColumns);
   }
 
   public void writeTo(WireWriter writer) {
@@ -62,6 +69,7 @@ public record TableDefinition(
     writer.writeString(name);
     writer.writeString(sql);
     writer.writeBoolean(atLeastOnce);
+    writer.writeEnum(epochUnit);
     writer.writeList(columns, Column::writeTo);
     writer.writeList(computedColumns, NamedExpression::writeTo);
   }
@@ -72,6 +80,7 @@ public record TableDefinition(
         reader.readString(),
         reader.readString(),
         reader.readBoolean(),
+        reader.getVersion() > 3 ? reader.readEnum(EpochUnit.values()) : EpochUnit.AUTO,
         reader.readList(Column::readFrom),
         reader.readList(NamedExpression::readFrom));
   }

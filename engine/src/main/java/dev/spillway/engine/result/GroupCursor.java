@@ -1,5 +1,6 @@
 package dev.spillway.engine.result;
 
+import dev.spillway.engine.plan.EpochUnit;
 import dev.spillway.engine.aggregate.GroupTable;
 import dev.spillway.engine.expression.ExpressionCompiler;
 import dev.spillway.engine.plan.DataType;
@@ -65,7 +66,7 @@ final class GroupCursor {
     rowNumbers = createVector(DataType.BIGINT);
     rows = new Selection(capacity);
     int cacheBytes = (int) Math.min(MAX_CACHE_BYTES, CACHE_BYTES_PER_GROUP * table.getGroupCount());
-    compiler = new ExpressionCompiler(arena, capacity, cacheBytes, NO_UDFS, this::getInput);
+    compiler = new ExpressionCompiler(arena, capacity, cacheBytes, EpochUnit.AUTO, NO_UDFS, this::getInput);
   }
 
   /**

@@ -6,7 +6,7 @@ import java.time.DateTimeException;
 import java.time.LocalDate;
 
 /**
- * Converts text and epoch numbers to epoch milliseconds. A missing offset means UTC, and digits
+ * Converts text to epoch milliseconds. A missing offset means UTC, and digits
  * below a millisecond are dropped. {@code yyyy-MM-dd[(T| )HH:mm:ss[.fraction][Z|(+|-)HH[:]mm]]} is
  * parsed without allocation, and any other text by {@link TimestampGrammar}.
  */
@@ -25,52 +25,6 @@ public final class Timestamps {
 
   public static boolean hasFourDigitYear(long epochMillis) {
     return epochMillis >= YEAR_0_MILLIS && epochMillis < YEAR_10000_MILLIS;
-  }
-
-  /**
-   * Converts seconds, milliseconds, microseconds or nanoseconds since the epoch. For times from
-   * 1973 to 2286, the number of integer digits identifies the unit.
-   */
-  public static long convertEpochNumber(BigDecimal number) {
-    long digitCount = (long) number.precision() - number.scale();
-    if (number.signum() == 0) {
-      return 0;
-    }
-    if (number.signum() < 0
-        || digitCount < 9
-        || digitCount > 19
-        || digitCount % 3 == 2
-        || isEndOfYear9999(number, (int) digitCount)) {
-      throw new DataException(
-          "the unit of the epoch number "
-              + number
-              + " is ambiguous; declare a BIGINT column and convert it with TO_TIMESTAMP_LTZ");
-    }
-    return number.movePointLeft(3 * ((int) digitCount / 3 - 4)).longValue();
-  }
-
-  /**
-   * Databases write 9999-12-31, in any zone, for "no end". By its length, that number would be in
-   * the next smaller unit, and in January 1978.
-   */
-  private static boolean isEndOfYear9999(BigDecimal number, int digitCount) {
-    if (digitCount % 3 != 0 || digitCount < 12) {
-      return false;
-    }
-    long millis = number.movePointLeft(digitCount - 15).longValue();
-    return millis >= YEAR_10000_MILLIS - 2 * DAY_MILLIS && millis < YEAR_10000_MILLIS + DAY_MILLIS;
-  }
-
-  /** As {@link #convertEpochNumber}, but refuses text that is also a compact date and hour. */
-  public static long convertEpochText(String text) {
-    if (text.startsWith("20")
-        && text.matches(
-            "20[0-4]\\d(0[1-9]|1[0-2])(0[1-9]|[12]\\d|3[01])([01]\\d|2[0-3])([0-5]\\d)?")) {
-      throw new DataException(
-          "'%s' may be a date or an epoch number; write the timestamp as %sT%s, or the number without quotes"
-              .formatted(text, text.substring(0, 8), text.substring(8)));
-    }
-    return convertEpochNumber(Decimals.parse(text));
   }
 
   /** Returns the epoch milliseconds of the text from {@code start} to {@code end}. */

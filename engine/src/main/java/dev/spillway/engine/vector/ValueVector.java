@@ -1,5 +1,6 @@
 package dev.spillway.engine.vector;
 
+import dev.spillway.engine.plan.EpochUnit;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.TypeKind;
 import java.math.BigDecimal;
@@ -29,6 +30,10 @@ public final class ValueVector {
 
   public final DataType type;
   public final ByteArena arena;
+
+  /** The unit of a JSON number that is decoded into this vector as a time. */
+  public final EpochUnit epochUnit;
+
   public final long[] values;
   public final byte[] states;
 
@@ -37,6 +42,11 @@ public final class ValueVector {
   private String[] failures = new String[0];
 
   public ValueVector(DataType type, ByteArena arena, int capacity) {
+    this(type, arena, capacity, EpochUnit.AUTO);
+  }
+
+  public ValueVector(DataType type, ByteArena arena, int capacity, EpochUnit epochUnit) {
+    this.epochUnit = epochUnit;
     this.type = type;
     this.arena = arena;
     values = new long[capacity];

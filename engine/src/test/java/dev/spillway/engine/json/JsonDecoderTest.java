@@ -1,5 +1,6 @@
 package dev.spillway.engine.json;
 
+import dev.spillway.engine.plan.EpochUnit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -335,7 +336,7 @@ class JsonDecoderTest {
   private static ValueVector decodeValue(String text, DataType type) {
     ByteArena arena = new ByteArena(0);
     JsonDecoder decoder = new JsonDecoder(arena, (Executor) null);
-    ValueVector vector = decoder.bindColumn(new Column(List.of("v"), type), 1);
+    ValueVector vector = decoder.bindColumn(new Column(List.of("v"), type), 1, EpochUnit.AUTO);
     arena.append(text.getBytes(UTF_8));
     decoder.decode(arena.getSliceFrom(0), 0);
     if (vector.states[0] == ValueVector.FAILED) {

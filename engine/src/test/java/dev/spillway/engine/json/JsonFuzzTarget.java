@@ -1,5 +1,6 @@
 package dev.spillway.engine.json;
 
+import dev.spillway.engine.plan.EpochUnit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.spillway.engine.plan.Column;
@@ -43,7 +44,7 @@ public final class JsonFuzzTarget {
   private final ShapeSelector shapes = new ShapeSelector(SAMPLE_INTERVAL, Runnable::run);
   private final JsonDecoder decoder = new JsonDecoder(arena, shapes);
   private final List<ValueVector> vectors =
-      COLUMNS.stream().map(column -> decoder.bindColumn(column, 1)).toList();
+      COLUMNS.stream().map(column -> decoder.bindColumn(column, 1, EpochUnit.AUTO)).toList();
 
   /**
    * Each line is a record for one decoder, so that the fuzzer also drives its predictions. The
