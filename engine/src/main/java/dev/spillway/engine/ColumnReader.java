@@ -1,9 +1,9 @@
 package dev.spillway.engine;
 
-import dev.spillway.engine.plan.EpochUnit;
 import dev.spillway.engine.expression.ExpressionCompiler;
 import dev.spillway.engine.json.JsonDecoder;
 import dev.spillway.engine.plan.Column;
+import dev.spillway.engine.plan.EpochUnit;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.vector.DataException;
 import dev.spillway.engine.vector.Selection;

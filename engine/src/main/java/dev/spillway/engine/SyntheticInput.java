@@ -129,7 +129,8 @@ public final class SyntheticInput {
       case BIGINT -> appendNumber(13, 0);
       case DOUBLE -> appendNumber(8, 3);
       case DECIMAL -> appendNumber(Math.min(type.precision(), 7), type.scale());
-      case TIMESTAMP -> JsonOutput.appendTimestamp(event, ARRIVAL_MILLIS - random.nextInt(10_000));
+      case TIMESTAMP, DATE ->
+          JsonOutput.appendTimestamp(event, ARRIVAL_MILLIS - random.nextInt(10_000));
       case STRING -> {
         List<String> literals = literalsByColumn.getOrDefault(index, List.of());
         if (!literals.isEmpty() && random.nextInt(8) > 0) {

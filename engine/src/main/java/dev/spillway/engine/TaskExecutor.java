@@ -1,6 +1,5 @@
 package dev.spillway.engine;
 
-import dev.spillway.engine.plan.EpochUnit;
 import dev.spillway.engine.aggregate.GroupTables;
 import dev.spillway.engine.aggregate.RecordAggregator;
 import dev.spillway.engine.aggregate.UnnestAggregator;
@@ -13,6 +12,7 @@ import dev.spillway.engine.json.JsonDecoder;
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.EarlierColumns;
+import dev.spillway.engine.plan.EpochUnit;
 import dev.spillway.engine.plan.LengthBound;
 import dev.spillway.engine.plan.PlanSize;
 import dev.spillway.engine.plan.TablePlan;
@@ -137,17 +137,19 @@ public final class TaskExecutor {
     ColumnReader first =
         new ColumnReader(
             columns,
- epochUnit,
+            epochUnit,
             new JsonDecoder(arena, compilerThread),
             arrivalTimes,
-            inputs -> new ExpressionCompiler(arena, vectorCapacity, MAX_CACHE_BYTES, epochUnit, udfs, inputs));
+            inputs ->
+                new ExpressionCompiler(
+                    arena, vectorCapacity, MAX_CACHE_BYTES, epochUnit, udfs, inputs));
     Map<Integer, ColumnReader> readers = new LinkedHashMap<>(Map.of(columns.size(), first));
     for (EarlierColumns earlier : plan.earlierColumns()) {
       readers.put(
           earlier.columnCount(),
           new ColumnReader(
               columns.subList(0, earlier.columnCount()),
- epochUnit,
+              epochUnit,
               new JsonDecoder(arena, compilerThread),
               arrivalTimes,
               inputs -> first.compiler.createSibling(vectorCapacity, inputs, null)));

@@ -56,16 +56,17 @@ record Arguments(String name, List<SqlNode> nodes, List<Expression> values) {
   /** Converts an operand to {@code type}. Only integers narrow, and with a range check. */
   Expression get(int index, DataType type) {
     Expression value = values.get(index);
-    if (type.kind() == TypeKind.TIMESTAMP
+    if (type.kind().isTime()
         && value instanceof Literal literal
         && literal.value() instanceof String text) {
-      return Literals.parseTimestamp(nodes.get(index), text);
+      return Literals.parseTime(nodes.get(index), text, type);
     }
     boolean isConvertible =
         switch (type.kind()) {
           case INT, BIGINT -> Types.isInteger(value.type());
           case DECIMAL -> Types.isInteger(value.type()) || value.type().kind() == TypeKind.DECIMAL;
           case DOUBLE -> Types.isNumeric(value.type());
+          case TIMESTAMP -> value.type().kind().isTime();
           default -> value.type().equals(type);
         };
     if (!isConvertible && !isUntyped(index)) {
@@ -117,15 +118,15 @@ record Arguments(String name, List<SqlNode> nodes, List<Expression> values) {
   /** Returns the narrowest type to which all operands convert. */
   DataType getCommonType() {
     boolean hasDecimal = hasKind(TypeKind.DECIMAL);
-    boolean hasTimestamp = hasKind(TypeKind.TIMESTAMP);
+    boolean hasTime = hasKind(TypeKind.TIMESTAMP) || hasKind(TypeKind.DATE);
     DataType common = null;
     for (int index = 0; index < size(); index++) {
       if (isUntyped(index)) {
         continue;
       }
       DataType type = values.get(index).type();
-      if (hasTimestamp && type.kind() == TypeKind.STRING && values.get(index) instanceof Literal) {
-        type = DataType.TIMESTAMP;
+      if (hasTime && type.kind() == TypeKind.STRING && values.get(index) instanceof Literal) {
+        type = isWholeDay(index) ? DataType.DATE : DataType.TIMESTAMP;
       } else if (hasDecimal && Types.isInteger(type)) {
         type = getOperandType(index);
       }
@@ -137,6 +138,12 @@ record Arguments(String name, List<SqlNode> nodes, List<Expression> values) {
       common = merged;
     }
     return common == null ? DataType.STRING : common;
+  }
+
+  /** Returns whether a string literal has the same value as a DATE and as a TIMESTAMP. */
+  private boolean isWholeDay(int index) {
+    return Expressions.cast(get(index, DataType.DATE), DataType.TIMESTAMP)
+        .equals(get(index, DataType.TIMESTAMP));
   }
 
   boolean hasKind(TypeKind kind) {

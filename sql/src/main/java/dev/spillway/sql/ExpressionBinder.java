@@ -9,7 +9,6 @@ import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.plan.TypeKind;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -305,9 +304,7 @@ final class ExpressionBinder {
     if (type.kind() == TypeKind.TIMESTAMP && precision >= 0 && precision < 3) {
       return TimeFunctions.floor(result, Math.powExact(10L, 3 - precision));
     }
-    return Types.getName(declaration).equals("DATE")
-        ? TimeFunctions.floor(result, Duration.ofDays(1).toMillis())
-        : result;
+    return result;
   }
 
   /** Binds the calls that have an interval or a time unit as an operand; null for others. */
@@ -328,18 +325,19 @@ final class ExpressionBinder {
       return TimeFunctions.lowerExtract(unitName, bindArguments(name, List.of(second)));
     }
     if (name.equals("FLOOR") && second instanceof SqlIntervalQualifier) {
-      return TimeFunctions.floor(bindTimestamp(name, first), Literals.getUnitMillis(second));
+      return TimeFunctions.floor(bindTime(name, first), Literals.getUnitMillis(second));
     }
     if ((name.equals("+") || name.equals("-")) && Literals.isInterval(second)) {
       long millis = Literals.getIntervalMillis(second);
-      return TimeFunctions.addMillis(
-          bindTimestamp(name, first), name.equals("+") ? millis : -millis);
+      return TimeFunctions.addMillis(bindTime(name, first), name.equals("+") ? millis : -millis);
     }
     return null;
   }
 
-  private Expression bindTimestamp(String name, SqlNode node) {
-    return bindArguments(name, List.of(node)).get(0, DataType.TIMESTAMP);
+  /** Binds a DATE or a TIMESTAMP. */
+  private Expression bindTime(String name, SqlNode node) {
+    Arguments time = bindArguments(name, List.of(node));
+    return time.get(0, time.hasKind(TypeKind.DATE) ? DataType.DATE : DataType.TIMESTAMP);
   }
 
   private Expression bindFunction(SqlCall call) {

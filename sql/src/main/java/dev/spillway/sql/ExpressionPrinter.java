@@ -14,6 +14,7 @@ import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.vector.Timestamps;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.HashMap;
@@ -103,6 +104,8 @@ record ExpressionPrinter(TableDefinition table, ViewDefinition view) {
       case BigDecimal number -> number.toPlainString();
       case Long millis when literal.type().kind() == TypeKind.TIMESTAMP ->
           "TIMESTAMP '" + Instant.ofEpochMilli(millis) + "'";
+      case Long millis when literal.type().kind() == TypeKind.DATE ->
+          "DATE '" + Timestamps.toLocalDate(millis) + "'";
       case Object value -> value.toString().toUpperCase(Locale.ROOT);
     };
   }

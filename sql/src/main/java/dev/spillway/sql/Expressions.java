@@ -53,7 +53,7 @@ final class Expressions {
     return isNegated ? callBoolean(ScalarFunction.NOT, condition) : condition;
   }
 
-  /** Converts {@code value}; a numeric literal is converted now if that loses nothing. */
+  /** Converts {@code value}; a numeric or DATE literal is converted now if that loses nothing. */
   static Expression cast(Expression value, DataType type) {
     if (value.type().equals(type)) {
       return value;
@@ -62,6 +62,9 @@ final class Expressions {
       Object constant = literal.value();
       if (constant == null) {
         return new Literal(type, null);
+      }
+      if (value.type().kind() == TypeKind.DATE && type.kind() == TypeKind.TIMESTAMP) {
+        return new Literal(type, constant);
       }
       if (Types.isNumeric(value.type()) && !(constant instanceof Double)) {
         BigDecimal number = new BigDecimal(constant.toString());

@@ -35,7 +35,10 @@ final class Literals {
     }
     if (literal instanceof SqlUnknownLiteral typed
         && (typed.tag.equalsIgnoreCase("TIMESTAMP") || typed.tag.equalsIgnoreCase("DATE"))) {
-      return parseTimestamp(literal, typed.getValue());
+      return parseTime(
+          literal,
+          typed.getValue(),
+          typed.tag.equalsIgnoreCase("DATE") ? DataType.DATE : DataType.TIMESTAMP);
     }
     return switch (literal.getTypeName()) {
       case NULL -> Expressions.UNTYPED_NULL;
@@ -44,10 +47,11 @@ final class Literals {
     };
   }
 
-  static Literal parseTimestamp(SqlNode source, String text) {
+  /** {@code type} is TIMESTAMP or DATE. */
+  static Literal parseTime(SqlNode source, String text, DataType type) {
     byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
     try {
-      return new Literal(DataType.TIMESTAMP, Timestamps.parse(bytes, 0, bytes.length));
+      return new Literal(type, Timestamps.parse(bytes, 0, bytes.length, type.kind()));
     } catch (DataException e) {
       throw new SqlException(source, e.getReason());
     }

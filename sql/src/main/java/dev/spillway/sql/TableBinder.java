@@ -1,15 +1,14 @@
 package dev.spillway.sql;
 
-import dev.spillway.engine.plan.EpochUnit;
-import java.util.Arrays;
-import java.util.TreeSet;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.plan.EpochUnit;
 import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TypeKind;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,6 +16,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlCollectionTypeNameSpec;
 import org.apache.calcite.sql.SqlDataTypeSpec;
@@ -40,7 +40,15 @@ final class TableBinder {
   static final int MAX_ROW_DEPTH = 16;
 
   private static final Map<String, List<String>> OPTION_VALUES =
-      Map.of("format", List.of("json"), "delivery", List.of("exactly-once", "at-least-once"), EpochUnit.OPTION_NAME, Arrays.stream(EpochUnit.values()).map(unit -> unit.name().toLowerCase(Locale.ROOT)).toList());
+      Map.of(
+          "format",
+          List.of("json"),
+          "delivery",
+          List.of("exactly-once", "at-least-once"),
+          EpochUnit.OPTION_NAME,
+          Arrays.stream(EpochUnit.values())
+              .map(unit -> unit.name().toLowerCase(Locale.ROOT))
+              .toList());
 
   private final Catalog catalog;
   private final UserFunctions userFunctions;
@@ -277,7 +285,8 @@ final class TableBinder {
     List<String> allowedValues = OPTION_VALUES.get(key);
     if (allowedValues == null) {
       throw new SqlException(
-          option.getKey(), "unknown option '" + key + "'; the options are " + new TreeSet<>(OPTION_VALUES.keySet()));
+          option.getKey(),
+          "unknown option '" + key + "'; the options are " + new TreeSet<>(OPTION_VALUES.keySet()));
     }
     if (!allowedValues.contains(value)) {
       throw new SqlException(

@@ -8,13 +8,14 @@ import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Expression.Variable;
 import dev.spillway.engine.plan.ScalarFunction;
+import dev.spillway.engine.vector.Timestamps;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoField;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 
-/** Timestamp functions, lowered to integer arithmetic on epoch milliseconds. */
+/** Date and timestamp functions, lowered to integer arithmetic on epoch milliseconds. */
 final class TimeFunctions {
   private static final Map<String, ChronoField> FIELDS =
       Map.of(
@@ -39,6 +40,12 @@ final class TimeFunctions {
     functions.add("PROCTIME", 0, 0, arguments -> Variable.ARRIVAL_TIME);
     functions.add("TO_TIMESTAMP_LTZ", 1, 2, TimeFunctions::lowerFromEpoch);
     functions.add("TO_TIMESTAMP", 1, 1, arguments -> tryCastToTimestamp(arguments.getString(0)));
+    functions.add(
+        "TO_DATE",
+        1,
+        1,
+        arguments ->
+            Expressions.call(DataType.DATE, ScalarFunction.TRY_CAST, arguments.getString(0)));
     functions.add("DATE_FORMAT", 2, 2, TimeFunctions::lowerFormat);
     for (String unit : List.of("YEAR", "MONTH", "DAY", "HOUR", "MINUTE", "SECOND")) {
       functions.add(
@@ -63,15 +70,20 @@ final class TimeFunctions {
         timestamp.get(0, DataType.TIMESTAMP));
   }
 
-  static Expression addMillis(Expression timestamp, long millis) {
-    return cast(
-        callBigint(ScalarFunction.ADD, toMillis(timestamp), createBigint(millis)),
-        DataType.TIMESTAMP);
+  /** A DATE stays one if {@code millis} is a number of days. */
+  static Expression addMillis(Expression time, long millis) {
+    Expression sum =
+        cast(
+            callBigint(ScalarFunction.ADD, toMillis(time), createBigint(millis)),
+            DataType.TIMESTAMP);
+    return millis % Timestamps.DAY_MILLIS == 0 ? cast(sum, time.type()) : sum;
   }
 
-  /** Rounds down to a multiple of {@code unitMillis}, also before the epoch. */
-  static Expression floor(Expression timestamp, long unitMillis) {
-    return cast(floorToMultiple(toMillis(timestamp), unitMillis), DataType.TIMESTAMP);
+  /** Rounds down to a multiple of {@code unitMillis}, a day at most, also before the epoch. */
+  static Expression floor(Expression time, long unitMillis) {
+    return time.type().equals(DataType.DATE)
+        ? time
+        : cast(floorToMultiple(toMillis(time), unitMillis), DataType.TIMESTAMP);
   }
 
   private static Expression floorToMultiple(Expression number, long divisor) {
@@ -93,8 +105,8 @@ final class TimeFunctions {
     return callBigint(ScalarFunction.DIVIDE, difference, createBigint(unitMillis));
   }
 
-  private static Expression toMillis(Expression timestamp) {
-    return cast(timestamp, DataType.BIGINT);
+  private static Expression toMillis(Expression time) {
+    return cast(cast(time, DataType.TIMESTAMP), DataType.BIGINT);
   }
 
   private static Expression lowerFormat(Arguments arguments) {

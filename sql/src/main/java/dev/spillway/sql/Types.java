@@ -32,13 +32,13 @@ final class Types {
       case "BIGINT" -> DataType.BIGINT;
       case "DOUBLE", "FLOAT", "REAL" -> DataType.DOUBLE;
       case "VARCHAR", "CHAR", "TEXT", "UUID", "JSON", "JSONB" -> DataType.STRING;
-      case "TIMESTAMP", "TIMESTAMP_WITH_LOCAL_TIME_ZONE", "TIMESTAMPTZ", "DATE" ->
-          DataType.TIMESTAMP;
+      case "TIMESTAMP", "TIMESTAMP_WITH_LOCAL_TIME_ZONE", "TIMESTAMPTZ" -> DataType.TIMESTAMP;
+      case "DATE" -> DataType.DATE;
       case "DECIMAL" -> resolveDecimal(source, declaration);
       default ->
           throw new SqlException(
               source,
-              "type %s is not supported here; use BOOLEAN, INT, BIGINT, DOUBLE, DECIMAL, STRING or TIMESTAMP"
+              "type %s is not supported here; use BOOLEAN, INT, BIGINT, DOUBLE, DECIMAL, STRING, DATE or TIMESTAMP"
                   .formatted(name));
     };
   }
@@ -118,6 +118,9 @@ final class Types {
     if (left.equals(right)) {
       return left;
     }
+    if (left.kind().isTime() && right.kind().isTime()) {
+      return DataType.TIMESTAMP;
+    }
     if (!isNumeric(left) || !isNumeric(right)) {
       return null;
     }
@@ -192,6 +195,7 @@ final class Types {
     return source.equals(target)
         || source.kind() == TypeKind.STRING
         || target.kind() == TypeKind.STRING
+        || (source.kind().isTime() && target.kind().isTime())
         || (isNumeric(source) && isNumeric(target))
         || (source.kind() == TypeKind.BOOLEAN && isInteger(target))
         || (target.kind() == TypeKind.BOOLEAN && isInteger(source));

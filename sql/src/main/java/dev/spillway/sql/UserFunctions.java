@@ -12,6 +12,7 @@ import java.lang.reflect.Modifier;
 import java.math.BigDecimal;
 import java.net.URLClassLoader;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -39,7 +40,8 @@ final class UserFunctions {
           Map.entry(Double.class, DataType.DOUBLE),
           Map.entry(String.class, DataType.STRING),
           Map.entry(BigDecimal.class, DECIMAL_RESULT),
-          Map.entry(Instant.class, DataType.TIMESTAMP));
+          Map.entry(Instant.class, DataType.TIMESTAMP),
+          Map.entry(LocalDate.class, DataType.DATE));
 
   record Signature(DataType result, List<DataType> parameters) {
     /** Returns whether {@code call} needs no other casts than it has. */
@@ -172,7 +174,7 @@ final class UserFunctions {
     if (type == null) {
       throw new SqlException(
           source,
-          "Java type %s has no SQL type; use boolean, int, long, double, String, BigDecimal or Instant"
+          "Java type %s has no SQL type; use boolean, int, long, double, String, BigDecimal, Instant or LocalDate"
               .formatted(javaType.getTypeName()));
     }
     return type;

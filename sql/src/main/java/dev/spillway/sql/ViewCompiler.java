@@ -107,6 +107,12 @@ record ViewCompiler(UserFunctions userFunctions) {
             .map(column -> new NamedExpression(rename.apply(column.name()), column.expression()))
             .toList();
     return new TableDefinition(
-        table.id(), table.name(), table.sql(), table.atLeastOnce(), table.epochUnit(), columns, computedColumns);
+        table.id(),
+        table.name(),
+        table.sql(),
+        table.atLeastOnce(),
+        table.epochUnit(),
+        columns,
+        computedColumns);
   }
 }

@@ -13,6 +13,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.sql.Timestamp;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -101,6 +102,8 @@ class DuckDbComparisonTest {
           if (value instanceof Timestamp) {
             value =
                 result.getObject(column, LocalDateTime.class).toInstant(ZoneOffset.UTC).toString();
+          } else if (value instanceof LocalDate date) {
+            value = date.toString();
           }
           values.add(result.getMetaData().getColumnLabel(column) + "=" + normalizeValue(value));
         }

@@ -112,7 +112,7 @@ class EnvelopeTest {
       ROW<w DOUBLE> | v.w | 'fields':[{'field':'W',$decimal}] | {'W':'B88='} | 19.99
       TIMESTAMP | v | 'name':'io.debezium.time.Timestamp' | 253402300799000 | "9999-12-31T23:59:59Z"
       TIMESTAMP | v | 'name':'io.debezium.time.MicroTimestamp' | -1000000000 | "1969-12-31T23:43:20Z"
-      DATE | v | 'name':'org.apache.kafka.connect.data.Date' | 365 | "1971-01-01T00:00:00Z"
+      DATE | v | 'name':'org.apache.kafka.connect.data.Date' | 365 | "1971-01-01"
       BIGINT | v | 'name':'io.debezium.time.Timestamp' | 1000 | 1000
       """)
   void connectSchemaGivesTheMeaningOfAValue(

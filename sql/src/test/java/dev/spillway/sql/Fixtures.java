@@ -16,7 +16,7 @@ final class Fixtures {
         k INT, tag STRING, i INT, b BIGINT, d DOUBLE, amount DECIMAL(12, 2), wide DECIMAL(30, 4),
         s STRING, flag BOOLEAN, ts TIMESTAMP(3), device ROW<os STRING, screen ROW<width INT>>,
         items ARRAY<ROW<sku STRING, quantity INT>>, sizes ARRAY<INT>, labels MAP<STRING, STRING>,
-        document STRING, arrival AS PROCTIME())
+        document STRING, due DATE, arrival AS PROCTIME())
       """;
 
   static final String WINDOWS =
@@ -27,7 +27,7 @@ final class Fixtures {
       PLANNER.apply(
           Catalog.EMPTY,
           TABLE
-              + Stream.of("addLength", "halveAmount", "addDay", "requirePositive")
+              + Stream.of("addLength", "halveAmount", "addDay", "addMonth", "requirePositive")
                   .map(
                       name ->
                           "; CREATE FUNCTION %s AS '%s.%s'"

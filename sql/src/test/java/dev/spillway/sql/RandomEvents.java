@@ -3,6 +3,7 @@ package dev.spillway.sql;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -63,7 +64,7 @@ final class RandomEvents {
     return """
         CREATE OR REPLACE TABLE events (k BIGINT, tag TEXT, i BIGINT, b BIGINT, d DOUBLE, amount DECIMAL(12, 2),
           wide DECIMAL(30, 4), s TEXT, flag BOOLEAN, ts TIMESTAMP, device STRUCT(os TEXT, screen STRUCT(width BIGINT)),
-          items STRUCT(sku TEXT, quantity BIGINT)[], sizes BIGINT[], labels MAP(TEXT, TEXT), document TEXT);
+          items STRUCT(sku TEXT, quantity BIGINT)[], sizes BIGINT[], labels MAP(TEXT, TEXT), document TEXT, due DATE);
         INSERT INTO events VALUES
         """
         + String.join(",", sqlRows);
@@ -105,7 +106,8 @@ final class RandomEvents {
                                 createPlain("quantity", random.nextInt(9))))),
                 createArray("sizes", () -> createPlain("", random.nextInt(5))),
                 createMap("labels"),
-                createDocument("document")));
+                createDocument("document"),
+                createDate("due")));
     sqlRows.add(members.stream().map(Member::sql).collect(Collectors.joining(",", "(", ")")));
     members.add(new Member("unknown", "[{\"k\": \"}\"}, 1e400, null]", ""));
     String event = printObject(members);
@@ -141,6 +143,13 @@ final class RandomEvents {
                     : time)
                 + "\"";
     return createNullable(name, json, "'" + time + "'");
+  }
+
+  /** Few days occur, so that dates are often equal. Some have a time and an offset. */
+  private Member createDate(String name) {
+    LocalDate date = LocalDate.of(random.nextBoolean() ? 1969 : 2001, 2, 1 + random.nextInt(5));
+    String text = date + List.of("", "", " 08:15:00", "T00:30:00+09:00").get(random.nextInt(4));
+    return createNullable(name, "\"" + text + "\"", "'" + text + "'");
   }
 
   /** A few arrays have more elements than a vector has rows. */

@@ -13,8 +13,8 @@ import java.util.regex.Pattern;
  *
  * <p>In a template, {@code {S}} is an operand of type S, and the text after {@code =>} is DuckDB's
  * spelling, in which {@code {0}} is the first operand. The types are I (small integer), L (any
- * BIGINT), F (DOUBLE), D (small decimal), W (wide decimal), S (string), B (boolean) and T
- * (timestamp). All the X operands of one template have the same random type.
+ * BIGINT), F (DOUBLE), D (small decimal), W (wide decimal), S (string), B (boolean), T (timestamp)
+ * and C (calendar date). All the X operands of one template have the same random type.
  *
  * <p>Three types occur only as operands. Q is a decimal quotient of a high scale. Its divisors give
  * a finite result, which DuckDB computes as a product, since it divides in floating point. G is a
@@ -22,7 +22,7 @@ import java.util.regex.Pattern;
  * be far out of any range. Any operand may be a NULL constant.
  */
 final class RandomExpressions {
-  static final String TYPES = "ILFDWSBT";
+  static final String TYPES = "ILFDWSBTC";
 
   private static final Pattern OPERAND = Pattern.compile("\\{([A-Z])}");
 
@@ -36,6 +36,7 @@ final class RandomExpressions {
           'S', "s; s; tag; device.os; 'ab'; ''",
           'B', "flag; flag; TRUE; (device IS NULL); (device.screen IS NOT NULL)",
           'T', "ts; ts; TIMESTAMP '2001-02-03 04:05:06.789'",
+          'C', "due; due; DATE '2001-02-03'",
           'E', "b; i; k; 0; -1; 9223372036854775807; -9223372036854775807");
 
   private static final Map<Character, String> TYPE_NAMES =
@@ -56,6 +57,8 @@ final class RandomExpressions {
           "BOOLEAN",
           'T',
           "TIMESTAMP",
+          'C',
+          "DATE",
           'E',
           "BIGINT");
 
@@ -92,7 +95,9 @@ final class RandomExpressions {
           CAST({B} AS INT) => {0}::BIGINT;
           CAST({D} AS BIGINT) => TRUNC({0})::BIGINT; CAST({F} AS BIGINT) => TRUNC({0})::BIGINT;
           TRY_CAST(s AS BIGINT); ROUND({I}, -1); EXTRACT(YEAR FROM {T}); EXTRACT(DOY FROM {T});
-          HOUR({T}); SECOND({T}); sizes[ABS({I}) % 4 + 1]; items[2].quantity;
+          HOUR({T}); SECOND({T}); YEAR({C}); EXTRACT(DOY FROM {C});
+          TIMESTAMPDIFF(DAY, {C}, due) % 1000 => (due - {0}) % 1000::BIGINT;
+          sizes[ABS({I}) % 4 + 1]; items[2].quantity;
           sizes[i - {E} % 9999] => sizes[GREATEST(0, i - {0} % 9999)];
           CARDINALITY(sizes) => LEN(sizes); CARDINALITY(labels) => CARDINALITY(labels)::BIGINT;
           JSON_VALUE(document, '$.list[0]' RETURNING INT) => (document ->> '$.list[0]')::BIGINT""",
@@ -124,6 +129,7 @@ final class RandomExpressions {
           items[1].sku; labels[{S}]; JSON_VALUE(document, 'lax $["a b"]') => document ->> '$."a b"';
           JSON_VALUE(document, '$.list[1]') => document ->> '$.list[1]';
           DATE_FORMAT({T}, 'yyyy-MM-dd HH:mm EEE') => STRFTIME({0}, '%Y-%m-%d %H:%M %a');
+          CAST({C} AS STRING); DATE_FORMAT({C}, 'dd.MM.yyyy HH') => STRFTIME({0}, '%d.%m.%Y %H');
           CAST(amount AS STRING); CAST(wide AS STRING);
           LEFT({S}, {E}) => LEFT({0}, IF({1} < 0, 0, IF({1} > 9999, 9999, {1})));
           RIGHT({S}, {E}) => RIGHT({0}, IF({1} < 0, 0, IF({1} > 9999, 9999, {1})));
@@ -144,14 +150,20 @@ final class RandomExpressions {
           {Q} < {D}; {W} >= {Q}; {L} <> {Q}; {I} BETWEEN {Q} AND 50; {Q} IN (450, 0.1875, {D});
           {G} IS TRUE; CASE WHEN {G} THEN {B} ELSE {B} END; IF({G}, {B}, {B});
           ARRAY_CONTAINS(sizes, {E}) => IF(sizes IS NULL, NULL, IF({0} IS NULL, LIST_COUNT(sizes) < LEN(sizes), ARRAY_CONTAINS(sizes, {0})));
+          {C} < {T}; {T} = {C}; {C} >= '2001-02-03'; {C} IN ('1969-02-01', DATE '2001-02-02');
           items IS NULL; items[1] IS NULL;
           REGEXP({S}, '^[a-c]+$') => REGEXP_MATCHES({0}, '^[a-c]+$')""",
           'T',
           """
           {T} + INTERVAL '90' MINUTE; {T} - INTERVAL '1' DAY;
           TO_TIMESTAMP_LTZ(ABS({E}), 0) => EPOCH_MS(IF(ABS({0}) < 253402300800, ABS({0}), NULL)::BIGINT * 1000);
-          CAST({T} AS DATE) => {0}::DATE::TIMESTAMP; TO_TIMESTAMP_LTZ(ABS({I}) * 777, 6) => EPOCH_MS(ABS({0}) * 777 // 1000);
-          FLOOR({T} TO HOUR) => DATE_TRUNC('hour', {0}); TO_TIMESTAMP_LTZ({I}, 3) => EPOCH_MS({0})""");
+          CAST({C} AS TIMESTAMP); COALESCE({C}, {T}); {C} + INTERVAL '5' HOUR;
+          TO_TIMESTAMP_LTZ(ABS({I}) * 777, 6) => EPOCH_MS(ABS({0}) * 777 // 1000);
+          FLOOR({T} TO HOUR) => DATE_TRUNC('hour', {0}); TO_TIMESTAMP_LTZ({I}, 3) => EPOCH_MS({0})""",
+          'C',
+          """
+          CAST({T} AS DATE); {C} - INTERVAL '31' DAY => {0} - 31; FLOOR({C} TO DAY) => {0};
+          TO_DATE(s) => TRY_CAST(s AS DATE); CAST(CAST(due AS STRING) AS DATE)""");
 
   /** The same text in both dialects. */
   record Sql(String spillway, String duckDb) {

@@ -2,6 +2,7 @@ package dev.spillway.sql;
 
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.time.LocalDate;
 
 /** The user-defined functions of the tests. */
 public final class SampleFunctions {
@@ -13,6 +14,10 @@ public final class SampleFunctions {
 
   public static BigDecimal halveAmount(BigDecimal amount) {
     return amount == null ? null : amount.divide(BigDecimal.TWO);
+  }
+
+  public static LocalDate addMonth(LocalDate date) {
+    return date.plusMonths(1);
   }
 
   public static Instant addDay(Instant time) {

@@ -50,6 +50,18 @@ class ScalarExpressionTest {
       CAST(amount AS FLOAT) + CAST(d AS SMALLINT) --> 8.25
       CAST('2020-02-29 01:02+01' AS TIMESTAMP(3) WITH TIME ZONE) --> "2020-02-29T00:02:00Z"
       CAST(ts AS DATE) = DATE '1969-12-31' --> true
+      CAST(ts AS DATE) --> "1969-12-31"
+      'day ' || CAST(CAST(ts AS DATE) AS STRING) --> "day 1969-12-31"
+      CAST(CAST(ts AS DATE) AS TIMESTAMP(0)) --> "1969-12-31T00:00:00Z"
+      CAST(' 2020-02-29 00:30:00+01:00' AS DATE) --> "2020-02-29"
+      TO_DATE(s) --> null
+      COALESCE(TO_DATE(s), '2020-02-29') --> "2020-02-29"
+      COALESCE(TO_DATE(s), ts) --> "1969-12-31T23:59:58.750Z"
+      CAST(ts AS DATE) = '1969-12-31 10:00' --> false
+      CAST(ts AS DATE) IN ('1969-12-31', '1970-01-01 10:00') --> true
+      DATE '2020-02-28' + INTERVAL '2' DAY --> "2020-03-01"
+      DATE '2020-02-28' - INTERVAL '1' HOUR --> "2020-02-27T23:00:00Z"
+      TIMESTAMPDIFF(DAY, CAST(ts AS DATE), DATE '1970-02-01') --> 32
       TO_TIMESTAMP(s) --> null
       TO_TIMESTAMP_LTZ(-1, 9) --> "1969-12-31T23:59:59.999Z"
       DATE_FORMAT(ts, 'd MMMM yyyy, h a') --> "31 December 1969, 11 PM"
@@ -176,6 +188,8 @@ class ScalarExpressionTest {
       addLength(k, s) --> null
       halveAmount(amount) --> 5.125000000000000000
       addDay(ts) --> "1970-01-01T23:59:58.750Z"
+      addDay(CAST(ts AS DATE)) --> "1970-01-01T00:00:00Z"
+      addMonth(CAST(ts AS DATE)) --> "1970-01-31"
       """)
   void callsUdfBeforeAggregationAndRefusesItAfter(String expression, String expectedJson) {
     assertThat(evaluateOnRecord(expression))

@@ -35,6 +35,13 @@ class TimeInputTest {
           TIMESTAMP | milliseconds | "2027-01-31 08:00" | 2027-01-31T08:00:00Z
           TIMESTAMP | microseconds | -1 | 1969-12-31T23:59:59.999Z
           TIMESTAMP | nanoseconds | 253402300799999999999 | 9999-12-31T23:59:59.999Z
+          DATE | auto | "2027-03-01" | 2027-03-01
+          DATE | auto | "20270301" | 2027-03-01
+          DATE | auto | "1969-03-01T08:15:00" | 1969-03-01
+          DATE | auto | "2027-03-01T00:00:00+01:00" | 2027-03-01
+          DATE | auto | "2027-03-01 23:30 -08" | 2027-03-01
+          DATE | auto | 1800000000 | 2027-01-15
+          DATE | milliseconds | -1 | 1969-12-31
           """)
   void valueIsReadAtAnyPosition(String type, String unit, String json, String expected) {
     for (String expression : List.of("v", "r.v", "a[1]", "m['v'].v", "e")) {
@@ -62,6 +69,9 @@ class TimeInputTest {
           TIMESTAMP | seconds | 18446744073709551616 | outside the years 0 to 9999
           TIMESTAMP | seconds | -1e999999999 | outside the years 0 to 9999
           TIMESTAMP | seconds | "20270131" | may be a date or an epoch number
+          DATE | auto | "2027-02-29" | a date such as 2027-01-31
+          DATE | auto | "2027-02-28T25:00:00" | a date such as 2027-01-31
+          DATE | auto | 20819 | 'timestamp-unit'
           """)
   void invalidValueIsADeadLetter(String type, String unit, String json, String expectedReason) {
     assertThat(runView(type, unit, "v", json).finishDeadLetters().rows())

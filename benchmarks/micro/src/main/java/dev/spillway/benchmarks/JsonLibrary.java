@@ -1,6 +1,5 @@
 package dev.spillway.benchmarks;
 
-import dev.spillway.engine.plan.EpochUnit;
 import com.alibaba.fastjson2.JSONReader;
 import com.alibaba.fastjson2.util.Fnv;
 import com.fasterxml.jackson.core.JsonFactory;
@@ -9,6 +8,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import dev.spillway.engine.json.JsonDecoder;
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.plan.EpochUnit;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.ValueVector;
 import java.io.IOException;

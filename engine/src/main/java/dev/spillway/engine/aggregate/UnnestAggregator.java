@@ -87,7 +87,12 @@ public final class UnnestAggregator implements RecordAggregator {
     records = new Selection(recordCapacity);
     recordFailures = new RowFailures(recordCapacity);
     storedBytesByRecord = new long[recordCapacity];
-    values = new ValueVector(unnest.collection().type().getElementType(), arena, capacity, collection.getResult().epochUnit);
+    values =
+        new ValueVector(
+            unnest.collection().type().getElementType(),
+            arena,
+            capacity,
+            collection.getResult().epochUnit);
     keys = new ValueVector(DataType.STRING, arena, capacity);
     ordinals = new ValueVector(DataType.INT, arena, capacity);
     rows = new Selection(capacity);

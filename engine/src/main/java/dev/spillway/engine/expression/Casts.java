@@ -29,6 +29,8 @@ final class Casts {
       return bindFormat(source, result);
     } else if (from == TypeKind.STRING) {
       return row -> parseText(source.getString(row).trim(), result, row);
+    } else if (to == TypeKind.DATE) {
+      return row -> result.setRaw(row, Timestamps.floorToDay(source.values[row]));
     } else if (from == TypeKind.DOUBLE) {
       return row -> convertDouble(source.getDouble(row), result, row);
     } else if (from == TypeKind.DECIMAL) {
@@ -91,6 +93,7 @@ final class Casts {
       case DOUBLE -> row -> result.setString(row, Double.toString(source.getDouble(row)));
       case DECIMAL -> row -> result.setString(row, source.getDecimal(row).toPlainString());
       case TIMESTAMP -> bindTimestampFormat("uuuu-MM-dd HH:mm:ss.SSS", source, result);
+      case DATE -> bindTimestampFormat("uuuu-MM-dd", source, result);
       default -> row -> result.setString(row, Long.toString(source.values[row]));
     };
   }
@@ -133,9 +136,9 @@ final class Casts {
         }
         convertDecimal(value, result, row);
       }
-      case TIMESTAMP -> {
+      case TIMESTAMP, DATE -> {
         byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
-        result.setRaw(row, Timestamps.parse(bytes, 0, bytes.length));
+        result.setRaw(row, Timestamps.parse(bytes, 0, bytes.length, result.type.kind()));
       }
       default -> convertDecimal(Decimals.parse(text), result, row);
     }

@@ -1,7 +1,7 @@
 package dev.spillway.engine.expression;
 
-import dev.spillway.engine.plan.EpochUnit;
 import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.plan.EpochUnit;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.LengthBound;
 import dev.spillway.engine.plan.ScalarFunction;
@@ -55,7 +55,8 @@ public final class ExpressionCompiler {
     this(
         arena,
         capacity,
- epochUnit,       udfs,
+        epochUnit,
+        udfs,
         inputs,
         new EvaluationProgress(),
         new PatternMemory(maxCacheBytes),
@@ -65,7 +66,8 @@ public final class ExpressionCompiler {
   private ExpressionCompiler(
       ByteArena arena,
       int capacity,
- EpochUnit epochUnit,     UdfLoader udfs,
+      EpochUnit epochUnit,
+      UdfLoader udfs,
       Function<Expression, ValueVector> inputs,
       EvaluationProgress progress,
       PatternMemory patternMemory,

@@ -94,7 +94,8 @@ final class JsonFunctions {
   private RowFunction bindSearch() {
     ValueVector array = arguments[0];
     ValueVector value = arguments[1];
-    ValueVector element = new ValueVector(array.type.getElementType(), result.arena, 1, result.epochUnit);
+    ValueVector element =
+        new ValueVector(array.type.getElementType(), result.arena, 1, result.epochUnit);
     return row -> {
       if (array.isAbsent(row)) {
         result.setNull(row);

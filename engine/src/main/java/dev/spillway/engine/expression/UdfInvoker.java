@@ -4,11 +4,14 @@ import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.UdfLoader;
 import dev.spillway.engine.vector.DataException;
+import dev.spillway.engine.vector.Timestamps;
 import dev.spillway.engine.vector.ValueVector;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +81,8 @@ final class UdfInvoker implements RowFunction {
     udfs.reportSuccess(function);
     if (value instanceof Instant instant) {
       value = getEpochMillis(instant);
+    } else if (value instanceof LocalDate date) {
+      value = getEpochMillis(date.atStartOfDay().toInstant(ZoneOffset.UTC));
     }
     result.setObject(row, value);
   }
@@ -133,6 +138,7 @@ final class UdfInvoker implements RowFunction {
       case DECIMAL -> vector.getDecimal(row);
       case STRING, ARRAY, MAP, ELEMENT_ROW -> vector.getString(row);
       case TIMESTAMP -> Instant.ofEpochMilli(vector.values[row]);
+      case DATE -> Timestamps.toLocalDate(vector.values[row]);
     };
   }
 }

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The schema of one Kafka Connect record. It rewrites the values whose meaning only the schema
- * gives as plain JSON: a base64 decimal for a numeric column, and a time for a TIMESTAMP column.
+ * gives as plain JSON: a base64 decimal for a numeric column, and a time for a TIMESTAMP or DATE
+ * column.
  */
 final class ConnectSchema {
   private static final String CONNECT_PREFIX = "org.apache.kafka.connect.data.";
@@ -95,7 +96,7 @@ final class ConnectSchema {
             ? null
             : value -> visitChildren(value, child -> converter.accept(child.getValue()));
       }
-      case TIMESTAMP -> createTimeConverter(cursor.getText(findMember(schema, "name")));
+      case TIMESTAMP, DATE -> createTimeConverter(cursor.getText(findMember(schema, "name")));
       case INT, BIGINT, DECIMAL, DOUBLE -> createNumberConverter(schema);
       default -> null;
     };

@@ -1,9 +1,11 @@
 package dev.spillway.engine.json;
 
 import dev.spillway.engine.plan.EpochUnit;
+import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.vector.DataException;
 import dev.spillway.engine.vector.Decimals;
 import dev.spillway.engine.vector.Timestamps;
+import dev.spillway.engine.vector.ValueVector;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Locale;
@@ -27,8 +29,13 @@ final class EpochNumbers {
 
   private EpochNumbers() {}
 
-  /** Converts the text of a JSON number. */
-  static long convertNumber(String text, EpochUnit unit) {
+  /** Converts the text of a JSON number to the stored value of a TIMESTAMP or DATE vector. */
+  static long convertNumber(String text, ValueVector vector) {
+    long millis = parseMillis(text, vector.epochUnit);
+    return vector.type.kind() == TypeKind.DATE ? Timestamps.floorToDay(millis) : millis;
+  }
+
+  private static long parseMillis(String text, EpochUnit unit) {
     BigDecimal number = Decimals.parse(text);
     long digitCount = (long) number.precision() - number.scale();
     if (unit != EpochUnit.AUTO) {
@@ -80,8 +87,8 @@ final class EpochNumbers {
   }
 
   /** As {@link #convertNumber}, but refuses text that may be a date without separators. */
-  static long convertQuotedNumber(String text, EpochUnit unit) {
-    boolean isAuto = unit == EpochUnit.AUTO;
+  static long convertQuotedNumber(String text, ValueVector vector) {
+    boolean isAuto = vector.epochUnit == EpochUnit.AUTO;
     if ((text.startsWith("19") || text.startsWith("20"))
         && (isAuto ? COMPACT_DATE_AND_HOUR : COMPACT_DATE).matcher(text).matches()) {
       throw new DataException(
@@ -91,6 +98,6 @@ final class EpochNumbers {
                   text.substring(0, COMPACT_DATE_LENGTH),
                   isAuto ? text.substring(COMPACT_DATE_LENGTH) : "00"));
     }
-    return convertNumber(text, unit);
+    return convertNumber(text, vector);
   }
 }

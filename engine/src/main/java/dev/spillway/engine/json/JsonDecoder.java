@@ -1,8 +1,8 @@
 package dev.spillway.engine.json;
 
-import dev.spillway.engine.plan.EpochUnit;
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.plan.EpochUnit;
 import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.Bytes;

@@ -3,6 +3,7 @@ package dev.spillway.engine.json;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.Bytes;
 import dev.spillway.engine.vector.Decimals;
+import dev.spillway.engine.vector.Timestamps;
 import dev.spillway.engine.vector.ValueVector;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -33,7 +34,7 @@ public final class JsonOutput {
         case BOOLEAN, ROW -> output.append(value != 0 ? TRUE : FALSE);
         case INT, BIGINT, DECIMAL -> appendNumber(output, value, vector.type.scale());
         case ARRAY, MAP, ELEMENT_ROW -> output.append(vector.arena, value);
-        case DOUBLE, TIMESTAMP -> appendRareValue(output, vector, row);
+        case DOUBLE, TIMESTAMP, DATE -> appendRareValue(output, vector, row);
         case STRING ->
             appendString(
                 output,
@@ -48,6 +49,7 @@ public final class JsonOutput {
     switch (vector.type.kind()) {
       case DOUBLE -> appendSyntax(output, Double.toString(vector.getDouble(row)));
       case TIMESTAMP -> appendTimestamp(output, vector.values[row]);
+      case DATE -> appendString(output, Timestamps.toLocalDate(vector.values[row]).toString());
       default -> appendSyntax(output, vector.getDecimal(row).toPlainString());
     }
   }

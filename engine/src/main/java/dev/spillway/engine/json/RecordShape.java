@@ -96,7 +96,7 @@ final class RecordShape {
       return firstByte == '"' ? "skipLikelyString" : "skipLikelyInteger";
     }
     return switch (vector.type.kind()) {
-      case STRING, TIMESTAMP -> "decodeString";
+      case STRING, TIMESTAMP, DATE -> "decodeString";
       case INT, BIGINT -> "decodeInteger";
       case DECIMAL, DOUBLE -> "decodeNumber";
       case BOOLEAN, ROW -> "decodeBoolean";

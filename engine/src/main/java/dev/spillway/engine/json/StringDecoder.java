@@ -2,11 +2,10 @@ package dev.spillway.engine.json;
 
 import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.vector.ByteArena;
-import dev.spillway.engine.vector.Bytes;
 import dev.spillway.engine.vector.Timestamps;
 import dev.spillway.engine.vector.ValueVector;
 
-/** Converts JSON strings to STRING and TIMESTAMP values. */
+/** Converts JSON strings to STRING, TIMESTAMP and DATE values. */
 final class StringDecoder {
   private StringDecoder() {}
 
@@ -18,7 +17,7 @@ final class StringDecoder {
       end = JsonScanner.findStringEnd(bytes, end);
       value = JsonScanner.unescape(vector.arena, start, end);
     }
-    if (vector.type.kind() == TypeKind.TIMESTAMP) {
+    if (vector.type.kind() != TypeKind.STRING) {
       value = parseTime(vector, value);
     }
     vector.setRaw(row, value);
@@ -30,7 +29,7 @@ final class StringDecoder {
     int start = ByteArena.getOffset(text);
     int end = start + ByteArena.getLength(text);
     return EpochNumbers.isQuotedNumber(bytes, start, end, vector.epochUnit)
-        ? EpochNumbers.convertQuotedNumber(vector.arena.getString(text), vector.epochUnit)
-        : Timestamps.parse(bytes, start, end);
+        ? EpochNumbers.convertQuotedNumber(vector.arena.getString(text), vector)
+        : Timestamps.parse(bytes, start, end, vector.type.kind());
   }
 }

@@ -4,8 +4,6 @@ import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.vector.Booleans;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.DataException;
-import dev.spillway.engine.vector.Decimals;
-import dev.spillway.engine.vector.Timestamps;
 import dev.spillway.engine.vector.ValueVector;
 
 /**
@@ -24,7 +22,7 @@ final class ValueDecoder {
   static int decode(byte[] bytes, int start, ValueVector vector, int row, int depth) {
     byte first = bytes[start];
     TypeKind kind = vector.type.kind();
-    if (first == '"' && (kind == TypeKind.STRING || kind == TypeKind.TIMESTAMP)) {
+    if (first == '"' && (kind == TypeKind.STRING || kind.isTime())) {
       return StringDecoder.decode(bytes, start + 1, vector, row);
     }
     if (JsonScanner.isNumberStart(first) && isNumeric(kind)) {
@@ -58,8 +56,8 @@ final class ValueDecoder {
           Booleans.parse(arena.getString(JsonScanner.unescape(arena, start + 1, end - 1)).trim()));
     } else if (JsonScanner.isNumberStart(first) && kind == TypeKind.BOOLEAN) {
       vector.setBoolean(row, Booleans.parse(arena.getString(text)));
-    } else if (JsonScanner.isNumberStart(first) && kind == TypeKind.TIMESTAMP) {
-      vector.setRaw(row, EpochNumbers.convertNumber(arena.getString(text), vector.epochUnit));
+    } else if (JsonScanner.isNumberStart(first) && kind.isTime()) {
+      vector.setRaw(row, EpochNumbers.convertNumber(arena.getString(text), vector));
     } else {
       throw new DataException("expected " + vector.type + ", found " + describeValue(first));
     }

@@ -23,6 +23,7 @@ public record DataType(TypeKind kind, int precision, int scale, List<Field> fiel
   public static final DataType DOUBLE = new DataType(TypeKind.DOUBLE, 0, 0);
   public static final DataType STRING = new DataType(TypeKind.STRING, 0, 0);
   public static final DataType TIMESTAMP = new DataType(TypeKind.TIMESTAMP, 0, 0);
+  public static final DataType DATE = new DataType(TypeKind.DATE, 0, 0);
   public static final DataType ROW = new DataType(TypeKind.ROW, 0, 0);
 
   /** A member of an ELEMENT_ROW. */

@@ -50,8 +50,8 @@ public sealed interface Expression {
   /**
    * A constant.
    *
-   * @param value null, Boolean, Long (INT, BIGINT and TIMESTAMP), Double, String, or BigDecimal
-   *     with the scale of {@code type}
+   * @param value null, Boolean, Long (INT, BIGINT, TIMESTAMP and DATE), Double, String, or
+   *     BigDecimal with the scale of {@code type}
    */
   record Literal(DataType type, @Nullable Object value) implements Expression {
     public static final Literal TRUE = new Literal(DataType.BOOLEAN, true);

@@ -78,7 +78,7 @@ final class ExpressionEncoding {
     }
     switch (literal.type().kind()) {
       case BOOLEAN -> writer.writeBoolean((Boolean) value);
-      case INT, BIGINT, TIMESTAMP -> writer.writeSignedVarLong((Long) value);
+      case INT, BIGINT, TIMESTAMP, DATE -> writer.writeSignedVarLong((Long) value);
       case DOUBLE -> writer.writeDouble((Double) value);
       case DECIMAL, STRING -> writer.writeString(value.toString());
       default ->
@@ -89,7 +89,7 @@ final class ExpressionEncoding {
   private static Object readValue(WireReader reader, DataType type) {
     return switch (type.kind()) {
       case BOOLEAN -> reader.readBoolean();
-      case INT, BIGINT, TIMESTAMP -> reader.readSignedVarLong();
+      case INT, BIGINT, TIMESTAMP, DATE -> reader.readSignedVarLong();
       case DOUBLE -> reader.readDouble();
       case DECIMAL -> parseDecimal(reader.readString());
       case STRING -> reader.readString();

@@ -8,7 +8,7 @@ import java.util.List;
  * A user-defined function: the only public static method of that name in the class.
  *
  * <p>Java types map to SQL types as follows: boolean, int, long, double (primitive or boxed),
- * String, BigDecimal (DECIMAL) and Instant (TIMESTAMP).
+ * String, BigDecimal (DECIMAL), Instant (TIMESTAMP) and LocalDate (DATE).
  *
  * @param jarHashes the function's class path: the SHA-256 of each jar, in hexadecimal. If it is
  *     empty, as in plan version 1, each process uses its configured jars

@@ -44,9 +44,10 @@ public enum ScalarFunction {
   /**
    * (any) to the call's type. Between numbers: truncates to an integer, rounds half up to a
    * DECIMAL. BOOLEAN to and from INT or BIGINT: 1 and 0, non-zero is TRUE. TIMESTAMP to and from
-   * BIGINT: epoch milliseconds. To STRING: TRUE or FALSE, plain digits with the declared scale,
-   * {@code Double.toString}, {@code yyyy-MM-dd HH:mm:ss.SSS}. From STRING: trims spaces, parses
-   * what a JSON string may hold for the type, except epoch numbers, and fails on other text.
+   * BIGINT: epoch milliseconds. TIMESTAMP to and from DATE: its day, and its start, in UTC. To
+   * STRING: TRUE or FALSE, plain digits with the declared scale, {@code Double.toString}, {@code
+   * yyyy-MM-dd HH:mm:ss.SSS}, {@code yyyy-MM-dd}. From STRING: trims spaces, parses what a JSON
+   * string may hold for the type, except epoch numbers, and fails on other text.
    */
   CAST,
   /**

@@ -33,7 +33,13 @@ public record TableDefinition(
   }
 
   /** Creates a table that declares no {@code epochUnit}. */
-  public TableDefinition(int id, String name, String sql, boolean atLeastOnce, List<Column> columns, List<NamedExpression> computedColumns) {
+  public TableDefinition(
+      int id,
+      String name,
+      String sql,
+      boolean atLeastOnce,
+      List<Column> columns,
+      List<NamedExpression> computedColumns) {
     this(id, name, sql, atLeastOnce, EpochUnit.AUTO, columns, computedColumns);
   }
 
@@ -43,7 +49,9 @@ public record TableDefinition(
    */
   public boolean extendsColumnsOf(TableDefinition earlier) {
     int columnCount = earlier.columns.size();
-    if (epochUnit != earlier.epochUnit || columns.size() < columnCount || !columns.subList(0, columnCount).equals(earlier.columns)) {
+    if (epochUnit != earlier.epochUnit
+        || columns.size() < columnCount
+        || !columns.subList(0, columnCount).equals(earlier.columns)) {
       return false;
     }
     Set<String> conflictingNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
@@ -61,7 +69,8 @@ public record TableDefinition(
 
   /** Returns a copy with another id and statement. */
   public TableDefinition withIdentity(int otherId, String otherSql) {
-    return new TableDefinition(otherId, name, otherSql, atLeastOnce, epochUnit, columns, computedColumns);
+    return new TableDefinition(
+        otherId, name, otherSql, atLeastOnce, epochUnit, columns, computedColumns);
   }
 
   public void writeTo(WireWriter writer) {

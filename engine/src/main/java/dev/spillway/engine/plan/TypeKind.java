@@ -22,11 +22,17 @@ public enum TypeKind {
   /** A JSON object with any member names, and values of one type. */
   MAP,
   /** A ROW within an ARRAY or a MAP. Its members are not columns of the table. */
-  ELEMENT_ROW;
+  ELEMENT_ROW,
+  /** A day without a time or a zone, stored as the TIMESTAMP of its start in UTC. */
+  DATE;
 
   /** Returns whether a value is stored as its valid JSON text, and converted on access. */
   public boolean isJsonText() {
     return this == ARRAY || this == MAP || this == ELEMENT_ROW;
+  }
+
+  public boolean isTime() {
+    return this == TIMESTAMP || this == DATE;
   }
 
   public boolean isExactNumber() {

@@ -1,9 +1,9 @@
 package dev.spillway.engine.result;
 
-import dev.spillway.engine.plan.EpochUnit;
 import dev.spillway.engine.aggregate.GroupTable;
 import dev.spillway.engine.expression.ExpressionCompiler;
 import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.plan.EpochUnit;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.LengthBound;
 import dev.spillway.engine.plan.UdfLoader;
@@ -66,7 +66,9 @@ final class GroupCursor {
     rowNumbers = createVector(DataType.BIGINT);
     rows = new Selection(capacity);
     int cacheBytes = (int) Math.min(MAX_CACHE_BYTES, CACHE_BYTES_PER_GROUP * table.getGroupCount());
-    compiler = new ExpressionCompiler(arena, capacity, cacheBytes, EpochUnit.AUTO, NO_UDFS, this::getInput);
+    compiler =
+        new ExpressionCompiler(
+            arena, capacity, cacheBytes, EpochUnit.AUTO, NO_UDFS, this::getInput);
   }
 
   /**

@@ -33,16 +33,17 @@ final class TimestampGrammar {
 
   private TimestampGrammar() {}
 
-  static long parse(String text) {
+  static long parse(String text, boolean appliesOffset) {
     Matcher parts = TIMESTAMP.matcher(text.strip());
     if (text.length() >= MAX_LENGTH || !parts.matches()) {
       throw createException(text);
     }
     try {
       String offset = parts.group("offset");
+      long offsetMillis = offset == null ? 0 : ZoneOffset.of(offset).getTotalSeconds() * 1000L;
       return getDate(parts).toEpochDay() * Timestamps.DAY_MILLIS
           + getTimeMillis(parts)
-          - (offset == null ? 0 : ZoneOffset.of(offset).getTotalSeconds() * 1000L);
+          - (appliesOffset ? offsetMillis : 0);
     } catch (DateTimeException e) {
       throw createException(text);
     }
@@ -85,6 +86,9 @@ final class TimestampGrammar {
   }
 
   private static DataException createException(String text) {
-    return new DataException("'" + text + "' is not a timestamp such as 2027-01-31T12:00:00Z");
+    return new DataException(
+        "'"
+            + text
+            + "' is not a timestamp such as 2027-01-31T12:00:00Z or a date such as 2027-01-31");
   }
 }

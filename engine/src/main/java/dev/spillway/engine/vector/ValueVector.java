@@ -1,7 +1,7 @@
 package dev.spillway.engine.vector;
 
-import dev.spillway.engine.plan.EpochUnit;
 import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.plan.EpochUnit;
 import dev.spillway.engine.plan.TypeKind;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -198,7 +198,7 @@ public final class ValueVector {
     }
     switch (type.kind()) {
       case BOOLEAN, ROW -> setBoolean(row, (Boolean) value);
-      case INT, BIGINT, TIMESTAMP -> setLong(row, ((Number) value).longValue());
+      case INT, BIGINT, TIMESTAMP, DATE -> setLong(row, ((Number) value).longValue());
       case DOUBLE -> setDouble(row, ((Number) value).doubleValue());
       case DECIMAL -> setDecimal(row, (BigDecimal) value);
       case STRING, ARRAY, MAP, ELEMENT_ROW -> setString(row, (String) value);

@@ -1,12 +1,12 @@
 package dev.spillway.engine.json;
 
-import dev.spillway.engine.plan.EpochUnit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.plan.EpochUnit;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.DataException;
 import dev.spillway.engine.vector.ValueVector;

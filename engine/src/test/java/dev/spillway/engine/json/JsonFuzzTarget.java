@@ -1,10 +1,10 @@
 package dev.spillway.engine.json;
 
-import dev.spillway.engine.plan.EpochUnit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.plan.EpochUnit;
 import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.DataException;

@@ -7,6 +7,7 @@ import dev.spillway.server.http.protocol.ApiException;
 import dev.spillway.server.http.protocol.Json;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.Comparator;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * A member of a result row, in a form that makes 1.5 equal to 1.50. NULL sorts lowest.
  *
  * @param number without trailing zeros, if the value is a number
- * @param text if the value is a string or a timestamp
+ * @param text if the value is a string, a date or a timestamp
  * @param flag if the value is a boolean
  */
 record ColumnValue(@Nullable BigDecimal number, @Nullable String text, @Nullable Boolean flag) {
@@ -57,6 +58,7 @@ record ColumnValue(@Nullable BigDecimal number, @Nullable String text, @Nullable
           // An unescaped + before the offset arrives as a space.
           case TIMESTAMP ->
               parseMillis(text.replace(' ', '+')).map(millis -> ofText(Json.formatTime(millis)));
+          case DATE -> parseDate(text);
           case INT, BIGINT, DOUBLE, DECIMAL -> parseNumber(text);
         };
     if (typed.isEmpty()) {
@@ -99,6 +101,14 @@ record ColumnValue(@Nullable BigDecimal number, @Nullable String text, @Nullable
     return text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false")
         ? Optional.of(new ColumnValue(null, null, Boolean.parseBoolean(text)))
         : Optional.empty();
+  }
+
+  private static Optional<ColumnValue> parseDate(String text) {
+    try {
+      return Optional.of(ofText(LocalDate.parse(text).toString()));
+    } catch (DateTimeParseException _) {
+      return Optional.empty();
+    }
   }
 
   private static Optional<ColumnValue> parseNumber(String text) {
