@@ -169,7 +169,7 @@ class SpillwayCluster:
         print(f"killed node {index}", file=sys.stderr)
 
     def execute_sql(self, script):
-        self._send_request("/v1/sql", script.encode())
+        self._send_request("/v1/sql", script.encode(), {"If-Match": "*"})
 
     def read_window_state_bytes(self):
         """Returns the size of the aggregate tables and queued contributions of node 0."""
@@ -182,9 +182,9 @@ class SpillwayCluster:
             jcmd = Path(f"/proc/{pid}/exe").resolve().with_name("jcmd")
             subprocess.run([jcmd, str(pid), "GC.run"], check=True, stdout=subprocess.DEVNULL)
 
-    def _send_request(self, path, body=None):
+    def _send_request(self, path, body=None, headers=None):
         url = f"http://127.0.0.1:{self.port_base + 100}{path}"
-        with urllib.request.urlopen(url, body, timeout=30) as response:
+        with urllib.request.urlopen(urllib.request.Request(url, body, headers or {}), timeout=30) as response:
             return response.read().decode()
 
 

@@ -202,13 +202,51 @@ paths:
       operationId: executeSql
       summary: Apply a DDL script, entirely or not at all
       x-right: admin
+      parameters:
+        - $ref: "#/components/parameters/ifMatch"
       requestBody: {$ref: "#/components/requestBodies/Sql"}
-      responses:
+      responses: &sqlResponses
         "200":
           description: The script is committed.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/SqlResult"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sql/files:
+    post:
+      operationId: executeSqlFiles
+      summary: Apply SQL files as one script, in which CREATE replaces a definition
+      x-right: admin
+      parameters:
+        - $ref: "#/components/parameters/ifMatch"
+      requestBody:
+        required: true
+        description: At most 16 MiB.
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [files]
+              properties:
+                files:
+                  type: array
+                  items: {type: object, required: [name, sql], properties: {name: {type: string}, sql: {type: string}}}
+                changed_only: {type: boolean, description: "Skips each file whose content such a request, or the cluster's creation, has applied last."}
+      responses: *sqlResponses
+  /v1/revision:
+    get:
+      operationId: getRevision
+      summary: Read the entity tag for If-Match
+      description: The responses of /v1/catalog, /v1/retention, /v1/status and of each administrative change have the header ETag too.
+      x-right: admin
+      responses:
+        "200":
+          description: The current revision.
+          headers:
+            ETag: {schema: {type: string}}
+          content:
+            application/json:
+              schema: {type: object, required: [etag], properties: {etag: {type: string}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:
@@ -282,6 +320,7 @@ paths:
       x-right: admin
       parameters:
         - {name: id, in: path, required: true, schema: {type: integer, minimum: 0}}
+        - $ref: "#/components/parameters/ifMatch"
       responses:
         "202":
           description: Draining has started. It is finished when /v1/status no longer lists the node.
@@ -295,6 +334,7 @@ paths:
       x-right: admin
       parameters:
         - {name: id, in: path, required: true, schema: {type: integer, minimum: 0}}
+        - $ref: "#/components/parameters/ifMatch"
       responses:
         "200": {description: The id is free.}
         default: {$ref: "#/components/responses/Error"}
@@ -314,6 +354,8 @@ paths:
       operationId: setRetention
       summary: Change one or both retention limits of the whole cluster
       x-right: admin
+      parameters:
+        - $ref: "#/components/parameters/ifMatch"
       requestBody:
         required: true
         content:
@@ -403,6 +445,13 @@ components:
     bearerToken: {type: http, scheme: bearer}
   parameters:
     name: {name: name, in: path, required: true, schema: {type: string}}
+    ifMatch:
+      name: If-Match
+      in: header
+      description: >-
+        The ETag of /v1/revision, or `*` for any. The change gets 412 if another has committed since that
+        revision. A change that deletes data gets 428 without this header.
+      schema: {type: string}
     key:
       name: key.
       in: query
@@ -526,8 +575,9 @@ components:
                   jars: {type: array, items: {type: string}, description: The SHA-256 of each jar.}}}
     SqlResult:
       type: object
-      required: [effective_time, changes]
+      required: [effective_time, changes, differences]
       properties:
+        differences: {type: array, items: {type: string}, description: The definitions that are still not as the files of the request state them.}
         effective_time: {type: string, format: date-time, description: Every created or replaced view counts events from here on.}
         changes:
           type: array

@@ -131,7 +131,7 @@ final class CatalogEditor {
   }
 
   void apply(ScriptParser.Statement statement) {
-    applyUnordered(statement);
+    applyUnordered(statement, false);
     checkDependencies();
   }
 
@@ -141,16 +141,19 @@ final class CatalogEditor {
   }
 
   /** As {@link #apply}, but a dropped table or function may have users until {@link #finish}. */
-  void applyUnordered(ScriptParser.Statement statement) {
+  void applyUnordered(ScriptParser.Statement statement, boolean ignoresIfNotExists) {
     SqlNode node = statement.node();
     if (node instanceof SqlCreateObject create && create.isTemporary()) {
       throw new SqlException(node, "TEMPORARY is not supported");
     }
     boolean mayReplace = isIdempotent || statement.isReplacement();
+    boolean keepsExisting =
+        !ignoresIfNotExists && node instanceof SqlCreateObject create && create.isIfNotExists();
     switch (node) {
-      case SqlCreateTable create -> createTable(create, statement.text(), mayReplace);
-      case SqlCreateView create -> createView(create, statement.text(), mayReplace);
-      case SqlCreateFunction create -> createFunction(create, mayReplace);
+      case SqlCreateTable create ->
+          createTable(create, statement.text(), mayReplace, keepsExisting);
+      case SqlCreateView create -> createView(create, statement.text(), mayReplace, keepsExisting);
+      case SqlCreateFunction create -> createFunction(create, mayReplace, keepsExisting);
       case SqlAlterTable alter -> alterTable(alter, statement.text());
       case SqlDropTable drop -> dropTable(drop);
       case SqlDropView drop ->
@@ -167,12 +170,13 @@ final class CatalogEditor {
     }
   }
 
-  private void createTable(SqlCreateTable statement, String sql, boolean mayReplace) {
+  private void createTable(
+      SqlCreateTable statement, String sql, boolean mayReplace, boolean keepsExisting) {
     String name = getStreamName(statement);
     Catalog catalog = getCatalog();
     targetNames.add(name);
     Optional<TableDefinition> existing = catalog.findTable(name);
-    if (statement.isIfNotExists() && existing.isPresent()) {
+    if (keepsExisting && existing.isPresent()) {
       return;
     }
     TableDefinition table = new TableBinder(catalog, userFunctions).bindTable(name, sql, statement);
@@ -203,12 +207,13 @@ final class CatalogEditor {
     tables.set(tables.indexOf(table), binder.alterTable(table, sql, statement, isIdempotent));
   }
 
-  private void createView(SqlCreateView statement, String sql, boolean mayReplace) {
+  private void createView(
+      SqlCreateView statement, String sql, boolean mayReplace, boolean keepsExisting) {
     String name = getStreamName(statement);
     Catalog catalog = getCatalog();
     targetNames.add(name);
     Optional<ViewDefinition> existing = catalog.findView(name);
-    if (statement.isIfNotExists() && existing.isPresent()) {
+    if (keepsExisting && existing.isPresent()) {
       return;
     }
     addView(statement, sql);
@@ -253,7 +258,8 @@ final class CatalogEditor {
     }
   }
 
-  private void createFunction(SqlCreateFunction statement, boolean mayReplace) {
+  private void createFunction(
+      SqlCreateFunction statement, boolean mayReplace, boolean keepsExisting) {
     String name = getSimpleName(statement).toLowerCase(Locale.ROOT);
     String upperName = name.toUpperCase(Locale.ROOT);
     if (BuiltinFunctions.find(upperName) != null || Aggregation.isAggregateName(upperName)) {
@@ -261,7 +267,7 @@ final class CatalogEditor {
     }
     createdFunctionNames.add(name);
     Optional<FunctionDefinition> existing = getCatalog().findFunction(name);
-    if (existing.isPresent() && statement.isIfNotExists()) {
+    if (existing.isPresent() && keepsExisting) {
       return;
     }
     FunctionDefinition function = userFunctions.define(name, statement);

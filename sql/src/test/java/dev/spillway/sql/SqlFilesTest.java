@@ -6,14 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Column;
-import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,7 +22,6 @@ class SqlFilesTest {
 
   private Catalog catalog = Catalog.EMPTY;
   private List<String> appliedTexts = List.of();
-  private Set<String> statementKeys = Set.of();
 
   static LongStream listSeeds() {
     return LongStream.range(0, Long.getLong("catalog.seedCount", 10));
@@ -32,7 +29,7 @@ class SqlFilesTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void editedFilesGiveTheDefinitionsOfANewCluster(long seed) {
+  void editedFilesGiveTheDefinitionsOfANewClusterOrReportADifference(long seed) {
     Random random = new Random(seed);
     List<List<String>> files = List.of(List.of(), List.of(), List.of());
     for (int step = 0; step < 150; step++) {
@@ -51,9 +48,17 @@ class SqlFilesTest {
       dropUnnamedDefinitions(String.join("", texts));
       Catalog before = catalog;
 
-      applyFiles(texts);
+      try {
+        applyFiles(texts);
+      } catch (SqlException e) {
+        catalog = expected;
+        appliedTexts = texts;
+        continue;
+      }
 
-      assertThat(describeCatalog(catalog)).as("%s", texts).isEqualTo(describeCatalog(expected));
+      if (createFiles(texts).listDifferences(catalog).isEmpty()) {
+        assertThat(describeCatalog(catalog)).as("%s", texts).isEqualTo(describeCatalog(expected));
+      }
       RandomDdl.assertTextsMatchPlans(catalog);
       for (ViewDefinition view : catalog.views()) {
         assertThat(before.findView(view.name()).orElse(view).id()).isEqualTo(view.id());
@@ -76,60 +81,59 @@ class SqlFilesTest {
   }
 
   @Test
-  void editedIfNotExistsKeepsADefinitionThatAScriptHasReplaced() {
-    String file = TABLE + "CREATE " + RandomDdl.formatView("IF NOT EXISTS v", "t", "a");
-    applyFiles(List.of(file));
-    catalog =
-        PLANNER.apply(catalog, "CREATE OR REPLACE " + RandomDdl.formatView("v", "t", "a + 1"));
+  void editOfAnEarlierFileKeepsWhatALaterFileOverrides() {
+    String first = TABLE + "CREATE " + RandomDdl.formatView("v", "t", "a") + "DROP VIEW w;";
+    String second =
+        "ALTER TABLE t ADD b INT; CREATE "
+            + RandomDdl.formatView("v", "t", "b")
+            + "CREATE "
+            + RandomDdl.formatView("w", "t", "a")
+            + "CREATE "
+            + RandomDdl.formatView("dropped", "t", "a");
+    applyFiles(List.of(first, second));
+    catalog = PLANNER.apply(catalog, "DROP VIEW dropped");
     Catalog expected = catalog;
+    List<String> edited = List.of("-- A comment.\n" + first, second);
 
-    applyFiles(List.of("-- A comment.\n" + file));
-    assertThatThrownBy(() -> applyFiles(List.of(file.replace("FROM", " FROM"))))
-        .hasMessageContaining("VIEW v was changed outside the files");
-    applyFiles(List.of(TABLE + "CREATE " + RandomDdl.formatView("IF NOT EXISTS v", "t", "a+1")));
+    applyFiles(edited);
 
     assertThat(catalog).isEqualTo(expected);
+    assertThat(createFiles(edited).listDifferences(catalog)).containsExactly("view dropped");
   }
 
   @Test
-  void editedIfNotExistsOfATableThatAScriptHasAlteredIsNotIgnored() {
-    String file = "CREATE TABLE IF NOT EXISTS t (%s, arrival AS PROCTIME())";
-    applyFiles(List.of(file.formatted("a INT")));
-    catalog = PLANNER.apply(catalog, "ALTER TABLE t ADD (b INT, c INT)");
-    Catalog expected = catalog;
-
-    applyFiles(List.of(file.formatted("b INT, a INT")));
-    assertThatThrownBy(() -> applyFiles(List.of(file.formatted("b INT, a DOUBLE"))))
-        .hasMessageContainingAll("0.sql: TABLE t was changed outside the files", "OR REPLACE");
-
-    assertThat(catalog).isEqualTo(expected);
-  }
-
-  @Test
-  void editedIfNotExistsReplacesAFunctionThatTheFilesCreated() {
+  void editedIfNotExistsKeepsTheDefinitionAndIsADifference() {
     String file =
         "CREATE FUNCTION IF NOT EXISTS f AS 'dev.spillway.sql.%s';"
             + TABLE
             + "CREATE "
-            + RandomDdl.formatView("IF NOT EXISTS v", "t", "f(a)");
-    applyFiles(List.of(file.formatted("SampleFunctions.requirePositive")));
+            + RandomDdl.formatView("IF NOT EXISTS v", "t", "a + %d");
+    List<String> original = List.of(file.formatted("SampleFunctions.requirePositive", 1));
+    List<String> edited = List.of(file.formatted("ReplacementTest.negate", 2));
+    applyFiles(original);
+    Catalog expected = catalog;
 
-    applyFiles(List.of(file.formatted("ReplacementTest.negate")));
+    applyFiles(edited);
 
-    assertThat(catalog.views().getFirst().listFunctions())
-        .extracting(FunctionDefinition::methodName)
-        .containsExactly("negate");
+    assertThat(catalog).isEqualTo(expected);
+    assertThat(createFiles(original).listDifferences(catalog)).isEmpty();
+    assertThat(createFiles(edited).listDifferences(catalog))
+        .containsExactly("view v", "function f");
   }
 
   @Test
-  void dropAndCreateInTwoNewFilesStartANewView() {
-    String view = "CREATE " + RandomDdl.formatView("v", "t", "a");
-    applyFiles(List.of(TABLE + view));
-    int oldId = catalog.views().getFirst().id();
+  void otherSpellingAndFurtherDefinitionsAreNoDifference() {
+    applyFiles(List.of(TABLE));
+    catalog = PLANNER.apply(catalog, "CREATE " + RandomDdl.formatView("v", "t", "a"));
 
-    applyFiles(List.of(TABLE + view, "DROP VIEW v", view));
-
-    assertThat(catalog.views().getFirst().id()).isGreaterThan(oldId);
+    assertThat(createFiles(List.of(TABLE.replace("CREATE", "create\r\n"))).listDifferences(catalog))
+        .isEmpty();
+    assertThat(createFiles(List.of("DROP VIEW v")).listDifferences(catalog))
+        .containsExactly("view v");
+    assertThat(createFiles(List.of("CREATE")).listDifferences(catalog))
+        .singleElement()
+        .asString()
+        .startsWith("0.sql, line 1");
   }
 
   @Test
@@ -183,18 +187,15 @@ class SqlFilesTest {
   }
 
   private void applyFiles(List<String> texts) {
-    SqlFiles files =
-        new SqlFiles(
-            texts.stream()
-                .map(
-                    text ->
-                        new SqlFiles.File(
-                            texts.indexOf(text) + ".sql", text, !appliedTexts.contains(text)))
-                .toList());
     catalog =
-        files.applyTo(catalog, new SqlFiles.History(statementKeys, Set.of(), true, true), PLANNER);
+        createFiles(texts).applyTo(catalog, file -> !appliedTexts.contains(file.text())).catalog();
     appliedTexts = texts;
-    statementKeys = files.listStatementKeys();
+  }
+
+  private static SqlFiles createFiles(List<String> texts) {
+    return new SqlFiles(
+        PLANNER,
+        texts.stream().map(text -> new SqlFile(texts.indexOf(text) + ".sql", text)).toList());
   }
 
   private static Map<String, Object> describeCatalog(Catalog source) {

@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -77,13 +76,24 @@ final class ApiClient implements AutoCloseable {
     return readJson(send(path, HttpRequest.newBuilder(), Idempotency.IDEMPOTENT));
   }
 
-  JsonNode postText(String path, String text, Idempotency idempotency)
+  /** Sends a POST request that changes nothing. */
+  JsonNode postQuery(String path, String text) throws CommandException, InterruptedException {
+    return readJson(send(path, createTextRequest("POST", text), Idempotency.IDEMPOTENT));
+  }
+
+  /**
+   * Sends an administrative request. Each attempt names the cluster's current revision in If-Match,
+   * so it cannot override a change that is made after this call has ended.
+   */
+  JsonNode sendConditionally(String method, String path, String text, Idempotency idempotency)
       throws CommandException, InterruptedException {
-    HttpRequest.Builder request =
-        HttpRequest.newBuilder()
-            .header("Content-Type", "text/plain; charset=utf-8")
-            .POST(HttpRequest.BodyPublishers.ofString(text));
-    return readJson(sendAfterRoundTrip(path, request, idempotency));
+    return readJson(sendWithRetries(path, createTextRequest(method, text), idempotency, true));
+  }
+
+  private static HttpRequest.Builder createTextRequest(String method, String text) {
+    return HttpRequest.newBuilder()
+        .header("Content-Type", "text/plain; charset=utf-8")
+        .method(method, HttpRequest.BodyPublishers.ofString(text));
   }
 
   /**
@@ -95,17 +105,8 @@ final class ApiClient implements AutoCloseable {
     return sendWithRetries(path, request, idempotency, false);
   }
 
-  /**
-   * As {@link #send}, but each attempt follows a response on its connection. From that response the
-   * node can tell whether an administrative request was delayed.
-   */
-  InputStream sendAfterRoundTrip(String path, HttpRequest.Builder request, Idempotency idempotency)
-      throws CommandException, InterruptedException {
-    return sendWithRetries(path, request, idempotency, true);
-  }
-
   private InputStream sendWithRetries(
-      String path, HttpRequest.Builder request, Idempotency idempotency, boolean needsRoundTrip)
+      String path, HttpRequest.Builder request, Idempotency idempotency, boolean isConditional)
       throws CommandException, InterruptedException {
     long startNanos = System.nanoTime();
     long backoffMillis = MIN_BACKOFF_MILLIS;
@@ -116,21 +117,23 @@ final class ApiClient implements AutoCloseable {
       Failure failure;
       boolean isSent = false;
       try {
-        if (needsRoundTrip) {
-          URI probe = URI.create(node + "/readyz");
-          try (InputStream body =
-              new IdleTimeoutInputStream(
-                  sendOnce(probe, HttpRequest.newBuilder(), Idempotency.IDEMPOTENT).body(),
-                  BODY_IDLE_TIMEOUT)) {
-            body.transferTo(OutputStream.nullOutputStream());
+        HttpResponse<InputStream> response = isConditional ? readRevision(node) : null;
+        if (response == null || response.statusCode() == 200) {
+          if (response != null) {
+            response.body().close();
+            request.setHeader(
+                "If-Match",
+                response
+                    .headers()
+                    .firstValue("ETag")
+                    .orElseThrow(() -> new IOException("the response has no ETag")));
           }
+          isSent = true;
+          response = sendOnce(URI.create(node + path), request, idempotency);
         }
-        isSent = true;
-        HttpResponse<InputStream> response =
-            sendOnce(URI.create(node + path), request, idempotency);
         hasConnected = true;
         InputStream body = new IdleTimeoutInputStream(response.body(), BODY_IDLE_TIMEOUT);
-        if (response.statusCode() / 100 == 2) {
+        if (isSent && response.statusCode() / 100 == 2) {
           return body;
         }
         failure = readFailure(node, response, body);
@@ -159,6 +162,12 @@ final class ApiClient implements AutoCloseable {
       Thread.sleep(Math.max(backoffMillis, failure.retryAfterMillis()));
       backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
     }
+  }
+
+  private HttpResponse<InputStream> readRevision(URI node)
+      throws IOException, InterruptedException {
+    return sendOnce(
+        URI.create(node + "/v1/revision"), HttpRequest.newBuilder(), Idempotency.IDEMPOTENT);
   }
 
   /** Makes the next request go to another node, after a response body broke off. */
@@ -195,6 +204,9 @@ final class ApiClient implements AutoCloseable {
     }
     if (status == 413) {
       throw new CommandException.TooLargeException(message);
+    }
+    if (status == 412) {
+      return new Failure("another change has committed first", false, 0);
     }
     if (status != 429 && (status < 502 || status > 504)) {
       throw new CommandException(EXIT_REJECTED, message);

@@ -4,8 +4,6 @@ import dev.spillway.cli.client.ApiClient.Idempotency;
 import dev.spillway.cli.cluster.NodeScaler;
 import dev.spillway.cli.cluster.Provisioner;
 import dev.spillway.server.config.Plugins;
-import java.io.IOException;
-import java.net.http.HttpRequest;
 import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -74,10 +72,9 @@ public final class AutoscaleCommand extends ClientCommand {
   /** A failure is only reported, because the scaler repeats a request that had no effect. */
   private void sendDrainRequest(ApiClient client, String method, int nodeId) {
     String path = "/v1/nodes/" + nodeId + "/drain";
-    var request = HttpRequest.newBuilder().method(method, HttpRequest.BodyPublishers.noBody());
     try {
-      client.sendAfterRoundTrip(path, request, Idempotency.IDEMPOTENT).close();
-    } catch (CommandException | IOException e) {
+      client.sendConditionally(method, path, "", Idempotency.IDEMPOTENT);
+    } catch (CommandException e) {
       printDiagnostic(method + " " + path + " failed: " + e.getMessage());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

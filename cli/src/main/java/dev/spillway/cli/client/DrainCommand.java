@@ -29,7 +29,7 @@ public final class DrainCommand extends ClientCommand {
 
   @Override
   void execute(ApiClient client) throws CommandException, InterruptedException {
-    client.postText("/v1/nodes/" + nodeId + "/drain", "", Idempotency.IDEMPOTENT);
+    client.sendConditionally("POST", "/v1/nodes/" + nodeId + "/drain", "", Idempotency.IDEMPOTENT);
     printDiagnostic("draining node " + nodeId);
     if (skipsWait) {
       return;

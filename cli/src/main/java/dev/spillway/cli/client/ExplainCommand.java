@@ -1,7 +1,6 @@
 package dev.spillway.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.spillway.cli.client.ApiClient.Idempotency;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -51,7 +50,7 @@ public final class ExplainCommand extends ClientCommand {
 
   private void printPlan(ApiClient client, String text)
       throws CommandException, InterruptedException {
-    JsonNode response = client.postText("/v1/explain", text, Idempotency.IDEMPOTENT);
+    JsonNode response = client.postQuery("/v1/explain", text);
     getOutput().println(response.path("plan").asText().stripTrailing());
   }
 }

@@ -2,6 +2,8 @@ package dev.spillway.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.spillway.cli.client.ApiClient.Idempotency;
+import dev.spillway.cli.cluster.SqlMessages;
+import dev.spillway.sql.SqlFile;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,19 +32,45 @@ public final class SqlCommand extends ClientCommand {
       description = "A file of statements, or - for standard input. Repeatable.")
   private List<Path> files = new ArrayList<>();
 
+  @Option(
+      names = "--replace",
+      description =
+          "Apply all files as one script in which CREATE replaces a definition, as a new cluster"
+              + " applies sql.files.")
+  private boolean replacesDefinitions;
+
   private record Script(String errorSuffix, String text) {}
 
   @Override
   void execute(ApiClient client) throws CommandException, InterruptedException {
+    if (replacesDefinitions) {
+      applyFiles(client);
+      return;
+    }
     for (Script script : readScripts()) {
       try {
-        printChanges(client.postText("/v1/sql", script.text(), Idempotency.NOT_IDEMPOTENT));
+        printChanges(
+            client.sendConditionally("POST", "/v1/sql", script.text(), Idempotency.NOT_IDEMPOTENT));
       } catch (CommandException e) {
         throw e.getExitCode() == CommandException.EXIT_REJECTED
             ? e.withSuffix(script.errorSuffix())
             : e;
       }
     }
+  }
+
+  private void applyFiles(ApiClient client) throws CommandException, InterruptedException {
+    if (files.isEmpty() || !scripts.isEmpty()) {
+      throw new CommandException(
+          CommandException.EXIT_INVALID_INPUT, "--replace needs --file, and takes no SQL argument");
+    }
+    List<SqlFile> contents = new ArrayList<>();
+    for (Path file : files) {
+      contents.add(new SqlFile(InputFiles.getDisplayName(file), InputFiles.readText(file)));
+    }
+    String body = SqlMessages.formatRequest(contents, false);
+    printChanges(
+        client.sendConditionally("POST", "/v1/sql/files", body, Idempotency.NOT_IDEMPOTENT));
   }
 
   private List<Script> readScripts() throws CommandException {
@@ -64,32 +92,8 @@ public final class SqlCommand extends ClientCommand {
   }
 
   private void printChanges(JsonNode response) {
-    JsonNode changes = response.path("changes");
-    for (JsonNode change : changes) {
-      getOutput()
-          .printf(
-              "%s %s %s%s%n",
-              change.path("action").asText(),
-              change.path("type").asText(),
-              change.path("name").asText(),
-              describeEffect(change, response));
-    }
-    if (changes.isEmpty()) {
-      getOutput().println("no changes");
-    }
-  }
-
-  private static String describeEffect(JsonNode change, JsonNode response) {
-    if (change.path("discarded_window_count").asInt() > 0) {
-      return ", discarding %s unpublished windows from %s with %s events"
-          .formatted(
-              change.path("discarded_window_count").asText(),
-              change.path("discarded_from").asText(),
-              change.path("discarded_event_count").asText());
-    }
-    boolean isReplacedView =
-        change.path("action").asText().equals("replaced")
-            && change.path("type").asText().equals("view");
-    return isReplacedView ? ", effective by " + response.path("effective_time").asText() : "";
+    List<String> changes = SqlMessages.describeChanges(response);
+    (changes.isEmpty() ? List.of("no changes") : changes).forEach(getOutput()::println);
+    SqlMessages.findWarning(response).ifPresent(this::printDiagnostic);
   }
 }

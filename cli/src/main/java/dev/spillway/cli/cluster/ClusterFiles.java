@@ -69,6 +69,10 @@ final class ClusterFiles {
       throws IOException {
     Properties properties = new Properties();
     configuration.getEntries().forEach(properties::setProperty);
+    if (Files.exists(layout.getConfigFile())) {
+      // After the first start, the supervisor applies the files through the API.
+      properties.remove(Settings.SQL_FILES.key());
+    }
     properties.setProperty(
         Settings.CLUSTER_SEEDS.key(),
         ClusterLayout.formatAddresses(layout.ports().internalPort(), layout.seedCount()));

@@ -7,6 +7,7 @@ import dev.spillway.server.config.NodeConfig;
 import dev.spillway.server.config.Settings;
 import dev.spillway.server.config.WorkerHostConfig;
 import dev.spillway.server.node.DataDirectory;
+import dev.spillway.server.node.StartupScripts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -48,7 +49,8 @@ public final class ClusterStartCommand implements Callable<Integer> {
   @Option(
       names = "--sql",
       paramLabel = "FILE",
-      description = "A SQL file that the cluster applies once. Repeatable.")
+      description =
+          "A SQL file to apply, unless the last start applied the same content. Repeatable.")
   private List<Path> sqlFiles = new ArrayList<>();
 
   @Option(
@@ -111,7 +113,12 @@ public final class ClusterStartCommand implements Callable<Integer> {
       NodeConfig.read(Configuration.load(layout.getConfigFile(), layout.getNodeSettings(0)), false);
       WorkerHostConfig.read(generated);
       Supervisor supervisor =
-          new Supervisor(Installation.findCurrent(), layout, generated, System.out);
+          new Supervisor(
+              Installation.findCurrent(),
+              layout,
+              generated,
+              StartupScripts.readFiles(configuration.get(Settings.SQL_FILES, List.of())),
+              System.out);
       Thread shutdownHook = new Thread(() -> stopAndHalt(supervisor), "shutdown");
       Runtime.getRuntime().addShutdownHook(shutdownHook);
       try {

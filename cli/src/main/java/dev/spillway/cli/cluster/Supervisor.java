@@ -1,10 +1,12 @@
 package dev.spillway.cli.cluster;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.spillway.cli.installation.Installation;
 import dev.spillway.cli.node.ParentWatch;
 import dev.spillway.server.config.Configuration;
 import dev.spillway.server.config.ConfigurationException;
 import dev.spillway.server.config.Settings;
+import dev.spillway.sql.SqlFile;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.time.Duration;
@@ -36,6 +38,7 @@ final class Supervisor implements Provisioner, AutoCloseable {
   private final Installation installation;
   private final ClusterLayout layout;
   private final Configuration configuration;
+  private final List<SqlFile> sqlFiles;
   private final PrintStream output;
   private final String seeds;
   private final NodeClient client;
@@ -43,16 +46,19 @@ final class Supervisor implements Provisioner, AutoCloseable {
   private final NavigableMap<Integer, ChildProcess> nodes = new TreeMap<>();
   private boolean isClosed;
   private volatile boolean isReady;
+  private volatile Optional<ConfigurationException> sqlFailure = Optional.empty();
 
   Supervisor(
       Installation installation,
       ClusterLayout layout,
       Configuration configuration,
+      List<SqlFile> sqlFiles,
       PrintStream output)
       throws IOException {
     this.installation = installation;
     this.layout = layout;
     this.configuration = configuration;
+    this.sqlFiles = sqlFiles;
     this.output = output;
     seeds = ClusterFiles.formatCurrentSeeds(layout);
     client = new NodeClient(layout, configuration);
@@ -63,17 +69,18 @@ final class Supervisor implements Provisioner, AutoCloseable {
             layout.workerCpus().pin(createProcess("launcher", Map.of())));
   }
 
-  /** Returns only by throwing, if a process cannot start. */
+  /** Returns only by throwing, if a process cannot start or a SQL file is invalid. */
   void run() throws IOException, InterruptedException {
     checkPortsFree();
     IntStream.range(0, layout.nodeCount()).forEach(this::addNode);
     // Nodes that were added before the last stop may hold replicas. The scaler drains them.
     ClusterFiles.findNodeIds(layout.root()).forEach(this::addNode);
     Thread.ofPlatform().name("cluster-monitor").daemon().start(this::monitorCluster);
-    while (true) {
+    while (sqlFailure.isEmpty()) {
       superviseChildren();
       Thread.sleep(POLL_INTERVAL);
     }
+    throw sqlFailure.orElseThrow();
   }
 
   @Override
@@ -212,6 +219,7 @@ final class Supervisor implements Provisioner, AutoCloseable {
   private void monitorCluster() {
     try {
       awaitReadiness();
+      applySqlFiles();
       isReady = true;
       output.printf(
           "ready: %d node%s, Kafka %s, HTTP and dashboard %s%n",
@@ -222,6 +230,8 @@ final class Supervisor implements Provisioner, AutoCloseable {
       if (layout.maxNodeCount() > layout.nodeCount() || !getNodeIds().isEmpty()) {
         runScaler();
       }
+    } catch (ConfigurationException e) {
+      sqlFailure = Optional.of(e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -239,6 +249,18 @@ final class Supervisor implements Provisioner, AutoCloseable {
         }
         Thread.sleep(POLL_INTERVAL.multipliedBy(2));
       }
+    }
+  }
+
+  private void applySqlFiles() throws InterruptedException {
+    while (!sqlFiles.isEmpty()) {
+      Optional<JsonNode> response = client.applyChangedFiles(sqlFiles);
+      if (response.isPresent()) {
+        SqlMessages.describeChanges(response.get()).forEach(output::println);
+        SqlMessages.findWarning(response.get()).ifPresent(output::println);
+        return;
+      }
+      Thread.sleep(POLL_INTERVAL);
     }
   }
 

@@ -3,7 +3,6 @@ package dev.spillway.cli.node;
 import dev.spillway.server.config.Configuration;
 import dev.spillway.server.config.NodeConfig;
 import dev.spillway.server.config.Settings;
-import dev.spillway.server.node.CatalogCopy;
 import dev.spillway.server.node.ClassArchive;
 import dev.spillway.server.node.Node;
 import dev.spillway.server.node.StartupScripts;
@@ -66,7 +65,7 @@ public final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--sql",
       paramLabel = "FILE",
-      description = "A SQL file that the cluster applies once. Repeatable.")
+      description = "A SQL file that a new cluster applies. Repeatable.")
   private List<Path> sqlFiles = new ArrayList<>();
 
   @Option(
@@ -97,12 +96,7 @@ public final class NodeCommand implements Callable<Integer> {
             .load();
     NodeConfig config = NodeConfig.read(configuration, isRecoveryForced);
     if (isCheckOnly) {
-      if (CatalogCopy.isCatalogKnown(config.dataDirectory())) {
-        StartupScripts.checkScripts(config);
-      } else {
-        System.out.println(
-            "sql.files are not checked, because node.data-dir has no catalog; check them on a voter");
-      }
+      new StartupScripts(config).checkFiles().ifPresent(System.out::println);
       System.out.println("the configuration is valid");
       return ExitCode.OK;
     }

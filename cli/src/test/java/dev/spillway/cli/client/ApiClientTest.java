@@ -25,6 +25,7 @@ class ApiClientTest {
         "/",
         exchange -> {
           try (exchange) {
+            exchange.getResponseHeaders().add("ETag", "\"1\"");
             exchange.sendResponseHeaders(200, 0);
             exchange.getResponseBody().write("{\"n\":7}".getBytes(UTF_8));
           }
@@ -40,7 +41,7 @@ class ApiClientTest {
           new ApiClient(HttpClient.newHttpClient(), nodes, null, Duration.ofSeconds(60), _ -> {})) {
         assertThat(
                 client
-                    .postText("/v1/sql", "", ApiClient.Idempotency.NOT_IDEMPOTENT)
+                    .sendConditionally("POST", "/v1/sql", "", ApiClient.Idempotency.NOT_IDEMPOTENT)
                     .required("n")
                     .asInt())
             .isEqualTo(7);

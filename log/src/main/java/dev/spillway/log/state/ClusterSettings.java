@@ -31,7 +31,7 @@ public record ClusterSettings(
         nodeCount, partitionCount, Duration.ofDays(1).toMillis(), RETENTION_BYTES_FROM_DISKS);
   }
 
-  ClusterSettings withRetention(Command.SetRetention change) {
+  public ClusterSettings withRetention(Command.SetRetention change) {
     return new ClusterSettings(
         keyGroupCount,
         partitionCount,

@@ -104,10 +104,6 @@ public final class SequencerState {
     return revisionsBySubject.getOrDefault(subject, 0L);
   }
 
-  public Map<String, Long> getRevisions() {
-    return Map.copyOf(revisionsBySubject);
-  }
-
   /**
    * Returns whether input of an earlier release must still be aggregated, and the records that are
    * dead letters already have no marks yet. Meanwhile input is refused, and nothing may be

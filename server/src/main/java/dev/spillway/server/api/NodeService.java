@@ -5,6 +5,7 @@ import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.DiscardedWindows;
 import dev.spillway.log.state.StoredValues;
+import dev.spillway.sql.SqlFile;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,8 +19,8 @@ import java.util.concurrent.Executor;
  * thread. A future that needs the sequencer fails with {@link UnavailableException} when this node
  * cannot learn the outcome.
  *
- * <p>An administrative request was sent no earlier than {@code sentAfterMillis}, on this node's
- * monotonic clock. It fails in the same way instead of overriding a request that may be later.
+ * <p>An administrative change commits only at a {@link Revision} that its {@link Precondition}
+ * accepts.
  */
 public interface NodeService {
   /**
@@ -27,15 +28,20 @@ public interface NodeService {
    *
    * @param effectiveMillis the time from which each created or changed view counts events
    * @param discardedWindows by the id of each dropped view
+   * @param differences the definitions that are still not as the applied files state them
    */
   record SqlResult(
       Catalog before,
       Catalog after,
       long effectiveMillis,
-      Map<Integer, DiscardedWindows> discardedWindows) {}
+      Map<Integer, DiscardedWindows> discardedWindows,
+      List<String> differences) {}
 
   /** Returns the current view. The call is cheap enough for every request. */
   ClusterView getCluster();
+
+  /** Returns a revision whose changes all later reads include. */
+  Revision getRevision();
 
   /** Completes once {@link #getCluster} includes every change that committed before this call. */
   CompletableFuture<?> awaitLatestCluster();
@@ -79,16 +85,25 @@ public interface NodeService {
       boolean isLocalOnly, Executor executor);
 
   /** Applies all statements or none. Fails with the planner's {@code SqlException} if invalid. */
-  CompletableFuture<SqlResult> executeSql(String script, long sentAfterMillis);
+  CompletableFuture<SqlResult> executeSql(String script, Precondition precondition);
+
+  /**
+   * Applies {@code files} as one script, in which CREATE replaces a definition.
+   *
+   * @param isChangedOnly whether to skip each file whose content such a call, or the cluster's
+   *     creation, has applied last
+   */
+  CompletableFuture<SqlResult> executeFiles(
+      List<SqlFile> files, boolean isChangedOnly, Precondition precondition);
 
   /** Describes both plan shapes of a view, given by name or by its SQL. */
   CompletableFuture<String> explain(String viewNameOrSql);
 
   /** Starts the removal of a node. Completes with false if it is unknown or the last one. */
-  CompletableFuture<Boolean> drainNode(int nodeId, long sentAfterMillis);
+  CompletableFuture<Boolean> drainNode(int nodeId, Precondition precondition);
 
   /** Lets a node join under a drained id. Completes with false if no drain has removed that id. */
-  CompletableFuture<Boolean> readmitNode(int nodeId, long sentAfterMillis);
+  CompletableFuture<Boolean> readmitNode(int nodeId, Precondition precondition);
 
   /** Returns the time of the latest entry that this node has applied. No single clock moves it. */
   long getClusterTimeMillis();

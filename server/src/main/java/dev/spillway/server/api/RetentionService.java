@@ -39,7 +39,7 @@ public interface RetentionService {
   CompletableFuture<Status> getStatus();
 
   /** Completes once this node has applied {@code change}. */
-  CompletableFuture<?> setRetention(Command.SetRetention change, long sentAfterMillis);
+  CompletableFuture<?> setRetention(Command.SetRetention change, Precondition precondition);
 
   /** Leaves out positions whose stream or partition does not exist. */
   CompletableFuture<Map<Position, Lag>> computeLags(Collection<Position> positions);

@@ -13,6 +13,7 @@ import dev.spillway.server.http.cluster.CatalogLookup;
 import dev.spillway.server.http.cluster.ConsumerGroupApi;
 import dev.spillway.server.http.cluster.MetricsApi;
 import dev.spillway.server.http.cluster.RetentionApi;
+import dev.spillway.server.http.cluster.RevisionApi;
 import dev.spillway.server.http.cluster.StatusApi;
 import dev.spillway.server.http.cluster.TimelineApi;
 import dev.spillway.server.http.ingest.IngestApi;
@@ -43,6 +44,7 @@ final class RouteTable {
   private final ResultsApi results;
   private final CatalogApi catalog;
   private final StatusApi status;
+  private final RevisionApi revisions;
   private final RetentionApi retention;
   private final ConsumerGroupApi consumerGroups;
   private final ActivityHistory activity;
@@ -65,6 +67,7 @@ final class RouteTable {
     results = new ResultsApi(node, cache, threads.virtualThreads);
     catalog = new CatalogApi(node);
     status = new StatusApi(node);
+    revisions = new RevisionApi(node);
     retention = new RetentionApi(node);
     consumerGroups = new ConsumerGroupApi(node, threads.virtualThreads);
     activity = new ActivityHistory(node);
@@ -136,22 +139,36 @@ final class RouteTable {
         forGet(
                 "/v1/catalog",
                 READ,
-                CatalogLookup.withLatestCatalog(node, runSerially(catalog::getCatalog)))
+                CatalogLookup.withLatestCatalog(
+                    node, revisions.addTag(runSerially(catalog::getCatalog))))
             .allowLimitedRight(),
         forPost("/v1/explain", READ, CatalogApi.MAX_SQL_BYTES, catalog::explain),
-        forPost("/v1/sql", ADMIN, CatalogApi.MAX_SQL_BYTES, catalog::executeSql),
-        forGet("/v1/status", READ, status::getStatus),
+        forPost("/v1/sql", ADMIN, CatalogApi.MAX_SQL_BYTES, revisions.guard(catalog::executeSql)),
+        forPost(
+            "/v1/sql/files",
+            ADMIN,
+            CatalogApi.MAX_FILES_BYTES,
+            revisions.guard(catalog::executeFiles)),
+        forGet(
+            "/v1/revision", ADMIN, CatalogLookup.withLatestCatalog(node, revisions::getRevision)),
+        forGet("/v1/status", READ, revisions.addTag(status::getStatus)),
         forGet("/v1/timeline", READ, runSerially(new TimelineApi(node)::getTimeline), "limit"),
         forGet("/v1/activity", READ, runSerially(_ -> activity.getActivity())),
         forPost(
             "/v1/nodes/{id}/drain",
             ADMIN,
             MAX_IGNORED_BODY_BYTES,
-            CatalogLookup.retryIfNotFound(node, status::drainNode)),
-        Route.forDelete("/v1/nodes/{id}/drain", ADMIN, status::readmitNode),
+            CatalogLookup.retryIfNotFound(node, revisions.guard(status::drainNode))),
+        Route.forDelete("/v1/nodes/{id}/drain", ADMIN, revisions.guard(status::readmitNode)),
         forGet(
-            "/v1/retention", READ, CatalogLookup.withLatestCatalog(node, retention::getRetention)),
-        forPost("/v1/retention", ADMIN, RetentionApi.MAX_BODY_BYTES, retention::setRetention),
+            "/v1/retention",
+            READ,
+            CatalogLookup.withLatestCatalog(node, revisions.addTag(retention::getRetention))),
+        forPost(
+            "/v1/retention",
+            ADMIN,
+            RetentionApi.MAX_BODY_BYTES,
+            revisions.guard(retention::setRetention)),
         forGet("/v1/consumer-groups", READ, runSerially(consumerGroups::getLags)),
         forGet("/metrics", READ, runSerially(_ -> metrics.getMetrics())),
         forGet("/healthz", null, _ -> status.checkLiveness()),

@@ -12,15 +12,16 @@ import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.WindowTable;
 import dev.spillway.server.api.NodeService;
 import dev.spillway.server.api.NodeService.SqlResult;
+import dev.spillway.server.api.Precondition;
+import dev.spillway.server.api.Revision;
 import dev.spillway.sql.PlannedScript;
 import dev.spillway.sql.SqlException;
+import dev.spillway.sql.SqlFile;
 import dev.spillway.sql.SqlFiles;
 import dev.spillway.sql.SqlPlanner;
-import dev.spillway.transport.Clock;
 import dev.spillway.worker.jar.JarCache;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +35,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -49,16 +49,15 @@ final class CatalogService implements LogListener {
   private static final Logger LOG = LoggerFactory.getLogger(CatalogService.class);
   private static final int MAX_QUEUED_REQUESTS = 64;
   private static final int MAX_ATTEMPTS = 32;
-  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
   /**
    * A change of the catalog, and the entries of the key-value store that commit with it.
    *
-   * @param statedSubjects the definitions that a client's script names, changed or not
+   * @param differences see {@link SqlResult#differences}
    */
-  record Edit(PlannedScript script, Map<String, String> values, Set<String> statedSubjects) {
+  record Edit(PlannedScript script, Map<String, String> values, List<String> differences) {
     Edit(PlannedScript script, Map<String, String> values) {
-      this(script, values, Set.of());
+      this(script, values, List.of());
     }
   }
 
@@ -66,14 +65,13 @@ final class CatalogService implements LogListener {
     Edit planEdit(SqlPlanner planner, Catalog catalog);
   }
 
-  /** For {@code isConflict}, see {@link RequestOrder#findConflicts}. */
-  private record Version(
-      long number, Catalog catalog, Predicate<String> isConflict, Editor editor) {}
+  private record Version(long number, Revision revision, Catalog catalog, Editor editor) {}
 
   private final LogAccess log;
   private final JarStore jars;
   private final CatalogBudget budget = new CatalogBudget(Runtime.getRuntime().maxMemory());
   private final List<Path> udfJars;
+  private final Predicate<SequencerState> isCreationPending;
 
   /** By view id, the drops during the current edit. */
   private final Map<Integer, DiscardedWindows> discardedWindows = new ConcurrentHashMap<>();
@@ -89,7 +87,13 @@ final class CatalogService implements LogListener {
 
   private volatile boolean isEditing;
 
-  CatalogService(LogAccess log, JarCache jarCache, List<Path> udfJars) {
+  /** Clients' scripts are refused while {@code isCreationPending}, so that the files come first. */
+  CatalogService(
+      LogAccess log,
+      JarCache jarCache,
+      List<Path> udfJars,
+      Predicate<SequencerState> isCreationPending) {
+    this.isCreationPending = isCreationPending;
     this.log = log;
     this.udfJars = udfJars;
     jars = new JarStore(log, jarCache);
@@ -102,44 +106,71 @@ final class CatalogService implements LogListener {
     }
   }
 
-  /** {@code edit} may run more than once. */
-  CompletableFuture<SqlResult> update(BiFunction<SqlPlanner, Catalog, PlannedScript> edit) {
-    return updateWithValues(
-        _ -> (planner, catalog) -> new Edit(edit.apply(planner, catalog), Map.of()));
-  }
-
-  /** {@code editors} runs on the main loop, with the state whose catalog its result then edits. */
-  CompletableFuture<SqlResult> updateWithValues(Function<SequencerState, Editor> editors) {
-    return updateInOrder(editors, Clock.SYSTEM.getMonotonicMillis());
+  /**
+   * {@code editors} runs on the main loop, with the state whose catalog its result then edits. Both
+   * may run more than once.
+   */
+  CompletableFuture<SqlResult> update(
+      Function<SequencerState, Editor> editors, Precondition precondition) {
+    return runPlanner(
+        planner -> {
+          isEditing = true;
+          try {
+            return commitEdit(planner, editors, precondition);
+          } finally {
+            isEditing = false;
+            discardedWindows.clear();
+          }
+        });
   }
 
   /** See {@link NodeService#executeSql}. */
-  CompletableFuture<SqlResult> executeScript(String script, long sentAfterMillis) {
-    Editor editor =
-        (planner, catalog) ->
-            new Edit(
-                planner.planScript(catalog, script),
-                Map.of(),
-                new SqlFiles(List.of(new SqlFiles.File("the script", script, true)))
-                    .listTargets(_ -> true));
-    return updateInOrder(_ -> editor, sentAfterMillis);
+  CompletableFuture<SqlResult> executeScript(String script, Precondition precondition) {
+    return updateForClient(
+        _ -> (planner, catalog) -> new Edit(planner.planScript(catalog, script), Map.of()),
+        precondition);
   }
 
-  private CompletableFuture<SqlResult> updateInOrder(
-      Function<SequencerState, Editor> editors, long sentAfterMillis) {
-    return log.read(_ -> log.getRequestOrder().getEarliestSendMillis(sentAfterMillis))
+  /** See {@link NodeService#executeFiles}. */
+  CompletableFuture<SqlResult> executeFiles(
+      List<SqlFile> files, boolean isChangedOnly, Precondition precondition) {
+    return updateForClient(
+        state -> new FileEditor(files, isChangedOnly, AppliedFiles.of(state)), precondition);
+  }
+
+  private CompletableFuture<SqlResult> updateForClient(
+      Function<SequencerState, Editor> editors, Precondition precondition) {
+    return update(
+        state -> {
+          if (isCreationPending.test(state)) {
+            throw new UnavailableException(
+                "the script was not applied: the new cluster has not applied sql.files yet");
+          }
+          return editors.apply(state);
+        },
+        precondition);
+  }
+
+  /** Applies {@code files} unless any script has committed before. */
+  CompletableFuture<SqlResult> createCatalog(List<SqlFile> files) {
+    return update(
+        state ->
+            state.getCatalogVersion() == 0
+                ? new FileEditor(files, true, AppliedFiles.of(state))
+                : (_, catalog) -> new Edit(new PlannedScript(catalog, Set.of()), Map.of()),
+        Precondition.NONE);
+  }
+
+  /** See {@link SqlFiles#listDifferences}. */
+  CompletableFuture<List<String>> listDifferences(List<SqlFile> files) {
+    return log.readLatest(state -> Map.entry(AppliedFiles.of(state), state.getCatalog()))
         .thenCompose(
-            sendMillis ->
-                runPlanner(
-                    planner -> {
-                      isEditing = true;
-                      try {
-                        return commitEdit(planner, sendMillis, editors);
-                      } finally {
-                        isEditing = false;
-                        discardedWindows.clear();
-                      }
-                    }));
+            latest ->
+                latest.getKey().isKnownToMatch(files)
+                    ? CompletableFuture.completedFuture(List.of())
+                    : runPlanner(
+                        planner ->
+                            new SqlFiles(planner, files).listDifferences(latest.getValue())));
   }
 
   CompletableFuture<String> explain(String viewNameOrSql) {
@@ -156,9 +187,7 @@ final class CatalogService implements LogListener {
     List<String> hashes = jars.cache().importJars(udfJars);
     for (FunctionDefinition function : log.read(SequencerState::getCatalog).join().functions()) {
       if (function.jarHashes().isEmpty()) {
-        while (!log.isRemoved() && !tryPinFunction(function)) {
-          Thread.sleep(RETRY_DELAY);
-        }
+        pinFunction(function);
       } else if (!hashes.isEmpty() && !function.jarHashes().equals(hashes)) {
         LOG.warn(
             "Function {} keeps the jars {}. CREATE OR REPLACE FUNCTION switches it to this node's, {}",
@@ -169,45 +198,43 @@ final class CatalogService implements LogListener {
     }
   }
 
-  /** Returns false if the sequencer is unavailable. */
-  private boolean tryPinFunction(FunctionDefinition function) {
+  private void pinFunction(FunctionDefinition function) throws InterruptedException {
+    Editor editor =
+        (planner, catalog) ->
+            new Edit(
+                new PlannedScript(
+                    catalog.functions().contains(function)
+                        ? planner.pinFunction(catalog, function)
+                        : catalog,
+                    Set.of()),
+                Map.of());
     try {
-      update(
-              (planner, catalog) ->
-                  new PlannedScript(
-                      catalog.functions().contains(function)
-                          ? planner.pinFunction(catalog, function)
-                          : catalog,
-                      Set.of()))
-          .join();
+      var _ = log.retryWhileUnavailable(() -> update(_ -> editor, Precondition.NONE));
     } catch (CompletionException e) {
-      if (e.getCause() instanceof UnavailableException) {
-        return false;
-      } else if (e.getCause() instanceof SqlException invalid) {
-        LOG.warn(
-            "Cannot pin function {} to this node's jars: {}", function.name(), invalid.getReason());
-      } else {
+      if (!(e.getCause() instanceof SqlException invalid)) {
         throw e;
       }
+      LOG.warn(
+          "Cannot pin function {} to this node's jars: {}", function.name(), invalid.getReason());
     }
-    return true;
   }
 
   /** A script that changes nothing commits too, so that no earlier one can apply after it. */
   private SqlResult commitEdit(
-      SqlPlanner planner, long earliestSendMillis, Function<SequencerState, Editor> editors) {
+      SqlPlanner planner, Function<SequencerState, Editor> editors, Precondition precondition) {
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       Version base =
           log.readLatest(
                   state ->
                       new Version(
                           state.getCatalogVersion(),
+                          Revision.of(state),
                           state.getCatalog(),
-                          log.findConflicts(earliestSendMillis),
                           editors.apply(state)))
               .join();
+      precondition.checkRevision(base.revision);
       Edit edit = base.editor.planEdit(planner, base.catalog);
-      Optional<Long> commitMillis = commitCatalog(base, edit);
+      Optional<Long> commitMillis = commitCatalog(base, edit, precondition);
       if (commitMillis.isPresent()) {
         return log.read(
                 state ->
@@ -215,19 +242,19 @@ final class CatalogService implements LogListener {
                         base.catalog,
                         edit.script.catalog(),
                         getEffectiveMillis(state, base.catalog, edit.script, commitMillis.get()),
-                        Map.copyOf(discardedWindows)))
+                        Map.copyOf(discardedWindows),
+                        edit.differences))
             .join();
       }
     }
     throw new UnavailableException(
-        "the script was not applied: other scripts changed the catalog " + MAX_ATTEMPTS + " times");
+        "the script was not applied: other changes committed first " + MAX_ATTEMPTS + " times");
   }
 
-  /** Returns the time of the commit, or nothing if another script has changed the catalog. */
-  private Optional<Long> commitCatalog(Version base, Edit edit) {
+  /** Returns the time of the commit, or nothing if another change has committed first. */
+  private Optional<Long> commitCatalog(Version base, Edit edit, Precondition precondition) {
     Catalog edited = edit.script.catalog();
-    Set<String> changedSubjects = RequestOrder.listChangedSubjects(base.catalog, edited);
-    RequestOrder.checkSubjects(changedSubjects, base.isConflict);
+    findDeletion(base.catalog, edited).ifPresent(precondition::checkDeletion);
     budget.checkChange(base.catalog, edited);
     Optional<String> refusalReason =
         log.read(state -> state.findCatalogRefusalReason(edited)).join();
@@ -237,8 +264,12 @@ final class CatalogService implements LogListener {
     jars.storeJars(edited);
     CatalogChange change = CatalogChange.between(base.catalog, edited);
     Map<String, String> values = new HashMap<>(edit.values);
-    values.putAll(RequestOrder.encodeSubjects(changedSubjects, edit.statedSubjects));
-    var command = new Command.UpdateCatalog(base.number, change, values);
+    if (!containsDefinitions(edited, base.catalog)) {
+      values.putIfAbsent(AppliedFiles.MATCH_KEY, "");
+    }
+    Command command = base.revision.guard(new Command.UpdateCatalog(base.number, change, values));
+    // The client may have given up during the planning.
+    precondition.checkRevision(base.revision);
     return log.call(
             current ->
                 current
@@ -248,6 +279,23 @@ final class CatalogService implements LogListener {
                             Optional.of(current.getState().getTimeMillis())
                                 .filter(_ -> isAccepted)))
         .join();
+  }
+
+  private static Optional<String> findDeletion(Catalog before, Catalog after) {
+    return Stream.concat(
+            before.views().stream()
+                .filter(view -> after.findView(view.id()).isEmpty())
+                .map(view -> "DROP VIEW " + view.name()),
+            before.tables().stream()
+                .filter(table -> after.findTable(table.id()).isEmpty())
+                .map(table -> "DROP TABLE " + table.name()))
+        .findFirst();
+  }
+
+  private static boolean containsDefinitions(Catalog catalog, Catalog other) {
+    return catalog.tables().containsAll(other.tables())
+        && catalog.views().containsAll(other.views())
+        && catalog.functions().containsAll(other.functions());
   }
 
   /** A repeated statement changes nothing, but the switch of the first one may still be ahead. */

@@ -1,27 +1,29 @@
 package dev.spillway.server.node;
 
-import dev.spillway.log.LogListener;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.UnavailableException;
 import dev.spillway.log.state.Command;
 import dev.spillway.log.state.SequencerState;
+import dev.spillway.server.api.Precondition;
+import dev.spillway.server.api.Revision;
 import dev.spillway.transport.Cancellable;
-import dev.spillway.transport.Clock;
 import dev.spillway.transport.Scheduler;
-import java.util.List;
+import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Uses the log, which belongs to the main loop, from any thread. */
 final class LogAccess {
   private static final long TIMEOUT_SECONDS = 8;
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
   private final ReplicatedLog log;
   private final Scheduler mainLoop;
-  private final RequestOrder requestOrder = new RequestOrder(Clock.SYSTEM::getMonotonicMillis);
 
   // Callers share the barrier that follows the one in flight. Main loop only.
   private CompletableFuture<?> sentBarrier = CompletableFuture.completedFuture(null);
@@ -30,15 +32,6 @@ final class LogAccess {
   LogAccess(ReplicatedLog log, Scheduler mainLoop) {
     this.log = log;
     this.mainLoop = mainLoop;
-    mainLoop.repeat(
-        RequestOrder.OBSERVATION_INTERVAL_MILLIS, () -> requestOrder.observeState(log.getState()));
-    log.addListener(
-        new LogListener() {
-          @Override
-          public void onEntryApplied() {
-            requestOrder.observeState(log.getState());
-          }
-        });
   }
 
   /** Returns whether this node has been drained, after which no command can commit. */
@@ -46,46 +39,43 @@ final class LogAccess {
     return log.getRemoval().isDone();
   }
 
-  RequestOrder getRequestOrder() {
-    return requestOrder;
-  }
-
-  /** As {@link RequestOrder#findConflicts}, for the current state. Main loop only. */
-  Predicate<String> findConflicts(long earliestSendMillis) {
-    requestOrder.observeState(log.getState());
-    return requestOrder.findConflicts(earliestSendMillis);
+  /** Blocks until {@code operation} succeeds, or returns nothing once this node is drained. */
+  <T> Optional<T> retryWhileUnavailable(Supplier<CompletableFuture<T>> operation)
+      throws InterruptedException {
+    while (!isRemoved()) {
+      try {
+        return Optional.ofNullable(operation.get().join());
+      } catch (CompletionException e) {
+        if (!(e.getCause() instanceof UnavailableException)) {
+          throw e;
+        }
+        Thread.sleep(RETRY_DELAY);
+      }
+    }
+    return Optional.empty();
   }
 
   /**
-   * As {@link #submit}, but fails with {@link UnavailableException} instead of overriding a later
-   * command with the same {@code subject}.
+   * As {@link #submit}, for an administrative change that {@code planner} derives from the latest
+   * state. If another change commits first, it starts again with {@code precondition}.
    */
-  CompletableFuture<Boolean> submitInOrder(String subject, Command command, long sentAfterMillis) {
-    return read(_ -> requestOrder.getEarliestSendMillis(sentAfterMillis))
+  CompletableFuture<Boolean> submitConditionally(
+      Precondition precondition, Function<SequencerState, Command> planner) {
+    record Attempt(Revision revision, Command change) {}
+    return readLatest(
+            state -> {
+              precondition.checkRevision(Revision.of(state));
+              return new Attempt(Revision.of(state), planner.apply(state));
+            })
         .thenCompose(
-            sendMillis ->
-                readLatest(
-                    state -> {
-                      RequestOrder.checkSubjects(List.of(subject), findConflicts(sendMillis));
-                      return new Command.ApplyAtRevision(
-                          subject, state.getRevision(subject), List.of(command));
-                    }))
-        .thenCompose(this::submitAtRevision);
-  }
-
-  /** Fails with {@link UnavailableException} if the revision has changed. */
-  CompletableFuture<Boolean> submitAtRevision(Command.ApplyAtRevision command) {
-    return submit(command)
-        .thenCompose(
-            isAccepted ->
-                read(
-                    state -> {
-                      if (!isAccepted
-                          && state.getRevision(command.subject()) != command.expectedRevision()) {
-                        throw RequestOrder.createConflict(command.subject());
-                      }
-                      return isAccepted;
-                    }));
+            attempt ->
+                submit(attempt.revision.guard(attempt.change))
+                    .thenComposeAsync(
+                        isAccepted ->
+                            isAccepted || Revision.of(log.getState()).equals(attempt.revision)
+                                ? CompletableFuture.completedFuture(isAccepted)
+                                : submitConditionally(precondition, planner),
+                        mainLoop));
   }
 
   /** Evaluates {@code query} on this node's state, which may lag behind the cluster's. */

@@ -12,12 +12,15 @@ import dev.spillway.log.state.StoredValues;
 import dev.spillway.server.api.ClusterStatus;
 import dev.spillway.server.api.ClusterView;
 import dev.spillway.server.api.NodeService;
+import dev.spillway.server.api.Precondition;
 import dev.spillway.server.api.ResultStreams;
 import dev.spillway.server.api.RetentionService;
+import dev.spillway.server.api.Revision;
 import dev.spillway.server.api.WindowTiming;
 import dev.spillway.server.kafka.group.GroupLags;
 import dev.spillway.server.kafka.metadata.MetadataCache;
 import dev.spillway.server.streams.LogResultStreams;
+import dev.spillway.sql.SqlFile;
 import dev.spillway.transport.Scheduler;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
@@ -44,6 +47,7 @@ final class LogNodeService implements NodeService, LogListener {
   private final AtomicInteger pendingAppendCount = new AtomicInteger();
   private final List<Runnable> clusterListeners = new CopyOnWriteArrayList<>();
   private volatile ClusterView view;
+  private volatile Revision revision;
   private volatile Optional<String> nodeUnreadyReason = Optional.of("the node is starting");
   private volatile boolean isStopping;
   private volatile long clusterTimeMillis;
@@ -62,6 +66,7 @@ final class LogNodeService implements NodeService, LogListener {
     this.timeline = timeline;
     results = new LogResultStreams(log, mainLoop, registry);
     view = createView();
+    revision = Revision.of(log.getState());
     log.addListener(this);
     mainLoop.repeat(REFRESH_INTERVAL_MILLIS, this::refreshView);
     mainLoop.repeat(
@@ -97,6 +102,11 @@ final class LogNodeService implements NodeService, LogListener {
   @Override
   public ClusterView getCluster() {
     return view;
+  }
+
+  @Override
+  public Revision getRevision() {
+    return revision;
   }
 
   @Override
@@ -182,8 +192,14 @@ final class LogNodeService implements NodeService, LogListener {
   }
 
   @Override
-  public CompletableFuture<SqlResult> executeSql(String script, long sentAfterMillis) {
-    return catalogs.executeScript(script, sentAfterMillis);
+  public CompletableFuture<SqlResult> executeSql(String script, Precondition precondition) {
+    return catalogs.executeScript(script, precondition);
+  }
+
+  @Override
+  public CompletableFuture<SqlResult> executeFiles(
+      List<SqlFile> files, boolean isChangedOnly, Precondition precondition) {
+    return catalogs.executeFiles(files, isChangedOnly, precondition);
   }
 
   @Override
@@ -192,13 +208,13 @@ final class LogNodeService implements NodeService, LogListener {
   }
 
   @Override
-  public CompletableFuture<Boolean> drainNode(int nodeId, long sentAfterMillis) {
-    return access.submitInOrder("node " + nodeId, new Command.Drain(nodeId), sentAfterMillis);
+  public CompletableFuture<Boolean> drainNode(int nodeId, Precondition precondition) {
+    return access.submitConditionally(precondition, _ -> new Command.Drain(nodeId));
   }
 
   @Override
-  public CompletableFuture<Boolean> readmitNode(int nodeId, long sentAfterMillis) {
-    return access.submitInOrder("node " + nodeId, new Command.Readmit(nodeId), sentAfterMillis);
+  public CompletableFuture<Boolean> readmitNode(int nodeId, Precondition precondition) {
+    return access.submitConditionally(precondition, _ -> new Command.Readmit(nodeId));
   }
 
   @Override
@@ -240,6 +256,7 @@ final class LogNodeService implements NodeService, LogListener {
       view = latest;
       clusterListeners.forEach(Runnable::run);
     }
+    revision = Revision.of(log.getState());
   }
 
   private ClusterView createView() {

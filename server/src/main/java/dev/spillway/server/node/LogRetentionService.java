@@ -1,9 +1,11 @@
 package dev.spillway.server.node;
 
+import dev.spillway.log.state.ClusterSettings;
 import dev.spillway.log.state.Command;
 import dev.spillway.log.state.ResultHistory;
 import dev.spillway.log.state.ResultStream;
 import dev.spillway.log.state.SequencerState;
+import dev.spillway.server.api.Precondition;
 import dev.spillway.server.api.RetentionService;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -15,9 +17,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** Serves {@link RetentionService} from the node's log. */
 final class LogRetentionService implements RetentionService {
-  /** The {@link Command.ApplyAtRevision#subject} of both limits. */
-  static final String SUBJECT = "the retention";
-
   private final LogAccess access;
 
   LogRetentionService(LogAccess access) {
@@ -45,8 +44,18 @@ final class LogRetentionService implements RetentionService {
   }
 
   @Override
-  public CompletableFuture<?> setRetention(Command.SetRetention change, long sentAfterMillis) {
-    return access.submitInOrder(SUBJECT, change, sentAfterMillis);
+  public CompletableFuture<?> setRetention(Command.SetRetention change, Precondition precondition) {
+    return access.submitConditionally(
+        precondition,
+        state -> {
+          ClusterSettings next = state.getSettings().withRetention(change);
+          if (next.retentionMillis() < state.getSettings().retentionMillis()
+              || state.getResults().computeTotalBytes(next, state.getMembership())
+                  < computeTotalBytes(state)) {
+            precondition.checkDeletion("a lower retention");
+          }
+          return change;
+        });
   }
 
   @Override

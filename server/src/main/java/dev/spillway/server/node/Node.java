@@ -83,7 +83,7 @@ public final class Node implements AutoCloseable {
    */
   public void run() throws IOException, InterruptedException {
     int nodeId = config.log().nodeId();
-    StartupScripts scripts = new StartupScripts(config.sqlFiles());
+    StartupScripts scripts = new StartupScripts(config);
 
     ResidentExecutors residents =
         new ResidentExecutors(
@@ -96,9 +96,9 @@ public final class Node implements AutoCloseable {
     Future<?> chunkLoading = startLoadingChunks(log);
     LogAccess access = new LogAccess(log, mainLoop);
     CatalogService catalogs =
-        new CatalogService(access, config.process().getJarCache(), config.process().udfJars());
+        new CatalogService(
+            access, config.process().getJarCache(), config.process().udfJars(), scripts::isPending);
     log.addListener(catalogs);
-    new CatalogCopy(log, config.dataDirectory(), startThread("catalog-writer")).start(mainLoop);
     Router router = new Router(config.router(), log, Clock.SYSTEM, mainLoop, registry, residents);
     Dataflow dataflow =
         new Dataflow(
@@ -155,10 +155,13 @@ public final class Node implements AutoCloseable {
     new DeadLetterImport(access, service.getResults()).importDeadLetters();
     // Earlier, all clients would reconnect in a loop. See journal/restart-time.md.
     kafka.startListening();
-    new StartupSettings(config, access).apply();
+    StartupSettings settings = new StartupSettings(config, access);
+    settings.reportCapacity();
+    settings.logDifferences();
     StoredPlans.upgradePlans(access, catalogs);
-    scripts.apply(nodeId, access, catalogs);
+    scripts.createCatalog(access, catalogs);
     catalogs.pinFunctions();
+    scripts.logDifferences(access, catalogs);
     service.setUnreadyReason(Optional.of("the resident executor is starting"));
     waitUntil(
         () ->

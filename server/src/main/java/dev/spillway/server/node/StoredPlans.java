@@ -4,6 +4,7 @@ import dev.spillway.engine.plan.Catalog;
 import dev.spillway.log.UnavailableException;
 import dev.spillway.log.state.Command;
 import dev.spillway.log.state.SequencerState;
+import dev.spillway.server.api.Precondition;
 import dev.spillway.sql.PlanUpgrade;
 import dev.spillway.sql.PlannedScript;
 import dev.spillway.sql.SqlException;
@@ -33,7 +34,7 @@ final class StoredPlans {
     while (!log.isRemoved() && log.read(StoredPlans::needsUpgrade).join()) {
       try {
         if (log.readLatest(StoredPlans::hasOutdatedPlans).join()) {
-          catalogs.updateWithValues(StoredPlans::createEditor).join();
+          catalogs.update(StoredPlans::createEditor, Precondition.NONE).join();
           LOG.info("Corrected the plans that an earlier release stored");
         } else {
           // A new cluster need not load the planner.

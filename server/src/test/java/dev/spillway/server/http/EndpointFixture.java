@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.spillway.server.api.ClientSecurity;
+import dev.spillway.server.api.Precondition;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -91,7 +92,7 @@ abstract class EndpointFixture {
                 + outputs
                 + " FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(t), INTERVAL '1' SECOND))"
                 + " GROUP BY window_start, window_end, product, country",
-            0)
+            Precondition.NONE)
         .join();
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.spillway.server.api.Precondition;
 import dev.spillway.server.http.protocol.HttpLimits;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -63,7 +64,7 @@ class EventStreamTest extends EndpointFixture {
   }
 
   private void dropView() {
-    node.executeSql("DROP VIEW sales", 0).join();
+    node.executeSql("DROP VIEW sales", Precondition.NONE).join();
     node.results.dropView();
   }
 

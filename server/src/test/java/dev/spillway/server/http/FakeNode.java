@@ -19,8 +19,11 @@ import dev.spillway.log.state.StoredValues;
 import dev.spillway.server.api.ClusterStatus;
 import dev.spillway.server.api.ClusterView;
 import dev.spillway.server.api.NodeService;
+import dev.spillway.server.api.Precondition;
 import dev.spillway.server.api.RetentionService;
+import dev.spillway.server.api.Revision;
 import dev.spillway.server.api.WindowTiming;
+import dev.spillway.sql.SqlFile;
 import dev.spillway.sql.SqlPlanner;
 import dev.spillway.transport.Address;
 import java.util.Collection;
@@ -67,6 +70,7 @@ final class FakeNode implements NodeService {
   private volatile long retentionMillis = ClusterSettings.forNodeCount(1).retentionMillis();
   volatile Map<RetentionService.Subscription, RetentionService.Lag> localLags = Map.of();
   volatile boolean isServing = true;
+  volatile CompletableFuture<?> scriptStart = completedFuture(null);
   volatile Catalog catalog = INITIAL_CATALOG;
 
   @Override
@@ -177,7 +181,8 @@ final class FakeNode implements NodeService {
       }
 
       @Override
-      public CompletableFuture<?> setRetention(Command.SetRetention change, long sentAfterMillis) {
+      public CompletableFuture<?> setRetention(
+          Command.SetRetention change, Precondition precondition) {
         throw new UnsupportedOperationException();
       }
 
@@ -194,13 +199,26 @@ final class FakeNode implements NodeService {
   }
 
   @Override
-  public CompletableFuture<SqlResult> executeSql(String script, long sentAfterMillis) {
+  public CompletableFuture<SqlResult> executeSql(String script, Precondition precondition) {
     return supplyAsync(
         () -> {
+          scriptStart.join();
+          precondition.checkRevision(getRevision());
           Catalog before = catalog;
           catalog = PLANNER.apply(catalog, script);
-          return new SqlResult(before, catalog, FakeResults.ORIGIN_MILLIS, Map.of());
+          return new SqlResult(before, catalog, FakeResults.ORIGIN_MILLIS, Map.of(), List.of());
         });
+  }
+
+  @Override
+  public CompletableFuture<SqlResult> executeFiles(
+      List<SqlFile> files, boolean isChangedOnly, Precondition precondition) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Revision getRevision() {
+    return new Revision(1, 7);
   }
 
   @Override
@@ -209,12 +227,12 @@ final class FakeNode implements NodeService {
   }
 
   @Override
-  public CompletableFuture<Boolean> readmitNode(int nodeId, long sentAfterMillis) {
+  public CompletableFuture<Boolean> readmitNode(int nodeId, Precondition precondition) {
     throw new UnsupportedOperationException();
   }
 
   @Override
-  public CompletableFuture<Boolean> drainNode(int nodeId, long sentAfterMillis) {
+  public CompletableFuture<Boolean> drainNode(int nodeId, Precondition precondition) {
     return completedFuture(false);
   }
 

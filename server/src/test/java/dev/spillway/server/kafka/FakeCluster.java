@@ -17,13 +17,16 @@ import dev.spillway.server.api.ClientSecurity;
 import dev.spillway.server.api.ClusterStatus;
 import dev.spillway.server.api.ClusterView;
 import dev.spillway.server.api.NodeService;
+import dev.spillway.server.api.Precondition;
 import dev.spillway.server.api.ResultStreams;
 import dev.spillway.server.api.RetentionService;
+import dev.spillway.server.api.Revision;
 import dev.spillway.server.api.WindowTiming;
 import dev.spillway.server.kafka.group.GroupCoordinator;
 import dev.spillway.server.kafka.metadata.MetadataCache;
 import dev.spillway.server.kafka.produce.ProducerThrottle;
 import dev.spillway.server.kafka.wire.ConnectionLimits;
+import dev.spillway.sql.SqlFile;
 import dev.spillway.sql.SqlPlanner;
 import dev.spillway.transport.Address;
 import dev.spillway.transport.netty.EventLoops;
@@ -328,8 +331,19 @@ final class FakeCluster implements AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<SqlResult> executeSql(String script, long sentAfterMillis) {
+    public CompletableFuture<SqlResult> executeSql(String script, Precondition precondition) {
       throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<SqlResult> executeFiles(
+        List<SqlFile> files, boolean isChangedOnly, Precondition precondition) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Revision getRevision() {
+      return new Revision(1, 7);
     }
 
     @Override
@@ -338,12 +352,12 @@ final class FakeCluster implements AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Boolean> readmitNode(int nodeId, long sentAfterMillis) {
+    public CompletableFuture<Boolean> readmitNode(int nodeId, Precondition precondition) {
       throw new UnsupportedOperationException();
     }
 
     @Override
-    public CompletableFuture<Boolean> drainNode(int drainedNodeId, long sentAfterMillis) {
+    public CompletableFuture<Boolean> drainNode(int drainedNodeId, Precondition precondition) {
       throw new UnsupportedOperationException();
     }
   }

@@ -125,6 +125,7 @@ class ForcedRecoveryIT {
     HttpRequest.Builder request =
         cluster
             .createRequest(0, "/v1/retention")
+            .header("If-Match", "*")
             .POST(HttpRequest.BodyPublishers.ofString("{\"retention_ms\": " + millis + "}"));
     assertThat(cluster.sendWithRetries(request).statusCode()).isEqualTo(200);
   }

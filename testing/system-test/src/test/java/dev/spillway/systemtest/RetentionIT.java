@@ -86,13 +86,14 @@ class RetentionIT {
       assertThat(sumMetric("spillway_consumer_group_lost_rows")).isZero();
       assertThat(sumMetric("spillway_consumer_group_retention_use")).isBetween(0.05, 0.5);
 
-      // The configured size is unchanged, so the restart does not undo this.
+      // The configured size applies only to a new cluster, so the restart does not undo this.
       assertThat(changeRetention("{\"retention_bytes\":\"auto\"}").statusCode()).isEqualTo(200);
       cluster.killAll();
       cluster.resume();
       assertThat(cluster.getJson(0, "/v1/retention").path("limit_bytes").asLong())
           .isCloseTo(Files.getFileStore(directory).getTotalSpace() / 5, within(10L));
-      assertThat(cluster.getNode(0).readLog()).contains("POST /v1/retention has since changed it");
+      assertThat(cluster.getNode(0).readLog())
+          .contains("cluster.retention-bytes is 41943040, but the cluster keeps auto");
       assertThat(readHttpRows()).isEqualTo(httpRows);
       assertThat(readKafkaRows("note_bodies")).isEqualTo(kafkaRows);
 
@@ -106,7 +107,7 @@ class RetentionIT {
   }
 
   @Test
-  void aChangedSettingTakesEffectAtTheNextStart() throws Exception {
+  void changedSettingIsReportedAndNotApplied() throws Exception {
     LocalCluster.Builder builder = LocalCluster.builder(directory).withNodes(1);
     try (LocalCluster started = builder.start()) {
       started.stop();
@@ -114,9 +115,11 @@ class RetentionIT {
       started.resume();
 
       assertThat(started.getJson(0, "/v1/retention").path("retention_ms").asLong())
-          .isEqualTo(5_000);
+          .isEqualTo(86_400_000);
       assertThat(started.getNode(0).readLog())
-          .contains("cluster.key-groups is 7, but the cluster keeps 1");
+          .contains("cluster.key-groups is 7, but the cluster keeps 1")
+          .containsPattern(
+              "cluster.retention-ms is 5000, but the cluster keeps 86400000.*POST /v1/retention");
     }
   }
 
@@ -139,7 +142,10 @@ class RetentionIT {
 
   private HttpResponse<String> changeRetention(String body) {
     return cluster.sendWithRetries(
-        cluster.createRequest(1, "/v1/retention").POST(BodyPublishers.ofString(body)));
+        cluster
+            .createRequest(1, "/v1/retention")
+            .header("If-Match", "*")
+            .POST(BodyPublishers.ofString(body)));
   }
 
   private JsonNode findUsage(String table) throws Exception {

@@ -175,6 +175,7 @@ public abstract class TestCluster implements AutoCloseable {
 
   public HttpRequest.Builder createSqlRequest(int nodeId, String script) {
     return createRequest(nodeId, "/v1/sql")
+        .header("If-Match", "*")
         .header("Content-Type", "text/plain")
         .POST(HttpRequest.BodyPublishers.ofString(script));
   }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.spillway.log.state.ClusterSettings;
 import dev.spillway.log.state.Command;
 import dev.spillway.server.api.NodeService;
+import dev.spillway.server.api.Precondition;
 import dev.spillway.server.api.ResultStreams;
 import dev.spillway.server.api.RetentionService;
 import dev.spillway.server.http.protocol.ApiException;
@@ -38,7 +39,7 @@ public final class RetentionApi {
             status -> Response.ofJson(200, describeStatus(status)), request.getEventLoop());
   }
 
-  public CompletableFuture<Response> setRetention(Request request) {
+  public CompletableFuture<Response> setRetention(Request request, Precondition precondition) {
     JsonNode body = Json.decode(request.getBodyText());
     if (!body.isObject()
         || body.isEmpty()
@@ -62,7 +63,7 @@ public final class RetentionApi {
             ? Optional.of(ClusterSettings.RETENTION_BYTES_FROM_DISKS)
             : findLimit(body, BYTES_MEMBER, 1, Long.MAX_VALUE);
     return node.getRetention()
-        .setRetention(new Command.SetRetention(millis, bytes), request.getSentAfterMillis())
+        .setRetention(new Command.SetRetention(millis, bytes), precondition)
         .thenCompose(_ -> getRetention(request));
   }
 

@@ -13,6 +13,7 @@ import dev.spillway.server.api.ClusterStatus.TableProducers;
 import dev.spillway.server.api.ClusterStatus.TableStatus;
 import dev.spillway.server.api.ClusterView;
 import dev.spillway.server.api.NodeService;
+import dev.spillway.server.api.Precondition;
 import dev.spillway.server.http.protocol.ApiException;
 import dev.spillway.server.http.protocol.Json;
 import dev.spillway.server.http.protocol.Request;
@@ -50,14 +51,14 @@ public final class StatusApi {
         .orElseGet(() -> Response.ofText(200, "ok"));
   }
 
-  public CompletableFuture<Response> drainNode(Request request) {
+  public CompletableFuture<Response> drainNode(Request request, Precondition precondition) {
     int nodeId = parseNodeId(request);
     ClusterView cluster = node.getCluster();
     CatalogLookup.checkServing(cluster);
     if (cluster.membership().findByNodeId(nodeId).isEmpty()) {
       throw new ApiException(404, "unknown_node", "the cluster has no node " + nodeId);
     }
-    return node.drainNode(nodeId, request.getSentAfterMillis())
+    return node.drainNode(nodeId, precondition)
         .thenApply(
             isDraining -> {
               if (!isDraining) {
@@ -68,9 +69,9 @@ public final class StatusApi {
             });
   }
 
-  public CompletableFuture<Response> readmitNode(Request request) {
+  public CompletableFuture<Response> readmitNode(Request request, Precondition precondition) {
     int nodeId = parseNodeId(request);
-    return node.readmitNode(nodeId, request.getSentAfterMillis())
+    return node.readmitNode(nodeId, precondition)
         .thenApply(
             isReadmitted -> {
               if (!isReadmitted) {

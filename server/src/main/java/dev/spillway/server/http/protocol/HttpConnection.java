@@ -1,9 +1,7 @@
 package dev.spillway.server.http.protocol;
 
-import dev.spillway.server.api.ClientSecurity.Right;
 import dev.spillway.server.api.ClientSecurity.User;
 import dev.spillway.server.api.StallDetector;
-import dev.spillway.transport.Clock;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -43,9 +41,6 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final String UNMATCHED_ROUTE = "unmatched";
   private static final int MAX_QUEUED_MESSAGES = 4096;
 
-  /** The FIN of a client that has given up follows its retransmitted request closely. */
-  private static final Duration FIN_TIMEOUT = Duration.ofMillis(5);
-
   private enum State {
     READING,
     RESPONDING,
@@ -73,9 +68,6 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private String routePath = UNMATCHED_ROUTE;
   private long requestStartNanos;
   private long lastReadNanos;
-
-  /** A client sends a request only after the handshake, or after the previous response. */
-  private long sentAfterMillis = Clock.SYSTEM.getMonotonicMillis();
 
   private HttpConnection(ServerContext server, Channel channel, @Nullable SslContext tls) {
     this.server = server;
@@ -222,38 +214,10 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     state = State.RESPONDING;
     cancelClose();
     server.pendingRequestCount.incrementAndGet();
-    CompletableFuture<Response> outcome =
-        exchange.match().route().right() == Right.ADMIN
-            ? callHandlerUnlessAbandoned(context, exchange)
-            : callHandler(context, exchange);
     var _ =
-        outcome
+        callHandler(context, exchange)
             .exceptionally(failure -> ApiException.from(failure).toResponse())
             .thenAcceptAsync(response -> respond(context, exchange, response), context.executor());
-  }
-
-  /**
-   * {@link #sentAfterMillis} is too late if the end of the handshake was delayed, or if a proxy
-   * connected late. Then only a closed connection reveals that the client has given up.
-   */
-  private CompletableFuture<Response> callHandlerUnlessAbandoned(
-      ChannelHandlerContext context, Exchange exchange) {
-    CompletableFuture<Boolean> connectionCheck = new CompletableFuture<>();
-    var _ =
-        context
-            .executor()
-            .schedule(
-                () -> connectionCheck.complete(context.channel().isActive()),
-                FIN_TIMEOUT.toNanos(),
-                TimeUnit.NANOSECONDS);
-    return connectionCheck.thenCompose(
-        isOpen -> {
-          if (!isOpen) {
-            throw ApiException.forUnavailableNode(
-                "the request was not applied: its client has closed the connection");
-          }
-          return callHandler(context, exchange);
-        });
   }
 
   private CompletableFuture<Response> callHandler(
@@ -272,7 +236,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
                   exchange.head().headers(),
                   body,
                   context.executor(),
-                  sentAfterMillis));
+                  context.channel()::isActive));
     } catch (RuntimeException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -303,10 +267,6 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
         HttpUtil.isKeepAlive(head)
             && (isChunkable || !isStreamed)
             && !StallDetector.isStale(context.channel());
-    // A pipelined request was sent before this response.
-    if (queuedMessages.isEmpty()) {
-      sentAfterMillis = Clock.SYSTEM.getMonotonicMillis();
-    }
     Future<?> sent;
     if (isStreamed) {
       sent =

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** An authorized request with its whole body. Accessors throw {@link ApiException} on bad input. */
@@ -24,7 +25,7 @@ public final class Request {
   private final HttpHeaders headers;
   private final byte[] body;
   private final Executor eventLoop;
-  private final long sentAfterMillis;
+  private final BooleanSupplier connectionCheck;
 
   Request(
       User user,
@@ -33,8 +34,8 @@ public final class Request {
       HttpHeaders headers,
       byte[] body,
       Executor eventLoop,
-      long sentAfterMillis) {
-    this.sentAfterMillis = sentAfterMillis;
+      BooleanSupplier connectionCheck) {
+    this.connectionCheck = connectionCheck;
     this.user = user;
     this.eventLoop = eventLoop;
     this.pathParameter = pathParameter;
@@ -47,9 +48,9 @@ public final class Request {
     return creationNanos;
   }
 
-  /** Returns the monotonic time of the last sign that the client had not sent this request yet. */
-  public long getSentAfterMillis() {
-    return sentAfterMillis;
+  /** Returns false once the client has closed the connection. */
+  public boolean isConnected() {
+    return connectionCheck.getAsBoolean();
   }
 
   public User getUser() {
@@ -72,6 +73,10 @@ public final class Request {
 
   public @Nullable String getHeader(CharSequence name) {
     return headers.get(name);
+  }
+
+  public List<String> getHeaders(CharSequence name) {
+    return headers.getAll(name);
   }
 
   public byte[] getBody() {

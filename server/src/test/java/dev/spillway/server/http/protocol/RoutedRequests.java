@@ -21,6 +21,6 @@ public final class RoutedRequests {
         head.headers(),
         new byte[0],
         Runnable::run,
-        0);
+        () -> true);
   }
 }

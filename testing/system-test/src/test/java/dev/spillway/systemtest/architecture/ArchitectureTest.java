@@ -22,6 +22,7 @@ import dev.spillway.engine.expression.RegexFunctions;
 import dev.spillway.engine.vector.DataException;
 import dev.spillway.engine.vector.Decimals;
 import dev.spillway.engine.vector.Timestamps;
+import dev.spillway.sql.SqlFile;
 import dev.spillway.transport.Clock;
 import dev.spillway.transport.ExecutorScheduler;
 import dev.spillway.transport.FileDisk;
@@ -99,13 +100,16 @@ class ArchitectureTest {
           Clock.class.getName() + ".SYSTEM");
 
   /**
-   * Classes of the engine's internal packages, by the module that may use them. The planner checks
-   * literals with the code that evaluates them, and a worker aborts a task through its progress.
+   * Classes of other modules' internal packages, by the module that may use them. The planner
+   * checks literals with the code that evaluates them, and a worker aborts a task through its
+   * progress.
    */
   private static final Map<String, List<Class<?>>> SHARED_CLASSES_BY_MODULE =
       Map.of(
           "sql",
           List.of(DataException.class, Decimals.class, RegexFunctions.class, Timestamps.class),
+          "cli",
+          List.of(SqlFile.class),
           "worker",
           List.of(BatchRange.class, EvaluationProgress.class));
 

@@ -120,6 +120,7 @@ class DashboardHealthIT {
       cluster.send(
           cluster
               .createRequest(0, "/v1/retention")
+              .header("If-Match", "*")
               .POST(BodyPublishers.ofString("{\"retention_ms\":10000}")));
       browser.awaitText(
           "#alerts .warning",

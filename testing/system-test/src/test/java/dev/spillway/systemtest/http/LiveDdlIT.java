@@ -11,9 +11,7 @@ import dev.spillway.testkit.report.LoadReport;
 import dev.spillway.testkit.workload.LoadSpec;
 import dev.spillway.testkit.workload.RateProfile;
 import dev.spillway.testkit.workload.Workload;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +40,6 @@ class LiveDdlIT {
         run.sleepUntilSecond(2);
         checkViewLifecycle(cluster, windowSeconds);
         checkTableLifecycle(cluster);
-        checkCatalogCopyMode(cluster);
       }
       run.stopSending();
       LoadReport report = run.awaitReport();
@@ -116,12 +113,5 @@ class LiveDdlIT {
     assertThat(Orders.getTime(cluster.executeSql(0, script), "effective_time"))
         .isAfterOrEqualTo(beforeCreation);
     cluster.executeSql(0, "DROP VIEW totals; DROP TABLE orders");
-  }
-
-  private static void checkCatalogCopyMode(LocalCluster cluster) throws Exception {
-    Path file = cluster.getNode(0).getDirectory().resolve("catalog");
-    await().atMost(LocalCluster.TIMEOUT).until(() -> Files.exists(file));
-    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
-        .isEqualTo("rw-------");
   }
 }

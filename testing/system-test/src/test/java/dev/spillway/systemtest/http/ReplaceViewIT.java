@@ -5,14 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.spillway.systemtest.CommandProcess;
 import dev.spillway.systemtest.LocalCluster;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.URLConnection;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -101,41 +99,6 @@ class ReplaceViewIT {
       assertThat(getTime(cluster.executeSql(0, script), "effective_time"))
           .isAfterOrEqualTo(effectiveTime);
     }
-  }
-
-  @Test
-  void editedSqlFileIsCheckedAndThenReplacesDefinitions() throws Exception {
-    Path file = Files.writeString(directory.resolve("orders.sql"), TABLE.formatted("", COLUMNS));
-    try (LocalCluster cluster =
-        LocalCluster.builder(directory)
-            .withNodes(1)
-            .withOptions("--sql", file.toString())
-            .start()) {
-      cluster.executeSql(0, formatView("", 0, "0.2", ", item"));
-      Orders.sendEvents(cluster, 0, Orders.formatEvent("a", 2), "Idempotency-Key", "1");
-
-      Files.writeString(file, TABLE.formatted("", "item STRING"));
-      CommandProcess.Result refusal =
-          await()
-              .atMost(LocalCluster.TIMEOUT)
-              .until(() -> checkNode(cluster, file), result -> result.exitCode() != 0);
-      assertThat(refusal.exitCode()).isEqualTo(2);
-      assertThat(refusal.output()).contains("view totals would become invalid");
-
-      Files.writeString(file, TABLE.formatted("", "note STRING, quantity BIGINT, item STRING"));
-      assertThat(checkNode(cluster, file).exitCode()).isZero();
-      cluster.stop();
-      cluster.resume();
-      Orders.sendEvents(cluster, 0, Orders.formatEvent("a", 3), "Idempotency-Key", "2");
-
-      assertThat(cluster.getJson(0, "/v1/tables/orders").path("columns")).hasSize(3);
-      assertThat(Orders.awaitTotals(cluster, 0)).isEqualTo(Map.of("a", 5L));
-    }
-  }
-
-  private CommandProcess.Result checkNode(LocalCluster cluster, Path sqlFile) throws IOException {
-    String dataOption = "--data-dir=" + cluster.getNode(0).getDirectory();
-    return CommandProcess.run(directory, "node", "--check", dataOption, "--sql=" + sqlFile);
   }
 
   private static String formatView(String modifier, int version, String seconds, String keys) {

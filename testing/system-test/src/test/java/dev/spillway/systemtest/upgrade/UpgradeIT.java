@@ -5,14 +5,11 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.spillway.systemtest.ClientProcess;
-import dev.spillway.systemtest.CommandProcess;
 import dev.spillway.systemtest.LocalCluster;
-import dev.spillway.systemtest.UdfJar;
 import dev.spillway.systemtest.upgrade.Recording.Acknowledgement;
 import dev.spillway.systemtest.upgrade.Recording.Protocol;
 import dev.spillway.systemtest.upgrade.Recording.Row;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -20,7 +17,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -71,27 +67,6 @@ class UpgradeIT {
       assertRecording(client, recording);
       assertTotals(client, "per_second", 1_000, acknowledgements);
     }
-  }
-
-  @Test
-  void checkPlansSqlFilesAgainstTheCatalogOfTheFirstRelease() throws Exception {
-    extractArchive("0.1.0");
-
-    CommandProcess.Result valid = checkSql("ALTER TABLE orders ADD coupon STRING");
-    CommandProcess.Result invalid = checkSql("ALTER TABLE absent ADD coupon STRING");
-
-    assertThat(valid.exitCode()).as(valid.output()).isZero();
-    assertThat(invalid.exitCode()).as(invalid.output()).isEqualTo(2);
-  }
-
-  private CommandProcess.Result checkSql(String script) throws IOException {
-    return CommandProcess.run(
-        directory,
-        "node",
-        "--check",
-        "--data-dir=" + directory.resolve("cluster/node-0"),
-        "--udf-jar=" + UdfJar.write(directory, OrderFunctions.class),
-        "--sql=" + Files.writeString(directory.resolve("script.sql"), script));
   }
 
   private void extractArchive(String release) throws Exception {
