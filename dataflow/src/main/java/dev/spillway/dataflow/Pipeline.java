@@ -9,7 +9,6 @@ import dev.spillway.dataflow.exchange.BlockServer;
 import dev.spillway.dataflow.exchange.Contribution;
 import dev.spillway.dataflow.exchange.ContributionId;
 import dev.spillway.dataflow.exchange.Exchange;
-import dev.spillway.dataflow.exchange.MergeTarget;
 import dev.spillway.dataflow.exchange.Outbox;
 import dev.spillway.dataflow.exchange.Source;
 import dev.spillway.dataflow.merge.MergeStage;
@@ -17,7 +16,7 @@ import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.log.state.BatchDescriptor;
 import dev.spillway.log.state.CoverUnit;
 import dev.spillway.log.state.InputChunk;
-import dev.spillway.log.state.PendingWindow;
+import dev.spillway.log.state.PendingStage;
 import dev.spillway.log.state.Slice;
 import dev.spillway.transport.PeerChannel;
 import java.nio.ByteBuffer;
@@ -179,12 +178,12 @@ final class Pipeline implements Exchange.Receiver {
 
   /** Starts to compute a contribution. Returns whether that is under way. */
   private boolean compute(ContributionId id) {
-    PendingWindow window = new Assignment(context.getState()).findPendingWindow(id.target());
-    return window != null
+    PendingStage stage = new Assignment(context.getState()).findPendingStage(id.target());
+    return stage != null
         && switch (id.source()) {
-          case Source.UnitPart part -> combineStage.compute(window, part);
-          case Source.Candidates(int keyGroup) ->
-              mergeStage.hedge(id.target().withGroup(MergeTarget.Kind.CANDIDATES, keyGroup));
+          case Source.UnitPart part -> combineStage.compute(stage.getInterval(), part);
+          case Source.StageOutput(int stageIndex, int group) ->
+              mergeStage.hedge(id.target().withStage(stageIndex, group));
         };
   }
 

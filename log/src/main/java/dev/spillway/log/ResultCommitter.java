@@ -1,9 +1,11 @@
 package dev.spillway.log;
 
+import dev.spillway.engine.plan.OutputId;
 import dev.spillway.log.StageMetrics.Stage;
 import dev.spillway.log.replication.ChunkReplicator;
 import dev.spillway.log.state.ChunkDescriptor;
 import dev.spillway.log.state.Command;
+import dev.spillway.log.state.IntervalId;
 import dev.spillway.log.state.ProposalKind;
 import dev.spillway.log.state.ResultHeader;
 import dev.spillway.log.state.SequencerState;
@@ -57,8 +59,8 @@ final class ResultCommitter {
   /** An estimate from one key group. The leader reads any other chunk on demand. */
   private boolean isServedByLeader(ResultHeader header) {
     long windowRowCount = (long) header.rowCount() * state.get().getSettings().keyGroupCount();
-    return header.outputId() > 0
-        && header.paneEndMillis() == 0
+    return header.intervalId() instanceof IntervalId.Window window
+        && window.outputId() instanceof OutputId.Rows
         && header.chunkIndex() == 0
         && windowRowCount <= Leadership.MAX_SERVED_WINDOW_ROWS;
   }

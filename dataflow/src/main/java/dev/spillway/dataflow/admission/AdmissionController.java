@@ -13,7 +13,7 @@ import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.BatchDescriptor;
 import dev.spillway.log.state.InputPlans;
 import dev.spillway.log.state.NodeReport;
-import dev.spillway.log.state.PendingWindow;
+import dev.spillway.log.state.PendingInterval;
 import dev.spillway.log.state.Refusal;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.Slice;
@@ -157,8 +157,8 @@ public final class AdmissionController implements Admission {
   /** Returns, by table id, the end of the oldest window or pane without a result. */
   private Map<Integer, Long> findOldestWindowEnds() {
     Map<Integer, Long> endMillisByTableId = new HashMap<>();
-    for (PendingWindow window : log.getState().getWindows().listIncompleteWindows()) {
-      endMillisByTableId.merge(window.tableId(), window.endMillis(), Math::min);
+    for (PendingInterval interval : log.getState().getWindows().listIncompleteIntervals()) {
+      endMillisByTableId.merge(interval.getWindow().tableId(), interval.endMillis(), Math::min);
     }
     return endMillisByTableId;
   }

@@ -12,7 +12,7 @@ import dev.spillway.log.state.BatchDescriptor;
 import dev.spillway.log.state.CoverUnit;
 import dev.spillway.log.state.InputChunk;
 import dev.spillway.log.state.Member;
-import dev.spillway.log.state.PendingWindow;
+import dev.spillway.log.state.PendingInterval;
 import dev.spillway.log.state.Slice;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -131,10 +131,10 @@ public final class CombineStage {
     openJobs.removeIf(UnitJob::isClosed);
   }
 
-  /** Starts to compute what {@code window} lacks of a unit. Returns whether that is under way. */
-  public boolean compute(PendingWindow window, Source.UnitPart part) {
+  /** Starts to compute what {@code interval} lacks of a unit. Returns whether that is under way. */
+  public boolean compute(PendingInterval interval, Source.UnitPart part) {
     Slice slice =
-        window.getSlices().stream()
+        interval.getSlices().stream()
             .filter(other -> other.startMillis() == part.sliceStartMillis() && other.isClosed())
             .findAny()
             .orElse(null);
@@ -142,7 +142,7 @@ public final class CombineStage {
     if (slice == null || unit == null) {
       return false;
     }
-    int outputId = window.outputId();
+    int outputId = interval.outputId().encode();
     for (UnitJob job : jobs) {
       if (job.computes(slice, part, outputId)) {
         return isProgressing(job);
@@ -150,7 +150,7 @@ public final class CombineStage {
     }
     if (part.isWhole()
         ? part.incarnation() != context.incarnation()
-        : !admitShard(window, slice, unit, part)) {
+        : !admitShard(interval, slice, unit, part)) {
       return false;
     }
     for (ScanPlanner.Scan scan : scans.listScans(slice)) {
@@ -189,9 +189,9 @@ public final class CombineStage {
 
   /** Recomputation is always admitted. A hedge must not delay this node's own input. */
   private boolean admitShard(
-      PendingWindow window, Slice slice, CoverUnit unit, Source.UnitPart part) {
+      PendingInterval interval, Slice slice, CoverUnit unit, Source.UnitPart part) {
     boolean isHedge =
-        window.getGeneration() == 0
+        interval.getGeneration() == 0
             && context
                 .getMembership()
                 .findByIncarnation(part.incarnation())
@@ -203,12 +203,12 @@ public final class CombineStage {
     for (UnitJob job : jobs) {
       if (job.getPart().isWhole()
           && isLate(job)
-          && job.getScan().outputIds().contains(window.outputId())) {
+          && job.getScan().outputIds().contains(interval.outputId().encode())) {
         return false;
       }
     }
     return context.getState().getTimeMillis() - slice.endMillis() > UNLIMITED_HEDGE_MILLIS
-        || (!lastLateMillisByOutputId.containsKey(window.outputId())
+        || (!lastLateMillisByOutputId.containsKey(interval.outputId().encode())
             && budget.trySpend(part.getRecordCount(unit)));
   }
 

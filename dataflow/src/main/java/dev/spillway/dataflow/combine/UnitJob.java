@@ -22,9 +22,12 @@ import dev.spillway.engine.Combiner;
 import dev.spillway.engine.Partials;
 import dev.spillway.engine.StateSize;
 import dev.spillway.engine.plan.KeyGroups;
+import dev.spillway.engine.plan.OutputId;
+import dev.spillway.engine.stage.StageInput;
 import dev.spillway.log.state.CoverUnit;
 import dev.spillway.log.state.InputChunk;
-import dev.spillway.log.state.PendingWindow;
+import dev.spillway.log.state.PendingInterval;
+import dev.spillway.log.state.PendingStage;
 import dev.spillway.log.state.Slice;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -35,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Runs one scan of a cover unit or shard: feeds the router, combines its partials, splits the
@@ -93,6 +97,9 @@ final class UnitJob implements JobListener {
   /** The merges that read this job's temporary file, once it is finished. */
   private final List<MergeTarget> spilledTargets = new ArrayList<>();
 
+  /** Where one section of the table goes. {@code targets} has a merge for each key group. */
+  private record Split(OutputId stateId, KeyGroups keyGroups, List<MergeTarget> targets) {}
+
   /** The rows of one merge. */
   private record Output(ByteBuffer rows, Optional<SpilledRows> spilledRows) {}
 
@@ -118,18 +125,16 @@ final class UnitJob implements JobListener {
     this.scan = scan;
     context = dependencies.context;
     outputIds = new HashSet<>(scan.outputIds());
-    Map<Integer, KeyGroups> keyGroupsByViewId = new HashMap<>();
-    listWindows()
+    Map<OutputId, KeyGroups> keyGroupsByStateId = new HashMap<>();
+    listStages()
         .forEach(
-            window ->
-                keyGroupsByViewId.put(
-                    window.outputId(),
-                    KeyGroups.onePerPartition(Math.max(1, window.getKeyGroupCount()))));
+            stage ->
+                keyGroupsByStateId.put(stage.getDefinition().getStateId(), stage.getKeyGroups()));
     table =
         new UnitTable(
             context,
             scan.plan(),
-            viewId -> keyGroupsByViewId.getOrDefault(viewId, KeyGroups.SINGLE),
+            viewId -> keyGroupsByStateId.getOrDefault(new OutputId.Rows(viewId), KeyGroups.SINGLE),
             this::isFileNeeded);
     flushRecordCount =
         dependencies.limits.maxKeyCount()
@@ -274,18 +279,12 @@ final class UnitJob implements JobListener {
   @Override
   public void onCovered() {
     endStep(Step.LAST_TASKS, context.getNodeId());
-    List<List<MergeTarget>> targets = new ArrayList<>();
-    for (PendingWindow window : listWindows()) {
-      targets.add(MergeTarget.listKeyGroupTargets(window));
-      int group = window.getDeadLetterGroup(part.incarnation());
-      targets.add(List.of(MergeTarget.create(window, MergeTarget.Kind.DEAD_LETTERS, group)));
-    }
-    targets.removeIf(List::isEmpty);
+    List<Split> splits = listStages().stream().map(this::planSplit).toList();
     long recordCount = part.getRecordCount(unit);
     context.metrics().recomputedRecords.inc(part.isWhole() ? 0 : recordCount);
     tableWork.submit(
         endsWindow ? ComputeQueue.MAX_INLINE_TABLE_BYTES : 0,
-        () -> split(targets, recordCount),
+        () -> split(splits, recordCount),
         this::send);
   }
 
@@ -333,25 +332,29 @@ final class UnitJob implements JobListener {
             : !isCancelled);
   }
 
-  /** Each element of {@code targetsByState} has the merges of one state, by key group. */
-  private Map<MergeTarget, Output> split(
-      List<List<MergeTarget>> targetsByState, long expectedCount) {
+  private Split planSplit(PendingStage stage) {
+    int firstGroup = stage.getFirstGroup(part.incarnation());
+    List<MergeTarget> targets =
+        IntStream.range(0, stage.getKeyGroups().count())
+            .mapToObj(index -> MergeTarget.create(stage, firstGroup + index))
+            .toList();
+    return new Split(stage.getDefinition().getStateId(), stage.getKeyGroups(), targets);
+  }
+
+  private Map<MergeTarget, Output> split(List<Split> splits, long expectedCount) {
     Combiner combiner = table.takeCombiner();
     RecordCounts.check(part, combiner.getRecordCount(), expectedCount);
     if (slice.hasJointDeadLetters()) {
       combiner.moveDeadLettersToTable();
     }
     Map<MergeTarget, Output> outputsByTarget = new LinkedHashMap<>();
-    for (List<MergeTarget> targets : targetsByState) {
-      ByteBuffer[] rowsByGroup =
-          combiner.split(
-              targets.getFirst().getStateId(), KeyGroups.onePerPartition(targets.size()));
+    for (Split split : splits) {
+      int stateId = split.stateId.encode();
+      ByteBuffer[] rowsByGroup = combiner.split(stateId, split.keyGroups);
       for (int group = 0; group < rowsByGroup.length; group++) {
-        MergeTarget target = targets.get(group);
         outputsByTarget.put(
-            target,
-            new Output(
-                rowsByGroup[group], table.findSpilledRows(target.getStateId(), target.group())));
+            split.targets.get(group),
+            new Output(rowsByGroup[group], table.findSpilledRows(stateId, group)));
       }
     }
     table.clearSize();
@@ -373,16 +376,24 @@ final class UnitJob implements JobListener {
   }
 
   /** Returns the windows and panes that still wait for this job. */
-  private List<PendingWindow> listWindows() {
-    return slice.listIncompleteWindows().stream()
-        .filter(window -> outputIds.contains(window.outputId()))
+  private List<PendingInterval> listIntervals() {
+    return slice.listIncompleteIntervals().stream()
+        .filter(interval -> outputIds.contains(interval.outputId().encode()))
+        .toList();
+  }
+
+  /** Returns the stages of those intervals that read units. */
+  private List<PendingStage> listStages() {
+    return listIntervals().stream()
+        .flatMap(interval -> interval.getStages().stream())
+        .filter(stage -> stage.getDefinition().listInputs().contains(new StageInput.Units()))
         .toList();
   }
 
   /** Returns the end of the first window or pane that waits for this job. */
   private long getDeadlineMillis() {
-    return listWindows().stream()
-        .mapToLong(PendingWindow::endMillis)
+    return listIntervals().stream()
+        .mapToLong(PendingInterval::endMillis)
         .min()
         .orElse(slice.endMillis());
   }

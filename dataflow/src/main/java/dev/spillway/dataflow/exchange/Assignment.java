@@ -1,9 +1,10 @@
 package dev.spillway.dataflow.exchange;
 
+import dev.spillway.engine.stage.Stage;
 import dev.spillway.log.state.CoverUnit;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.Membership;
-import dev.spillway.log.state.PendingWindow;
+import dev.spillway.log.state.PendingStage;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.Slice;
 import java.util.ArrayList;
@@ -18,30 +19,34 @@ import org.jspecify.annotations.Nullable;
  * state. Any node may do any of it when asked.
  */
 public record Assignment(SequencerState state) {
-  /** Returns the window or pane of {@code target}, unless it needs that merge no longer. */
-  public @Nullable PendingWindow findPendingWindow(MergeTarget target) {
+  /** Returns the stage of {@code target}, unless its interval needs that merge no longer. */
+  public @Nullable PendingStage findPendingStage(MergeTarget target) {
     return state
         .getWindows()
-        .findPendingWindow(target.outputId(), target.windowStartMillis(), target.paneEndMillis())
-        .filter(window -> isPending(window, target))
+        .findInterval(target.intervalId())
+        .filter(
+            interval ->
+                interval.getGeneration() == target.generation()
+                    && target.stageIndex() < interval.getStages().size())
+        .map(interval -> interval.getStages().get(target.stageIndex()))
+        .filter(stage -> stage.isPending(target.group()))
         .orElse(null);
   }
 
-  private static boolean isPending(PendingWindow window, MergeTarget target) {
-    return window.getGeneration() == target.generation()
-        && !window.isComplete()
-        && (target.endsInResult() ? !window.hasResult(target.group()) : !window.hasAllRows());
-  }
-
   public boolean isPending(MergeTarget target) {
-    return findPendingWindow(target) != null;
+    return findPendingStage(target) != null;
   }
 
-  public Member getOwner(MergeTarget target) {
+  public Member getOwner(PendingStage stage, int group) {
     int ownerIndex =
         state
             .getSettings()
-            .getMergeOwnerIndex(target.outputId(), target.group(), target.isRanking());
+            .getMergeOwnerIndex(
+                stage.getInterval().outputId().encode(),
+                stage.getDefinition() instanceof Stage.Committing
+                    ? stage.getResultGroup(group)
+                    : group,
+                stage.getDefinition().getName().equals("ranking"));
     return state.getMembership().getOwner(ownerIndex);
   }
 
@@ -108,10 +113,9 @@ public record Assignment(SequencerState state) {
     return Optional.empty();
   }
 
-  /** Returns the nodes to ask for the top-k candidates of a key group, in order of preference. */
-  public List<Member> listCandidateProducers(MergeTarget ranking, int keyGroup) {
-    Member owner = getOwner(ranking.withGroup(MergeTarget.Kind.CANDIDATES, keyGroup));
-    List<Member> members = listSuccessors(owner.nodeId());
+  /** Returns the nodes to ask for the output of a forwarding stage, in order of preference. */
+  public List<Member> listOutputProducers(PendingStage stage, int group) {
+    List<Member> members = listSuccessors(getOwner(stage, group).nodeId());
     Collections.rotate(members, 1);
     return members;
   }

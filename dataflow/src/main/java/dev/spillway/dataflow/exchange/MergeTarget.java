@@ -2,100 +2,47 @@ package dev.spillway.dataflow.exchange;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
-import dev.spillway.log.state.PendingWindow;
-import java.util.ArrayList;
+import dev.spillway.engine.plan.OutputId;
+import dev.spillway.log.state.IntervalId;
+import dev.spillway.log.state.PendingInterval;
+import dev.spillway.log.state.PendingStage;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * One merge of one window or pane.
+ * Names one merge: a group of one stage of one window or pane.
  *
- * @param paneEndMillis 0 for the window itself
- * @param generation see {@link PendingWindow#getGeneration}
- * @param group the key group if the merge ends in candidates, and otherwise the result group
+ * @param generation see {@link PendingInterval#getGeneration}
  */
-public record MergeTarget(
-    int outputId,
-    long windowStartMillis,
-    long paneEndMillis,
-    int generation,
-    Kind kind,
-    int group) {
-  private static final Kind[] KINDS = Kind.values();
-
-  /** Within a window, a merge waits only for those of earlier kinds. */
-  public enum Kind {
-    /** Merges cover units and panes into a result, or cover units into a pane. */
-    DIRECT,
-    /** Merges cover units and panes into top-k candidates. */
-    CANDIDATES,
-    /** Merges top-k candidates into a result. */
-    RANKING,
-    /** Merges the dead letters of some cover units into a result. */
-    DEAD_LETTERS
+public record MergeTarget(IntervalId intervalId, int generation, int stageIndex, int group) {
+  public static MergeTarget create(PendingStage stage, int group) {
+    PendingInterval interval = stage.getInterval();
+    return new MergeTarget(interval.getId(), interval.getGeneration(), stage.getIndex(), group);
   }
 
-  public static MergeTarget create(PendingWindow window, Kind kind, int group) {
-    return new MergeTarget(
-        window.outputId(),
-        window.windowStartMillis(),
-        window.isPane() ? window.endMillis() : 0,
-        window.getGeneration(),
-        kind,
-        group);
-  }
-
-  /** Returns the merges that take the groups of cover units, by key group. */
-  public static List<MergeTarget> listKeyGroupTargets(PendingWindow window) {
-    Kind kind = window.isRanked() ? Kind.CANDIDATES : Kind.DIRECT;
-    return IntStream.range(0, window.getKeyGroupCount())
-        .mapToObj(group -> create(window, kind, group))
+  /** Returns the merges that the input of {@code stage} needs so far, by group. */
+  public static List<MergeTarget> listAll(PendingStage stage) {
+    return IntStream.range(0, stage.getGroupCount())
+        .mapToObj(group -> create(stage, group))
         .toList();
   }
 
-  /** Returns all merges that the input of {@code window} needs so far. */
-  public static List<MergeTarget> listAll(PendingWindow window) {
-    List<MergeTarget> targets = new ArrayList<>(listKeyGroupTargets(window));
-    for (int group = 0; group < window.getResultGroupCount(); group++) {
-      if (group >= window.getRowGroupCount()) {
-        targets.add(create(window, Kind.DEAD_LETTERS, group));
-      } else if (window.isRanked()) {
-        targets.add(create(window, Kind.RANKING, group));
-      }
-    }
-    return targets;
+  public OutputId outputId() {
+    return intervalId.outputId();
   }
 
-  public boolean isRanking() {
-    return kind == Kind.RANKING;
-  }
-
-  public boolean endsInResult() {
-    return kind != Kind.CANDIDATES;
-  }
-
-  /** Returns the engine's id of the state that this merge holds. */
-  public int getStateId() {
-    return kind == Kind.DEAD_LETTERS ? -Math.abs(outputId) : outputId;
-  }
-
-  public MergeTarget withGroup(Kind otherKind, int otherGroup) {
-    return new MergeTarget(
-        outputId, windowStartMillis, paneEndMillis, generation, otherKind, otherGroup);
+  /** Returns another merge of the same interval and generation. */
+  public MergeTarget withStage(int otherStageIndex, int otherGroup) {
+    return new MergeTarget(intervalId, generation, otherStageIndex, otherGroup);
   }
 
   static MergeTarget readFrom(WireReader reader) {
     return new MergeTarget(
-        (int) reader.readSignedVarLong(),
-        reader.readVarLong(),
-        reader.readVarLong(),
-        reader.readVarInt(),
-        reader.readEnum(KINDS),
-        reader.readVarInt());
+        IntervalId.readFrom(reader), reader.readVarInt(), reader.readVarInt(), reader.readVarInt());
   }
 
   void writeTo(WireWriter writer) {
-    writer.writeSignedVarLong(outputId).writeVarLong(windowStartMillis).writeVarLong(paneEndMillis);
-    writer.writeVarInt(generation).writeEnum(kind).writeVarInt(group);
+    intervalId.writeTo(writer);
+    writer.writeVarInt(generation).writeVarInt(stageIndex).writeVarInt(group);
   }
 }

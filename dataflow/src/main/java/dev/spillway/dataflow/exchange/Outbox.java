@@ -5,7 +5,7 @@ import dev.spillway.dataflow.admission.TableSize;
 import dev.spillway.dataflow.runtime.DelayTrace;
 import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.log.state.Member;
-import dev.spillway.log.state.PendingWindow;
+import dev.spillway.log.state.PendingStage;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -39,7 +39,7 @@ public final class Outbox {
   private final Map<MergeTarget, TargetEntries> entriesByTarget = new LinkedHashMap<>();
 
   private static final class TargetEntries {
-    final int tableId;
+    final PendingStage stage;
     final Map<Source, Entry> entries = new LinkedHashMap<>();
 
     /** The nodes that have asked for a contribution that is not computed yet. */
@@ -48,8 +48,8 @@ public final class Outbox {
     Member owner;
     long byteCount;
 
-    TargetEntries(int tableId, Member owner) {
-      this.tableId = tableId;
+    TargetEntries(PendingStage stage, Member owner) {
+      this.stage = stage;
       this.owner = owner;
     }
   }
@@ -161,7 +161,7 @@ public final class Outbox {
     entriesByTarget.forEach(
         (mergeTarget, target) -> {
           Member previous = target.owner;
-          target.owner = getAssignment().getOwner(mergeTarget);
+          target.owner = getAssignment().getOwner(target.stage, mergeTarget.group());
           if (target.owner.incarnation() != previous.incarnation()) {
             target.entries.replaceAll((_, entry) -> createFailoverEntry(entry, previous));
             target.entries.values().forEach(entry -> delivery.add(target.owner.nodeId(), entry));
@@ -193,7 +193,8 @@ public final class Outbox {
 
   public void addMemoryUsage(MemoryUsage usage) {
     for (TargetEntries target : entriesByTarget.values()) {
-      usage.add(target.tableId, TableSize.forBuffers(target.byteCount));
+      usage.add(
+          target.stage.getInterval().getWindow().tableId(), TableSize.forBuffers(target.byteCount));
     }
   }
 
@@ -208,11 +209,11 @@ public final class Outbox {
   /** Returns null if the target's result has committed. */
   private @Nullable TargetEntries findOrCreateEntries(MergeTarget target) {
     Assignment assignment = getAssignment();
-    PendingWindow window = assignment.findPendingWindow(target);
-    return window == null
+    PendingStage stage = assignment.findPendingStage(target);
+    return stage == null
         ? null
         : entriesByTarget.computeIfAbsent(
-            target, _ -> new TargetEntries(window.tableId(), assignment.getOwner(target)));
+            target, _ -> new TargetEntries(stage, assignment.getOwner(stage, target.group())));
   }
 
   private Assignment getAssignment() {

@@ -51,8 +51,8 @@ public sealed interface Source {
     }
   }
 
-  /** The complete totals of one key group, cut to its top-k candidates. */
-  record Candidates(int keyGroup) implements Source {}
+  /** The output of one merge of an earlier stage of the same interval. */
+  record StageOutput(int stageIndex, int group) implements Source {}
 
   default boolean isShard() {
     return this instanceof UnitPart part && !part.isWhole();
@@ -61,7 +61,7 @@ public sealed interface Source {
   static Source readFrom(WireReader reader) {
     return reader.readBoolean()
         ? new UnitPart(reader.readVarLong(), reader.readVarInt(), (int) reader.readSignedVarLong())
-        : new Candidates(reader.readVarInt());
+        : new StageOutput(reader.readVarInt(), reader.readVarInt());
   }
 
   default void writeTo(WireWriter writer) {
@@ -70,7 +70,8 @@ public sealed interface Source {
         writer.writeBoolean(true).writeVarLong(part.sliceStartMillis);
         writer.writeVarInt(part.incarnation).writeSignedVarLong(part.shard);
       }
-      case Candidates candidates -> writer.writeBoolean(false).writeVarInt(candidates.keyGroup);
+      case StageOutput output ->
+          writer.writeBoolean(false).writeVarInt(output.stageIndex).writeVarInt(output.group);
     }
   }
 }

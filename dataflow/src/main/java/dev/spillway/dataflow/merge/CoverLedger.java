@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 final class CoverLedger {
   private final Map<Source, Gap> gaps = new LinkedHashMap<>();
 
-  /** A whole unit, or the candidates of a key group, that the merge lacks. */
+  /** A whole unit, or the output of an earlier merge, that the merge lacks. */
   static final class Gap {
     final Source source;
     final long sliceEndMillis;
@@ -44,7 +44,7 @@ final class CoverLedger {
     }
   }
 
-  /** {@code shardCount} is 0 for candidates. */
+  /** {@code shardCount} is 0 for the output of a merge. */
   void expect(Source source, long sliceEndMillis, int shardCount) {
     gaps.put(source, new Gap(source, sliceEndMillis, shardCount));
   }

@@ -11,32 +11,34 @@ import dev.spillway.dataflow.exchange.Source;
 import dev.spillway.dataflow.runtime.DelayTrace;
 import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.engine.WindowMerger;
+import dev.spillway.engine.stage.Stage;
+import dev.spillway.engine.stage.StageInput;
 import dev.spillway.log.StageMetrics;
-import dev.spillway.log.state.CoverUnit;
+import dev.spillway.log.state.PendingInterval;
+import dev.spillway.log.state.PendingStage;
 import dev.spillway.log.state.PendingWindow;
-import dev.spillway.log.state.Slice;
 import dev.spillway.transport.Scheduler;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One node's merge of one {@link MergeTarget}. It takes contributions and panes as they arrive and,
- * once they cover the closed window exactly, commits the result or passes on the top-k candidates.
+ * once they cover the closed interval exactly, commits the result or forwards its output to the
+ * next stage.
  */
 final class GroupMerge {
   /**
-   * A view's window needs no empty groups of dead letters, unless a UDF failed in only one copy of
-   * a unit. They are committed if the window still waits this long after its rows.
+   * An optional empty result is needed only if a UDF failed in just one copy of a unit. It is
+   * committed if the interval still waits this long after its rows.
    */
-  private static final long EMPTY_DEAD_LETTER_DELAY_MILLIS = 100;
+  private static final long EMPTY_RESULT_DELAY_MILLIS = 100;
 
   private final Dependencies dependencies;
   private final NodeContext context;
   private final MergeTarget target;
-  private final PendingWindow window;
+  private final PendingStage stage;
+  private final PendingInterval interval;
   private final MergeTable table;
 
   /** Whether another node owns the target. */
@@ -64,15 +66,20 @@ final class GroupMerge {
   private final class Input implements PaneReader.Listener {
     final CoverLedger ledger = new CoverLedger();
     final SourceRequests requests =
-        new SourceRequests(context, dependencies.outbox, dependencies.history, target, window);
-    final @Nullable PaneReader panes =
-        target.isRanking() || target.kind() == MergeTarget.Kind.DEAD_LETTERS
-            ? null
-            : new PaneReader(context, window, target.group(), this);
+        new SourceRequests(context, dependencies.outbox, dependencies.history, target, stage);
+    final List<MergeInput> parts =
+        stage.getDefinition().listInputs().stream().map(this::openInput).toList();
     final BlockReader blocks = new BlockReader(context, dependencies.exchange, table);
-    int sliceCount;
-    boolean expectsCandidates;
     boolean hasDeadLetters;
+
+    private MergeInput openInput(StageInput definition) {
+      return switch (definition) {
+        case StageInput.Units() -> new UnitInput(stage, target.group());
+        case StageInput.Panes() -> new PaneReader(context, interval, target.group(), this);
+        case StageInput.Upstream(int index) ->
+            new UpstreamInput(context, interval.getStages().get(index));
+      };
+    }
 
     @Override
     public void onPaneCounts(long recordCount, long deadLetterCount) {
@@ -89,16 +96,17 @@ final class GroupMerge {
   GroupMerge(
       Dependencies dependencies,
       MergeTarget target,
-      PendingWindow window,
+      PendingStage stage,
       Scheduler thread,
       boolean isHedge) {
     this.dependencies = dependencies;
     this.target = target;
-    this.window = window;
+    this.stage = stage;
+    interval = stage.getInterval();
     this.isHedge = isHedge;
     context = dependencies.context;
-    table = new MergeTable(context, thread, target, window);
-    trace = DelayTrace.startAt(window.endMillis());
+    table = new MergeTable(context, thread, target, stage);
+    trace = DelayTrace.startAt(interval.endMillis());
     input = new Input();
   }
 
@@ -111,18 +119,17 @@ final class GroupMerge {
     if (isFinished || isSuspended) {
       return;
     }
-    if (!isClosed && window.endMillis() <= context.getState().getTimeMillis()) {
+    if (!isClosed && interval.endMillis() <= context.getState().getTimeMillis()) {
       isClosed = true;
       closedAtMillis = context.getTimeMillis();
       trace = trace.append(DelayTrace.Step.CLOSING_ENTRY, context.getLeaderId(), closedAtMillis);
     }
-    if (target.isRanking()) {
-      expectCandidates(isPushExpected && !isHedge);
-    } else {
-      expectUnits(isPushExpected && !isHedge);
-    }
-    if (input.panes != null) {
-      input.panes.poll();
+    for (MergeInput part : input.parts) {
+      part.poll(
+          (source, sliceEndMillis, shardCount) -> {
+            input.ledger.expect(source, sliceEndMillis, shardCount);
+            input.requests.add(source, isPushExpected && !isHedge);
+          });
     }
     pollBlocks();
   }
@@ -150,33 +157,6 @@ final class GroupMerge {
     table.retrySpill();
   }
 
-  private void expectCandidates(boolean isPushExpected) {
-    if (isClosed && !input.expectsCandidates) {
-      input.expectsCandidates = true;
-      for (int keyGroup = 0; keyGroup < window.getKeyGroupCount(); keyGroup++) {
-        expect(new Source.Candidates(keyGroup), window.endMillis(), 0, isPushExpected);
-      }
-    }
-  }
-
-  private void expectUnits(boolean isPushExpected) {
-    List<Slice> slices = window.getSlices();
-    while (input.sliceCount < slices.size() && slices.get(input.sliceCount).isClosed()) {
-      Slice slice = slices.get(input.sliceCount++);
-      Predicate<CoverUnit> isExpected =
-          target.endsInResult() ? window.getUnitFilter(target.group()) : _ -> true;
-      for (CoverUnit unit : slice.getUnits().stream().filter(isExpected).toList()) {
-        Source source = Source.UnitPart.forWholeUnit(slice, unit);
-        expect(source, slice.endMillis(), Source.UnitPart.getShardCount(unit), isPushExpected);
-      }
-    }
-  }
-
-  private void expect(Source source, long sliceEndMillis, int shardCount, boolean isPushExpected) {
-    input.ledger.expect(source, sliceEndMillis, shardCount);
-    input.requests.add(source, isPushExpected);
-  }
-
   /** Merges {@code contribution} unless it overlaps an earlier one. */
   void add(int senderId, Contribution contribution) {
     Source source = contribution.id().source();
@@ -196,8 +176,9 @@ final class GroupMerge {
             && context.getMembership().findByIncarnation(part.incarnation()).isPresent();
     boolean isUrgent =
         isClosed
-            && !window.isPane()
-            && (target.kind() != MergeTarget.Kind.DIRECT || window.getKeyGroupCount() == 1);
+            && interval instanceof PendingWindow
+            && (stage.getDefinition().getCost() != Stage.Cost.ALL_GROUPS
+                || stage.getKeyGroups().count() == 1);
     for (Contribution accepted : input.ledger.accept(contribution, canWholeUnitArrive)) {
       input.hasDeadLetters |= WindowMerger.hasDeadLetters(accepted.rows());
       table.add(accepted.rows(), isUrgent);
@@ -213,12 +194,14 @@ final class GroupMerge {
   }
 
   private void recordLastContribution(Contribution contribution, boolean isWholeUnit) {
+    boolean isForwarded = contribution.id().source() instanceof Source.StageOutput;
     context.recordStage(
-        target.isRanking() ? StageMetrics.Stage.CANDIDATES : StageMetrics.Stage.EXCHANGE,
+        isForwarded ? StageMetrics.Stage.CANDIDATES : StageMetrics.Stage.EXCHANGE,
         context.getTimeMillis() - closedAtMillis);
-    if (!target.isRanking()) {
+    if (!isForwarded) {
       context.recordStage(
-          StageMetrics.Stage.SLOWEST_NODE, contribution.trace().timeMillis() - window.endMillis());
+          StageMetrics.Stage.SLOWEST_NODE,
+          contribution.trace().timeMillis() - interval.endMillis());
     }
     if (isWholeUnit) {
       long waitMillis = input.requests.getWaitMillis(contribution.id().source());
@@ -237,7 +220,7 @@ final class GroupMerge {
         && (isClosed
             || !input.ledger.getGaps().isEmpty()
             || !input.blocks.isFinished()
-            || (input.panes != null && input.panes.isBlocked()));
+            || input.parts.stream().anyMatch(MergeInput::isBlocked));
   }
 
   /** Requests the sources that are overdue. */
@@ -276,9 +259,7 @@ final class GroupMerge {
   }
 
   private void cancel() {
-    if (input.panes != null) {
-      input.panes.cancel();
-    }
+    input.parts.forEach(MergeInput::cancel);
   }
 
   boolean isFinished() {
@@ -291,15 +272,19 @@ final class GroupMerge {
 
   /** Returns whether subscribers of a view usually wait for this merge. */
   boolean isOnCriticalPath() {
-    return !window.isPane() && target.kind() != MergeTarget.Kind.DEAD_LETTERS && !isHedge;
+    return stage.getDefinition().isOnCriticalPath() && !isHedge;
   }
 
   MergeTarget getTarget() {
     return target;
   }
 
-  PendingWindow getWindow() {
-    return window;
+  PendingStage getStage() {
+    return stage;
+  }
+
+  PendingInterval getInterval() {
+    return interval;
   }
 
   DelayTrace getTrace() {
@@ -319,29 +304,35 @@ final class GroupMerge {
         || !isClosed
         || !input.ledger.getGaps().isEmpty()
         || !input.blocks.isFinished()
-        || (input.panes != null && !input.panes.isFinished())
+        || !input.parts.stream().allMatch(MergeInput::isFinished)
         || !isResultNeeded()) {
       return;
     }
     isFinished = true;
-    if (target.endsInResult()) {
-      int partitionCount =
-          context.getState().getWindows().getPartitionCounts().getOrDefault(window.outputId(), 1);
-      dependencies.resultSender.send(table.finish(partitionCount, this::endMergeStep));
-    } else {
-      table.selectCandidates(this::sendCandidates);
+    switch (stage.getDefinition()) {
+      case Stage.Committing committing -> {
+        int partitionCount =
+            context
+                .getState()
+                .getWindows()
+                .getPartitionCounts()
+                .getOrDefault(interval.outputId().definitionId(), 1);
+        dependencies.resultSender.send(
+            table.finish(committing, partitionCount, this::endMergeStep));
+      }
+      case Stage.Forwarding forwarding -> table.forward(forwarding, this::sendOutputs);
     }
   }
 
   private boolean isResultNeeded() {
-    if (target.kind() != MergeTarget.Kind.DEAD_LETTERS
-        || window.view().isEmpty()
+    if (!(stage.getDefinition() instanceof Stage.Committing committing
+            && committing.isEmptyResultOptional())
         || input.hasDeadLetters) {
       return true;
     }
     long nowMillis = context.getMonotonicMillis();
-    if (window.hasAllRows()) {
-      emptyResultMillis = Math.min(emptyResultMillis, nowMillis + EMPTY_DEAD_LETTER_DELAY_MILLIS);
+    if (interval.hasAllRows()) {
+      emptyResultMillis = Math.min(emptyResultMillis, nowMillis + EMPTY_RESULT_DELAY_MILLIS);
     }
     return nowMillis >= emptyResultMillis;
   }
@@ -353,13 +344,14 @@ final class GroupMerge {
             : trace.append(DelayTrace.Step.MERGE, context.getNodeId(), context.getTimeMillis());
   }
 
-  private void sendCandidates(List<ByteBuffer> candidatesByResultGroup) {
+  private void sendOutputs(List<ByteBuffer> rowsByConsumerGroup) {
     endMergeStep();
     List<Contribution> contributions = new ArrayList<>();
-    for (ByteBuffer candidates : candidatesByResultGroup) {
-      MergeTarget ranking = target.withGroup(MergeTarget.Kind.RANKING, contributions.size());
-      ContributionId id = new ContributionId(ranking, new Source.Candidates(target.group()));
-      contributions.add(new Contribution(id, window.endMillis(), trace, candidates));
+    for (ByteBuffer rows : rowsByConsumerGroup) {
+      MergeTarget consumer = target.withStage(stage.getConsumer().getIndex(), contributions.size());
+      ContributionId id =
+          new ContributionId(consumer, new Source.StageOutput(target.stageIndex(), target.group()));
+      contributions.add(new Contribution(id, interval.endMillis(), trace, rows));
     }
     dependencies.outbox.add(contributions);
   }

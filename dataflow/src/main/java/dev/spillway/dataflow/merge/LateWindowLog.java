@@ -1,6 +1,5 @@
 package dev.spillway.dataflow.merge;
 
-import dev.spillway.dataflow.exchange.MergeTarget;
 import dev.spillway.dataflow.exchange.Source;
 import dev.spillway.dataflow.runtime.DelayTrace;
 import dev.spillway.dataflow.runtime.DelayTrace.Step;
@@ -26,18 +25,18 @@ final class LateWindowLog {
   void recordCommit(GroupMerge merge) {
     DelayTrace trace =
         merge.getTrace().append(Step.RESULT_COMMIT, context.getNodeId(), context.getTimeMillis());
-    if (merge.getTarget().kind() != MergeTarget.Kind.DEAD_LETTERS) {
-      context.metrics().timeline.recordResult(merge.getWindow().getName(), trace);
+    if (merge.getStage().getDefinition().isOnCriticalPath()) {
+      context.metrics().timeline.recordResult(merge.getInterval().getWindow().getName(), trace);
     }
     long delayMillis = trace.getDelayMillis();
-    if (delayMillis > LATE_MILLIS && merge.getWindow().endMillis() != lastLoggedEndMillis) {
-      lastLoggedEndMillis = merge.getWindow().endMillis();
+    if (delayMillis > LATE_MILLIS && merge.getInterval().endMillis() != lastLoggedEndMillis) {
+      lastLoggedEndMillis = merge.getInterval().endMillis();
       DelayTrace.Span longest = trace.getLongestSpan();
       context.metrics().lateWindows.labelValues(longest.step().getLabel()).inc();
       LOG.warn(
           "Late window: {} ending {} committed after {} ms; longest stage {} on node {}, {} ms",
-          merge.getWindow().getName(),
-          Instant.ofEpochMilli(merge.getWindow().endMillis()),
+          merge.getInterval().getWindow().getName(),
+          Instant.ofEpochMilli(merge.getInterval().endMillis()),
           delayMillis,
           longest.step().getLabel(),
           longest.nodeId() == DelayTrace.UNKNOWN_NODE_ID ? "unknown" : longest.nodeId(),
@@ -48,13 +47,13 @@ final class LateWindowLog {
   /** Notes that {@code merge} still lacks {@code source}, which {@code nodeId} should send. */
   void recordWait(GroupMerge merge, Source source, int nodeId) {
     long nowMillis = context.getTimeMillis();
-    long delayMillis = nowMillis - merge.getWindow().endMillis();
+    long delayMillis = nowMillis - merge.getInterval().endMillis();
     if (delayMillis > STALLED_MILLIS && nowMillis >= nextStallLogMillis) {
       nextStallLogMillis = nowMillis + STALLED_MILLIS;
       LOG.warn(
           "Stalled window: {} ending {} has waited {} ms for {} from node {}",
-          merge.getWindow().getName(),
-          Instant.ofEpochMilli(merge.getWindow().endMillis()),
+          merge.getInterval().getWindow().getName(),
+          Instant.ofEpochMilli(merge.getInterval().endMillis()),
           delayMillis,
           source,
           nodeId);

@@ -1,5 +1,6 @@
 package dev.spillway.dataflow.merge;
 
+import dev.spillway.engine.plan.OutputId;
 import dev.spillway.log.state.Member;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -13,11 +14,11 @@ import java.util.function.Predicate;
 final class MergeHistory {
   private static final int SAMPLE_COUNT = 7;
 
-  private final Map<Integer, Deque<Long>> waitSamplesByOutputId = new HashMap<>();
+  private final Map<OutputId, Deque<Long>> waitSamplesByOutputId = new HashMap<>();
   private final Set<Integer> suspectedNodeIds = new HashSet<>();
 
   /** Records the time from a window's close until its last unit arrived unhedged. */
-  void recordWait(int outputId, long millis) {
+  void recordWait(OutputId outputId, long millis) {
     Deque<Long> samples = waitSamplesByOutputId.computeIfAbsent(outputId, _ -> new ArrayDeque<>());
     samples.add(millis);
     if (samples.size() > SAMPLE_COUNT) {
@@ -26,12 +27,12 @@ final class MergeHistory {
   }
 
   /** Returns the median of the recorded times, or 0. */
-  long getTypicalWaitMillis(int outputId) {
+  long getTypicalWaitMillis(OutputId outputId) {
     Deque<Long> samples = waitSamplesByOutputId.get(outputId);
     return samples == null ? 0 : samples.stream().sorted().toList().get((samples.size() - 1) / 2);
   }
 
-  void removeOutputs(Predicate<Integer> isDropped) {
+  void removeOutputs(Predicate<OutputId> isDropped) {
     waitSamplesByOutputId.keySet().removeIf(isDropped);
   }
 

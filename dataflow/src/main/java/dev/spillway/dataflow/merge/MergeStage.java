@@ -10,6 +10,10 @@ import dev.spillway.dataflow.exchange.MergeTarget;
 import dev.spillway.dataflow.exchange.Outbox;
 import dev.spillway.dataflow.runtime.ComputeThreads;
 import dev.spillway.dataflow.runtime.NodeContext;
+import dev.spillway.engine.plan.OutputId;
+import dev.spillway.engine.stage.Stage;
+import dev.spillway.log.state.PendingInterval;
+import dev.spillway.log.state.PendingStage;
 import dev.spillway.log.state.PendingWindow;
 import dev.spillway.log.state.Slice;
 import dev.spillway.transport.Scheduler;
@@ -39,9 +43,9 @@ public final class MergeStage {
   /** The same on every node, with each merge after those it waits for, so the first always runs. */
   private static final Comparator<GroupMerge> COMPLETION_ORDER =
       Comparator.comparing((GroupMerge merge) -> !merge.isFinished())
-          .thenComparingLong(merge -> merge.getWindow().endMillis())
-          .thenComparing(merge -> merge.getTarget().kind())
-          .thenComparingInt(merge -> merge.getTarget().outputId())
+          .thenComparingLong(merge -> merge.getInterval().endMillis())
+          .thenComparingInt(merge -> merge.getTarget().stageIndex())
+          .thenComparingInt(merge -> merge.getTarget().outputId().encode())
           .thenComparingInt(merge -> merge.getTarget().group());
 
   private final NodeContext context;
@@ -53,13 +57,18 @@ public final class MergeStage {
   private final Map<MergeTarget, GroupMerge> merges = new LinkedHashMap<>();
 
   /** The windows and panes that lack results, and the state for which their merges were opened. */
-  private Map<PendingWindow, Progress> progressByWindow = Map.of();
+  private Map<PendingInterval, Progress> progressByInterval = Map.of();
 
   private int mergeCount;
   private boolean isPollScheduled;
   private boolean isOverMemoryLimit;
 
-  private record Progress(int generation, long closedSliceCount, int paneCount, boolean isClosed) {}
+  private record Progress(
+      List<PendingStage> stages,
+      int generation,
+      long closedSliceCount,
+      long paneCount,
+      boolean isClosed) {}
 
   public MergeStage(NodeContext context, Outbox outbox, Exchange exchange, int resultChunkBytes) {
     this.context = context;
@@ -105,31 +114,32 @@ public final class MergeStage {
 
   /** Starts to merge {@code target} in place of its owner. Returns whether that is under way. */
   public boolean hedge(MergeTarget target) {
-    PendingWindow window = getAssignment().findPendingWindow(target);
-    if (window != null && !merges.containsKey(target)) {
+    PendingStage stage = getAssignment().findPendingStage(target);
+    if (stage != null && !merges.containsKey(target)) {
       context.metrics().hedgedMerges.inc();
-      openMerge(target, window, true).applyState(false);
+      openMerge(target, stage, true).applyState(false);
       schedulePoll();
     }
-    return window != null;
+    return stage != null;
   }
 
   /** Brings the merges in line with the sequencer's state. */
   public void applyState(boolean isNewMembership) {
     removeMerges(isNewMembership);
     long timeMillis = context.getState().getTimeMillis();
-    Map<PendingWindow, Progress> previous = progressByWindow;
-    progressByWindow = new LinkedHashMap<>();
-    for (PendingWindow window : context.getState().getWindows().listIncompleteWindows()) {
+    Map<PendingInterval, Progress> previous = progressByInterval;
+    progressByInterval = new LinkedHashMap<>();
+    for (PendingInterval interval : context.getState().getWindows().listIncompleteIntervals()) {
       Progress progress =
           new Progress(
-              window.getGeneration(),
-              window.getSlices().stream().filter(Slice::isClosed).count(),
-              window.getCompletePaneCount(),
-              window.endMillis() <= timeMillis);
-      progressByWindow.put(window, progress);
-      if (isNewMembership || !progress.equals(previous.get(window))) {
-        openOwnMerges(window, !isNewMembership);
+              interval.getStages(),
+              interval.getGeneration(),
+              interval.getSlices().stream().filter(Slice::isClosed).count(),
+              interval.getPanes().stream().filter(PendingInterval::isComplete).count(),
+              interval.endMillis() <= timeMillis);
+      progressByInterval.put(interval, progress);
+      if (isNewMembership || !progress.equals(previous.get(interval))) {
+        openOwnMerges(interval, !isNewMembership);
       }
     }
     if (isNewMembership) {
@@ -173,7 +183,10 @@ public final class MergeStage {
 
   public void addMemoryUsage(MemoryUsage usage) {
     usage.addSharedBytes(dependencies.resultSender().getPendingBytes());
-    merges.values().forEach(merge -> usage.add(merge.getWindow().tableId(), merge.getTableSize()));
+    merges
+        .values()
+        .forEach(
+            merge -> usage.add(merge.getInterval().getWindow().tableId(), merge.getTableSize()));
   }
 
   /** Drops the merges whose result has committed, and the unfinished ones that have moved away. */
@@ -182,51 +195,51 @@ public final class MergeStage {
     for (var iterator = merges.values().iterator(); iterator.hasNext(); ) {
       GroupMerge merge = iterator.next();
       MergeTarget target = merge.getTarget();
-      boolean isPending = assignment.isPending(target);
+      boolean isPending = merge.getStage().equals(assignment.findPendingStage(target));
       if (!isPending
-          || (isNewMembership && !merge.isFinished() && !merge.isHedge() && !isOwner(target))) {
+          || (isNewMembership
+              && !merge.isFinished()
+              && !merge.isHedge()
+              && !isOwner(merge.getStage(), target))) {
         iterator.remove();
         merge.close();
       }
       if (!isPending
           && merge.isFinished()
-          && target.endsInResult()
-          && !merge.getWindow().isPane()) {
+          && merge.getStage().getDefinition() instanceof Stage.Committing
+          && merge.getInterval() instanceof PendingWindow) {
         lateWindows.recordCommit(merge);
       }
     }
   }
 
-  private void openOwnMerges(PendingWindow window, boolean isPushExpected) {
-    Assignment assignment = getAssignment();
-    for (MergeTarget target : MergeTarget.listAll(window)) {
-      GroupMerge merge = merges.get(target);
-      if (merge != null) {
-        merge.applyState(true);
-      } else if (isOwner(target) && assignment.isPending(target)) {
-        openMerge(target, window, false).applyState(isPushExpected);
+  private void openOwnMerges(PendingInterval interval, boolean isPushExpected) {
+    for (PendingStage stage : interval.getStages()) {
+      for (MergeTarget target : MergeTarget.listAll(stage)) {
+        GroupMerge merge = merges.get(target);
+        if (merge != null) {
+          merge.applyState(true);
+        } else if (isOwner(stage, target) && stage.isPending(target.group())) {
+          openMerge(target, stage, false).applyState(isPushExpected);
+        }
       }
     }
     schedulePoll();
   }
 
-  private GroupMerge openMerge(MergeTarget target, PendingWindow window, boolean isHedge) {
+  private GroupMerge openMerge(MergeTarget target, PendingStage stage, boolean isHedge) {
     GroupMerge merge =
-        new GroupMerge(dependencies, target, window, selectThread(target, window), isHedge);
+        new GroupMerge(dependencies, target, stage, selectThread(stage.getDefinition()), isHedge);
     merges.put(target, merge);
     return merge;
   }
 
-  private Scheduler selectThread(MergeTarget target, PendingWindow window) {
+  private Scheduler selectThread(Stage stage) {
     ComputeThreads threads = context.threads();
-    if (MergeTable.isExpensive(target, window)) {
+    if (MergeTable.isExpensive(stage)) {
       return threads.expensive();
     }
-    boolean isShort =
-        target.kind() == MergeTarget.Kind.DEAD_LETTERS
-            ? window.view().isPresent()
-            : window.isRanked() && window.getRowGroupCount() == 1;
-    return isShort
+    return stage.getCost() == Stage.Cost.FEW_GROUPS
         ? threads.rank()
         : threads.merge().get(Math.floorMod(mergeCount++, threads.merge().size()));
   }
@@ -243,39 +256,39 @@ public final class MergeStage {
     if (context.computeQueue().isClosed()) {
       return;
     }
-    Set<PendingWindow> currentWindows = new LinkedHashSet<>();
-    Set<PendingWindow> closedWindows = new LinkedHashSet<>();
-    Map<Integer, Long> oldestEndByOutputId = new HashMap<>();
-    progressByWindow.forEach(
-        (window, progress) -> {
+    Set<PendingInterval> currentIntervals = new LinkedHashSet<>();
+    Set<PendingInterval> closedIntervals = new LinkedHashSet<>();
+    Map<OutputId, Long> oldestEndByOutputId = new HashMap<>();
+    progressByInterval.forEach(
+        (interval, progress) -> {
           long oldestEndMillis =
-              oldestEndByOutputId.merge(window.outputId(), window.endMillis(), Math::min);
-          if (window.endMillis() - oldestEndMillis <= REQUEST_HORIZON_MILLIS) {
-            currentWindows.add(window);
+              oldestEndByOutputId.merge(interval.outputId(), interval.endMillis(), Math::min);
+          if (interval.endMillis() - oldestEndMillis <= REQUEST_HORIZON_MILLIS) {
+            currentIntervals.add(interval);
             if (progress.isClosed) {
-              closedWindows.add(window);
+              closedIntervals.add(interval);
             }
           }
         });
     owners.poll(
-        closedWindows,
+        closedIntervals,
         (ownerId, target) -> {
           history.suspect(ownerId);
           hedge(target);
         });
     if (context.computeQueue().canStartTasks()) {
-      requestOverdueSources(currentWindows);
+      requestOverdueSources(currentIntervals);
     }
-    if (!closedWindows.isEmpty() || merges.values().stream().anyMatch(GroupMerge::isWaiting)) {
+    if (!closedIntervals.isEmpty() || merges.values().stream().anyMatch(GroupMerge::isWaiting)) {
       schedulePoll();
     }
   }
 
   /** Sends one message to each node that is asked. */
-  private void requestOverdueSources(Set<PendingWindow> windows) {
+  private void requestOverdueSources(Set<PendingInterval> intervals) {
     Map<Integer, List<ContributionId>> idsByNodeId = new TreeMap<>();
     for (GroupMerge merge : merges.values()) {
-      if (merge.isWaiting() && windows.contains(merge.getWindow())) {
+      if (merge.isWaiting() && intervals.contains(merge.getInterval())) {
         merge.poll(
             (nodeId, source) -> {
               ContributionId id = new ContributionId(merge.getTarget(), source);
@@ -293,8 +306,8 @@ public final class MergeStage {
     return Optional.ofNullable(merges.get(id.target())).map(GroupMerge::getRequests);
   }
 
-  private boolean isOwner(MergeTarget target) {
-    return getAssignment().getOwner(target).incarnation() == context.incarnation();
+  private boolean isOwner(PendingStage stage, MergeTarget target) {
+    return getAssignment().getOwner(stage, target.group()).incarnation() == context.incarnation();
   }
 
   private Assignment getAssignment() {

@@ -15,13 +15,14 @@ import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.Partitioning;
 import dev.spillway.engine.plan.TypeKind;
-import dev.spillway.engine.plan.ViewDefinition;
-import dev.spillway.log.state.PendingWindow;
+import dev.spillway.engine.stage.Stage;
+import dev.spillway.engine.stage.StageInput;
+import dev.spillway.log.state.PendingInterval;
+import dev.spillway.log.state.PendingStage;
 import dev.spillway.transport.Scheduler;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,9 @@ final class MergeTable {
   private static final int MAX_INLINE_RESULT_BYTES = ComputeQueue.MAX_INLINE_TABLE_BYTES / 32;
 
   private final MergeTarget target;
-  private final PendingWindow window;
+  private final PendingStage stage;
+  private final Stage definition;
+  private final PendingInterval interval;
 
   /** The rows that wait for the thread of the expensive views. They count as this table's state. */
   private final AtomicLong isolatedRowBytes = new AtomicLong();
@@ -53,25 +56,22 @@ final class MergeTable {
 
   private volatile TableSize size = TableSize.EMPTY;
 
-  MergeTable(NodeContext context, Scheduler thread, MergeTarget target, PendingWindow window) {
+  MergeTable(NodeContext context, Scheduler thread, MergeTarget target, PendingStage stage) {
     this.target = target;
-    this.window = window;
+    this.stage = stage;
+    definition = stage.getDefinition();
+    interval = stage.getInterval();
     ComputeQueue queue = context.computeQueue();
     work =
-        isExpensive(target, window)
+        isExpensive(definition)
             ? queue.createIsolatedSequence(thread, () -> size, isolatedRowBytes)
             : queue.createSequence(thread, () -> size);
     spill = new MergeSpill(context.spillArea(), thread, () -> !isClosed && !queue.isClosed());
   }
 
   /** Returns whether ending the merge evaluates {@link ExpensiveCalls}. */
-  static boolean isExpensive(MergeTarget target, PendingWindow window) {
-    return target.kind() != MergeTarget.Kind.DEAD_LETTERS
-        && !window.isPane()
-        && window.view().stream()
-            .flatMap(view -> ExpensiveCalls.streamCalls(view.listGroupExpressions()))
-            .findAny()
-            .isPresent();
+  static boolean isExpensive(Stage stage) {
+    return ExpensiveCalls.streamCalls(stage.listFinalExpressions()).findAny().isPresent();
   }
 
   /** Includes the spilled groups, so that admission refuses input as if they were in memory. */
@@ -118,8 +118,8 @@ final class MergeTable {
           } catch (FormatException e) {
             LOG.error(
                 "View {} cannot continue and must be dropped: a pane of its window at {} does not match its definition ({})",
-                window.getName(),
-                Instant.ofEpochMilli(window.startMillis()),
+                interval.getWindow().getName(),
+                Instant.ofEpochMilli(interval.startMillis()),
                 e.getMessage());
             work.abandonWork();
           }
@@ -139,52 +139,53 @@ final class MergeTable {
   }
 
   /** Ends the merge in rows or a pane. {@code onEncoded} runs before the last chunk is sent. */
-  ResultSender.Result finish(int partitionCount, Runnable onEncoded) {
-    Partitioning partitioning =
-        new Partitioning(window.getPartitionKeys(), window.getPartitionKeyTypes(), partitionCount);
-    long expectedCount = window.getRecordCount(target.group());
+  ResultSender.Result finish(Stage.Committing committing, int partitionCount, Runnable onEncoded) {
+    Partitioning partitioning = interval.getWindow().getPartitioning(partitionCount);
+    long expectedCount = stage.getRecordCount(target.group());
     return new ResultSender.Result(
         target,
-        window.endMillis(),
+        stage,
         work,
-        isExpensive(target, window),
+        isExpensive(definition),
         getMaxInlineFinishBytes(),
-        chunkBytes -> encodeChunk(expectedCount, partitioning, chunkBytes),
+        chunkBytes -> encodeChunk(committing, expectedCount, partitioning, chunkBytes),
         onEncoded);
   }
 
-  /** Ends the merge in the candidates of each result group. */
-  void selectCandidates(Consumer<List<ByteBuffer>> callback) {
-    long expectedCount = window.getRecordCount(0);
-    KeyGroups resultGroups = KeyGroups.onePerPartition(window.getRowGroupCount());
+  /** Ends the merge in a contribution to each group of the next stage. */
+  void forward(Stage.Forwarding forwarding, Consumer<List<ByteBuffer>> callback) {
+    long expectedCount = stage.getRecordCount(target.group());
+    KeyGroups consumerGroups = stage.getConsumer().getKeyGroups();
     work.submit(
         getMaxInlineFinishBytes(),
         () -> {
           size = TableSize.EMPTY;
-          List<ByteBuffer> candidates =
-              takeMerger(expectedCount)
-                  .selectCandidates(window.startMillis(), window.endMillis(), resultGroups);
+          List<ByteBuffer> outputs =
+              forwarding.forward(
+                  takeMerger(expectedCount),
+                  interval.startMillis(),
+                  interval.endMillis(),
+                  consumerGroups);
           releaseState();
-          return candidates;
+          return outputs;
         },
         callback);
   }
 
   private void merge(ByteBuffer rows) {
     WindowMerger table = getOrCreateMerger();
-    if (target.isRanking()) {
-      table.addCandidates(rows);
-    } else {
+    boolean readsUnits = definition.listInputs().contains(new StageInput.Units());
+    if (readsUnits) {
       spillIfNeeded(rows.remaining());
-      table.add(rows);
     }
-    StateSize stateSize = table.computeSize(target.isRanking() ? 0 : window.getKeyGroupCount());
+    definition.addRows(table, rows);
+    StateSize stateSize = table.computeSize(readsUnits ? stage.getKeyGroups().count() : 0);
     size = spill.addSpilledSize(stateSize, table.getKeyCount());
   }
 
   private void spillIfNeeded(int addedBytes) {
-    if (merger != null && findView().isPresent()) {
-      spill.spillIfNeeded(merger, merger.computeSize(window.getKeyGroupCount()), addedBytes);
+    if (merger != null && definition.findView().isPresent()) {
+      spill.spillIfNeeded(merger, merger.computeSize(stage.getKeyGroups().count()), addedBytes);
     }
   }
 
@@ -195,18 +196,20 @@ final class MergeTable {
 
   private WindowMerger getOrCreateMerger() {
     if (merger == null) {
-      merger = new WindowMerger(target.getStateId(), findView());
+      merger = definition.createTable();
     }
     return merger;
   }
 
-  private ResultChunk encodeChunk(long expectedCount, Partitioning partitioning, int chunkBytes) {
+  private ResultChunk encodeChunk(
+      Stage.Committing committing, long expectedCount, Partitioning partitioning, int chunkBytes) {
     if (resultEncoder == null) {
-      WindowMerger table = takeMerger(expectedCount);
       resultEncoder =
-          window.isPane() && findView().isPresent()
-              ? table.finishPane()
-              : table.finish(window.startMillis(), window.endMillis(), partitioning);
+          committing.finish(
+              takeMerger(expectedCount),
+              interval.startMillis(),
+              interval.endMillis(),
+              partitioning);
     }
     ResultChunk chunk = resultEncoder.encodeChunk(chunkBytes);
     if (chunk.isLast()) {
@@ -223,20 +226,17 @@ final class MergeTable {
     return table;
   }
 
-  private Optional<ViewDefinition> findView() {
-    return window.view().filter(_ -> target.kind() != MergeTarget.Kind.DEAD_LETTERS);
-  }
-
   /** String functions can cost any amount per group, so they never run on the main loop. */
   private int getMaxInlineFinishBytes() {
     boolean hasStringFunction =
-        findView().stream()
-            .flatMap(view -> view.listGroupExpressions().stream())
+        definition.listFinalExpressions().stream()
             .anyMatch(expression -> expression.containsMatch(MergeTable::isStringFunction));
     if (hasStringFunction) {
       return 0;
     }
-    return target.endsInResult() ? MAX_INLINE_RESULT_BYTES : ComputeQueue.MAX_INLINE_TABLE_BYTES;
+    return definition instanceof Stage.Committing
+        ? MAX_INLINE_RESULT_BYTES
+        : ComputeQueue.MAX_INLINE_TABLE_BYTES;
   }
 
   private static boolean isStringFunction(Expression expression) {

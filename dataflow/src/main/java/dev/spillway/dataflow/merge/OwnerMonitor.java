@@ -5,7 +5,8 @@ import dev.spillway.dataflow.exchange.Exchange;
 import dev.spillway.dataflow.exchange.MergeTarget;
 import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.log.state.Member;
-import dev.spillway.log.state.PendingWindow;
+import dev.spillway.log.state.PendingInterval;
+import dev.spillway.log.state.PendingStage;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -33,7 +34,7 @@ final class OwnerMonitor {
 
   private final NodeContext context;
   private final Exchange exchange;
-  private final Map<PendingWindow, Watch> watches = new LinkedHashMap<>();
+  private final Map<PendingInterval, Watch> watches = new LinkedHashMap<>();
   private int pollsSinceHeartbeat;
 
   /** The merges of one closed window for which this node is the standby. */
@@ -65,27 +66,27 @@ final class OwnerMonitor {
 
   void recordHeartbeat(int nodeId, long timeMillis) {
     watches.forEach(
-        (window, watch) -> {
-          if (timeMillis >= window.endMillis()) {
+        (interval, watch) -> {
+          if (timeMillis >= interval.endMillis()) {
             watch.silentPollsByOwnerId.remove(nodeId);
           }
         });
   }
 
-  /** Passes each silent owner's node id, with its pending merges of {@code closedWindows}. */
-  void poll(Set<PendingWindow> closedWindows, BiConsumer<Integer, MergeTarget> onSilentOwner) {
+  /** Passes each silent owner's node id, with its pending merges of {@code closedIntervals}. */
+  void poll(Set<PendingInterval> closedIntervals, BiConsumer<Integer, MergeTarget> onSilentOwner) {
     Assignment assignment = new Assignment(context.getState());
     watches
         .entrySet()
         .removeIf(
             entry ->
-                !closedWindows.contains(entry.getKey())
+                !closedIntervals.contains(entry.getKey())
                     || entry.getKey().getGeneration() != entry.getValue().generation);
-    if (!watches.keySet().containsAll(closedWindows)) {
+    if (!watches.keySet().containsAll(closedIntervals)) {
       Set<Integer> ownerIds = listWatchedNodeIds(assignment);
-      closedWindows.forEach(
-          window ->
-              watches.computeIfAbsent(window, _ -> createWatch(window, ownerIds, assignment)));
+      closedIntervals.forEach(
+          interval ->
+              watches.computeIfAbsent(interval, _ -> createWatch(interval, ownerIds, assignment)));
     }
     boolean isHeartbeatDue = false;
     pollsSinceHeartbeat++;
@@ -120,12 +121,14 @@ final class OwnerMonitor {
   }
 
   private static Watch createWatch(
-      PendingWindow window, Set<Integer> ownerIds, Assignment assignment) {
-    Watch watch = new Watch(window.getGeneration());
-    for (MergeTarget target : MergeTarget.listAll(window)) {
-      int ownerId = assignment.getOwner(target).nodeId();
-      if (ownerIds.contains(ownerId)) {
-        watch.targetsByOwnerId.computeIfAbsent(ownerId, _ -> new ArrayList<>()).add(target);
+      PendingInterval interval, Set<Integer> ownerIds, Assignment assignment) {
+    Watch watch = new Watch(interval.getGeneration());
+    for (PendingStage stage : interval.getStages()) {
+      for (MergeTarget target : MergeTarget.listAll(stage)) {
+        int ownerId = assignment.getOwner(stage, target.group()).nodeId();
+        if (ownerIds.contains(ownerId)) {
+          watch.targetsByOwnerId.computeIfAbsent(ownerId, _ -> new ArrayList<>()).add(target);
+        }
       }
     }
     return watch;

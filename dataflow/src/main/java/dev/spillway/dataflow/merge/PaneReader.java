@@ -2,7 +2,8 @@ package dev.spillway.dataflow.merge;
 
 import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.log.state.Command;
-import dev.spillway.log.state.PendingWindow;
+import dev.spillway.log.state.Pane;
+import dev.spillway.log.state.PendingInterval;
 import dev.spillway.log.state.ResultHeader;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -10,11 +11,11 @@ import java.util.Deque;
 import java.util.List;
 
 /** Reads one key group of a window's panes from the log, as they commit, and passes it on once. */
-final class PaneReader {
+final class PaneReader implements MergeInput {
   private static final int MAX_CONCURRENT_READS = 4;
 
   private final NodeContext context;
-  private final PendingWindow window;
+  private final PendingInterval window;
   private final int keyGroup;
   private final Listener listener;
   private final Deque<Long> unreadChunkIds = new ArrayDeque<>();
@@ -29,16 +30,21 @@ final class PaneReader {
     void onPaneChunk(ByteBuffer chunk);
   }
 
-  PaneReader(NodeContext context, PendingWindow window, int keyGroup, Listener listener) {
+  PaneReader(NodeContext context, PendingInterval window, int keyGroup, Listener listener) {
     this.context = context;
     this.window = window;
     this.keyGroup = keyGroup;
     this.listener = listener;
   }
 
+  @Override
+  public void poll(SourceListener unused) {
+    startReads();
+  }
+
   /** Starts the reads that are possible now. */
-  void poll() {
-    List<PendingWindow> panes = window.getPanes();
+  private void startReads() {
+    List<Pane> panes = window.getPanes();
     while (paneCount < panes.size() && panes.get(paneCount).isComplete()) {
       List<Command.CommitResult> chunks = panes.get(paneCount++).getResult(keyGroup);
       ResultHeader header = chunks.getLast().header();
@@ -60,23 +66,26 @@ final class PaneReader {
   }
 
   /** Returns whether a chunk waits for space in the compute queue. */
-  boolean isBlocked() {
+  @Override
+  public boolean isBlocked() {
     return !unreadChunkIds.isEmpty();
   }
 
   /** Returns whether all panes that the window has so far have been passed on. */
-  boolean isFinished() {
+  @Override
+  public boolean isFinished() {
     return paneCount == window.getPanes().size() && unreadChunkIds.isEmpty() && readCount == 0;
   }
 
-  void cancel() {
+  @Override
+  public void cancel() {
     isCancelled = true;
   }
 
   private void finishRead(ByteBuffer chunk) {
     if (!isCancelled && !context.computeQueue().isClosed()) {
       readCount--;
-      poll();
+      startReads();
       listener.onPaneChunk(chunk);
     }
   }

@@ -5,7 +5,8 @@ import dev.spillway.dataflow.exchange.MergeTarget;
 import dev.spillway.dataflow.runtime.ComputeQueue;
 import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.engine.ResultChunk;
-import dev.spillway.log.state.PendingWindow;
+import dev.spillway.engine.plan.OutputId;
+import dev.spillway.log.state.PendingStage;
 import dev.spillway.log.state.ResultHeader;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -29,7 +30,7 @@ final class ResultSender {
   private static final long RIVAL_TIMEOUT_NANOS = 300_000_000;
 
   private static final Comparator<Transfer> OLDEST_FIRST =
-      Comparator.comparingLong(transfer -> transfer.result.endMillis);
+      Comparator.comparingLong(transfer -> transfer.result.stage.getInterval().endMillis());
 
   private static final class Transfer {
     final Result result;
@@ -45,14 +46,13 @@ final class ResultSender {
   /**
    * A result whose merge is complete.
    *
-   * @param endMillis the end of its window or pane
    * @param isExpensive whether it is encoded on the thread of the expensive views
    * @param encoder returns the next chunk for a size in bytes. It runs in {@code tableWork}
    * @param onEncoded runs on the main loop before the last chunk is replicated
    */
   record Result(
       MergeTarget target,
-      long endMillis,
+      PendingStage stage,
       ComputeQueue.Sequence tableWork,
       boolean isExpensive,
       int maxInlineBytes,
@@ -64,7 +64,7 @@ final class ResultSender {
   private final AtomicLong pendingBytes = new AtomicLong();
 
   /** The transfers that wait for the limit, by output id. The first output is served next. */
-  private final SequencedMap<Integer, PriorityQueue<Transfer>> queuesByOutputId =
+  private final SequencedMap<OutputId, PriorityQueue<Transfer>> queuesByOutputId =
       new LinkedHashMap<>();
 
   /** Expensive results reserve one chunk at a time, so that they cannot hold the whole limit. */
@@ -106,10 +106,8 @@ final class ResultSender {
     MergeTarget target = result.target;
     ResultHeader header =
         new ResultHeader(
-            target.outputId(),
-            target.windowStartMillis(),
-            target.paneEndMillis(),
-            target.group(),
+            target.intervalId(),
+            result.stage.getResultGroup(target.group()),
             chunk.index(),
             chunk.isLast(),
             chunk.rowCount(),
@@ -136,11 +134,14 @@ final class ResultSender {
   /** Waits while another node is further along with the same result, so that it is stored once. */
   private void sendUnlessBehind(Transfer transfer, int sentCount) {
     MergeTarget target = transfer.result.target;
-    PendingWindow window = new Assignment(context.getState()).findPendingWindow(target);
-    if (window == null || context.computeQueue().isClosed()) {
+    PendingStage stage = new Assignment(context.getState()).findPendingStage(target);
+    if (stage == null || context.computeQueue().isClosed()) {
       return;
     }
-    int rivalCount = window.countChunksOfOtherSenders(target.group(), context.incarnation());
+    int rivalCount =
+        stage
+            .getInterval()
+            .countChunksOfOtherSenders(stage.getResultGroup(target.group()), context.incarnation());
     if (rivalCount >= sentCount && rivalCount != transfer.rivalChunkCount) {
       transfer.rivalChunkCount = rivalCount;
       context.mainLoop().schedule(RIVAL_TIMEOUT_NANOS, () -> sendUnlessBehind(transfer, sentCount));
@@ -187,7 +188,7 @@ final class ResultSender {
       return null;
     }
     Transfer transfer = queue.remove();
-    int outputId = transfer.result.target.outputId();
+    OutputId outputId = transfer.result.target.outputId();
     queuesByOutputId.remove(outputId);
     if (!queue.isEmpty()) {
       queuesByOutputId.putLast(outputId, queue);

@@ -7,8 +7,9 @@ import dev.spillway.dataflow.exchange.MergeTarget;
 import dev.spillway.dataflow.exchange.Outbox;
 import dev.spillway.dataflow.exchange.Source;
 import dev.spillway.dataflow.runtime.NodeContext;
+import dev.spillway.engine.stage.Stage;
 import dev.spillway.log.state.Member;
-import dev.spillway.log.state.PendingWindow;
+import dev.spillway.log.state.PendingStage;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -45,7 +46,7 @@ final class SourceRequests {
   private final Outbox outbox;
   private final MergeHistory history;
   private final MergeTarget target;
-  private final PendingWindow window;
+  private final PendingStage stage;
   private final Map<Source, Wait> waits = new HashMap<>();
   private final Map<Source, Request> requests = new HashMap<>();
 
@@ -83,15 +84,15 @@ final class SourceRequests {
       Outbox outbox,
       MergeHistory history,
       MergeTarget target,
-      PendingWindow window) {
+      PendingStage stage) {
     this.context = context;
     this.outbox = outbox;
     this.history = history;
     this.target = target;
-    this.window = window;
+    this.stage = stage;
   }
 
-  /** Starts to wait for a whole unit or for candidates. */
+  /** Starts to wait for a whole unit or for the output of an earlier merge. */
   void add(Source source, boolean isPushExpected) {
     waits.put(source, new Wait(context.getMonotonicMillis(), isPushExpected));
   }
@@ -129,9 +130,10 @@ final class SourceRequests {
       Wait wait = Objects.requireNonNull(waits.get(gap.source));
       boolean isOverdue = !wait.isPushExpected || getWaitMillis(gap.source) >= FIRST_RETRY_MILLIS;
       switch (gap.source) {
-        case Source.Candidates(int keyGroup) -> {
+        case Source.StageOutput(int stageIndex, int group) -> {
+          PendingStage upstream = stage.getInterval().getStages().get(stageIndex);
           if (isOverdue) {
-            request(gap.source, () -> assignment.listCandidateProducers(target, keyGroup), sender);
+            request(gap.source, () -> assignment.listOutputProducers(upstream, group), sender);
           }
         }
         case Source.UnitPart unit -> {
@@ -167,7 +169,7 @@ final class SourceRequests {
     }
     if (wait.hedgeMillis == Long.MAX_VALUE
         && (waitMillis >= STRAGGLER_TIMEOUT_MILLIS || isStraggler(gap, gaps))) {
-      long leadMillis = window.windowEndMillis() - gap.sliceEndMillis;
+      long leadMillis = stage.getInterval().getWindow().endMillis() - gap.sliceEndMillis;
       long expectedMillis = Math.max(waitMillis, history.getTypicalWaitMillis(target.outputId()));
       wait.hedgeMillis =
           wait.startMillis
@@ -179,12 +181,12 @@ final class SourceRequests {
 
   /**
    * Returns whether at most a quarter of the nodes owe their unit of the same slice. Otherwise the
-   * cluster or this node is slow. A merge of dead letters has too few units to tell.
+   * cluster or this node is slow. A group of origins has too few units to tell.
    */
   private boolean isStraggler(CoverLedger.Gap gap, Collection<CoverLedger.Gap> gaps) {
     long missingCount =
         gaps.stream().filter(other -> other.sliceEndMillis == gap.sliceEndMillis).count();
-    return target.kind() != MergeTarget.Kind.DEAD_LETTERS
+    return stage.getDefinition().getSpread() != Stage.Spread.BY_ORIGIN
         && missingCount <= Math.max(1, context.getMembership().getLiveMembers().size() / 4);
   }
 

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.dataflow.runtime.DelayTrace;
+import dev.spillway.engine.plan.OutputId;
+import dev.spillway.log.state.IntervalId;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,11 +73,16 @@ class ExchangeTest implements Exchange.Sender, Exchange.Receiver {
     List<ContributionId> ids =
         List.of(
             new ContributionId(
-                new MergeTarget(-3, 5000, 6000, 1, MergeTarget.Kind.DIRECT, 0),
+                new MergeTarget(
+                    new IntervalId.Pane(
+                        new IntervalId.Window(new OutputId.DeadLetters(3), 5000), 6000),
+                    1,
+                    0,
+                    0),
                 new Source.UnitPart(5000, 9, -1)),
             new ContributionId(
-                new MergeTarget(4, 5000, 0, 0, MergeTarget.Kind.RANKING, 1),
-                new Source.Candidates(6)));
+                new MergeTarget(new IntervalId.Window(new OutputId.Rows(4), 5000), 0, 1, 1),
+                new Source.StageOutput(0, 6)));
 
     exchange.request(0, ids);
     messages.forEach(this::receive);
@@ -102,7 +109,7 @@ class ExchangeTest implements Exchange.Sender, Exchange.Receiver {
               new Random(group).nextBytes(rows);
               ContributionId id =
                   new ContributionId(
-                      new MergeTarget(2, 0, 0, 0, MergeTarget.Kind.DIRECT, group),
+                      new MergeTarget(new IntervalId.Window(new OutputId.Rows(2), 0), 0, 0, group),
                       new Source.UnitPart(0, 1, 3));
               return new Contribution(id, 1000, DelayTrace.startAt(1000), ByteBuffer.wrap(rows));
             })

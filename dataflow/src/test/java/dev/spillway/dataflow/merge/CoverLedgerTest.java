@@ -6,9 +6,11 @@ import dev.spillway.dataflow.exchange.Contribution;
 import dev.spillway.dataflow.exchange.ContributionId;
 import dev.spillway.dataflow.exchange.MergeTarget;
 import dev.spillway.dataflow.exchange.Source;
-import dev.spillway.dataflow.exchange.Source.Candidates;
+import dev.spillway.dataflow.exchange.Source.StageOutput;
 import dev.spillway.dataflow.exchange.Source.UnitPart;
 import dev.spillway.dataflow.runtime.DelayTrace;
+import dev.spillway.engine.plan.OutputId;
+import dev.spillway.log.state.IntervalId;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -73,18 +75,20 @@ class CoverLedgerTest {
 
   @Test
   void rankingNeedsTheCandidatesOfEachKeyGroupOnce() {
-    ledger.expect(new Candidates(0), 2000, 0);
-    ledger.expect(new Candidates(1), 2000, 0);
+    ledger.expect(new StageOutput(0, 0), 2000, 0);
+    ledger.expect(new StageOutput(0, 1), 2000, 0);
 
-    accept(new Candidates(1), false);
+    accept(new StageOutput(0, 1), false);
 
-    assertThat(ledger.isMissing(new Candidates(0))).isTrue();
-    assertThat(ledger.isMissing(new Candidates(1))).isFalse();
+    assertThat(ledger.isMissing(new StageOutput(0, 0))).isTrue();
+    assertThat(ledger.isMissing(new StageOutput(0, 1))).isFalse();
   }
 
   private List<Source> accept(Source source, boolean canWholeUnitArrive) {
     assertThat(ledger.isMissing(source)).isTrue();
-    var id = new ContributionId(new MergeTarget(1, 1000, 0, 0, MergeTarget.Kind.DIRECT, 0), source);
+    var id =
+        new ContributionId(
+            new MergeTarget(new IntervalId.Window(new OutputId.Rows(1), 1000), 0, 0, 0), source);
     var contribution = new Contribution(id, 2000, DelayTrace.startAt(2000), ByteBuffer.allocate(0));
     return ledger.accept(contribution, canWholeUnitArrive).stream()
         .map(entry -> entry.id().source())

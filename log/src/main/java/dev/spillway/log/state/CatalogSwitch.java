@@ -28,7 +28,7 @@ final class CatalogSwitch {
   private static final Duration MAX_PERIOD = Duration.ofDays(1);
 
   private final Map<Integer, TableInput> tables;
-  private final Map<Integer, OutputState> outputs;
+  private final Map<Integer, OutputState> views;
   private final Catalog current;
   private final Catalog next;
   private final ClusterSettings settings;
@@ -57,13 +57,13 @@ final class CatalogSwitch {
       Catalog current,
       Catalog next,
       Map<Integer, TableInput> tables,
-      Map<Integer, OutputState> outputs,
+      Map<Integer, OutputState> views,
       ClusterSettings settings,
       long nowMillis,
       int entryVersion) {
     this.entryVersion = entryVersion;
     this.tables = tables;
-    this.outputs = outputs;
+    this.views = views;
     this.current = current;
     this.next = next;
     this.settings = settings;
@@ -74,7 +74,7 @@ final class CatalogSwitch {
       }
     }
     for (ViewDefinition view : next.views()) {
-      OutputState output = outputs.get(view.id());
+      OutputState output = views.get(view.id());
       if (output == null) {
         continue;
       }
@@ -126,11 +126,12 @@ final class CatalogSwitch {
             .filter(other -> other.columns().size() > columnCount && other.extendsColumnsOf(table))
             .isPresent();
     if (isExtended && input.findReplacedDefinition(lastInputMillis).isEmpty()) {
-      for (OutputState output : outputs.values()) {
-        if (output.getId() > 0 && output.takesInput(table.id(), lastInputMillis)) {
+      for (OutputState output : views.values()) {
+        if (output.takesInput(table.id(), lastInputMillis)) {
           input
               .getViewColumns()
-              .retainColumns(output.getId(), output.getWindowEnd(lastInputMillis), columnCount);
+              .retainColumns(
+                  output.getId().definitionId(), output.getWindowEnd(lastInputMillis), columnCount);
         }
       }
     }

@@ -12,7 +12,7 @@ public record FinalDeadLetters(PendingWindow window, int group) {
   public static List<FinalDeadLetters> listGroups(WindowTable windows) {
     List<FinalDeadLetters> groups = new ArrayList<>();
     for (PendingWindow window : windows.getPendingWindows()) {
-      if (window.view().isEmpty()
+      if (window instanceof DeadLetterWindow
           && window.getSlices().stream().anyMatch(Slice::awaitsViewDeadLetters)) {
         window
             .getResults()
@@ -36,7 +36,7 @@ public record FinalDeadLetters(PendingWindow window, int group) {
   void markInput(ImportedDeadLetters marks, long timeMillis) {
     window.getSlices().stream()
         .flatMap(slice -> slice.getUnits().stream())
-        .filter(window.getUnitFilter(group))
+        .filter(window.getDeadLetterStage().getUnitFilter(group))
         .flatMap(unit -> unit.getChunks().stream())
         .flatMap(chunk -> chunk.getBatches().stream())
         .forEach(batch -> marks.addRecords(createMark(batch), timeMillis));

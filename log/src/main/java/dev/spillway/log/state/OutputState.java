@@ -4,6 +4,8 @@ import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.plan.KeyGroups;
+import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.PlanEncoding;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
@@ -18,9 +20,8 @@ import java.util.stream.Stream;
 
 /** The window progress of one view, or of one table's dead letters. */
 final class OutputState {
-  private static final long DEAD_LETTER_WINDOW_MILLIS = PendingWindow.PANE_MILLIS;
 
-  private final int id;
+  private final OutputId id;
   private final String name;
 
   /**
@@ -35,13 +36,16 @@ final class OutputState {
   /**
    * One definition of an output. Dead letters have a single one, without a {@code view}.
    *
-   * @param partitionKeys see {@link PendingWindow#getPartitionKeys}
-   * @param partitionKeyTypes see {@link PendingWindow#getPartitionKeyTypes}
+   * @param partitionCount the partitions over which it would spread its rows in a new stream
+   * @param partitionKeys the indexes of the group keys whose hash selects a row's partition, as in
+   *     the view's earlier versions. It is empty if a row's result group selects it
+   * @param partitionKeyTypes the earlier types of those keys, or none if the present ones give the
+   *     same hash
    */
   record Version(
       int tableId,
       long windowMillis,
-      int groupCount,
+      int partitionCount,
       Optional<ViewDefinition> view,
       List<Integer> partitionKeys,
       List<DataType> partitionKeyTypes) {
@@ -58,7 +62,7 @@ final class OutputState {
     static Version forDeadLetters(TableDefinition table, ClusterSettings settings) {
       return new Version(
           table.id(),
-          DEAD_LETTER_WINDOW_MILLIS,
+          DeadLetterWindow.LENGTH_MILLIS,
           settings.keyGroupCount(),
           Optional.empty(),
           List.of(),
@@ -68,19 +72,19 @@ final class OutputState {
     /** Returns the version of {@code next}, in which an unchanged key keeps its partition. */
     Version createSuccessor(ViewDefinition next, ClusterSettings settings, int entryVersion) {
       ViewDefinition current = view.orElseThrow();
-      int nextGroupCount = settings.getResultGroupCount(next);
+      int nextPartitionCount = settings.getResultGroupCount(next);
       if (entryVersion > 7 && usesOnlyFirstPartition()) {
-        boolean isPinned = nextGroupCount > 1 && PartitionKeys.hasSameKeys(current, next);
+        boolean isPinned = nextPartitionCount > 1 && PartitionKeys.hasSameKeys(current, next);
         return new Version(
             next.tableId(),
             next.windowMillis(),
-            nextGroupCount,
+            nextPartitionCount,
             Optional.of(next),
             isPinned ? PartitionKeys.FIRST_PARTITION : List.of(),
             List.of());
       }
       List<Integer> currentKeys =
-          partitionKeys.isEmpty() && groupCount > 1
+          partitionKeys.isEmpty() && partitionCount > 1
               ? PartitionKeys.listDefaultKeys(current)
               : partitionKeys;
       List<Integer> keys = PartitionKeys.translateKeys(currentKeys, current, next);
@@ -91,11 +95,13 @@ final class OutputState {
       List<DataType> types =
           entryVersion > 6 ? PartitionKeys.listRetainedTypes(currentTypes, keys, next) : List.of();
       boolean isDefault =
-          nextGroupCount > 1 && types.isEmpty() && keys.equals(PartitionKeys.listDefaultKeys(next));
+          nextPartitionCount > 1
+              && types.isEmpty()
+              && keys.equals(PartitionKeys.listDefaultKeys(next));
       return new Version(
           next.tableId(),
           next.windowMillis(),
-          nextGroupCount,
+          nextPartitionCount,
           Optional.of(next),
           isDefault ? List.of() : keys,
           types);
@@ -103,7 +109,7 @@ final class OutputState {
 
     private boolean usesOnlyFirstPartition() {
       return partitionKeys.isEmpty()
-          ? groupCount == 1
+          ? partitionCount == 1
           : partitionKeys.equals(PartitionKeys.FIRST_PARTITION);
     }
 
@@ -129,21 +135,21 @@ final class OutputState {
     }
 
     private void writeTo(WireWriter writer) {
-      writer.writeVarInt(tableId).writeVarLong(windowMillis).writeVarInt(groupCount);
+      writer.writeVarInt(tableId).writeVarLong(windowMillis).writeVarInt(partitionCount);
       writer.writeByte(PlanEncoding.VERSION).writeOptional(view, ViewDefinition::writeTo);
       writer.writeList(partitionKeys, (index, output) -> output.writeVarInt(index));
       writer.writeList(partitionKeyTypes, DataType::writeTo);
     }
   }
 
-  OutputState(int id, String name, Version version, long firstWindowStart) {
+  OutputState(OutputId id, String name, Version version, long firstWindowStart) {
     this.id = id;
     this.name = name;
     versions.put(firstWindowStart, version);
     nextWindowStart = firstWindowStart;
   }
 
-  int getId() {
+  OutputId getId() {
     return id;
   }
 
@@ -227,18 +233,21 @@ final class OutputState {
     return getWindowStart(timeMillis) + getVersion(timeMillis).windowMillis;
   }
 
-  PendingWindow getOrCreateWindow(long timeMillis, int keyGroupCount) {
+  PendingWindow getOrCreateWindow(long timeMillis, KeyGroups keyGroups) {
     return pendingWindows.computeIfAbsent(
         getWindowStart(timeMillis),
         start ->
-            new PendingWindow(
-                new PendingWindow.Definition(id, name, getVersion(start), start, keyGroupCount)));
+            switch (id) {
+              case OutputId.Rows _ -> new ViewWindow(id, name, getVersion(start), start, keyGroups);
+              case OutputId.DeadLetters(int tableId) ->
+                  new DeadLetterWindow(tableId, name, start, keyGroups);
+            });
   }
 
   /** Makes the windows from the one at {@code timeMillis} unpublished again. */
-  PendingWindow reopenWindow(long timeMillis, int keyGroupCount) {
+  PendingWindow reopenWindow(long timeMillis, KeyGroups keyGroups) {
     nextWindowStart = Math.min(nextWindowStart, getWindowStart(timeMillis));
-    return getOrCreateWindow(timeMillis, keyGroupCount);
+    return getOrCreateWindow(timeMillis, keyGroups);
   }
 
   void advance(long windowCount) {
@@ -247,8 +256,8 @@ final class OutputState {
     versions.headMap(Objects.requireNonNull(versions.floorKey(nextWindowStart))).clear();
   }
 
-  static OutputState readFrom(WireReader reader, Catalog catalog, int keyGroupCount) {
-    int id = reader.readVarInt();
+  static OutputState readFrom(WireReader reader, Catalog catalog, KeyGroups keyGroups) {
+    OutputId id = OutputId.decode(reader.readVarInt());
     String name = reader.readString();
     OutputState output;
     if (reader.getVersion() == 3) {
@@ -257,7 +266,7 @@ final class OutputState {
               reader.readVarInt(),
               reader.readVarLong(),
               reader.readVarInt(),
-              catalog.findView(id),
+              catalog.findView(id.encode()),
               List.of(),
               List.of());
       output = new OutputState(id, name, version, reader.readVarLong());
@@ -271,14 +280,14 @@ final class OutputState {
     }
     output.nextWindowStart = reader.readVarLong();
     for (int count = reader.getVersion() == 3 ? 0 : reader.readCount(); count > 0; count--) {
-      output.getOrCreateWindow(reader.readVarLong(), keyGroupCount).restore(reader);
+      output.getOrCreateWindow(reader.readVarLong(), keyGroups).restore(reader);
     }
     return output;
   }
 
   /** Writes all but the slices of the pending windows. */
   void writeTo(WireWriter writer) {
-    writer.writeVarInt(id).writeString(name).writeVarInt(versions.size());
+    writer.writeVarInt(id.encode()).writeString(name).writeVarInt(versions.size());
     versions.forEach(
         (startMillis, version) -> {
           version.writeTo(writer);

@@ -6,18 +6,16 @@ import dev.spillway.codec.WireWriter;
 /**
  * Names one chunk of the result of one group in one window or pane, and its counts.
  *
- * @param paneEndMillis 0 for the window itself
+ * @param group the result group, see {@link PendingInterval}
  * @param chunkIndex counts the result's chunks from 0
  * @param rowCount of this chunk; 0 only if the whole result has no rows
  * @param recordCount the input records that the result covers, dead letters included
  * @param deadLetterDigest identifies the records outside panes that failed in this view only
- * @param generation see {@link PendingWindow#getGeneration}
- * @param partition that of the rows, if the window has {@link PendingWindow#getPartitionKeys}
+ * @param generation see {@link PendingInterval#getGeneration}
+ * @param partition that of the rows, if {@link PendingWindow#getPartitioning} splits them
  */
 public record ResultHeader(
-    int outputId,
-    long windowStartMillis,
-    long paneEndMillis,
+    IntervalId intervalId,
     int group,
     int chunkIndex,
     boolean isLastChunk,
@@ -28,9 +26,7 @@ public record ResultHeader(
     int generation,
     int partition) {
   public ResultHeader(
-      int outputId,
-      long windowStartMillis,
-      long paneEndMillis,
+      IntervalId intervalId,
       int group,
       int chunkIndex,
       boolean isLastChunk,
@@ -40,9 +36,7 @@ public record ResultHeader(
       long deadLetterDigest,
       int generation) {
     this(
-        outputId,
-        windowStartMillis,
-        paneEndMillis,
+        intervalId,
         group,
         chunkIndex,
         isLastChunk,
@@ -59,25 +53,13 @@ public record ResultHeader(
    */
   ResultHeader toAppendedChunk() {
     return new ResultHeader(
-        outputId,
-        windowStartMillis,
-        paneEndMillis,
-        group,
-        0,
-        true,
-        rowCount,
-        0,
-        isLastChunk ? deadLetterCount : 0,
-        0,
-        generation);
+        intervalId, group, 0, true, rowCount, 0, isLastChunk ? deadLetterCount : 0, 0, generation);
   }
 
   static ResultHeader readFrom(WireReader reader) {
     boolean isVersion3 = reader.getVersion() == 3;
     return new ResultHeader(
-        reader.readVarInt(),
-        reader.readVarLong(),
-        isVersion3 ? 0 : reader.readVarLong(),
+        IntervalId.readFrom(reader),
         reader.readVarInt(),
         reader.readVarInt(),
         reader.readBoolean(),
@@ -90,7 +72,7 @@ public record ResultHeader(
   }
 
   void writeTo(WireWriter writer) {
-    writer.writeVarInt(outputId).writeVarLong(windowStartMillis).writeVarLong(paneEndMillis);
+    intervalId.writeTo(writer);
     writer.writeVarInt(group).writeVarInt(chunkIndex).writeBoolean(isLastChunk);
     writer.writeVarInt(rowCount).writeVarLong(recordCount).writeVarLong(deadLetterCount);
     writer.writeVarLong(deadLetterDigest).writeVarInt(generation).writeVarInt(partition);

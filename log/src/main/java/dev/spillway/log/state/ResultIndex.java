@@ -2,6 +2,8 @@ package dev.spillway.log.state;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.plan.KeyGroups;
+import dev.spillway.engine.plan.OutputId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -11,6 +13,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
@@ -68,29 +71,14 @@ public final class ResultIndex {
       Collection<List<Command.CommitResult>> results,
       long nowMillis,
       StateListener listener) {
-    boolean isView = output.getId() > 0;
+    boolean isView = output.getId() instanceof OutputId.Rows;
     if (!isView && results.stream().allMatch(result -> result.getFirst().chunk().isEmpty())) {
       return;
     }
-    int streamId = isView ? output.getId() : DEAD_LETTERS;
+    int streamId = isView ? output.getId().definitionId() : DEAD_LETTERS;
     ResultStream stream = getStream(streamId);
-    List<PublishedWindows.Part> parts = new ArrayList<>();
-    if (stream.getPartitionCount() > 1
-        && !output.getVersion(output.getNextWindowStart()).partitionKeys().isEmpty()) {
-      Map<Integer, List<Command.CommitResult>> chunksByPartition =
-          results.stream()
-              .flatMap(List::stream)
-              .collect(Collectors.groupingBy(chunk -> chunk.header().partition()));
-      for (int partition = 0; partition < stream.getPartitionCount(); partition++) {
-        parts.add(
-            assignOffsets(stream, partition, chunksByPartition.getOrDefault(partition, List.of())));
-      }
-    } else if (isView && results.size() <= stream.getPartitionCount()) {
-      results.forEach(result -> parts.add(assignOffsets(stream, parts.size(), result)));
-    } else {
-      // A replacement can have more result groups than its view has partitions.
-      parts.add(assignOffsets(stream, 0, results.stream().flatMap(List::stream).toList()));
-    }
+    List<PublishedWindows.Part> parts =
+        assignOffsets(stream, output.getVersion(output.getNextWindowStart()), results);
     long acknowledgedCount = 0;
     long deadLetterCount = 0;
     for (List<Command.CommitResult> result : results) {
@@ -102,19 +90,17 @@ public final class ResultIndex {
               ? Math.max(deadLetterCount, header.deadLetterCount())
               : deadLetterCount + header.deadLetterCount();
     }
-    while (parts.size() < stream.getPartitionCount()) {
-      parts.add(new PublishedWindows.Part(stream.getEndOffset(parts.size()), List.of()));
-    }
+
     PublishedWindows entry =
         new PublishedWindows(
-            output.getId(),
+            output.getId().encode(),
             output.getName(),
             output.getNextWindowStart(),
             output.getWindowMillis(),
             windowCount,
             acknowledgedCount,
             deadLetterCount,
-            List.copyOf(parts),
+            parts,
             getStream(WINDOW_RECEIPTS).assignOffsets(0, isView ? windowCount : 0),
             nowMillis);
     add(entry);
@@ -123,6 +109,31 @@ public final class ResultIndex {
     if (isView) {
       listener.onPublished(WINDOW_RECEIPTS, entry);
     }
+  }
+
+  /**
+   * Returns the part of each partition. A result group lies in one partition, as {@link KeyGroups}
+   * describes, unless {@code version} has split its rows by the keys of an earlier one.
+   */
+  private static List<PublishedWindows.Part> assignOffsets(
+      ResultStream stream,
+      OutputState.Version version,
+      Collection<List<Command.CommitResult>> results) {
+    int partitionCount = stream.getPartitionCount();
+    ToIntFunction<ResultHeader> getIndex =
+        version.partitionKeys().isEmpty() ? ResultHeader::group : ResultHeader::partition;
+    Map<Integer, List<Command.CommitResult>> chunksByPartition =
+        results.stream()
+            .flatMap(List::stream)
+            .collect(
+                Collectors.groupingBy(
+                    chunk -> getIndex.applyAsInt(chunk.header()) % partitionCount));
+    List<PublishedWindows.Part> parts = new ArrayList<>();
+    for (int partition = 0; partition < partitionCount; partition++) {
+      parts.add(
+          assignOffsets(stream, partition, chunksByPartition.getOrDefault(partition, List.of())));
+    }
+    return List.copyOf(parts);
   }
 
   private static PublishedWindows.Part assignOffsets(

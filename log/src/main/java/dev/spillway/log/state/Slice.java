@@ -22,7 +22,7 @@ public final class Slice {
   private final long endMillis;
   private final NavigableMap<Integer, CoverUnit> units = new TreeMap<>();
   private final boolean hasJointDeadLetters;
-  private final List<PendingWindow> windows = new ArrayList<>();
+  private final List<PendingInterval> intervals = new ArrayList<>();
   private long recordCount;
   private boolean isClosed;
 
@@ -80,24 +80,24 @@ public final class Slice {
   }
 
   /** Returns the windows and panes that contain the slice and lack results. */
-  public List<PendingWindow> listIncompleteWindows() {
-    return windows.stream().filter(window -> !window.isComplete()).toList();
+  public List<PendingInterval> listIncompleteIntervals() {
+    return intervals.stream().filter(interval -> !interval.isComplete()).toList();
   }
 
-  /** Returns the output ids of {@link #listIncompleteWindows}. */
+  /** Returns the encoded output ids of {@link #listIncompleteIntervals}. */
   public Set<Integer> listPendingOutputIds() {
-    return listIncompleteWindows().stream()
-        .map(PendingWindow::outputId)
+    return listIncompleteIntervals().stream()
+        .map(interval -> interval.outputId().encode())
         .collect(Collectors.toSet());
   }
 
   /** Returns whether a view can still add to the dead letters of the slice's table. */
   boolean awaitsViewDeadLetters() {
-    return !hasJointDeadLetters && windows.stream().anyMatch(window -> window.view().isPresent());
+    return !hasJointDeadLetters && !intervals.stream().allMatch(DeadLetterWindow.class::isInstance);
   }
 
   boolean lacksDeadLetterWindow() {
-    return windows.stream().allMatch(window -> window.view().isPresent());
+    return intervals.stream().noneMatch(DeadLetterWindow.class::isInstance);
   }
 
   /** Removes the views that have counted the slice from its plan, so that they reject no record. */
@@ -124,13 +124,13 @@ public final class Slice {
     isClosed = timeMillis >= endMillis;
   }
 
-  void retain(PendingWindow window) {
-    windows.add(window);
+  void retain(PendingInterval interval) {
+    intervals.add(interval);
   }
 
   /** Returns whether no window needs the slice any more. */
-  boolean release(PendingWindow window) {
-    windows.remove(window);
-    return windows.isEmpty();
+  boolean release(PendingInterval interval) {
+    intervals.remove(interval);
+    return intervals.isEmpty();
   }
 }

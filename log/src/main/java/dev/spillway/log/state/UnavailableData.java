@@ -59,7 +59,7 @@ public record UnavailableData(int chunkCount, List<Integer> nodeIds, List<String
     for (PendingWindow window : state.getWindows().getPendingWindows()) {
       if (window.streamChunkIds().anyMatch(chunkIds::contains)) {
         contents.add(
-            (window.view().isPresent() ? "unpublished windows of " : "unpublished ")
+            (window instanceof ViewWindow ? "unpublished windows of " : "unpublished ")
                 + window.getName());
       }
     }

@@ -1,6 +1,7 @@
 package dev.spillway.log.state;
 
 import dev.spillway.engine.batch.BatchRange;
+import dev.spillway.engine.plan.OutputId;
 import java.util.List;
 
 /**
@@ -14,14 +15,14 @@ final class UnfinishedDeadLetters {
   /** Gives each such record the mark {@link BatchRange#getEarlierRulesKey}. */
   static void markInput(
       WindowTable windows, int entryVersion, ImportedDeadLetters marks, long timeMillis) {
-    List<PendingWindow> committedParts =
+    List<PendingInterval> committedParts =
         windows.getPendingWindows().stream()
-            .flatMap(PendingWindow::streamParts)
+            .flatMap(PendingWindow::streamIntervals)
             .filter(part -> !part.getResults().getCommitted().isEmpty())
             .toList();
     for (PendingWindow window : windows.getPendingWindows()) {
       // Later versions mark the input of committed groups as FinalDeadLetters.
-      if (window.view().isEmpty() && (!window.isComplete() || entryVersion == 3)) {
+      if (window instanceof DeadLetterWindow && (!window.isComplete() || entryVersion == 3)) {
         window.getSlices().stream()
             .filter(slice -> hasResult(windows, committedParts, slice))
             .flatMap(slice -> slice.listChunks().stream())
@@ -39,14 +40,14 @@ final class UnfinishedDeadLetters {
   }
 
   private static boolean hasResult(
-      WindowTable windows, List<PendingWindow> committedParts, Slice slice) {
+      WindowTable windows, List<PendingInterval> committedParts, Slice slice) {
     return slice.plan().views().stream()
-            .flatMap(view -> windows.findNextWindowStart(view.id()).stream())
+            .flatMap(view -> windows.findNextWindowStart(new OutputId.Rows(view.id())).stream())
             .anyMatch(unpublishedMillis -> unpublishedMillis > slice.startMillis())
         || committedParts.stream()
             .anyMatch(
                 part ->
-                    part.tableId() == slice.tableId()
+                    part.getWindow().tableId() == slice.tableId()
                         && part.startMillis() < slice.endMillis()
                         && part.endMillis() > slice.startMillis());
   }

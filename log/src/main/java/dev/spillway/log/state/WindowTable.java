@@ -3,12 +3,15 @@ package dev.spillway.log.state;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.KeyGroups;
+import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,12 +37,17 @@ public final class WindowTable {
   private final ChunkTable chunks;
   private final ResultIndex results;
   private final NavigableMap<Integer, TableInput> tables = new TreeMap<>();
-  private final NavigableMap<Integer, OutputState> outputs = new TreeMap<>();
+  private final NavigableMap<Integer, OutputState> views = new TreeMap<>();
+
+  /** By table id. Their order is that of publication, which replayed entries must keep. */
+  private final NavigableMap<Integer, OutputState> deadLetters =
+      new TreeMap<>(Comparator.reverseOrder());
+
   private final DroppedOffsets droppedOffsets = new DroppedOffsets();
   private final Set<Slice> slices = new LinkedHashSet<>();
   private final List<Slice> openSlices = new ArrayList<>();
   private Map<Integer, Integer> partitionCounts = Map.of();
-  private int keyGroupCount;
+  private KeyGroups keyGroups = KeyGroups.SINGLE;
 
   WindowTable(ChunkTable chunks, ResultIndex results) {
     this.chunks = chunks;
@@ -51,52 +59,53 @@ public final class WindowTable {
     return Collections.unmodifiableCollection(slices);
   }
 
-  /** Returns a new list, by ascending output id and then start. */
+  /** Returns a new list: first the tables' dead letters, and each output's windows by start. */
   public List<PendingWindow> getPendingWindows() {
     List<PendingWindow> windows = new ArrayList<>();
-    outputs.values().forEach(output -> windows.addAll(output.getPendingWindows().values()));
+    listOutputs().forEach(output -> windows.addAll(output.getPendingWindows().values()));
     return windows;
   }
 
-  /** Returns the windows and panes that lack results, by ascending output id and then end. */
-  public List<PendingWindow> listIncompleteWindows() {
-    List<PendingWindow> parts = new ArrayList<>();
+  /** Returns the windows and panes that lack results, those of each output by their end. */
+  public List<PendingInterval> listIncompleteIntervals() {
+    List<PendingInterval> intervals = new ArrayList<>();
     for (PendingWindow window : getPendingWindows()) {
-      parts.addAll(window.getPanes());
-      parts.add(window);
+      intervals.addAll(window.getPanes());
+      intervals.add(window);
     }
-    parts.removeIf(PendingWindow::isComplete);
-    return parts;
+    intervals.removeIf(PendingInterval::isComplete);
+    return intervals;
   }
 
-  /** Finds a pane of a window, or the window itself if {@code paneEndMillis} is 0. */
-  public Optional<PendingWindow> findPendingWindow(
-      int outputId, long startMillis, long paneEndMillis) {
+  public Optional<PendingInterval> findInterval(IntervalId id) {
     Optional<PendingWindow> window =
-        findOutput(outputId).map(output -> output.getPendingWindows().get(startMillis));
-    return paneEndMillis == 0 ? window : window.flatMap(whole -> whole.findPane(paneEndMillis));
+        findOutput(id.outputId())
+            .map(output -> output.getPendingWindows().get(id.window().startMillis()));
+    return id instanceof IntervalId.Pane pane
+        ? window.flatMap(whole -> whole.findPane(pane.endMillis()))
+        : window.map(PendingInterval.class::cast);
   }
 
   /** Returns the start of an output's first window that is not published. */
-  public Optional<Long> findNextWindowStart(int outputId) {
+  public Optional<Long> findNextWindowStart(OutputId outputId) {
     return findOutput(outputId).map(OutputState::getNextWindowStart);
   }
 
   /** Returns the offset at which a view's partition began. Lower ones belong to dropped views. */
   public long getInitialOffset(int viewId, int partition) {
-    return findOutput(viewId)
+    return findOutput(new OutputId.Rows(viewId))
         .map(output -> droppedOffsets.getOffset(output.getName(), partition))
         .orElse(0L);
   }
 
   /** Returns the end of an output's first window that is not published. */
-  public Optional<Long> findNextWindowEnd(int outputId) {
+  public Optional<Long> findNextWindowEnd(OutputId outputId) {
     return findOutput(outputId).map(output -> output.getWindowEnd(output.getNextWindowStart()));
   }
 
   /** Returns the time from which a view counts events by its definition in the catalog. */
   public Optional<Long> findDefinitionStart(int viewId) {
-    return findOutput(viewId).map(output -> output.getLatestVersion().getKey());
+    return findOutput(new OutputId.Rows(viewId)).map(output -> output.getLatestVersion().getKey());
   }
 
   /** Returns the time until which a table's input is read by replaced columns, or 0. */
@@ -116,7 +125,7 @@ public final class WindowTable {
   /** Returns each version of a view that a present or a future slice computes. */
   Stream<ViewDefinition> listUnfinishedViews() {
     return Stream.concat(
-        outputs.values().stream()
+        listOutputs().stream()
             .flatMap(output -> output.getVersions().stream())
             .flatMap(version -> version.view().stream()),
         slices.stream().flatMap(slice -> slice.plan().views().stream()));
@@ -124,7 +133,7 @@ public final class WindowTable {
 
   /** Returns the times at which a view of a table starts, or switches to another version. */
   Stream<Long> streamSwitchTimes(int tableId) {
-    return outputs.values().stream()
+    return listOutputs().stream()
         .filter(output -> output.readsTable(tableId))
         .flatMap(OutputState::streamSwitchTimes);
   }
@@ -132,14 +141,31 @@ public final class WindowTable {
   /** Returns the first time after {@code timeMillis} at which a window ends. */
   public long getNextBoundary(long timeMillis) {
     long boundary = Long.MAX_VALUE;
-    for (OutputState output : outputs.values()) {
+    for (OutputState output : listOutputs()) {
       boundary = Math.min(boundary, output.getWindowEnd(timeMillis));
     }
     return boundary;
   }
 
-  private Optional<OutputState> findOutput(int outputId) {
-    return Optional.ofNullable(outputs.get(outputId));
+  private Optional<OutputState> findOutput(OutputId outputId) {
+    return Optional.ofNullable(getOutputsLike(outputId).get(outputId.definitionId()));
+  }
+
+  private Map<Integer, OutputState> getOutputsLike(OutputId outputId) {
+    return switch (outputId) {
+      case OutputId.Rows _ -> views;
+      case OutputId.DeadLetters _ -> deadLetters;
+    };
+  }
+
+  private void putOutput(OutputState output) {
+    getOutputsLike(output.getId()).put(output.getId().definitionId(), output);
+  }
+
+  private List<OutputState> listOutputs() {
+    List<OutputState> outputs = new ArrayList<>(deadLetters.values());
+    outputs.addAll(views.values());
+    return outputs;
   }
 
   @Nullable TableInput findTable(int tableId) {
@@ -148,7 +174,7 @@ public final class WindowTable {
 
   CatalogSwitch planSwitch(
       Catalog current, Catalog next, ClusterSettings settings, long nowMillis, int entryVersion) {
-    return new CatalogSwitch(current, next, tables, outputs, settings, nowMillis, entryVersion);
+    return new CatalogSwitch(current, next, tables, views, settings, nowMillis, entryVersion);
   }
 
   /** Starts the outputs that {@code catalog} adds, and stops those that it drops. */
@@ -158,11 +184,11 @@ public final class WindowTable {
       long nowMillis,
       int entryVersion,
       StateListener listener) {
-    keyGroupCount = settings.keyGroupCount();
+    keyGroups = KeyGroups.onePerPartition(settings.keyGroupCount());
     for (TableDefinition table : catalog.tables()) {
       if (tables.putIfAbsent(table.id(), new TableInput(settings.partitionCount())) == null) {
         addOutput(
-            -table.id(),
+            new OutputId.DeadLetters(table.id()),
             table.name(),
             OutputState.Version.forDeadLetters(table, settings),
             nowMillis);
@@ -172,30 +198,31 @@ public final class WindowTable {
       advanceColumnSwitches(catalog, nowMillis);
     }
     for (ViewDefinition view : catalog.views()) {
-      if (!outputs.containsKey(view.id())) {
+      if (!views.containsKey(view.id())) {
+        OutputId outputId = new OutputId.Rows(view.id());
         OutputState.Version version = OutputState.Version.forView(view, settings);
         TableDefinition table = catalog.findTable(view.tableId()).orElseThrow();
         TableInput input = Objects.requireNonNull(tables.get(table.id()));
         if (input.canStartEarly(view, table, nowMillis, entryVersion)) {
           long startMillis = version.getFirstWindowStart(input.getLastSliceEnd(), nowMillis);
-          outputs.put(view.id(), new OutputState(view.id(), view.name(), version, startMillis));
+          putOutput(new OutputState(outputId, view.name(), version, startMillis));
           input
               .getViewColumns()
               .addEarlyVersion(view, table, startMillis, input.getColumnSwitchMillis());
         } else {
-          addOutput(view.id(), view.name(), version, nowMillis);
+          addOutput(outputId, view.name(), version, nowMillis);
         }
-        results.createStream(view.id(), version.groupCount());
+        results.createStream(view.id(), version.partitionCount());
         droppedOffsets.continueStream(view.name(), results.findStream(view.id()).orElseThrow());
       }
     }
     tables.keySet().retainAll(catalog.tables().stream().map(TableDefinition::id).toList());
     List<Integer> viewIds = catalog.views().stream().map(ViewDefinition::id).toList();
-    for (OutputState output : List.copyOf(outputs.tailMap(1).values())) {
-      if (!viewIds.contains(output.getId())) {
+    for (OutputState output : List.copyOf(views.values())) {
+      int viewId = output.getId().definitionId();
+      if (!viewIds.contains(viewId)) {
         if (entryVersion > 4) {
-          droppedOffsets.addStream(
-              output.getName(), results.findStream(output.getId()).orElseThrow());
+          droppedOffsets.addStream(output.getName(), results.findStream(viewId).orElseThrow());
         }
         dropView(output, listener);
       }
@@ -208,10 +235,11 @@ public final class WindowTable {
     tables.forEach(
         (tableId, table) -> {
           if (table.getColumnSwitchMillis() > Math.max(nowMillis, table.getLastSliceEnd())
-              && outputs.tailMap(1).values().stream()
+              && views.values().stream()
                   .noneMatch(
                       view ->
-                          view.readsTable(tableId) && catalog.findView(view.getId()).isPresent())) {
+                          view.readsTable(tableId)
+                              && catalog.findView(view.getId().definitionId()).isPresent())) {
             table.advanceColumnSwitch(table.getLastSliceEnd());
           }
         });
@@ -224,15 +252,19 @@ public final class WindowTable {
    */
   public List<Command> listVersionRepairs() {
     List<Command> repairs = new ArrayList<>();
-    for (OutputState output : outputs.tailMap(1).values()) {
+    for (OutputState output : views.values()) {
       for (PendingWindow window : output.getPendingWindows().values()) {
         OutputState.Version scheduled = output.getVersion(window.startMillis());
-        if (scheduled.tableId() != window.tableId()) {
+        if (scheduled.tableId() != window.tableId() && window instanceof ViewWindow viewWindow) {
+          long inputEndMillis =
+              window
+                  .streamIntervals()
+                  .mapToLong(PendingInterval::getOwnInputEndMillis)
+                  .max()
+                  .orElseThrow();
           repairs.add(
               new Command.RestoreWindowVersion(
-                  window.view().orElseThrow(),
-                  window.startMillis(),
-                  window.getOwnInputEndMillis()));
+                  viewWindow.view(), window.startMillis(), inputEndMillis));
         }
       }
     }
@@ -241,21 +273,21 @@ public final class WindowTable {
 
   boolean restoreVersion(Command.RestoreWindowVersion command, ClusterSettings settings) {
     ViewDefinition view = command.view();
-    PendingWindow window = findPendingWindow(view.id(), command.startMillis(), 0).orElse(null);
-    OutputState output = outputs.get(view.id());
-    if (window == null
-        || output == null
+    OutputState output = views.get(view.id());
+    if (output == null
+        || !(output.getPendingWindows().get(command.startMillis()) instanceof ViewWindow window)
         || output.getVersion(command.startMillis()).windowMillis() != view.windowMillis()) {
       return false;
     }
     OutputState.Version version = OutputState.Version.forView(view, settings);
     output.insertVersion(command.startMillis(), version);
-    for (PendingWindow part : window.streamParts().toList()) {
-      boolean isForeign = part.isPane() && part.startMillis() >= command.inputEndMillis();
-      if (isForeign || !part.isPane() || !part.isComplete()) {
-        releaseChunks(part.removeResults());
+    for (PendingInterval interval : window.streamIntervals().toList()) {
+      boolean keepsResults =
+          isCompletePane(interval) && interval.startMillis() < command.inputEndMillis();
+      if (!keepsResults) {
+        releaseChunks(interval.removeResults());
       }
-      releaseSlices(part, part.removeSlicesOfOtherTables(view.tableId()));
+      releaseSlices(interval, interval.removeSlicesOfOtherTables(view.tableId()));
     }
     window.restoreVersion(version, command.inputEndMillis());
     return true;
@@ -263,38 +295,38 @@ public final class WindowTable {
 
   private void updatePartitionCounts() {
     partitionCounts =
-        outputs.tailMap(1).keySet().stream()
+        views.keySet().stream()
             .collect(
                 Collectors.toUnmodifiableMap(
                     id -> id, id -> results.findStream(id).orElseThrow().getPartitionCount()));
   }
 
   /** The first window is the earliest that has not ended and that no existing slice overlaps. */
-  private void addOutput(int id, String name, OutputState.Version version, long nowMillis) {
+  private void addOutput(OutputId id, String name, OutputState.Version version, long nowMillis) {
     long earliestStart =
         Objects.requireNonNull(tables.get(version.tableId())).getEarliestSwitchMillis();
-    outputs.put(
-        id,
+    putOutput(
         new OutputState(id, name, version, version.getFirstWindowStart(earliestStart, nowMillis)));
   }
 
   private void dropView(OutputState output, StateListener listener) {
-    outputs.remove(output.getId());
-    tables.values().forEach(table -> table.getViewColumns().endEarlyVersions(output.getId(), 0));
-    results.dropStream(output.getId());
+    int viewId = output.getId().definitionId();
+    views.remove(viewId);
+    tables.values().forEach(table -> table.getViewColumns().endEarlyVersions(viewId, 0));
+    results.dropStream(viewId);
     Collection<PendingWindow> windows = output.getPendingWindows().values();
     listener.onViewDropped(
         new DiscardedWindows(
-            output.getId(),
+            viewId,
             output.getNextWindowStart(),
             windows.size(),
-            windows.stream().mapToLong(window -> window.getRecordCount(0)).sum()));
-    windows.stream().flatMap(PendingWindow::streamParts).forEach(this::discard);
+            windows.stream().mapToLong(PendingWindow::getRecordCount).sum()));
+    windows.stream().flatMap(PendingWindow::streamIntervals).forEach(this::discard);
   }
 
-  private void discard(PendingWindow window) {
-    releaseSlices(window);
-    releaseChunks(window.listResultChunks());
+  private void discard(PendingInterval interval) {
+    releaseSlices(interval);
+    releaseChunks(interval.listResultChunks());
   }
 
   /**
@@ -303,8 +335,8 @@ public final class WindowTable {
    * view can add to it.
    */
   void discardLostDeadLetters(LongPredicate isLost) {
-    for (OutputState output : outputs.headMap(0).values()) {
-      if (!tables.containsKey(-output.getId())) {
+    for (OutputState output : deadLetters.values()) {
+      if (isDropped(output)) {
         for (PendingWindow window : List.copyOf(output.getPendingWindows().values())) {
           if (window.getSlices().stream().noneMatch(Slice::awaitsViewDeadLetters)
               && window.streamChunkIds().anyMatch(isLost::test)) {
@@ -323,12 +355,12 @@ public final class WindowTable {
 
   /** Frees the staged chunks of incarnations that are no longer live. */
   void releaseAbandonedChunks(NodeTable nodes) {
-    listIncompleteWindows().forEach(window -> releaseAbandonedChunks(window, nodes));
+    listIncompleteIntervals().forEach(interval -> releaseAbandonedChunks(interval, nodes));
   }
 
-  private void releaseAbandonedChunks(PendingWindow window, NodeTable nodes) {
+  private void releaseAbandonedChunks(PendingInterval interval, NodeTable nodes) {
     releaseChunks(
-        window.getResults().removeStaged(incarnation -> nodes.findLive(incarnation).isPresent()));
+        interval.getResults().removeStaged(incarnation -> nodes.findLive(incarnation).isPresent()));
   }
 
   void addInput(
@@ -347,7 +379,7 @@ public final class WindowTable {
     long start = input.getLastSliceEnd();
     long end = Long.MAX_VALUE;
     List<ViewDefinition> activeViews = new ArrayList<>();
-    for (OutputState output : outputs.values()) {
+    for (OutputState output : listOutputs()) {
       if (output.readsTable(tableId)) {
         start = Math.max(start, output.getWindowStart(nowMillis));
         end = Math.min(end, getSliceEnd(output, nowMillis));
@@ -364,7 +396,7 @@ public final class WindowTable {
 
   private static long getSliceEnd(OutputState output, long nowMillis) {
     long windowEnd = output.getWindowEnd(nowMillis);
-    boolean isView = output.getId() > 0;
+    boolean isView = output.getId() instanceof OutputId.Rows;
     for (long leadMillis : EARLY_SLICE_LEAD_MILLIS) {
       if (isView
           && 3 * leadMillis <= 2 * output.getVersion(nowMillis).windowMillis()
@@ -383,17 +415,22 @@ public final class WindowTable {
     if (table != null) {
       table.setOpenSlice(slice);
     }
-    for (OutputState output : outputs.values()) {
+    for (OutputState output : listOutputs()) {
       if (output.takesInput(slice.tableId(), slice.startMillis())) {
-        PendingWindow part =
+        PendingInterval interval =
             output
-                .getOrCreateWindow(slice.startMillis(), keyGroupCount)
-                .getOrCreatePart(slice.startMillis());
-        if (!part.isPane() || !part.isComplete()) {
-          part.addSlice(slice);
+                .getOrCreateWindow(slice.startMillis(), keyGroups)
+                .getOrCreateInterval(slice.startMillis());
+        if (!isCompletePane(interval)) {
+          interval.addSlice(slice);
         }
       }
     }
+  }
+
+  /** Such a pane has replaced its input. A window keeps its input until it is published. */
+  private static boolean isCompletePane(PendingInterval interval) {
+    return interval instanceof Pane && interval.isComplete();
   }
 
   /**
@@ -402,38 +439,38 @@ public final class WindowTable {
    */
   boolean addResultChunk(Command.CommitResult result, NodeTable nodes, long nowMillis) {
     ResultHeader header = result.header();
-    PendingWindow window =
-        findPendingWindow(header.outputId(), header.windowStartMillis(), header.paneEndMillis())
-            .orElse(null);
-    if (window == null
-        || window.isComplete()
-        || window.getGeneration() != header.generation()
-        || window.endMillis() > nowMillis
-        || header.group() >= window.getResultGroupCount()
-        || window.hasResult(header.group())
-        || header.recordCount() != window.getRecordCount(header.group())
-        || !window.getResults().add(result)) {
+    PendingInterval interval = findInterval(header.intervalId()).orElse(null);
+    if (interval == null
+        || interval.isComplete()
+        || interval.getGeneration() != header.generation()
+        || interval.endMillis() > nowMillis
+        || header.group() >= interval.getResultGroupCount()
+        || interval.hasResult(header.group())
+        || header.recordCount() != interval.getRecordCount(header.group())
+        || !interval.getResults().add(result)) {
       return false;
     }
     result.chunk().ifPresent(chunk -> chunks.add(chunk, 1));
-    if (window.hasResult(header.group())) {
-      releaseAbandonedChunks(window, nodes);
-      releaseChunks(window.checkResults());
+    if (interval.hasResult(header.group())) {
+      releaseAbandonedChunks(interval, nodes);
+      releaseChunks(interval.checkResults());
     }
-    if (window.isPane() && window.isComplete()) {
-      moveDeadLetters(window);
-      releaseSlices(window);
+    if (isCompletePane(interval)) {
+      moveDeadLetters(interval);
+      releaseSlices(interval);
     }
     return true;
   }
 
   /** The dead letters of a view are published with those of its table in the same second. */
-  private void moveDeadLetters(PendingWindow window) {
-    if (window.view().isPresent()) {
-      window.moveDeadLettersTo(
-          () ->
-              Objects.requireNonNull(outputs.get(-window.tableId()))
-                  .getOrCreateWindow(window.endMillis() - 1, keyGroupCount));
+  private void moveDeadLetters(PendingInterval interval) {
+    if (interval.getWindow() instanceof ViewWindow window) {
+      List<Command.CommitResult> moved = interval.removeDeadLetters();
+      if (!moved.isEmpty()) {
+        Objects.requireNonNull(deadLetters.get(window.tableId()))
+            .getOrCreateWindow(interval.endMillis() - 1, keyGroups)
+            .addViewDeadLetters(moved);
+      }
     }
   }
 
@@ -445,11 +482,11 @@ public final class WindowTable {
   boolean reopenDeadLetters() {
     boolean hasReopened = false;
     for (Slice slice : slices) {
-      OutputState deadLetters = outputs.get(-slice.tableId());
-      if (deadLetters != null && slice.lacksDeadLetterWindow()) {
+      OutputState output = deadLetters.get(slice.tableId());
+      if (output != null && slice.lacksDeadLetterWindow()) {
         hasReopened = true;
         slice.removeCompleteViews();
-        deadLetters.reopenWindow(slice.startMillis(), keyGroupCount).addSlice(slice);
+        output.reopenWindow(slice.startMillis(), keyGroups).addSlice(slice);
       }
     }
     return hasReopened;
@@ -462,18 +499,20 @@ public final class WindowTable {
 
   void publishWindows(long nowMillis, boolean isVersion3, StateListener listener) {
     // Version 3 published dead letters first, and its retention deletes in publication order.
-    for (OutputState output : (isVersion3 ? outputs : outputs.tailMap(0)).values()) {
+    for (OutputState output : isVersion3 ? listOutputs() : views.values()) {
       publishWindows(output, nowMillis, listener);
     }
-    for (OutputState deadLetters : outputs.headMap(0).values()) {
-      publishWindows(deadLetters, nowMillis, listener);
+    for (OutputState output : deadLetters.values()) {
+      publishWindows(output, nowMillis, listener);
     }
     // A dropped table's dead letters are still published.
-    outputs
-        .headMap(0)
+    deadLetters
         .values()
-        .removeIf(
-            output -> !tables.containsKey(-output.getId()) && output.getPendingWindows().isEmpty());
+        .removeIf(output -> isDropped(output) && output.getPendingWindows().isEmpty());
+  }
+
+  private boolean isDropped(OutputState tableDeadLetters) {
+    return !tables.containsKey(tableDeadLetters.getId().definitionId());
   }
 
   private void publishWindows(OutputState output, long nowMillis, StateListener listener) {
@@ -489,9 +528,7 @@ public final class WindowTable {
         continue;
       }
       PendingWindow window = first.getValue();
-      if (!window.isComplete()
-          || (window.view().isEmpty()
-              && window.getSlices().stream().anyMatch(Slice::awaitsViewDeadLetters))) {
+      if (!window.isPublishable()) {
         return;
       }
       moveDeadLetters(window);
@@ -502,13 +539,13 @@ public final class WindowTable {
     }
   }
 
-  private void releaseSlices(PendingWindow window) {
-    releaseSlices(window, window.removeSlices());
+  private void releaseSlices(PendingInterval interval) {
+    releaseSlices(interval, interval.removeSlices());
   }
 
-  private void releaseSlices(PendingWindow window, List<Slice> removed) {
+  private void releaseSlices(PendingInterval interval, List<Slice> removed) {
     for (Slice slice : removed) {
-      if (slice.release(window)) {
+      if (slice.release(interval)) {
         slices.remove(slice);
         slice.listChunks().forEach(chunk -> chunks.release(chunk.chunkId()));
       }
@@ -516,15 +553,15 @@ public final class WindowTable {
   }
 
   void restore(WireReader reader, Catalog catalog, ClusterSettings settings, long nowMillis) {
-    keyGroupCount = settings.keyGroupCount();
+    keyGroups = KeyGroups.onePerPartition(settings.keyGroupCount());
     boolean isVersion3 = reader.getVersion() == 3;
     droppedOffsets.restore(reader);
     for (int count = reader.readCount(); count > 0; count--) {
       tables.put(reader.readVarInt(), TableInput.readFrom(reader));
     }
     reader
-        .readList(input -> OutputState.readFrom(input, catalog, keyGroupCount))
-        .forEach(output -> outputs.put(output.getId(), output));
+        .readList(input -> OutputState.readFrom(input, catalog, keyGroups))
+        .forEach(this::putOutput);
     updatePartitionCounts();
     List<TablePlan> plans = SlicePlanCodec.readPlans(catalog, reader);
     for (int count = reader.readCount(); count > 0; count--) {
@@ -544,9 +581,7 @@ public final class WindowTable {
   }
 
   private void restoreVersion3Chunk(Command.CommitResult result) {
-    ResultHeader header = result.header();
-    PendingWindow window =
-        findPendingWindow(header.outputId(), header.windowStartMillis(), 0).orElseThrow();
+    PendingInterval window = findInterval(result.header().intervalId()).orElseThrow();
     window.getResults().add(result);
     releaseChunks(window.checkResults());
   }
@@ -555,7 +590,7 @@ public final class WindowTable {
     droppedOffsets.writeTo(writer);
     writer.writeVarInt(tables.size());
     tables.forEach((tableId, table) -> table.writeTo(writer.writeVarInt(tableId)));
-    writer.writeList(outputs.values(), OutputState::writeTo);
+    writer.writeList(listOutputs(), OutputState::writeTo);
     List<TablePlan> plans = slices.stream().map(Slice::plan).distinct().toList();
     SlicePlanCodec.writePlans(plans, catalog, writer);
     writer.writeVarInt(slices.size());

@@ -2,6 +2,7 @@ package dev.spillway.log.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -36,7 +37,8 @@ class ArchivePlannerTest {
 
   @Test
   void indexStaysSmallAndListsEveryWindowOnce() {
-    long startMillis = state.getWindows().findNextWindowStart(FIRST_VIEW_ID).orElseThrow();
+    long startMillis =
+        state.getWindows().findNextWindowStart(new OutputId.Rows(FIRST_VIEW_ID)).orElseThrow();
     for (int step = 0; step < 1_200; step++) {
       applyEntry(100, List.of());
       createPlanner().planArchives((_, _) -> true, 8).forEach(this::commitArchive);

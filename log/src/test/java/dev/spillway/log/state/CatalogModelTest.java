@@ -184,32 +184,23 @@ class CatalogModelTest {
   }
 
   private void commitClosedWindows() {
-    for (PendingWindow part : windows.listIncompleteWindows()) {
+    for (PendingInterval part : windows.listIncompleteIntervals()) {
       if (part.endMillis() > sequencer.timeMillis) {
         continue;
       }
-      part.view().ifPresent(view -> checkSlices(part, view));
+      if (part.getWindow() instanceof ViewWindow window) {
+        checkSlices(part, window.view());
+      }
       for (int group = 0; !part.isComplete() && group < part.getResultGroupCount(); group++) {
         sequencer.commitChunk(
-            new ResultHeader(
-                part.outputId(),
-                part.windowStartMillis(),
-                part.isPane() ? part.endMillis() : 0,
-                group,
-                0,
-                true,
-                0,
-                part.getRecordCount(group),
-                0,
-                0,
-                0),
+            new ResultHeader(part.getId(), group, 0, true, 0, part.getRecordCount(group), 0, 0, 0),
             0);
       }
     }
   }
 
-  private void checkSlices(PendingWindow part, ViewDefinition view) {
-    computedWindows.add(new ComputedWindow(part.windowStartMillis(), view));
+  private void checkSlices(PendingInterval part, ViewDefinition view) {
+    computedWindows.add(new ComputedWindow(part.getWindow().startMillis(), view));
     for (Slice slice : part.getSlices()) {
       ViewDefinition scanned =
           slice.plan().views().stream()
@@ -238,7 +229,7 @@ class CatalogModelTest {
           .as("the columns of the window's first slice")
           .isEqualTo(
               columnsByWindow.computeIfAbsent(
-                  new ComputedWindow(part.windowStartMillis(), view), _ -> columns));
+                  new ComputedWindow(part.getWindow().startMillis(), view), _ -> columns));
     }
   }
 

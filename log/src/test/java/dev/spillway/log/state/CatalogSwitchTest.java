@@ -192,10 +192,22 @@ class CatalogSwitchTest {
     sequencer.append(ANONYMOUS, 7, 0);
     sequencer.advanceTo(START + 2_000);
 
-    assertThat(windows.findPendingWindow(4, START + 1_000, 0).orElseThrow().getPartitionKeys())
+    assertThat(
+            windows
+                .findInterval(SequencerFixture.getWindowId(4, START + 1_000))
+                .orElseThrow()
+                .getWindow()
+                .getPartitioning(2)
+                .keyIndexes())
         .containsExactly(0);
-    sequencer.commitChunk(new ResultHeader(4, START + 1_000, 0, 0, 0, false, 3, 7, 0, 0, 0, 0), 0);
-    sequencer.commitChunk(new ResultHeader(4, START + 1_000, 0, 0, 1, true, 4, 7, 0, 0, 0, 1), 0);
+    sequencer.commitChunk(
+        new ResultHeader(
+            SequencerFixture.getWindowId(4, START + 1_000), 0, 0, false, 3, 7, 0, 0, 0, 0),
+        0);
+    sequencer.commitChunk(
+        new ResultHeader(
+            SequencerFixture.getWindowId(4, START + 1_000), 0, 1, true, 4, 7, 0, 0, 0, 1),
+        0);
 
     assertThat(sequencer.getPublished(4).getLast().parts())
         .extracting(PublishedWindows.Part::getRowCount)
@@ -215,9 +227,12 @@ class CatalogSwitchTest {
 
     WindowTable restored =
         SequencerState.decodeSnapshot(sequencer.state.encodeSnapshot()).getWindows();
-    PendingWindow window = restored.findPendingWindow(4, START, 0).orElseThrow();
-    assertThat(window.getPartitionKeys()).isEqualTo(isRetained ? List.of(0) : List.of());
-    assertThat(window.getPartitionKeyTypes()).isEqualTo(isRetained ? List.of(first) : List.of());
+    PendingWindow window =
+        restored.findInterval(SequencerFixture.getWindowId(4, START)).orElseThrow().getWindow();
+    assertThat(window.getPartitioning(2).keyIndexes())
+        .isEqualTo(isRetained ? List.of(0) : List.of());
+    assertThat(window.getPartitioning(2).keyTypes())
+        .isEqualTo(isRetained ? List.of(first) : List.of());
   }
 
   private void scheduleColumnChange() {
@@ -357,12 +372,16 @@ class CatalogSwitchTest {
     }
     sequencer.entryVersion = SequencerEntry.VERSION;
     sequencer.append(new BatchDescriptor(OTHER_TABLE_ID, 0, ANONYMOUS, 5, 0, 100));
-    PendingWindow window = windows.findPendingWindow(VIEW_ID, START, 0).orElseThrow();
+    PendingWindow window =
+        windows
+            .findInterval(SequencerFixture.getWindowId(VIEW_ID, START))
+            .orElseThrow()
+            .getWindow();
     assertThat(window.getRecordCount(0)).isEqualTo(15);
 
     windows.listVersionRepairs().forEach(sequencer::applyAsLeader);
 
-    assertThat(window.view()).contains(original);
+    assertThat(((ViewWindow) window).view()).isEqualTo(original);
     assertThat(window.getRecordCount(0)).isEqualTo(10);
     assertThat(windows.findDefinitionStart(VIEW_ID)).contains(START + 20_000);
     assertThat(windows.listVersionRepairs()).isEmpty();
@@ -445,13 +464,14 @@ class CatalogSwitchTest {
   /** Checks that each window has one version, which matches the columns of its slices' table. */
   private void commitClosedWindows() {
     for (PendingWindow window : windows.getPendingWindows()) {
-      if (window.outputId() < 0 || window.endMillis() > sequencer.timeMillis) {
+      if (!(window instanceof ViewWindow viewWindow) || window.endMillis() > sequencer.timeMillis) {
         continue;
       }
-      ViewDefinition view = window.view().orElseThrow();
+      ViewDefinition view = viewWindow.view();
       assertThat(view.windowMillis()).isEqualTo(window.endMillis() - window.startMillis());
-      for (Slice slice : window.streamParts().flatMap(part -> part.getSlices().stream()).toList()) {
-        assertThat(getView(slice, window.outputId())).isEqualTo(view);
+      for (Slice slice :
+          window.streamIntervals().flatMap(part -> part.getSlices().stream()).toList()) {
+        assertThat(getView(slice, view.id())).isEqualTo(view);
         assertThat(slice.plan().table().columns())
             .allMatch(column -> column.getName().equals(view.sql()));
       }
@@ -459,7 +479,15 @@ class CatalogSwitchTest {
         long recordCount = window.getRecordCount(group);
         sequencer.commitChunk(
             new ResultHeader(
-                view.id(), window.startMillis(), 0, group, 0, true, 1, recordCount, 0, 0, 0),
+                SequencerFixture.getWindowId(view.id(), window.startMillis()),
+                group,
+                0,
+                true,
+                1,
+                recordCount,
+                0,
+                0,
+                0),
             0);
       }
     }

@@ -83,7 +83,9 @@ class ImportedDeadLettersTest {
     long startMillis = sequencer.timeMillis;
     sequencer.append(ProducerKey.ANONYMOUS, 5, 0);
     sequencer.advanceTo(startMillis + 1_000);
-    sequencer.commitChunk(new ResultHeader(2, startMillis, 0, 0, 0, true, 1, 5, 1, 0, 0), 0);
+    sequencer.commitChunk(
+        new ResultHeader(SequencerFixture.getWindowId(2, startMillis), 0, 0, true, 1, 5, 1, 0, 0),
+        0);
     sequencer.append(ProducerKey.ANONYMOUS, 3, 0);
     sequencer.entryVersion = SequencerEntry.VERSION;
     sequencer.advanceTo(startMillis + 9_000);

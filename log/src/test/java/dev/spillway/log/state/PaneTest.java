@@ -11,6 +11,8 @@ class PaneTest {
   private static final int VIEW_ID = 2;
   private static final long START = 1_000_000;
   private static final long PANE_END = START + 1000;
+  private static final IntervalId.Window WINDOW_ID = SequencerFixture.getWindowId(VIEW_ID, START);
+  private static final IntervalId PANE_ID = new IntervalId.Pane(WINDOW_ID, PANE_END);
   private static final long END = START + 2000;
   private static final int ROWS = 0;
   private static final int DEAD_LETTERS = 1;
@@ -22,14 +24,14 @@ class PaneTest {
   @Test
   void paneReleasesItsInputAndLastsUntilItsWindowIsPublished() {
     fillFirstSecond();
-    long paneChunkId = commit(PANE_END, ROWS, 5, 0);
+    long paneChunkId = commit(PANE_ID, ROWS, 5, 0);
 
     assertThat(windows.getSlices()).isEmpty();
     assertThat(sequencer.state.isGarbage(paneChunkId)).isFalse();
 
     append(3);
     sequencer.advanceTo(END);
-    commit(0, ROWS, 8, 0);
+    commit(WINDOW_ID, ROWS, 8, 0);
 
     assertThat(sequencer.getPublished(VIEW_ID))
         .extracting(PublishedWindows::acknowledgedCount)
@@ -40,11 +42,11 @@ class PaneTest {
   @Test
   void windowMustCoverItsPanes() {
     fillFirstSecond();
-    commit(PANE_END, ROWS, 5, 0);
+    commit(PANE_ID, ROWS, 5, 0);
     append(3);
     sequencer.advanceTo(END);
 
-    commit(0, ROWS, 3, 0);
+    commit(WINDOW_ID, ROWS, 3, 0);
 
     assertThat(sequencer.getPublished(VIEW_ID)).isEmpty();
   }
@@ -52,7 +54,7 @@ class PaneTest {
   @Test
   void droppedViewReleasesItsPanes() {
     fillFirstSecond();
-    long paneChunkId = commit(PANE_END, ROWS, 5, 0);
+    long paneChunkId = commit(PANE_ID, ROWS, 5, 0);
 
     sequencer.setViews();
 
@@ -62,10 +64,10 @@ class PaneTest {
   @Test
   void deadLettersOfAViewArePublishedWithThoseOfItsTable() {
     fillFirstSecond();
-    commit(PANE_END, ROWS, 5, 77);
+    commit(PANE_ID, ROWS, 5, 77);
     assertThat(getPane().isComplete()).isFalse();
 
-    commit(PANE_END, DEAD_LETTERS, 5, 77);
+    commit(PANE_ID, DEAD_LETTERS, 5, 77);
 
     assertThat(sequencer.getPublished(ResultIndex.DEAD_LETTERS))
         .singleElement()
@@ -81,7 +83,7 @@ class PaneTest {
     fillFirstSecond();
 
     List<Long> chunkIds =
-        List.of(commit(PANE_END, ROWS, 5, 77), commit(PANE_END, DEAD_LETTERS, 5, 78));
+        List.of(commit(PANE_ID, ROWS, 5, 77), commit(PANE_ID, DEAD_LETTERS, 5, 78));
 
     assertThat(getPane().getGeneration()).isOne();
     assertThat(getPane().hasResult(ROWS)).isFalse();
@@ -92,8 +94,8 @@ class PaneTest {
   void deadLetterOfARecordThatAllRowsCountIsDropped() {
     fillFirstSecond();
 
-    long chunkId = commit(PANE_END, DEAD_LETTERS, 5, 77);
-    commit(PANE_END, ROWS, 5, 0);
+    long chunkId = commit(PANE_ID, DEAD_LETTERS, 5, 77);
+    commit(PANE_ID, ROWS, 5, 0);
 
     assertThat(getPane().isComplete()).isTrue();
     assertThat(sequencer.getPublished(ResultIndex.DEAD_LETTERS)).isEmpty();
@@ -110,25 +112,14 @@ class PaneTest {
     sequencer.append(ProducerKey.ANONYMOUS, recordCount, 0);
   }
 
-  private long commit(long paneEndMillis, int group, long recordCount, long digest) {
+  private long commit(IntervalId intervalId, int group, long recordCount, long digest) {
     long deadLetterCount = digest == 0 ? 0 : 1;
     return sequencer.commitChunk(
-        new ResultHeader(
-            VIEW_ID,
-            START,
-            paneEndMillis,
-            group,
-            0,
-            true,
-            1,
-            recordCount,
-            deadLetterCount,
-            digest,
-            0),
+        new ResultHeader(intervalId, group, 0, true, 1, recordCount, deadLetterCount, digest, 0),
         0);
   }
 
-  private PendingWindow getPane() {
-    return windows.findPendingWindow(VIEW_ID, START, PANE_END).orElseThrow();
+  private PendingInterval getPane() {
+    return windows.findInterval(PANE_ID).orElseThrow();
   }
 }

@@ -81,7 +81,15 @@ class ResultChunkTest {
 
   private ResultHeader createHeader(int index, boolean isLast) {
     return new ResultHeader(
-        VIEW_ID, startMillis, 0, 0, index, isLast, ROW_COUNT, RECORD_COUNT, 0, 0, 0);
+        SequencerFixture.getWindowId(VIEW_ID, startMillis),
+        0,
+        index,
+        isLast,
+        ROW_COUNT,
+        RECORD_COUNT,
+        0,
+        0,
+        0);
   }
 
   private void assertPublished(long firstId, long lastId) {

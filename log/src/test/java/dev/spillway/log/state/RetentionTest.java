@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.plan.OutputId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -220,13 +221,11 @@ class RetentionTest {
     var input =
         InputChunk.create(++lastChunkId, startMillis, List.of(new InputBatch(0, 100, 0, 0, 1)));
     state.getWindows().addInput(tableId, input, state.getCatalog(), true, StateListener.NONE);
-    for (PendingWindow window : List.copyOf(state.getWindows().listIncompleteWindows())) {
+    for (PendingInterval window : List.copyOf(state.getWindows().listIncompleteIntervals())) {
       for (int group = 0; group < window.getResultGroupCount(); group++) {
         var header =
             new ResultHeader(
-                window.outputId(),
-                startMillis,
-                0,
+                new IntervalId.Window(window.outputId(), startMillis),
                 group,
                 0,
                 true,
@@ -282,14 +281,23 @@ class RetentionTest {
             outputId,
             _ ->
                 new OutputState(
-                    outputId,
+                    OutputId.decode(outputId),
                     "output",
                     new OutputState.Version(1, 1000, 1, Optional.empty(), List.of(), List.of()),
                     0));
     ChunkDescriptor chunk = createChunk(byteCount);
     chunks.add(chunk, 1);
     var header =
-        new ResultHeader(outputId, output.getNextWindowStart(), 0, 0, 0, true, 1, 1, 0, 0, 0);
+        new ResultHeader(
+            SequencerFixture.getWindowId(outputId, output.getNextWindowStart()),
+            0,
+            0,
+            true,
+            1,
+            1,
+            0,
+            0,
+            0);
     index.publish(
         output,
         1,

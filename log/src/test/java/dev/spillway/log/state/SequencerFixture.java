@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.transport.Address;
@@ -114,8 +115,13 @@ final class SequencerFixture {
 
   long commitResult(int outputId, long windowStart, int rowCount, long recordCount, int replicaId) {
     return commitChunk(
-        new ResultHeader(outputId, windowStart, 0, 0, 0, true, rowCount, recordCount, 0, 0, 0),
+        new ResultHeader(
+            getWindowId(outputId, windowStart), 0, 0, true, rowCount, recordCount, 0, 0, 0),
         replicaId);
+  }
+
+  static IntervalId.Window getWindowId(int encodedOutputId, long startMillis) {
+    return new IntervalId.Window(OutputId.decode(encodedOutputId), startMillis);
   }
 
   long commitChunk(ResultHeader header, int replicaId) {

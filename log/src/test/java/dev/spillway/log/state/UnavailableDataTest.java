@@ -85,7 +85,9 @@ class UnavailableDataTest {
 
     for (int group = 0; group < 2; group++) {
       sequencer.commitChunk(
-          new ResultHeader(VIEW_ID, START + 1000, 0, group, 0, true, 1, 5, 1, 7, 0), 1);
+          new ResultHeader(
+              SequencerFixture.getWindowId(VIEW_ID, START + 1000), group, 0, true, 1, 5, 1, 7, 0),
+          1);
     }
 
     assertThat(sequencer.getPublished(VIEW_ID).getLast().startMillis()).isEqualTo(START + 1000);

@@ -1,5 +1,6 @@
 package dev.spillway.server.node;
 
+import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.ReplicatedLog;
@@ -52,7 +53,12 @@ final class StatusReader {
     // The dead letters wait for all of the table's work, also for that of a dropped view.
     long delayMillis =
         Math.max(
-            0, nowMillis - state.getWindows().findNextWindowEnd(-table.id()).orElse(nowMillis));
+            0,
+            nowMillis
+                - state
+                    .getWindows()
+                    .findNextWindowEnd(new OutputId.DeadLetters(table.id()))
+                    .orElse(nowMillis));
     for (ViewDefinition view : state.getCatalog().views()) {
       if (view.tableId() == table.id()) {
         delayMillis = Math.max(delayMillis, getDelayMillis(state, view, nowMillis));
@@ -99,7 +105,8 @@ final class StatusReader {
         published.isEmpty()
             ? 0
             : published.getLast().publishedMillis() - published.getLast().getEndMillis();
-    long nextEnd = state.getWindows().findNextWindowEnd(view.id()).orElse(nowMillis);
+    long nextEnd =
+        state.getWindows().findNextWindowEnd(new OutputId.Rows(view.id())).orElse(nowMillis);
     return Math.max(0, Math.max(latestDelay, nowMillis - nextEnd));
   }
 }

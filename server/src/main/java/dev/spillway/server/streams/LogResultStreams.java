@@ -1,5 +1,6 @@
 package dev.spillway.server.streams;
 
+import dev.spillway.engine.plan.OutputId;
 import dev.spillway.log.LogListener;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.StageMetrics.Stage;
@@ -233,7 +234,8 @@ public final class LogResultStreams implements ResultStreams {
   private CompletableFuture<WindowPage> collectWindows(
       int viewId, long fromMillis, int limit, List<Window> windows) {
     ResultStream stream = getStream(viewId, 0);
-    long endMillis = log.getState().getWindows().findNextWindowStart(viewId).orElseThrow();
+    long endMillis =
+        log.getState().getWindows().findNextWindowStart(new OutputId.Rows(viewId)).orElseThrow();
     long startMillis =
         Optional.ofNullable(stream.getHistories().get(viewId))
             .flatMap(ResultHistory::findStartMillis)

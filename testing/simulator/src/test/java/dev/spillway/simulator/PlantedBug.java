@@ -5,6 +5,7 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
 import java.util.function.Consumer;
 
 /** A defect that {@link MutatingClassLoader} writes into the bytecode of one production method. */
@@ -53,8 +54,8 @@ enum PlantedBug {
 
   /** A window has no panes, so a fault discards all its aggregation. */
   NO_PANES(
-      "log.state.PendingWindow",
-      "getOrCreatePart",
+      "log.state.ViewWindow",
+      "getOrCreateInterval",
       prepend(code -> code.aload(0).areturn()),
       "KeptProgress"),
 
@@ -62,7 +63,7 @@ enum PlantedBug {
   PANES_COMMITTED_LATE(
       "dataflow.merge.GroupMerge",
       "applyState",
-      redirectCall("endMillis", "windowEndMillis"),
+      prependToCall("endMillis", PlantedBug::replaceIntervalByWindow),
       "KeptProgress: a long view has not committed"),
 
   /** A pane's result is released together with its input. */
@@ -142,6 +143,14 @@ enum PlantedBug {
         code.with(element);
       }
     };
+  }
+
+  private static void replaceIntervalByWindow(CodeBuilder code) {
+    String packageName = "dev.spillway.log.state";
+    code.invokevirtual(
+        ClassDesc.of(packageName, "PendingInterval"),
+        "getWindow",
+        MethodTypeDesc.of(ClassDesc.of(packageName, "PendingWindow")));
   }
 
   private static void returnTotalSize(CodeBuilder code) {

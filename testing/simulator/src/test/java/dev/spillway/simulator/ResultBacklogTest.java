@@ -3,7 +3,7 @@ package dev.spillway.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.dataflow.DataflowConfig;
-import dev.spillway.log.state.PendingWindow;
+import dev.spillway.log.state.PendingInterval;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.simulator.checker.Checker;
 import dev.spillway.simulator.cluster.Scenario;
@@ -39,9 +39,9 @@ class ResultBacklogTest implements Checker {
 
   @Override
   public void onNewState(SequencerState state) {
-    for (PendingWindow window : state.getWindows().listIncompleteWindows()) {
+    for (PendingInterval window : state.getWindows().listIncompleteIntervals()) {
       maxDelayMillisByOutput.merge(
-          window.getName(), state.getTimeMillis() - window.endMillis(), Math::max);
+          window.getWindow().getName(), state.getTimeMillis() - window.endMillis(), Math::max);
     }
   }
 }

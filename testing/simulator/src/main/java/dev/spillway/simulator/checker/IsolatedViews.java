@@ -1,8 +1,10 @@
 package dev.spillway.simulator.checker;
 
+import dev.spillway.log.state.Pane;
 import dev.spillway.log.state.PendingWindow;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.Slice;
+import dev.spillway.log.state.ViewWindow;
 import dev.spillway.log.state.WindowTable;
 import java.util.HashSet;
 import java.util.Set;
@@ -17,7 +19,7 @@ final class IsolatedViews implements Checker {
     WindowTable windows = state.getWindows();
     Set<Slice> neededSlices = new HashSet<>();
     for (PendingWindow window : windows.getPendingWindows()) {
-      if (window.view().isPresent()
+      if (window instanceof ViewWindow
           && window.isComplete()
           && windows.findNextWindowStart(window.outputId()).orElseThrow() == window.startMillis()) {
         throw new InvariantViolation(
@@ -27,13 +29,13 @@ final class IsolatedViews implements Checker {
             window.getName());
       }
       neededSlices.addAll(window.getSlices());
-      for (PendingWindow pane : window.getPanes()) {
+      for (Pane pane : window.getPanes()) {
         if (pane.isComplete() && !pane.getSlices().isEmpty()) {
           throw new InvariantViolation(
               IsolatedViews.class,
               "pane %d of %s is complete, but retains its input",
               pane.startMillis(),
-              pane.getName());
+              window.getName());
         }
         neededSlices.addAll(pane.getSlices());
       }

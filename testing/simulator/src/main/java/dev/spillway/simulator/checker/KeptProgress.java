@@ -2,9 +2,10 @@ package dev.spillway.simulator.checker;
 
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.state.AppendResult;
-import dev.spillway.log.state.PendingWindow;
+import dev.spillway.log.state.PendingInterval;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.Slice;
+import dev.spillway.log.state.ViewWindow;
 import dev.spillway.simulator.cluster.Schema;
 import dev.spillway.simulator.workload.Batch;
 import java.util.HashMap;
@@ -15,6 +16,7 @@ import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Checks that a fault discards little aggregation. Every output commits its input within a second,
@@ -56,12 +58,12 @@ final class KeptProgress implements Checker {
   public void onNewState(SequencerState state) {
     for (Slice slice : state.getWindows().getSlices()) {
       checkLag(state, slice);
-      for (PendingWindow window : slice.listIncompleteWindows()) {
+      for (PendingInterval window : slice.listIncompleteIntervals()) {
         if (window.endMillis() - slice.startMillis() > SECOND_MILLIS) {
           throw new InvariantViolation(
               KeptProgress.class,
               "%s cannot commit the input of time %d before %d",
-              window.getName(),
+              window.getWindow().getName(),
               slice.startMillis(),
               window.endMillis());
         }
@@ -92,10 +94,10 @@ final class KeptProgress implements Checker {
 
   /** A fault lasts while a pane's only copies are on nodes that have not restarted yet. */
   private boolean needsOfflinePane(Slice slice) {
-    return slice.listIncompleteWindows().stream()
+    return slice.listIncompleteIntervals().stream()
         .flatMap(window -> window.getPanes().stream())
-        .filter(PendingWindow::isComplete)
-        .flatMap(pane -> IntStream.range(0, pane.getKeyGroupCount()).mapToObj(pane::getResult))
+        .filter(PendingInterval::isComplete)
+        .flatMap(pane -> IntStream.range(0, pane.getRowGroupCount()).mapToObj(pane::getResult))
         .flatMap(List::stream)
         .flatMap(result -> result.chunk().stream())
         .anyMatch(chunk -> !isChunkOnline.test(chunk.chunkId()));
@@ -129,8 +131,12 @@ final class KeptProgress implements Checker {
   }
 
   private static boolean isPendingInLongView(Slice slice) {
-    return slice.listIncompleteWindows().stream()
-        .flatMap(window -> window.view().stream())
+    return slice.listIncompleteIntervals().stream()
+        .flatMap(
+            interval ->
+                interval.getWindow() instanceof ViewWindow window
+                    ? Stream.of(window.view())
+                    : Stream.empty())
         .anyMatch(view -> view.windowMillis() > SECOND_MILLIS && !Schema.hasFunction(view.name()));
   }
 

@@ -2,6 +2,7 @@ package dev.spillway.simulator.checker;
 
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.InputChunk;
+import dev.spillway.log.state.PendingInterval;
 import dev.spillway.log.state.PendingWindow;
 import dev.spillway.log.state.PublishedWindows;
 import dev.spillway.log.state.SequencerState;
@@ -77,9 +78,10 @@ final class RetainedInput implements Checker {
 
   private void recordPanes(SequencerState state) {
     for (PendingWindow window : state.getWindows().getPendingWindows()) {
-      for (PendingWindow pane : window.getPanes()) {
-        if (IntStream.range(0, pane.getKeyGroupCount()).allMatch(pane::hasResult)
-            && committedPanes.add(new Pane(pane.outputId(), pane.startMillis() / 1000))) {
+      for (PendingInterval pane : window.getPanes()) {
+        if (IntStream.range(0, pane.getRowGroupCount()).allMatch(pane::hasResult)
+            && committedPanes.add(
+                new Pane(pane.outputId().definitionId(), pane.startMillis() / 1000))) {
           neededChunks.removeIf(chunk -> !isNeeded(chunk.getValue()));
         }
       }
@@ -108,9 +110,9 @@ final class RetainedInput implements Checker {
   @Override
   public void onNewState(SequencerState state) {
     for (PendingWindow window : state.getWindows().getPendingWindows()) {
-      for (PendingWindow pane : window.getPanes()) {
+      for (PendingInterval pane : window.getPanes()) {
         if (pane.isComplete()
-            && IntStream.range(0, pane.getKeyGroupCount())
+            && IntStream.range(0, pane.getRowGroupCount())
                 .mapToObj(pane::getResult)
                 .flatMap(List::stream)
                 .flatMap(result -> result.chunk().stream())
@@ -119,7 +121,7 @@ final class RetainedInput implements Checker {
               RetainedInput.class,
               "pane %d of %s may be deleted, but its window is not published",
               pane.startMillis(),
-              pane.getName());
+              window.getName());
         }
       }
     }

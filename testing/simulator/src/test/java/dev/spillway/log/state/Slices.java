@@ -1,5 +1,7 @@
 package dev.spillway.log.state;
 
+import dev.spillway.engine.plan.KeyGroups;
+import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
 
@@ -15,8 +17,8 @@ public final class Slices {
   public static void addPendingWindow(Slice slice, ViewDefinition view) {
     OutputState.Version version =
         OutputState.Version.forView(view, ClusterSettings.forNodeCount(1));
-    new OutputState(view.id(), view.name(), version, 0)
-        .getOrCreateWindow(slice.startMillis(), 1)
+    new OutputState(new OutputId.Rows(view.id()), view.name(), version, 0)
+        .getOrCreateWindow(slice.startMillis(), KeyGroups.SINGLE)
         .addSlice(slice);
   }
 }

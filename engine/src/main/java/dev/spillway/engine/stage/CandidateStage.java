@@ -1,0 +1,48 @@
+package dev.spillway.engine.stage;
+
+import dev.spillway.engine.WindowMerger;
+import dev.spillway.engine.plan.Distribution;
+import dev.spillway.engine.plan.KeyGroups;
+import dev.spillway.engine.plan.ViewDefinition;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+
+/** Merges a window's panes and last units, and forwards the best groups of each key group. */
+public record CandidateStage(ViewDefinition view) implements Stage.Forwarding {
+  @Override
+  public String getName() {
+    return "candidates";
+  }
+
+  @Override
+  public Optional<ViewDefinition> findView() {
+    return Optional.of(view);
+  }
+
+  @Override
+  public List<StageInput> listInputs() {
+    return List.of(new StageInput.Units(), new StageInput.Panes());
+  }
+
+  @Override
+  public Spread getSpread() {
+    return Spread.BY_KEY;
+  }
+
+  @Override
+  public Cost getCost() {
+    return view.getDistribution() == Distribution.TOP_K ? Cost.FEW_GROUPS : Cost.SELECTED_GROUPS;
+  }
+
+  @Override
+  public boolean isOnCriticalPath() {
+    return true;
+  }
+
+  @Override
+  public List<ByteBuffer> forward(
+      WindowMerger table, long startMillis, long endMillis, KeyGroups consumerGroups) {
+    return table.selectCandidates(startMillis, endMillis, consumerGroups);
+  }
+}

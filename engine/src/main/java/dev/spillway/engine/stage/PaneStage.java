@@ -1,0 +1,53 @@
+package dev.spillway.engine.stage;
+
+import dev.spillway.engine.ResultEncoder;
+import dev.spillway.engine.WindowMerger;
+import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.Partitioning;
+import dev.spillway.engine.plan.ViewDefinition;
+import java.util.List;
+import java.util.Optional;
+
+/** Merges the units of one second of a longer window, and commits their unfinalized groups. */
+public record PaneStage(ViewDefinition view) implements Stage.Committing {
+  @Override
+  public String getName() {
+    return "pane";
+  }
+
+  @Override
+  public Optional<ViewDefinition> findView() {
+    return Optional.of(view);
+  }
+
+  @Override
+  public List<StageInput> listInputs() {
+    return List.of(new StageInput.Units());
+  }
+
+  @Override
+  public Spread getSpread() {
+    return Spread.forGroupKeys(view);
+  }
+
+  @Override
+  public Cost getCost() {
+    return Cost.ALL_GROUPS;
+  }
+
+  @Override
+  public boolean isOnCriticalPath() {
+    return false;
+  }
+
+  @Override
+  public List<Expression> listFinalExpressions() {
+    return List.of();
+  }
+
+  @Override
+  public ResultEncoder finish(
+      WindowMerger table, long startMillis, long endMillis, Partitioning partitioning) {
+    return table.finishPane();
+  }
+}

@@ -1,0 +1,13 @@
+package dev.spillway.engine.stage;
+
+/** One of the sets of rows that a merge must have in full before it can end. */
+public sealed interface StageInput {
+  /** One contribution for each unit, which is what one node ingested in one slice. */
+  record Units() implements StageInput {}
+
+  /** The committed state of the merge's key group in each of the window's panes. */
+  record Panes() implements StageInput {}
+
+  /** One contribution from each group of an earlier, {@link Stage.Forwarding} stage. */
+  record Upstream(int stageIndex) implements StageInput {}
+}

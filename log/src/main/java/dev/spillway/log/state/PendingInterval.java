@@ -1,0 +1,284 @@
+package dev.spillway.log.state;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.plan.KeyGroups;
+import dev.spillway.engine.plan.OutputId;
+import dev.spillway.engine.stage.StageGraph;
+import dev.spillway.engine.stage.StageInput;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * A span of one output's input that is merged and committed as a whole: its slices, its stages and
+ * their results so far. It exists from its first input until its window is published.
+ *
+ * <p>It is <em>open</em> until the sequencer's time reaches its end, and then <em>closed</em>: its
+ * input is final, and results can commit. It is <em>complete</em> once it has all that it needs.
+ *
+ * <p>The groups of all committing stages are numbered together, as <em>result groups</em>. A view
+ * with 3 key groups has its rows in groups 0 to 2, and its own dead letters from group 3.
+ */
+public abstract sealed class PendingInterval permits PendingWindow, Pane {
+  private final IntervalId id;
+  private final long startMillis;
+  private final long endMillis;
+  private final KeyGroups keyGroups;
+  private final List<Slice> slices = new ArrayList<>();
+  private final WindowResults results = new WindowResults();
+  private List<PendingStage> stages;
+
+  /** The end of its last slice of its own table. No snapshot holds it. */
+  private long ownInputEndMillis;
+
+  private long releasedRecordCount;
+  private int generation;
+  private boolean isComplete;
+
+  PendingInterval(
+      IntervalId id, long startMillis, long endMillis, KeyGroups keyGroups, StageGraph graph) {
+    this.id = id;
+    this.startMillis = startMillis;
+    this.endMillis = endMillis;
+    this.keyGroups = keyGroups;
+    stages = PendingStage.createAll(this, graph);
+  }
+
+  public IntervalId getId() {
+    return id;
+  }
+
+  public OutputId outputId() {
+    return id.outputId();
+  }
+
+  /** Returns the window itself, or the one that contains the pane. */
+  public abstract PendingWindow getWindow();
+
+  public long startMillis() {
+    return startMillis;
+  }
+
+  public long endMillis() {
+    return endMillis;
+  }
+
+  /** Returns the groups of its keyed stages. A window shares them with its panes. */
+  public KeyGroups getKeyGroups() {
+    return keyGroups;
+  }
+
+  /** Returns its stages, by their index in the {@link StageGraph}. */
+  public List<PendingStage> getStages() {
+    return stages;
+  }
+
+  /** Returns the slices that are not in one of its panes, in time order. */
+  public List<Slice> getSlices() {
+    return Collections.unmodifiableList(slices);
+  }
+
+  /** Returns the intervals behind {@link StageInput.Panes} that have input, in time order. */
+  public List<Pane> getPanes() {
+    return List.of();
+  }
+
+  /** Returns the number of its input records, including those of its panes. */
+  public long getRecordCount() {
+    long recordCount = releasedRecordCount;
+    for (Slice slice : slices) {
+      recordCount += slice.getRecordCount();
+    }
+    for (Pane pane : getPanes()) {
+      recordCount += pane.getRecordCount();
+    }
+    return recordCount;
+  }
+
+  /** Returns the number of records that the result of {@code resultGroup} must cover. */
+  public long getRecordCount(int resultGroup) {
+    return resultGroup < getRowGroupCount()
+        ? getRecordCount()
+        : getDeadLetterStage().getRecordCount(resultGroup - getRowGroupCount());
+  }
+
+  /** Returns the number of result groups before those of the dead letters. */
+  public int getRowGroupCount() {
+    return getDeadLetterStage().getResultGroup(0);
+  }
+
+  /** Counts the groups of dead letters too, so it is final only when the interval has closed. */
+  public int getResultGroupCount() {
+    return getRowGroupCount() + getDeadLetterStage().getGroupCount();
+  }
+
+  /** Returns how often its results were discarded, because they disagreed on the dead letters. */
+  public int getGeneration() {
+    return generation;
+  }
+
+  public boolean hasResult(int resultGroup) {
+    return results.getCommitted().containsKey(resultGroup);
+  }
+
+  /** Returns the chunks of a committed result. */
+  public List<Command.CommitResult> getResult(int resultGroup) {
+    return Objects.requireNonNull(results.getCommitted().get(resultGroup));
+  }
+
+  /**
+   * Returns the most chunks that any incarnation but {@code incarnation} has staged for a group.
+   */
+  public int countChunksOfOtherSenders(int resultGroup, int incarnation) {
+    return results.countStagedChunks(resultGroup, other -> other != incarnation);
+  }
+
+  public boolean hasAllRows() {
+    return results.getCommitted().headMap(getRowGroupCount()).size() == getRowGroupCount();
+  }
+
+  /** Returns whether it has all the results that it needs, which are then final. */
+  public boolean isComplete() {
+    return isComplete;
+  }
+
+  PendingStage getDeadLetterStage() {
+    return stages.getLast();
+  }
+
+  /** Returns the incarnations that have a unit in its slices, in the order of their first one. */
+  List<Integer> listOrigins() {
+    Set<Integer> incarnations = new LinkedHashSet<>();
+    slices.forEach(slice -> slice.getUnits().forEach(unit -> incarnations.add(unit.incarnation())));
+    return List.copyOf(incarnations);
+  }
+
+  /** Returns the chunks of results that it retains. */
+  List<Command.CommitResult> listResultChunks() {
+    return results.listChunks();
+  }
+
+  void addSlice(Slice slice) {
+    slices.add(slice);
+    slice.retain(this);
+    if (slice.tableId() == getWindow().tableId()) {
+      ownInputEndMillis = slice.endMillis();
+    }
+  }
+
+  long getOwnInputEndMillis() {
+    return ownInputEndMillis;
+  }
+
+  List<Slice> removeSlicesOfOtherTables(int tableId) {
+    List<Slice> removed = slices.stream().filter(slice -> slice.tableId() != tableId).toList();
+    slices.removeAll(removed);
+    return removed;
+  }
+
+  List<Command.CommitResult> removeResults() {
+    isComplete = false;
+    return Stream.concat(
+            results.removeCommitted(0).stream(), results.removeStaged(_ -> false).stream())
+        .toList();
+  }
+
+  void replaceStages(StageGraph graph) {
+    stages = PendingStage.createAll(this, graph);
+  }
+
+  /** Removes and returns its slices, whose records it goes on counting. */
+  List<Slice> removeSlices() {
+    List<Slice> removed = List.copyOf(slices);
+    releasedRecordCount += removed.stream().mapToLong(Slice::getRecordCount).sum();
+    slices.clear();
+    return removed;
+  }
+
+  WindowResults getResults() {
+    return results;
+  }
+
+  /**
+   * Decides after a new result whether the interval is complete, and returns the chunks that it no
+   * longer needs. Owners can merge different copies of a unit, in only one of which a UDF failed.
+   * So all groups of rows must state the same dead letters, and the groups of dead letters must
+   * hold exactly those. Otherwise all results are discarded.
+   */
+  List<Command.CommitResult> checkResults() {
+    if (!hasAllRows()) {
+      return List.of();
+    }
+    int rowGroupCount = getRowGroupCount();
+    boolean hasAllGroups = results.getCommitted().size() == getResultGroupCount();
+    long[] rowDigests =
+        streamDigests(results.getCommitted().headMap(rowGroupCount)).distinct().toArray();
+    long deadLetterDigest = streamDigests(results.getCommitted().tailMap(rowGroupCount)).sum();
+    List<Command.CommitResult> unneeded = new ArrayList<>();
+    if (rowGroupCount == 0) {
+      isComplete = hasAllGroups;
+    } else if (rowDigests.length == 1 && rowDigests[0] == 0) {
+      isComplete = true;
+      unneeded.addAll(results.removeCommitted(rowGroupCount));
+    } else if (rowDigests.length == 1 && rowDigests[0] == deadLetterDigest) {
+      isComplete = true;
+    } else if (rowDigests.length > 1 || hasAllGroups) {
+      generation++;
+      unneeded.addAll(results.removeCommitted(0));
+      unneeded.addAll(results.removeStaged(_ -> false));
+    }
+    if (isComplete) {
+      unneeded.addAll(results.removeStaged(_ -> false));
+    }
+    return unneeded;
+  }
+
+  private static LongStream streamDigests(Map<Integer, List<Command.CommitResult>> groups) {
+    return groups.values().stream()
+        .mapToLong(chunks -> chunks.getLast().header().deadLetterDigest());
+  }
+
+  /** Removes and returns the chunks of its committed dead letters. */
+  List<Command.CommitResult> removeDeadLetters() {
+    return results.removeCommitted(getRowGroupCount()).stream()
+        .filter(result -> result.chunk().isPresent())
+        .toList();
+  }
+
+  /** Returns the dead letters of views that are published with this interval's own. */
+  List<Command.CommitResult> getViewDeadLetters() {
+    return List.of();
+  }
+
+  void addViewDeadLetters(List<Command.CommitResult> chunks) {
+    if (!chunks.isEmpty()) {
+      throw new IllegalStateException(id + " cannot hold the dead letters of a view");
+    }
+  }
+
+  void writeProgress(WireWriter writer) {
+    writer.writeVarLong(releasedRecordCount).writeVarInt(generation).writeBoolean(isComplete);
+    writer
+        .writeList(results.listChunks(), CommandCodec::write)
+        .writeList(getViewDeadLetters(), CommandCodec::write);
+  }
+
+  void readProgress(WireReader reader) {
+    releasedRecordCount = reader.readVarLong();
+    generation = reader.readVarInt();
+    isComplete = reader.readBoolean();
+    readChunks(reader).forEach(results::add);
+    addViewDeadLetters(readChunks(reader));
+  }
+
+  static List<Command.CommitResult> readChunks(WireReader reader) {
+    return reader.readList(input -> (Command.CommitResult) CommandCodec.read(input));
+  }
+}

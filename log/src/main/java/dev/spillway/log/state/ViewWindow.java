@@ -1,0 +1,86 @@
+package dev.spillway.log.state;
+
+import dev.spillway.engine.plan.KeyGroups;
+import dev.spillway.engine.plan.OutputId;
+import dev.spillway.engine.plan.Partitioning;
+import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.stage.StageGraph;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** A window of a view. It is the merge of its panes, and of the slices after them. */
+public final class ViewWindow extends PendingWindow {
+  private final String name;
+  private final List<Pane> panes = new ArrayList<>();
+  private OutputState.Version version;
+
+  ViewWindow(
+      OutputId outputId,
+      String name,
+      OutputState.Version version,
+      long startMillis,
+      KeyGroups keyGroups) {
+    super(
+        outputId,
+        startMillis,
+        startMillis + version.windowMillis(),
+        keyGroups,
+        StageGraph.forWindow(version.view().orElseThrow()));
+    this.name = name;
+    this.version = version;
+  }
+
+  @Override
+  public String getName() {
+    return name;
+  }
+
+  @Override
+  public int tableId() {
+    return version.tableId();
+  }
+
+  public ViewDefinition view() {
+    return version.view().orElseThrow();
+  }
+
+  @Override
+  public List<Pane> getPanes() {
+    return Collections.unmodifiableList(panes);
+  }
+
+  /** A replacement can need other keys or types, to keep each row in its earlier partition. */
+  @Override
+  public Partitioning getPartitioning(int partitionCount) {
+    List<Integer> keys = version.partitionKeys();
+    return new Partitioning(
+        keys.equals(PartitionKeys.FIRST_PARTITION) ? List.of() : keys,
+        version.partitionKeyTypes(),
+        partitionCount);
+  }
+
+  @Override
+  PendingInterval getOrCreateInterval(long timeMillis) {
+    long paneEnd = (Math.floorDiv(timeMillis, StageGraph.PANE_MILLIS) + 1) * StageGraph.PANE_MILLIS;
+    if (paneEnd >= endMillis()) {
+      return this;
+    }
+    return findPane(paneEnd)
+        .orElseGet(
+            () -> {
+              panes.add(
+                  new Pane(
+                      this, Math.max(startMillis(), paneEnd - StageGraph.PANE_MILLIS), paneEnd));
+              return panes.getLast();
+            });
+  }
+
+  /** See {@link Command.RestoreWindowVersion}. */
+  void restoreVersion(OutputState.Version restored, long inputEndMillis) {
+    panes.removeIf(pane -> pane.startMillis() >= inputEndMillis);
+    version = restored;
+    replaceStages(StageGraph.forWindow(view()));
+    panes.forEach(pane -> pane.replaceStages(StageGraph.forPane(view())));
+  }
+}
