@@ -169,7 +169,6 @@ class DeadLetterTest {
             new ViewBuilder(
                 List.of(new Expression.UdfCall(DataType.BIGINT, function, List.of(ID, NAME)))));
     List<Integer> finishedCallCounts = new ArrayList<>();
-    List<Integer> successfulCallCounts = new ArrayList<>();
     UdfLoader loader =
         new UdfLoader() {
           @Override
@@ -181,11 +180,6 @@ class DeadLetterTest {
           public void finishCall() {
             finishedCallCounts.add(Functions.CALL_COUNT.get());
           }
-
-          @Override
-          public void reportSuccess(FunctionDefinition definition) {
-            successfulCallCounts.add(Functions.CALL_COUNT.get());
-          }
         };
     Functions.CALL_COUNT.set(0);
 
@@ -193,7 +187,6 @@ class DeadLetterTest {
         .execute(List.of(createRange(0, 0, List.of("{'id':1}", "{'id':2,'name':'a'}"))));
 
     assertThat(finishedCallCounts).containsExactly(1, 2);
-    assertThat(successfulCallCounts).containsExactly(2);
   }
 
   /** The JDK's conversions take hours for these strings, so that a task would time out. */

@@ -7,7 +7,6 @@ import dev.spillway.engine.plan.TablePlan;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -65,11 +64,6 @@ final class CompiledPlans {
     TaskExecutor executor = compiler.apply(plan);
     addPlan(planId, plan, executor);
     return executor;
-  }
-
-  /** Returns nothing for a plan that is not compiled. */
-  Optional<TablePlan> findPlan(int planId) {
-    return Optional.ofNullable(entriesById.get(planId)).map(Entry::plan);
   }
 
   void removePlan(int planId) {

@@ -58,7 +58,8 @@ final class SuspectMonitor {
         Optional<ThreadInfo> halting = findHaltingThread();
         if (halting.isPresent()) {
           if (evaluation != null && isHaltOfEvaluation(halting.get())) {
-            session.reportFailure(evaluation, "the evaluation halted the JVM");
+            session.reportFailure(
+                evaluation, "the evaluation halted the JVM", halting.get().getStackTrace());
           }
           return;
         }

@@ -7,6 +7,7 @@ import dev.spillway.transport.Connection;
 import dev.spillway.worker.WorkerSession.Evaluation;
 import dev.spillway.worker.jar.ExecutorUdfLoader;
 import dev.spillway.worker.jar.JarDownloader;
+import dev.spillway.worker.jar.UdfFailures;
 import dev.spillway.worker.protocol.RouterMessage;
 import dev.spillway.worker.protocol.WorkerMessage;
 import java.lang.management.ManagementFactory;
@@ -52,7 +53,7 @@ final class Watchdog {
   private volatile @Nullable WorkerSession session;
 
   Watchdog(JarDownloader jars, boolean isTraining) {
-    udfs = new ExecutorUdfLoader(jars, () -> !isTraining && isRunningTask(), this::canIsolateJars);
+    udfs = new ExecutorUdfLoader(jars, () -> !isTraining && isRunningTask());
     threads.setThreadContentionMonitoringEnabled(true);
   }
 
@@ -106,7 +107,7 @@ final class Watchdog {
       Evaluation evaluation = current == null ? null : current.getEvaluation();
       if (current != null && evaluation != null && isHung(current, evaluation)) {
         String reason = "the evaluation ran longer than " + evaluation.getTimeoutMillis() + " ms";
-        current.reportFailure(evaluation, reason);
+        current.reportFailure(evaluation, reason, taskThread.getStackTrace());
         Runtime.getRuntime().halt(FAILURE_EXIT_CODE);
       }
     }
@@ -157,7 +158,8 @@ final class Watchdog {
           isSameStep && usedNanos == 0 ? observedStepNanos + CHECK_INTERVAL_NANOS : 0;
       if (!isSameStep) {
         initializerNanos = 0;
-      } else if (initializerNanos < initializerTimeoutNanos && isInStaticInitializer()) {
+      } else if (initializerNanos < initializerTimeoutNanos
+          && UdfFailures.isInInitializer(taskThread.getStackTrace())) {
         initializerNanos += unloadedNanos;
       }
       stepCount = evaluation.getStepCount();
@@ -174,11 +176,6 @@ final class Watchdog {
     return true;
   }
 
-  private boolean isInStaticInitializer() {
-    return Arrays.stream(taskThread.getStackTrace())
-        .anyMatch(frame -> frame.getMethodName().equals("<clinit>"));
-  }
-
   /** Other threads run shutdown hooks too, so only an exit from the task thread is reported. */
   private void reportExit() {
     WorkerSession current = session;
@@ -186,7 +183,8 @@ final class Watchdog {
     if (current != null
         && evaluation != null
         && Arrays.stream(taskThread.getStackTrace()).anyMatch(Watchdog::isExitCall)) {
-      current.reportFailure(evaluation, "the evaluation called System.exit");
+      current.reportFailure(
+          evaluation, "the evaluation called System.exit", taskThread.getStackTrace());
     }
   }
 
@@ -194,11 +192,6 @@ final class Watchdog {
     WorkerSession current = session;
     Evaluation evaluation = current == null ? null : current.getEvaluation();
     return evaluation != null && evaluation.isTask();
-  }
-
-  private boolean canIsolateJars() {
-    WorkerSession current = session;
-    return current != null && current.isViewUsingOneJarSet();
   }
 
   private static boolean isExitCall(StackTraceElement frame) {

@@ -5,12 +5,11 @@ import dev.spillway.engine.SyntheticInput;
 import dev.spillway.engine.TaskExecutor;
 import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.expression.EvaluationProgress;
-import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.UdfLoader;
-import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.transport.Connection;
 import dev.spillway.transport.ConnectionListener;
+import dev.spillway.worker.jar.UdfFailures;
 import dev.spillway.worker.protocol.ExecutorRole;
 import dev.spillway.worker.protocol.RouterMessage;
 import dev.spillway.worker.protocol.RouterMessage.DropPlan;
@@ -165,21 +164,6 @@ public final class WorkerSession implements ConnectionListener {
     return evaluation;
   }
 
-  /** Returns whether a task is running, in a view whose functions all have the same jars. */
-  boolean isViewUsingOneJarSet() {
-    Evaluation running = evaluation;
-    return running != null
-        && running.message instanceof RunTask task
-        && plans.findPlan(task.planId()).stream()
-                .flatMap(plan -> plan.views().stream())
-                .filter(view -> view.id() == running.progress.getViewId())
-                .flatMap(ViewDefinition::listFunctions)
-                .map(FunctionDefinition::jarHashes)
-                .distinct()
-                .count()
-            == 1;
-  }
-
   /** Tells the router that {@code running} is alive, unless it has ended. Thread-safe. */
   synchronized void reportProgress(Evaluation running, boolean isCallSlow) {
     if (running.equals(evaluation) && running.message instanceof RunTask task) {
@@ -194,14 +178,22 @@ public final class WorkerSession implements ConnectionListener {
     }
   }
 
-  /** Tells the router that {@code failed} ends this process. Thread-safe. */
-  void reportFailure(Evaluation failed, String reason) {
-    reportFailure(failed.message, reason);
+  /**
+   * Tells the router that {@code failed} ends this process. Thread-safe.
+   *
+   * @param stack that of the thread which hangs or exits
+   */
+  void reportFailure(Evaluation failed, String reason, StackTraceElement[] stack) {
+    boolean isInInitializer = UdfFailures.isInInitializer(stack);
+    reportFailure(
+        failed.message,
+        isInInitializer,
+        isInInitializer ? reason + " in a static initializer" : reason);
   }
 
-  private void reportFailure(RouterMessage message, String reason) {
+  private void reportFailure(RouterMessage message, boolean isStateFailure, String reason) {
     if (message instanceof RunTask task) {
-      send(new TaskFailed(task.taskId(), reason));
+      send(new TaskFailed(task.taskId(), isStateFailure, reason));
     } else if (message instanceof LoadPlan request) {
       send(new PlanFailed(request.planId(), true, reason));
     }
@@ -289,13 +281,10 @@ public final class WorkerSession implements ConnectionListener {
     ByteBuffer partial;
     try {
       partial = evaluate(executor, task, task.ranges());
-    } catch (LinkageError e) {
-      // A library is missing on this host, which is no evidence against the records.
-      send(new PlanFailed(task.planId(), false, e.toString()));
-      finish();
-      return;
     } catch (RuntimeException | Error e) {
-      fail(task, e);
+      fail(
+          task,
+          e instanceof OutOfMemoryError && isSuspect(task) ? repeatTask(executor, task, e) : e);
       return;
     }
     long taskWaitNanos = waitNanos.getAsLong() - startWaitNanos;
@@ -314,9 +303,37 @@ public final class WorkerSession implements ConnectionListener {
             partial));
   }
 
+  /**
+   * Returns the loading error that a second run of {@code task} throws, or else {@code failure}.
+   * The stack trace of an OutOfMemoryError is too short to show every initializer, but the JVM
+   * refuses each later use of its class.
+   */
+  private Throwable repeatTask(TaskExecutor executor, RunTask task, Throwable failure) {
+    try {
+      evaluate(executor, task, task.ranges());
+      return failure;
+    } catch (RuntimeException | Error e) {
+      return UdfFailures.findLoadingError(e).isPresent() ? e : failure;
+    }
+  }
+
   private void fail(RouterMessage message, Throwable cause) {
-    reportFailure(message, "the executor crashed with " + cause);
+    String description = UdfFailures.describeFailure(cause);
+    if (UdfFailures.findLoadingError(cause).isPresent()) {
+      reportFailure(message, true, "a class or library cannot be loaded: " + description);
+    } else if (cause instanceof OutOfMemoryError && isHeapRetained()) {
+      reportFailure(message, true, "static fields fill the executor's heap: " + description);
+    } else {
+      reportFailure(message, false, "the executor crashed with " + description);
+    }
     finish();
+  }
+
+  /** Returns whether over half of the heap stays in use although no call is running. */
+  private static boolean isHeapRetained() {
+    Runtime runtime = Runtime.getRuntime();
+    runtime.gc();
+    return runtime.totalMemory() - runtime.freeMemory() > runtime.maxMemory() / 2;
   }
 
   private void finish() {

@@ -1,9 +1,7 @@
 package dev.spillway.worker;
 
 import java.io.File;
-import java.io.FileInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -19,6 +17,9 @@ import java.util.stream.Stream;
 
 /** A UDF that fails in the way that its argument names. */
 public final class FaultyFunctions {
+  private static String initializerAction = "";
+  private static byte[] model = {};
+
   private FaultyFunctions() {}
 
   public static boolean perform(String action) {
@@ -82,11 +83,25 @@ public final class FaultyFunctions {
     if (action.equals("spin-in-threads")) {
       computeInThreads(16, Long.MAX_VALUE);
     }
-    if (action.equals("initialize-on-full-disk")) {
-      return UnpackedLibrary.IS_LOADED;
+    if (action.startsWith("in-initializer-")) {
+      initializerAction = action.substring("in-initializer-".length());
+      return FaultyModel.IS_LOADED;
     }
-    if (action.equals("initialize-with-bug")) {
-      return InvalidModel.IS_LOADED;
+    if (action.startsWith("in-deep-stack-")) {
+      return performInDeepStack(action.substring("in-deep-stack-".length()), 100);
+    }
+    if (action.equals("throw")) {
+      throwFailure(new UncheckedIOException(new NoSuchFileException("model")));
+    }
+    if (action.equals("throw-error")) {
+      throw new AssertionError("invalid model");
+    }
+    if (action.equals("allocate")) {
+      return new long[Integer.MAX_VALUE / 2].length > 0;
+    }
+    if (action.equals("allocate-beside-model")) {
+      model = new byte[(int) (Runtime.getRuntime().maxMemory() * 0.55)];
+      return model.clone().length > 0;
     }
     if (action.equals("load-library")) {
       loadLibrary();
@@ -97,9 +112,6 @@ public final class FaultyFunctions {
       } catch (UnsatisfiedLinkError _) {
         callUnlinkedMethod();
       }
-    }
-    if (action.equals("read-model")) {
-      return FileModel.IS_LOADED;
     }
     if (action.equals("check-model")) {
       return CheckedModel.IS_LOADED;
@@ -174,14 +186,12 @@ public final class FaultyFunctions {
     throw failure;
   }
 
-  private static final class UnpackedLibrary {
-    static final boolean IS_LOADED =
-        throwFailure(new UncheckedIOException(new IOException("No space left on device")));
+  private static boolean performInDeepStack(String action, int depth) {
+    return depth == 0 ? perform(action) : performInDeepStack(action, depth - 1);
   }
 
-  private static final class InvalidModel {
-    static final boolean IS_LOADED =
-        throwFailure(new UncheckedIOException(new NoSuchFileException("model")));
+  private static final class FaultyModel {
+    static final boolean IS_LOADED = perform(initializerAction);
   }
 
   /** The test's directory is also the executor's cache directory. */
@@ -189,19 +199,6 @@ public final class FaultyFunctions {
     return new File(new File(System.getProperty("spillway.udf-directory")).getParent(), "model");
   }
 
-  private static final class FileModel {
-    static final boolean IS_LOADED;
-
-    static {
-      try (InputStream input = new FileInputStream(getModelFile())) {
-        IS_LOADED = input.read() >= 0;
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
-  }
-
-  /** Its failure does not name the cause. */
   private static final class CheckedModel {
     static final boolean IS_LOADED =
         getModelFile().exists() || throwFailure(new IllegalStateException());

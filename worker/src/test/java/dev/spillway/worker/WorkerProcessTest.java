@@ -41,7 +41,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Real executor processes against a scripted router. */
 class WorkerProcessTest {
@@ -101,6 +100,7 @@ class WorkerProcessTest {
     TaskFailed failure = (TaskFailed) worker.receiveWorkerMessage();
     assertThat(failure.taskId()).isEqualTo(7);
     assertThat(failure.reason()).contains(expectedReason);
+    assertThat(failure.isStateFailure()).isFalse();
     assertExited();
   }
 
@@ -272,6 +272,8 @@ class WorkerProcessTest {
     "native-abort, none, true",
     "native-strlen, none, true",
     "native-_exit, none, true",
+    "in-initializer-native-strlen, none, false",
+    "send-sigkill, none, false",
     "block, SIGABRT, false",
     "block, SIGSEGV, false",
     "block, SIGBUS, false",
@@ -323,15 +325,7 @@ class WorkerProcessTest {
 
     assertThat(worker.awaitClose())
         .map(WorkerMessage::decode)
-        .contains(new TaskFailed(1, "the evaluation halted the JVM"));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "N46: a signal that a UDF sends to its own process is no evidence",
-      withExceptions = AssertionError.class)
-  void recordThatKillsItsExecutorIsBlamed() throws Exception {
-    theExitCodeShowsWhetherAResidentExecutorEndedItself("send-sigkill", "none", true);
+        .contains(new TaskFailed(1, false, "the evaluation halted the JVM"));
   }
 
   @Test
@@ -406,58 +400,40 @@ class WorkerProcessTest {
         .replaceAll("(?s).*Cpus_allowed_list:\\s*(\\d+).*", "$1");
   }
 
-  @Test
-  void reportsAnInitializerWithAFullDiskAsAFailureOfThePlan() throws Exception {
+  @ParameterizedTest
+  @CsvSource({
+    "in-initializer-throw, true, NoSuchFileException: model",
+    "in-initializer-throw-error, true, invalid model",
+    "in-initializer-exit, true, System.exit in a static initializer",
+    "in-initializer-halt-0, true, halted the JVM in a static initializer",
+    "in-initializer-allocate, true, OutOfMemoryError",
+    "in-initializer-in-deep-stack-allocate, true, OutOfMemoryError",
+    "in-thread-in-initializer-throw, true, NoSuchFileException: model",
+    "allocate-beside-model, true, static fields fill",
+    "allocate, false, OutOfMemoryError"
+  })
+  void reportsWhetherItsStateHasFailedARecord(
+      String action, boolean isStateFailure, String expectedReason) throws Exception {
     Peer worker = startReadyWorker();
 
-    sendTask(worker, 1, UNREACHABLE_TIMEOUT_MILLIS, false, "initialize-on-full-disk");
+    sendTask(worker, 1, UNREACHABLE_TIMEOUT_MILLIS, true, action);
 
-    assertThat(worker.receiveWorkerMessage())
-        .isInstanceOfSatisfying(
-            WorkerMessage.PlanFailed.class,
-            failure -> assertThat(failure.reason()).contains("No space left on device"));
+    assertFailure(receiveOutcome(worker), isStateFailure, expectedReason);
     assertExited();
   }
 
   @Test
-  void initializerWithAMissingFileCausesADeadLetter() throws Exception {
+  void successorRepeatsAFailedInitializer() throws Exception {
     Peer worker = startReadyWorker();
-
-    sendTask(worker, 1, UNREACHABLE_TIMEOUT_MILLIS, false, "initialize-with-bug");
-
-    assertThat(worker.receiveWorkerMessage())
-        .isInstanceOfSatisfying(
-            TaskCompleted.class,
-            result -> assertThat(Partials.hasDeadLetters(result.partial())).isTrue());
-  }
-
-  @ParameterizedTest
-  @CsvSource({"read-model, 1", "check-model, 200"})
-  void failedInitializerCausesDeadLettersOnlyUntilItsCauseEnds(String action, int maxTaskCount)
-      throws Exception {
-    Peer worker = startReadyWorker();
-    for (int taskId = 1; taskId <= 2; taskId++) {
-      // A task of several records would be aborted if its probe is slow.
-      sendTask(worker, taskId, UNREACHABLE_TIMEOUT_MILLIS, false, action);
-      TaskCompleted result = (TaskCompleted) worker.receiveWorkerMessage();
-      assertThat(Partials.hasDeadLetters(result.partial())).isTrue();
-    }
+    sendTask(worker, 1, UNREACHABLE_TIMEOUT_MILLIS, false, "check-model");
+    assertFailure(worker.receiveWorkerMessage(), true, "IllegalStateException");
+    assertExited();
 
     Files.writeString(directory.resolve("model"), "1");
 
-    // The sleeping call succeeds, so the function as a whole never counts as failed.
-    WorkerMessage outcome;
-    int taskCount = 0;
-    do {
-      sendTask(worker, 3 + taskCount, UNREACHABLE_TIMEOUT_MILLIS, false, action, "sleep");
-      outcome = worker.receiveWorkerMessage();
-    } while (++taskCount < maxTaskCount && outcome instanceof TaskCompleted);
-    assertThat(outcome).isInstanceOf(WorkerMessage.PlanFailed.class);
-    assertExited();
     Peer successor = startReadyWorker();
-    sendTask(successor, 1, UNREACHABLE_TIMEOUT_MILLIS, false, action);
-    TaskCompleted result = (TaskCompleted) successor.receiveWorkerMessage();
-    assertThat(Partials.hasDeadLetters(result.partial())).isFalse();
+    sendTask(successor, 1, UNREACHABLE_TIMEOUT_MILLIS, false, "check-model");
+    assertCounted(successor.receiveWorkerMessage());
   }
 
   @ParameterizedTest
@@ -470,28 +446,12 @@ class WorkerProcessTest {
 
     sendTask(worker, 2, UNREACHABLE_TIMEOUT_MILLIS, false, action);
 
-    assertThat(worker.receiveWorkerMessage())
-        .isInstanceOfSatisfying(
-            TaskFailed.class,
-            failure -> assertThat(failure.reason()).contains(TaskFailed.LIBRARY_CONFLICT));
+    assertFailure(worker.receiveWorkerMessage(), true, "UnsatisfiedLinkError");
     assertExited();
   }
 
-  /** No other executor could run this view, so ending this one would only stall it. */
   @Test
-  void viewWithTwoVersionsOfANativeLibraryKeepsTheExecutor() throws Exception {
-    assertThat(runViewWithTwoVersions()).isInstanceOf(TaskCompleted.class);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "N362: the functions of one view cannot load a JNI library from two sets of jars",
-      withExceptions = AssertionError.class)
-  void viewWithTwoVersionsOfANativeLibraryCountsItsRecords() throws Exception {
-    assertCounted(runViewWithTwoVersions());
-  }
-
-  private WorkerMessage runViewWithTwoVersions() throws Exception {
+  void viewWithTwoVersionsOfANativeLibraryMakesNoDeadLetter() throws Exception {
     Catalog catalog =
         createPlannerWithOtherJars()
             .apply(
@@ -502,7 +462,19 @@ class WorkerProcessTest {
     replacePlan(
         worker, compilePlan("perform", "perform(command) AND other(command)", planner, catalog));
     sendTask(worker, 1, UNREACHABLE_TIMEOUT_MILLIS, false, "load-library");
-    return worker.receiveWorkerMessage();
+
+    assertFailure(worker.receiveWorkerMessage(), true, "already loaded in another classloader");
+  }
+
+  private static void assertFailure(
+      WorkerMessage outcome, boolean isStateFailure, String expectedReason) {
+    assertThat(outcome)
+        .isInstanceOfSatisfying(
+            TaskFailed.class,
+            failure -> {
+              assertThat(failure.reason()).contains(expectedReason);
+              assertThat(failure.isStateFailure()).isEqualTo(isStateFailure);
+            });
   }
 
   private static void assertCounted(WorkerMessage outcome) {

@@ -138,7 +138,6 @@ final class BatchSizer {
                     table.plan,
                     table.bound,
                     batch,
-                    ownWorstCase,
                     cluster.timeMillis,
                     limits.maxBatchStateBytes()))
         .getResult()

@@ -17,7 +17,6 @@ import java.util.concurrent.CompletableFuture;
 final class DryRunJob implements JobListener {
   private final CompletableFuture<BatchSize> result = new CompletableFuture<>();
   private final StateBound bound;
-  private final BatchSize worstCase;
   private final long maxBytes;
   private final Job job;
   private BatchSize size = BatchSize.ZERO;
@@ -28,12 +27,10 @@ final class DryRunJob implements JobListener {
       TablePlan plan,
       StateBound bound,
       ProducerBatch batch,
-      BatchSize worstCase,
       long timeMillis,
       long maxBytes) {
     this.maxBytes = maxBytes;
     this.bound = bound;
-    this.worstCase = worstCase;
     var input =
         new InputBatch(
             0,
@@ -70,13 +67,6 @@ final class DryRunJob implements JobListener {
   public void onOversizedRecord() {
     job.cancel();
     result.complete(new BatchSize(size.state(), Long.MAX_VALUE, 0, 0));
-  }
-
-  /** The batch cannot be measured, and each of its records would end several executors. */
-  @Override
-  public void onLibraryConflict() {
-    job.cancel();
-    result.complete(worstCase);
   }
 
   @Override

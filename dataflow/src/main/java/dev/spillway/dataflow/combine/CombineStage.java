@@ -90,7 +90,7 @@ public final class CombineStage {
     dependencies =
         new UnitJob.Dependencies(
             context, runner, outbox, reservations, speculator, limits, new HashMap<>());
-    scans = new ScanPlanner(context.clock(), runner::needsSeparateScans);
+    scans = new ScanPlanner(context.clock());
   }
 
   /** Starts work on this node's own input as soon as it commits. */

@@ -1,5 +1,6 @@
 package dev.spillway.dataflow.combine;
 
+import dev.spillway.dataflow.routing.UdfPool;
 import dev.spillway.engine.plan.ExpensiveCalls;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.TablePlan;
@@ -15,19 +16,18 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /**
  * Decides which views of a table share a scan. All do, until an expensive view makes a scan late.
- * Then the expensive views get scans of their own, so that they delay only themselves.
+ * Then the expensive views get scans of their own, so that they delay only themselves. Views of
+ * different {@link UdfPool}s never share one.
  */
 final class ScanPlanner {
   /** Scans are shared again this long after the last late one. */
   private static final long SEPARATION_MILLIS = 5000;
 
   private final Clock clock;
-  private final IntPredicate needsSeparateScans;
   private final Map<Integer, Long> separationEndByTableId = new HashMap<>();
 
   /**
@@ -39,13 +39,7 @@ final class ScanPlanner {
   record Scan(TablePlan plan, Set<Integer> outputIds, Set<Integer> expensiveViewIds) {}
 
   ScanPlanner(Clock clock) {
-    this(clock, _ -> false);
-  }
-
-  /** A table is also separated for as long as {@code needsSeparateScans} accepts its id. */
-  ScanPlanner(Clock clock, IntPredicate needsSeparateScans) {
     this.clock = clock;
-    this.needsSeparateScans = needsSeparateScans;
   }
 
   void separate(int tableId) {
@@ -54,7 +48,7 @@ final class ScanPlanner {
 
   boolean isSeparated(int tableId) {
     separationEndByTableId.values().removeIf(endMillis -> endMillis <= clock.getMonotonicMillis());
-    return separationEndByTableId.containsKey(tableId) || needsSeparateScans.test(tableId);
+    return separationEndByTableId.containsKey(tableId);
   }
 
   /**
@@ -65,19 +59,22 @@ final class ScanPlanner {
     Set<Integer> pendingIds = slice.listPendingOutputIds();
     boolean isJoint = isJoint(slice);
     boolean isSeparated = !isJoint && isSeparated(slice.tableId());
-    Map<List<?>, List<ViewDefinition>> viewsByCost = new LinkedHashMap<>();
+    boolean hasSeveralPools = UdfPool.groupViews(slice.plan().views()).size() > 1;
+    Map<Object, List<ViewDefinition>> viewsByScanKey = new LinkedHashMap<>();
     List<ViewDefinition> sharedViews = new ArrayList<>();
     for (ViewDefinition view : slice.plan().views()) {
       List<Expression> calls = listExpensiveCalls(view);
-      if (calls.isEmpty() || isJoint || (!isSeparated && pendingIds.contains(view.id()))) {
+      boolean canShare = !isSeparated && !(hasSeveralPools && view.callsUdf());
+      if (calls.isEmpty() || isJoint || (canShare && pendingIds.contains(view.id()))) {
         sharedViews.add(view);
       } else if (pendingIds.contains(view.id())) {
         // Views with the same calls stay together, because an executor evaluates a call once.
-        viewsByCost.computeIfAbsent(calls, _ -> new ArrayList<>()).add(view);
+        Object key = isSeparated ? calls : UdfPool.forViews(List.of(view));
+        viewsByScanKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(view);
       }
     }
     List<Scan> scans = new ArrayList<>();
-    viewsByCost.values().forEach(views -> scans.add(createScan(slice, views, false)));
+    viewsByScanKey.values().forEach(views -> scans.add(createScan(slice, views, false)));
     scans.add(createScan(slice, sharedViews, true));
     scans.removeIf(scan -> Collections.disjoint(scan.outputIds, pendingIds));
     return scans;

@@ -6,6 +6,9 @@ final class Attempt {
   final boolean isHedge;
   final boolean isIsolated;
 
+  /** Whether it runs one suspected record on a fresh resident executor. */
+  final boolean isSuspect;
+
   /** The estimated CPU time when the attempt was sent. */
   final long expectedNanos;
 
@@ -30,6 +33,7 @@ final class Attempt {
     this.task = task;
     this.isHedge = isHedge;
     isIsolated = task.isIsolated;
+    isSuspect = task.isSuspect();
     expectedNanos = task.estimateNanos();
     timeoutMillis = PoisonIsolator.getHangTimeoutMillis(task);
   }

@@ -11,6 +11,7 @@ import dev.spillway.worker.protocol.ExecutorRole;
 import dev.spillway.worker.protocol.ResidentControl;
 import dev.spillway.worker.protocol.RouterMessage.RunTask;
 import dev.spillway.worker.protocol.WorkerMessage.TaskCompleted;
+import dev.spillway.worker.protocol.WorkerMessage.TaskFailed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -35,14 +36,14 @@ final class Dispatcher {
   final JobQueue jobs;
   final ExecutorSelector selector;
   final ResidentReservations reservations;
-  final WorkerAssignments assignments;
+  final PoolAssignments assignments;
+  final PoisonIsolator poison;
 
   private final ClusterView cluster;
   private final Clock clock;
   private final Scheduler mainLoop;
   private final ExecutorPool pool;
   private final RouterMetrics metrics;
-  private final PoisonIsolator poison;
   private final HedgePolicy hedges = new HedgePolicy();
   private boolean isDispatchScheduled;
 
@@ -64,7 +65,7 @@ final class Dispatcher {
     this.pool = pool;
     this.metrics = metrics;
     reservations = new ResidentReservations(pool);
-    assignments = new WorkerAssignments(pool);
+    assignments = new PoolAssignments(pool, reservations);
     selector = new ExecutorSelector(pool, reservations, assignments);
     jobs = new JobQueue(clock, this::scheduleDispatch);
     poison = new PoisonIsolator(cluster, residents, metrics, task -> enqueue(task, false));
@@ -146,6 +147,10 @@ final class Dispatcher {
     metrics.recordAttempt(executor, attempt, isAccepted, result.costNanos(), busyNanos);
     scheduleDispatch();
     if (isAccepted) {
+      PlanStall stall = task.ledger.plan.getStall();
+      if (stall != null && stall.allowsTask(task)) {
+        task.ledger.plan.endStall();
+      }
       hedges.recordCompletedWork(attempt.expectedNanos);
       task.ledger.recordRunTime(busyNanos);
       reportIfLate(executor, task, busyNanos, nowNanos);
@@ -156,16 +161,9 @@ final class Dispatcher {
   /**
    * Reassigns the tasks of an executor that has left the pool.
    *
-   * @param reason its report of what the current task did, or null
+   * @param report its report of what the current task did, or null
    */
-  void abandonAttempts(RemoteExecutor executor, @Nullable String reason) {
-    if (PoisonIsolator.isResourceConflict(reason)) {
-      RoutedPlan plan = executor.attempts.getFirst().task.ledger.plan;
-      assignments.recordConflict(executor, plan, clock.getMonotonicNanos());
-      if (executor.isResident) {
-        reservations.separations.recordConflict(executor, plan);
-      }
-    }
+  void abandonAttempts(RemoteExecutor executor, @Nullable TaskFailed report) {
     boolean isCurrent = true;
     for (Attempt attempt : executor.attempts) {
       Task task = attempt.task;
@@ -173,17 +171,11 @@ final class Dispatcher {
       if (task.isOpen()) {
         task.ledger.listener.onExecutorLost();
       }
-      if (task.isOpen()
-          && isCurrent
-          && PoisonIsolator.isLibraryConflict(reason)
-          && task.ledger.plan.hasSeveralJarSets()) {
-        task.ledger.listener.onLibraryConflict();
-      }
       // The listener may have cancelled the job.
       if (task.isOpen()) {
         metrics.retries.inc();
         if (isCurrent) {
-          poison.handleFailure(executor, attempt, reason, clock.getMonotonicNanos());
+          poison.handleFailure(executor, attempt, report, clock.getMonotonicNanos());
         } else {
           enqueue(task, false);
         }
@@ -237,7 +229,7 @@ final class Dispatcher {
     task.isHedge = isHedge;
     if (task.isOpen() && !task.isQueued) {
       task.isQueued = true;
-      if (task.totalAttemptCount > 0) {
+      if (task.totalAttemptCount > 0 || task.isIsolated) {
         task.ledger.queuedTasks.addFirst(task);
       } else {
         task.ledger.queuedTasks.addLast(task);
@@ -260,6 +252,11 @@ final class Dispatcher {
     int reservedCount = 0;
     int readAheadCount = pool.getExecutors().size();
     for (Ledger ledger : jobs.listInDispatchOrder()) {
+      PlanStall stall = ledger.plan.getStall();
+      if (stall != null && (stall.isPaused() || ledger.plan.isBlocked())) {
+        sendBlockingTask(stall, nowNanos);
+        continue;
+      }
       if (reservedCount == 0 || selector.getAvailableCount(ledger.plan, nowNanos) > reservedCount) {
         sendQueuedTasks(ledger, nowNanos);
         cutTasks(ledger, reservedCount, nowNanos);
@@ -276,6 +273,19 @@ final class Dispatcher {
     requestLeases(nowNanos);
   }
 
+  private void sendBlockingTask(PlanStall stall, long nowNanos) {
+    Task task = stall.getBlockingTask();
+    if (task != null && task.isQueued && !stall.isPaused()) {
+      RemoteExecutor executor =
+          selector.selectExecutor(task, false, cluster.getTimeMillis(), nowNanos);
+      if (executor != null) {
+        task.ledger.queuedTasks.remove(task);
+        task.isQueued = false;
+        sendAttempt(executor, task, nowNanos);
+      }
+    }
+  }
+
   /** Asks for more executors if tasks remain that none could take. */
   private void requestLeases(long nowNanos) {
     long waitingCount = 0;
@@ -285,7 +295,7 @@ final class Dispatcher {
       if (canCutTask(ledger) && getNextRecordCount(ledger) > 0) {
         taskCount += TaskSizing.estimateTaskCount(ledger);
       }
-      waitingCount += taskCount;
+      waitingCount += ledger.plan.isBlocked() ? 0 : taskCount;
       borrowingCount += ledger.plan.isSlow() || !assignments.canBorrow(ledger.plan) ? 0 : taskCount;
     }
     if (waitingCount > 0) {
@@ -372,6 +382,9 @@ final class Dispatcher {
       task.isQueued = false;
       if (task.isOpen() && TaskSizing.isOversized(task)) {
         split(task, OVERSIZED_PIECE_COUNT);
+      } else if (task.isOpen() && task.waitsForSuspect()) {
+        task.isQueued = true;
+        skippedTasks.add(task);
       } else if (task.isOpen()) {
         RemoteExecutor executor =
             selector.selectExecutor(task, !isEarlierJobWaiting, cluster.getTimeMillis(), nowNanos);

@@ -35,9 +35,10 @@ final class ExecutorMonitor {
             executor.isResident
                 && executor.isReady(plan)
                 && !executor.isStalled(nowNanos)
-                && reservations.isAllowed(executor, plan, nowNanos);
+                && executor.canServe(plan.udfPool)
+                && reservations.isAllowed(executor, plan.isolationGroup, nowNanos);
       }
-      areUsedPlansReady &= hasResident || !plan.hasInput();
+      areUsedPlansReady &= hasResident || !plan.hasInput() || plan.isBlocked();
     }
     residentOutageNanos = areUsedPlansReady ? 0 : residentOutageNanos + stepNanos;
   }

@@ -18,13 +18,13 @@ final class ExecutorSelector {
 
   private final ExecutorPool pool;
   private final ResidentReservations reservations;
-  private final WorkerAssignments assignments;
+  private final PoolAssignments assignments;
   private double residentLimitCores = Double.POSITIVE_INFINITY;
 
   private long taskSequence;
 
   ExecutorSelector(
-      ExecutorPool pool, ResidentReservations reservations, WorkerAssignments assignments) {
+      ExecutorPool pool, ResidentReservations reservations, PoolAssignments assignments) {
     this.assignments = assignments;
     this.pool = pool;
     this.reservations = reservations;
@@ -41,7 +41,7 @@ final class ExecutorSelector {
   /** Returns how many executors have a credit for a first attempt of {@code plan}. */
   int getAvailableCount(RoutedPlan plan, long nowNanos) {
     int count = 0;
-    for (RemoteExecutor executor : listCandidates(plan, false, nowNanos)) {
+    for (RemoteExecutor executor : listCandidates(plan, plan.isolationGroup, false, nowNanos)) {
       count += executor.hasCredit(plan, nowNanos) ? 1 : 0;
     }
     return count;
@@ -55,7 +55,8 @@ final class ExecutorSelector {
   @Nullable RemoteExecutor selectExecutor(
       Task task, boolean canQueue, long timeMillis, long nowNanos) {
     RoutedPlan plan = task.ledger.plan;
-    List<RemoteExecutor> candidates = listCandidates(plan, task.totalAttemptCount > 0, nowNanos);
+    List<RemoteExecutor> candidates =
+        listCandidates(plan, task.getIsolationGroup(), task.totalAttemptCount > 0, nowNanos);
     candidates.removeIf(
         executor ->
             executor.isLate(nowNanos)
@@ -106,13 +107,14 @@ final class ExecutorSelector {
         .anyMatch(executor -> executor.isResident && executor.isReady(plan));
   }
 
-  private List<RemoteExecutor> listCandidates(RoutedPlan plan, boolean isRepeated, long nowNanos) {
+  private List<RemoteExecutor> listCandidates(
+      RoutedPlan plan, IsolationGroup group, boolean isRepeated, long nowNanos) {
     boolean canSpareResidents = !isRepeated && plan.getServiceCores() > residentLimitCores;
     boolean hasOwnWorker = false;
     List<RemoteExecutor> candidates = new ArrayList<>();
     for (RemoteExecutor executor : pool.getExecutors()) {
       if (executor.canRun(plan)
-          && reservations.isAllowed(executor, plan, nowNanos)
+          && reservations.isAllowed(executor, group, nowNanos)
           && assignments.isAllowed(executor, plan)) {
         candidates.add(executor);
         hasOwnWorker |= executor.role == ExecutorRole.OWNED;

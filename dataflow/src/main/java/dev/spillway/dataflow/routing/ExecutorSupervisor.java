@@ -125,6 +125,13 @@ final class ExecutorSupervisor {
   }
 
   /** A worker gets only the plans that have input, because each costs a warm-up. */
+  private boolean needsPlan(RemoteExecutor executor, RoutedPlan plan) {
+    return (executor.isResident || plans.isInUse(plan))
+        && executor.canServe(plan.udfPool)
+        && !(plan.callsUdf
+            && dispatcher.reservations.isReservedForOtherPool(executor, plan.udfPool));
+  }
+
   private void sendMissingPlans(RemoteExecutor executor, long nowNanos) {
     boolean wasLoading = !executor.loadingPlans.isEmpty();
     long loadingBytes = 0;
@@ -134,7 +141,7 @@ final class ExecutorSupervisor {
     for (RoutedPlan plan : plans.getPlans()) {
       if (loadingBytes < MAX_LOADING_PLAN_BYTES
           && !executor.hasPlan(plan)
-          && (executor.isResident || plans.isInUse(plan))) {
+          && needsPlan(executor, plan)) {
         executor.sendPlan(plan, getWarmUpMillis(executor, plan, wasLoading), nowNanos);
         loadingBytes += plan.encodedBytes;
       }
@@ -147,13 +154,15 @@ final class ExecutorSupervisor {
     // A resident executor measures each new plan, for the scaler and the first tasks.
     boolean isWarm =
         executor.isResident ? executor.hasRunTask() && plan.isMeasured() : !executor.isCold();
+    // A UDF can hang in any call, also with synthetic arguments.
+    boolean canDelayOtherGroup =
+        executor.isResident && plan.callsUdf && dispatcher.reservations.getSpareCount() > 0;
     if (!plans.isWarmUpSafe(plan)
         || plan.isSlow()
         || isWarm
         || isNeededNow
-        || (plan.callsUdf && dispatcher.reservations.separations.hasSeparatedTable())
         || !dispatcher.assignments.isAllowed(executor, plan)
-        || (executor.isResident && plans.canDelayOtherTable(plan))) {
+        || canDelayOtherGroup) {
       return 0;
     }
     return config.warmUpMillis()
@@ -162,8 +171,8 @@ final class ExecutorSupervisor {
             : Math.ceilDiv(IDLE_WARM_UP_FACTOR, plans.getPlans().size()));
   }
 
-  private void evict(RemoteExecutor executor, @Nullable String taskFailureReason) {
-    if (removeLostExecutor(executor, taskFailureReason)) {
+  private void evict(RemoteExecutor executor, @Nullable TaskFailed report) {
+    if (removeLostExecutor(executor, report)) {
       endProcess(executor);
     }
   }
@@ -173,7 +182,7 @@ final class ExecutorSupervisor {
     listener.onEvicted(executor);
   }
 
-  private boolean removeLostExecutor(RemoteExecutor executor, @Nullable String taskFailureReason) {
+  private boolean removeLostExecutor(RemoteExecutor executor, @Nullable TaskFailed report) {
     if (!pool.remove(executor)) {
       return false;
     }
@@ -182,7 +191,7 @@ final class ExecutorSupervisor {
     if (executor.isResident && executor.attempts.isEmpty() && !executor.loadingPlans.isEmpty()) {
       executor.loadingPlans.getFirst().recordWarmUpFailure(false);
     }
-    dispatcher.abandonAttempts(executor, taskFailureReason);
+    dispatcher.abandonAttempts(executor, report);
     return true;
   }
 
@@ -213,10 +222,10 @@ final class ExecutorSupervisor {
         }
         dispatcher.scheduleDispatch();
       }
-      case TaskFailed(long taskId, String reason) -> {
-        // Throws unless taskId is the executor's current task.
-        var _ = executor.getCurrentAttempt(taskId);
-        evict(executor, reason);
+      case TaskFailed report -> {
+        // Throws unless it names the executor's current task.
+        var _ = executor.getCurrentAttempt(report.taskId());
+        evict(executor, report);
       }
       case PlanReady(int planId, long cpuNanosPerRecord) -> {
         executor.finishPlan(planId, true, nowNanos).recordWarmUp(cpuNanosPerRecord);
@@ -236,17 +245,11 @@ final class ExecutorSupervisor {
       return;
     }
     LOG.error("A plan cannot run on {}; check its UDF jars: {}", executor, reason);
-    if (executor.attempts.isEmpty()) {
-      executor.finishPlan(failure.planId(), false, nowNanos);
-    } else {
-      evictFaultyExecutor(executor);
+    RoutedPlan plan = executor.finishPlan(failure.planId(), false, nowNanos);
+    if (executor.isResident) {
+      plan.getOrStartStall()
+          .recordFailure(PoisonIsolator.formatReason("its functions cannot be loaded: " + reason));
     }
-  }
-
-  /** The executor itself is at fault, so its end is no evidence against the records of its task. */
-  private void evictFaultyExecutor(RemoteExecutor executor) {
-    executor.attempts.forEach(attempt -> attempt.isStarted = false);
-    evict(executor, null);
   }
 
   private final class Session implements ConnectionListener {
@@ -321,7 +324,9 @@ final class ExecutorSupervisor {
       if (executor == null) {
         connection.close();
       } else {
-        evictFaultyExecutor(executor);
+        // The executor itself is at fault, so its end is no evidence against a record.
+        executor.attempts.forEach(attempt -> attempt.isStarted = false);
+        evict(executor, null);
       }
     }
   }

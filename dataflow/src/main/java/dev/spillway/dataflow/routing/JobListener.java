@@ -21,12 +21,6 @@ public interface JobListener {
    */
   default void onExecutorLost() {}
 
-  /**
-   * Called when the job's views need one JNI library from several sets of jars, so that no executor
-   * can run them together. The listener may cancel the job.
-   */
-  default void onLibraryConflict() {}
-
   /** Returns whether the partials are only measured. Poison marks then apply to this job only. */
   default boolean isDryRun() {
     return false;

@@ -23,9 +23,4 @@ public interface JobRunner {
 
   /** Returns whether a UDF call of {@code plan} has recently blocked or ended an executor. */
   boolean isSlow(TablePlan plan);
-
-  /** Returns whether the UDFs of the table's views have recently exceeded one executor's heap. */
-  default boolean needsSeparateScans(int tableId) {
-    return false;
-  }
 }

@@ -2,11 +2,13 @@ package dev.spillway.dataflow.routing;
 
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.log.state.Stall;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /** The plans that are deployed or still have jobs on this node. */
@@ -17,7 +19,9 @@ final class PlanRegistry {
   private int lastPlanId;
 
   static List<TablePlan> getTablePlans(Catalog catalog) {
-    return catalog.tables().stream().map(catalog::getTablePlan).toList();
+    return catalog.tables().stream()
+        .flatMap(table -> UdfPool.splitPlan(catalog.getTablePlan(table)).stream())
+        .toList();
   }
 
   RoutedPlan register(TablePlan plan) {
@@ -40,12 +44,6 @@ final class PlanRegistry {
   /** Returns whether a worker should load {@code plan}: it has input here or may get some soon. */
   boolean isInUse(RoutedPlan plan) {
     return plan.hasInput() || (plan.isDeployed && clusterDemand.hasInput(plan.getTableId()));
-  }
-
-  /** A UDF can hang in any call, with real or synthetic arguments. */
-  boolean canDelayOtherTable(RoutedPlan plan) {
-    return plan.callsUdf
-        && plans.values().stream().anyMatch(other -> other.getTableId() != plan.getTableId());
   }
 
   /** The plans of one table call the same UDFs, so a failure of one applies to all. */
@@ -93,7 +91,9 @@ final class PlanRegistry {
     plans.values().stream()
         .filter(RoutedPlan::hasInput)
         .forEach(
-            plan -> nanosByTableId.merge(plan.getTableId(), plan.getNanosPerRecord(), Math::max));
+            plan ->
+                nanosByTableId.merge(
+                    plan.getTableId(), plan.isBlocked() ? 0 : plan.getNanosPerRecord(), Math::max));
     plans.values().stream()
         .filter(plan -> plan.isDeployed)
         .forEach(plan -> nanosByTableId.putIfAbsent(plan.getTableId(), plan.getNanosPerRecord()));
@@ -127,7 +127,7 @@ final class PlanRegistry {
     for (RoutedPlan plan : plans.values()) {
       nanosByTableId.merge(
           plan.getTableId(),
-          plan.estimateNanos(plan.backlogRecordCount - plan.yieldingRecordCount),
+          plan.estimateNanos(Math.max(0, plan.getActiveBacklogCount() - plan.yieldingRecordCount)),
           Long::sum);
     }
     Map<Integer, Long> millisByTableId = new HashMap<>();
@@ -145,12 +145,20 @@ final class PlanRegistry {
   long getBacklogNanos() {
     long nanos = 0;
     for (RoutedPlan plan : plans.values()) {
-      nanos += plan.estimateNanos(plan.backlogRecordCount);
+      nanos += plan.estimateNanos(plan.getActiveBacklogCount());
     }
     return nanos;
   }
 
   long getBacklogRecordCount() {
     return plans.values().stream().mapToLong(plan -> plan.backlogRecordCount).sum();
+  }
+
+  List<Stall> listStalls() {
+    return plans.values().stream()
+        .map(RoutedPlan::getStall)
+        .filter(Objects::nonNull)
+        .flatMap(stall -> stall.findReport().stream())
+        .toList();
   }
 }

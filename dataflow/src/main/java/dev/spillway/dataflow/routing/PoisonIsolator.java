@@ -6,14 +6,17 @@ import static dev.spillway.dataflow.routing.Nanos.SECOND;
 import dev.spillway.engine.TaskExecutor;
 import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.log.state.Command;
+import dev.spillway.log.state.Stall;
 import dev.spillway.worker.protocol.ExitCodes;
 import dev.spillway.worker.protocol.ResidentControl;
 import dev.spillway.worker.protocol.WorkerMessage.TaskFailed;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -23,10 +26,13 @@ import org.slf4j.LoggerFactory;
 /**
  * Finds the records that crash or hang executors.
  *
- * <p>A failed task is split until one record remains. That record is marked as poison after it has
- * ended three executors in the same view. The evidence is an executor's own report, or an exit code
- * that its own code caused. An executor that is killed, paused or cut off is no evidence, however
- * often that happens. The record is skipped only once the mark is visible in the replicated state.
+ * <p>A failed task is split until one record remains. That <em>suspect</em> then runs only on fresh
+ * resident executors, so that no earlier call can be the cause. It is marked as poison after it has
+ * ended three of them in the same view, and is skipped once the mark is in the replicated state.
+ *
+ * <p>The evidence is an executor's own report, or an exit code that its own code caused. A failure
+ * of the executor's state is no evidence, and neither is an executor that is killed, paused or cut
+ * off. These start a {@link PlanStall} instead.
  *
  * <p>The mark applies to that view, and to the others that make the same UDF call with the same
  * arguments. It applies to all views only if the work that they share has failed.
@@ -42,7 +48,15 @@ final class PoisonIsolator {
   private static final int CALL_TIMEOUT_MILLIS = 2_000;
   private static final int MAX_TIMEOUT_DOUBLING_COUNT = 2;
   private static final int MIN_AGE_MILLIS = 200;
-  private static final int MAX_REASON_LENGTH = 300;
+  private static final int MAX_REASON_LENGTH = 500;
+
+  /**
+   * Kills often come from outside and stop soon, so for this long the next attempt is immediate.
+   */
+  private static final long KILL_GRACE_NANOS = 60 * SECOND;
+
+  private static final String KILL_REASON =
+      "its executors end without a report, as after a kill or on a host without free memory";
 
   private final ClusterView cluster;
   private final ResidentControl residents;
@@ -80,14 +94,10 @@ final class PoisonIsolator {
         Integer.MAX_VALUE);
   }
 
-  /** Returns whether other UDFs in the same executor can have caused its report of a failure. */
-  static boolean isResourceConflict(@Nullable String reason) {
-    return reason != null
-        && (reason.contains(OutOfMemoryError.class.getName()) || isLibraryConflict(reason));
-  }
-
-  static boolean isLibraryConflict(@Nullable String reason) {
-    return reason != null && reason.contains(TaskFailed.LIBRARY_CONFLICT);
+  /** Returns {@code text} as one line of limited length. */
+  static String formatReason(String text) {
+    return text.substring(0, Math.min(text.length(), MAX_REASON_LENGTH))
+        .replaceAll("\\p{Cntrl}", " ");
   }
 
   /** Adds the marks of imported dead letters. A dry run's records have no offsets yet. */
@@ -107,49 +117,77 @@ final class PoisonIsolator {
   /**
    * Handles an attempt of an open task that was running when its executor ended.
    *
-   * @param reason the executor's report, or null if it vanished
+   * @param report the executor's last message, or null if it vanished
    */
   void handleFailure(
-      RemoteExecutor executor, Attempt attempt, @Nullable String reason, long nowNanos) {
+      RemoteExecutor executor, Attempt attempt, @Nullable TaskFailed report, long nowNanos) {
     Task task = attempt.task;
+    boolean isStateFailure = report != null && report.isStateFailure();
+    if (isStateFailure && !executor.isResident) {
+      task.prefersResident = true;
+      taskQueue.accept(task);
+      return;
+    }
     task.failureCount++;
-    task.reportedFailureCount += reason == null ? 0 : 1;
-    if (reason == null && !attempt.isStarted && task.failureCount < 2) {
+    task.reportedFailureCount += report == null || isStateFailure ? 0 : 1;
+    if (report == null && !attempt.isStarted && task.failureCount < 2) {
       taskQueue.accept(task);
       return;
     }
     task.ledger.plan.markSlow();
+    if (report != null && isStateFailure) {
+      recordStall(attempt, formatReason(report.reason()), 0);
+    }
     if (task.recordCount > 1) {
-      for (Task piece : task.ledger.splitTask(task, PIECE_COUNT)) {
+      for (Task piece : task.ledger.splitTask(task, PIECE_COUNT).reversed()) {
         piece.isIsolated = true;
         taskQueue.accept(piece);
       }
       return;
     }
     task.isIsolated = true;
-    if (reason == null) {
+    task.ledger.plan.suspects.add(task);
+    if (report == null) {
       // An executor must first outlive a delay that differs each time. Otherwise exits that recur
       // at a fixed time after each start would look like a reproduction.
       long jitterMillis = Math.floorMod(task.id + 137L * task.failureCount, MIN_AGE_MILLIS);
       task.minExecutorAgeNanos = (MIN_AGE_MILLIS + jitterMillis) * MILLISECOND;
-      task.prefersResident |= !executor.isResident;
     }
-    if (!executor.isResident && isResourceConflict(reason)) {
-      // A worker serves all tables, so the UDFs of others may have filled its heap.
-      task.prefersResident = true;
+    if (!attempt.isSuspect || !attempt.isStarted || isStateFailure) {
       taskQueue.accept(task);
-    } else if (isLibraryConflict(reason) && !task.ledger.plan.hasSeveralJarSets()) {
-      // An earlier task has loaded the other version, so a new executor will succeed.
-      taskQueue.accept(task);
-    } else if (attempt.isStarted && reason != null) {
+    } else if (report != null) {
       // Concurrent attempts can report the same short timeout, which a valid record may exceed.
       boolean hadFullTimeout =
           attempt.timeoutMillis >= CALL_TIMEOUT_MILLIS << MAX_TIMEOUT_DOUBLING_COUNT;
-      addEvidence(attempt, reason, hadFullTimeout, nowNanos);
-    } else if (attempt.isStarted && executor.isResident) {
-      pendingExits.add(new PendingExit(attempt, executor.workerId, nowNanos));
+      addEvidence(attempt, report.reason(), hadFullTimeout, nowNanos);
     } else {
-      taskQueue.accept(task);
+      pendingExits.add(new PendingExit(attempt, executor.workerId, nowNanos));
+    }
+  }
+
+  private static void recordStall(Attempt attempt, String reason, long graceNanos) {
+    Task task = attempt.task;
+    PlanStall stall = task.ledger.plan.getOrStartStall();
+    if (task.recordCount > 1) {
+      stall.recordFailure(reason);
+    } else {
+      // Only a confirmed start tells which view and call have failed.
+      Command.Condemn mark =
+          createMark(task, listMarkedIds(attempt), "skipped on request, because " + reason);
+      stall.recordFailure(task, reason, Optional.of(mark).filter(_ -> attempt.isStarted));
+    }
+    stall.pauseAttempts(graceNanos);
+  }
+
+  /** Ends the stalls whose record an operator has skipped. */
+  void checkSkippedRecords(Collection<RoutedPlan> plans) {
+    for (RoutedPlan plan : plans) {
+      PlanStall stall = plan.getStall();
+      if (stall != null
+          && stall.findReport().flatMap(Stall::poisonMark).filter(this::isCommitted).isPresent()) {
+        plan.suspects.remove(stall.getBlockingTask());
+        plan.endStall();
+      }
     }
   }
 
@@ -173,15 +211,18 @@ final class PoisonIsolator {
         continue;
       }
       iterator.remove();
-      if (exit.attempt().task.isOpen()
-          && exitCode.stream().anyMatch(ExitCodes::isCausedByEvaluation)) {
+      Task task = exit.attempt().task;
+      if (task.isOpen() && exitCode.stream().anyMatch(ExitCodes::isCausedByEvaluation)) {
         addEvidence(
             exit.attempt(),
             "the executor ended without a report, with exit code " + exitCode.getAsInt(),
             /* isConclusive= */ true,
             nowNanos);
       } else {
-        taskQueue.accept(exit.attempt().task);
+        if (task.isOpen() && ++task.unexplainedExitCount >= REQUIRED_EVIDENCE_COUNT) {
+          recordStall(exit.attempt(), KILL_REASON, KILL_GRACE_NANOS);
+        }
+        taskQueue.accept(task);
       }
     }
   }
@@ -209,23 +250,27 @@ final class PoisonIsolator {
       return;
     }
     task.evidenceCountByViewId.remove(attempt.viewId);
-    int outputId = attempt.viewId == 0 ? -task.ledger.plan.getTableId() : attempt.viewId;
-    markRecord(
-        task,
-        attempt.callId == 0 ? List.of(outputId) : List.of(outputId, attempt.callId),
-        reason,
-        nowNanos);
+    markRecord(task, listMarkedIds(attempt), reason, nowNanos);
+  }
+
+  private static List<Integer> listMarkedIds(Attempt attempt) {
+    int outputId = attempt.viewId == 0 ? -attempt.task.ledger.plan.getTableId() : attempt.viewId;
+    return attempt.callId == 0 ? List.of(outputId) : List.of(outputId, attempt.callId);
+  }
+
+  private static Command.Condemn createMark(Task task, List<Integer> markedIds, String reason) {
+    RecordRange record = task.ranges.getFirst();
+    return new Command.Condemn(
+        task.ledger.plan.getTableId(),
+        record.batch().partition(),
+        record.getFirstOffset(),
+        formatReason(reason),
+        markedIds);
   }
 
   private void markRecord(Task task, List<Integer> markedIds, String reason, long nowNanos) {
-    RecordRange record = task.ranges.getFirst();
-    Command.Condemn mark =
-        new Command.Condemn(
-            task.ledger.plan.getTableId(),
-            record.batch().partition(),
-            record.getFirstOffset(),
-            reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH)),
-            markedIds);
+    Command.Condemn mark = createMark(task, markedIds, reason);
+    task.ledger.plan.suspects.remove(task);
     if (task.ledger.listener.isDryRun()) {
       Map<Integer, String> reasons =
           task.ledger.dryRunPoisonReasons.computeIfAbsent(mark.offset(), _ -> new HashMap<>());

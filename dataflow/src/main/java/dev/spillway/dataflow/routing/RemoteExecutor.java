@@ -45,14 +45,11 @@ final class RemoteExecutor {
 
   final Deque<RoutedPlan> loadingPlans = new ArrayDeque<>();
 
-  /** The tables for which it has finished a slow UDF call, which may have loaded a model. */
-  final Set<Integer> initializedTableIds = new HashSet<>();
+  /** The pool whose functions it calls. It is {@link UdfPool#NONE} at first, and changes once. */
+  UdfPool udfPool = UdfPool.NONE;
 
-  /** The {@link IsolationGroup#udfIndex} of each plan whose UDFs it may have called. */
-  final Set<Integer> udfIndexes = new HashSet<>();
-
-  /** The tables of those plans. */
-  final Set<Integer> udfTableIds = new HashSet<>();
+  /** Whether it has finished a slow UDF call, which may have loaded a model. */
+  boolean hasFinishedSlowCall;
 
   /** A retiring executor gets no more tasks. */
   boolean isRetiring;
@@ -91,6 +88,17 @@ final class RemoteExecutor {
 
   boolean isIdle() {
     return attempts.isEmpty() && loadingPlans.isEmpty();
+  }
+
+  /** Returns whether it has called no UDF and has had no task. */
+  boolean isFresh() {
+    return udfPool.equals(UdfPool.NONE) && lastTaskSequence == 0;
+  }
+
+  boolean canServe(UdfPool neededPool) {
+    return neededPool.equals(UdfPool.NONE)
+        || udfPool.equals(UdfPool.NONE)
+        || udfPool.equals(neededPool);
   }
 
   /** Returns whether the executor takes this router's tasks now, rather than another's. */
@@ -169,8 +177,7 @@ final class RemoteExecutor {
 
   /** Returns whether the group of any attempt matches {@code filter}. */
   boolean hasAttempt(Predicate<IsolationGroup> filter) {
-    return attempts.stream()
-        .anyMatch(attempt -> filter.test(attempt.task.ledger.plan.isolationGroup));
+    return attempts.stream().anyMatch(attempt -> filter.test(attempt.task.getIsolationGroup()));
   }
 
   boolean isRunning(Task task) {
@@ -318,8 +325,7 @@ final class RemoteExecutor {
 
   private void recordUdfUse(RoutedPlan plan) {
     if (plan.callsUdf) {
-      udfTableIds.add(plan.getTableId());
-      udfIndexes.add(plan.isolationGroup.udfIndex());
+      udfPool = plan.udfPool;
     }
   }
 
@@ -336,9 +342,7 @@ final class RemoteExecutor {
   double finishAttempt(long cpuNanos, long nowNanos) {
     long elapsedNanos = getBusyNanos(nowNanos) + TASK_OVERHEAD_NANOS;
     Attempt attempt = attempts.removeFirst();
-    if (attempt.isSlow && attempt.task.ledger.plan.callsUdf) {
-      initializedTableIds.add(attempt.task.ledger.plan.getTableId());
-    }
+    hasFinishedSlowCall |= attempt.isSlow && attempt.task.ledger.plan.callsUdf;
     long expectedNanos = attempt.expectedNanos + TASK_OVERHEAD_NANOS;
     double sample =
         Math.min(

@@ -1,33 +1,22 @@
 package dev.spillway.dataflow.routing;
 
+import dev.spillway.dataflow.routing.IsolationGroup.Kind;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /**
  * Reserves one resident executor for each {@link IsolationGroup}. A group keeps its executor, so
  * only a new group, or one whose executor has ended, waits for the start of another.
  */
 final class ResidentReservations {
-  /** Bounds the number of processes. Further tables with UDFs share the groups. */
-  private static final int MAX_UDF_GROUP_COUNT = 8;
-
-  final UdfSeparations separations = new UdfSeparations();
-
   private final ExecutorPool pool;
   private final Set<IsolationGroup> groups = new LinkedHashSet<>();
   private final Map<IsolationGroup, RemoteExecutor> residentsByGroup = new LinkedHashMap<>();
-  private final Map<Integer, Integer> udfIndexByTableId = new HashMap<>();
 
   ResidentReservations(ExecutorPool pool) {
     this.pool = pool;
@@ -36,6 +25,18 @@ final class ResidentReservations {
   /** Returns how many resident executors are needed beyond the configured count. */
   int getSpareCount() {
     return Math.max(0, groups.size() - 1);
+  }
+
+  boolean isReserved(RemoteExecutor executor) {
+    return residentsByGroup.containsValue(executor);
+  }
+
+  /** Returns whether {@code executor} is reserved for another pool than {@code udfPool}. */
+  boolean isReservedForOtherPool(RemoteExecutor executor, UdfPool udfPool) {
+    return residentsByGroup.entrySet().stream()
+        .anyMatch(
+            entry ->
+                entry.getValue().equals(executor) && !entry.getKey().udfPool().equals(udfPool));
   }
 
   /** Sets the group of each plan, and reserves executors for the groups that have none. */
@@ -48,13 +49,13 @@ final class ResidentReservations {
                 !groups.contains(entry.getKey())
                     || !pool.getExecutors().contains(entry.getValue())
                     || !canReserve(entry.getValue(), entry.getKey()));
-    // A group first takes an executor that it occupies anyway.
+    // A group first takes an executor that it occupies anyway, and then one with its classes.
     for (IsolationGroup group : groups) {
       reserveResident(group, resident -> resident.hasAttempt(group::equals));
     }
     for (IsolationGroup group : groups) {
-      if (UdfSeparations.isSeparated(group)) {
-        reserveResident(group, resident -> resident.udfIndexes.contains(group.udfIndex()));
+      if (!group.udfPool().equals(UdfPool.NONE)) {
+        reserveResident(group, resident -> resident.udfPool.equals(group.udfPool()));
       }
     }
     for (RoutedPlan plan : plans) {
@@ -64,110 +65,78 @@ final class ResidentReservations {
   }
 
   /**
-   * Retires the newest executor that is not reserved, if there are more than needed. One that has
-   * initialized a UDF stays, because that is slow in its successor too, which would be replaced in
-   * turn.
+   * Retires the newest executor that is not reserved, if there are more than needed, or if a group
+   * can use none of them. One that has initialized a UDF stays in the first case, because that is
+   * slow in its successor too, which would be replaced in turn.
    */
   void retireSurplusResident(int configuredCount) {
-    replaceUnusableResident(configuredCount);
-    int residentCount = 0;
-    RemoteExecutor unreserved = null;
-    for (RemoteExecutor executor : pool.getExecutors()) {
-      if (executor.isResident && !executor.isRetiring) {
-        residentCount++;
-        boolean isNeeded =
-            residentsByGroup.containsValue(executor)
-                || !Collections.disjoint(executor.initializedTableIds, udfIndexByTableId.keySet());
-        unreserved = isNeeded ? unreserved : executor;
-      }
-    }
-    if (unreserved != null && residentCount > configuredCount + getSpareCount()) {
-      unreserved.isRetiring = true;
-    }
-  }
-
-  /** A separated group needs a new process if all free ones hold the models of other groups. */
-  private void replaceUnusableResident(int configuredCount) {
-    if (groups.stream()
-        .noneMatch(
-            group -> UdfSeparations.isSeparated(group) && !residentsByGroup.containsKey(group))) {
-      return;
-    }
     List<RemoteExecutor> residents =
         pool.getExecutors().stream().filter(executor -> executor.isResident).toList();
-    if (residents.size() >= configuredCount + getSpareCount()
-        && residents.stream().noneMatch(resident -> resident.isRetiring)) {
-      residents.stream()
-          .filter(resident -> !residentsByGroup.containsValue(resident) && resident.isIdle())
-          .findFirst()
-          .ifPresent(resident -> resident.isRetiring = true);
+    int surplusCount = residents.size() - configuredCount - getSpareCount();
+    boolean isExecutorMissing = residentsByGroup.size() < groups.size();
+    if (surplusCount < (isExecutorMissing ? 0 : 1)
+        || residents.stream().anyMatch(resident -> resident.isRetiring)) {
+      return;
     }
+    residents.reversed().stream()
+        .filter(resident -> !isReserved(resident))
+        .filter(resident -> isExecutorMissing ? resident.isIdle() : !hasNeededModel(resident))
+        .findFirst()
+        .ifPresent(resident -> resident.isRetiring = true);
   }
 
-  /** Returns whether a task of {@code plan} may go to {@code executor}. */
-  boolean isAllowed(RemoteExecutor executor, RoutedPlan plan, long nowNanos) {
+  private boolean hasNeededModel(RemoteExecutor resident) {
+    return resident.hasFinishedSlowCall
+        && groups.stream().anyMatch(group -> group.udfPool().equals(resident.udfPool));
+  }
+
+  /** Returns whether a task of {@code group} may go to {@code executor}. */
+  boolean isAllowed(RemoteExecutor executor, IsolationGroup group, long nowNanos) {
+    if (group.kind() == Kind.SUSPECT) {
+      return executor.equals(residentsByGroup.get(group)) && executor.isFresh();
+    }
     if (!executor.isResident || groups.size() <= 1) {
       return true;
     }
-    IsolationGroup group = plan.isolationGroup;
     RemoteExecutor reserved = residentsByGroup.get(group);
     if (executor.equals(reserved)) {
       return true;
     }
-    if (UdfSeparations.isSeparated(group)) {
-      return false;
-    }
-    boolean isUnclaimed =
-        residentsByGroup.size() == groups.size() && !residentsByGroup.containsValue(executor);
+    boolean isUnclaimed = residentsByGroup.size() == groups.size() && !isReserved(executor);
     boolean canUseAny = !group.canBlock() && (reserved == null || reserved.isStalled(nowNanos));
     return (isUnclaimed || canUseAny) && !isOccupiedByOtherGroup(executor, group);
   }
 
   private void assignGroups(Collection<RoutedPlan> plans) {
-    Set<Integer> tableIds = new HashSet<>();
-    Set<Integer> udfTableIds = new LinkedHashSet<>();
+    Set<Integer> tableIds = new LinkedHashSet<>();
+    Set<UdfPool> udfPools = new LinkedHashSet<>();
     for (RoutedPlan plan : plans) {
       tableIds.add(plan.getTableId());
-      if (plan.callsUdf) {
-        udfTableIds.add(plan.getTableId());
-      }
+      udfPools.add(plan.udfPool);
     }
-    udfIndexByTableId.keySet().retainAll(udfTableIds);
-    for (int tableId : udfTableIds) {
-      if (!udfIndexByTableId.containsKey(tableId)) {
-        udfIndexByTableId.put(tableId, findLeastUsedIndex());
-      }
-    }
-    groups.clear();
+    udfPools.remove(UdfPool.NONE);
     // The separated scans of the only table need no further process while none of them blocks.
-    boolean sharesOneGroup = tableIds.size() == 1 && plans.stream().noneMatch(RoutedPlan::isSlow);
+    boolean sharesOneGroup =
+        tableIds.size() == 1
+            && udfPools.size() == 1
+            && plans.stream().noneMatch(RoutedPlan::isSlow);
+    groups.clear();
     for (RoutedPlan plan : plans) {
-      boolean usesTableGroup = plan.callsUdf || sharesOneGroup;
-      int udfIndex = usesTableGroup ? udfIndexByTableId.getOrDefault(plan.getTableId(), 0) : 0;
-      OptionalInt separatedIndex = separations.findIndex(plan);
-      // A second executor for a slow plan would load the large model again.
       plan.isolationGroup =
-          separatedIndex.isPresent()
-              ? new IsolationGroup(separatedIndex.getAsInt(), false)
-              : new IsolationGroup(udfIndex, plan.isSlow());
+          new IsolationGroup(
+              sharesOneGroup ? udfPools.iterator().next() : plan.udfPool,
+              plan.isSlow() ? Kind.SLOW : Kind.NORMAL);
       groups.add(plan.isolationGroup);
+      if (!plan.suspects.isEmpty()) {
+        groups.add(IsolationGroup.forSuspects(plan));
+      }
     }
-  }
-
-  private int findLeastUsedIndex() {
-    return IntStream.rangeClosed(1, MAX_UDF_GROUP_COUNT)
-        .boxed()
-        .min(
-            Comparator.comparingInt(
-                index -> Collections.frequency(udfIndexByTableId.values(), index)))
-        .orElseThrow();
   }
 
   private void reserveResident(IsolationGroup group, Predicate<RemoteExecutor> filter) {
     if (!residentsByGroup.containsKey(group)) {
       pool.getExecutors().stream()
-          .filter(
-              executor -> canReserve(executor, group) && !residentsByGroup.containsValue(executor))
+          .filter(executor -> canReserve(executor, group) && !isReserved(executor))
           .filter(filter)
           .findFirst()
           .ifPresent(resident -> residentsByGroup.put(group, resident));
@@ -177,9 +146,11 @@ final class ResidentReservations {
   private static boolean canReserve(RemoteExecutor executor, IsolationGroup group) {
     return executor.isResident
         && !executor.isRetiring
+        && executor.canServe(group.udfPool())
         && !isOccupiedByOtherGroup(executor, group)
-        && (!UdfSeparations.isSeparated(group)
-            || executor.udfIndexes.stream().allMatch(index -> index == group.udfIndex()));
+        && (group.kind() != Kind.SUSPECT
+            || executor.isFresh()
+            || executor.hasAttempt(group::equals));
   }
 
   private static boolean isOccupiedByOtherGroup(RemoteExecutor executor, IsolationGroup group) {

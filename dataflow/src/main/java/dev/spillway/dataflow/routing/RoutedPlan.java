@@ -4,12 +4,11 @@ import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
 import static dev.spillway.dataflow.routing.Nanos.SECOND;
 
 import dev.spillway.engine.PartialValidator;
-import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.PlanSize;
 import dev.spillway.engine.plan.TablePlan;
-import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
 
 /** A plan with its measured cost and its current use on this node. */
 final class RoutedPlan {
@@ -36,13 +35,14 @@ final class RoutedPlan {
   final TablePlan plan;
   final int encodedBytes;
   final boolean callsUdf;
-
-  /** The distinct sets of functions that a view calls, without the empty one. */
-  final List<Set<FunctionDefinition>> functionSets;
-
+  final UdfPool udfPool;
   final PartialValidator validator;
+
+  /** The open tasks of one record that have ended an executor, and now run only on fresh ones. */
+  final SequencedSet<Task> suspects = new LinkedHashSet<>();
+
   int openJobCount;
-  IsolationGroup isolationGroup = new IsolationGroup(0, false);
+  IsolationGroup isolationGroup = IsolationGroup.WITHOUT_UDFS;
 
   /** Whether the catalog holds this plan. */
   boolean isDeployed;
@@ -72,17 +72,13 @@ final class RoutedPlan {
   private long longestRecordNanos;
   private long remainingSlowNanos;
   private int warmUpFailureCount;
+  private @Nullable PlanStall stall;
 
   RoutedPlan(int id, TablePlan plan) {
     this.id = id;
     this.plan = plan;
     callsUdf = plan.callsUdf();
-    functionSets =
-        plan.views().stream()
-            .map(view -> view.listFunctions().collect(Collectors.toSet()))
-            .filter(functions -> !functions.isEmpty())
-            .distinct()
-            .toList();
+    udfPool = UdfPool.forViews(plan.views());
     encodedBytes = PlanSize.measureEncoding(plan::writeTo);
     validator = new PartialValidator(plan);
   }
@@ -90,15 +86,6 @@ final class RoutedPlan {
   /** Returns the cores that the recent attempts have used. */
   double getServiceCores() {
     return Nanos.toSeconds(recentServiceNanos) / INPUT_MEMORY_SECONDS;
-  }
-
-  boolean hasSeveralJarSets() {
-    return functionSets.stream()
-            .flatMap(Set::stream)
-            .map(FunctionDefinition::jarHashes)
-            .distinct()
-            .count()
-        > 1;
   }
 
   int getTableId() {
@@ -109,11 +96,45 @@ final class RoutedPlan {
     recentRecordCount *= decay;
     recentServiceNanos *= decay;
     remainingSlowNanos = Math.max(0, remainingSlowNanos - elapsedNanos);
+    suspects.removeIf(task -> !task.isOpen());
+    if (openJobCount == 0) {
+      endStall();
+    } else if (stall != null) {
+      stall.advance(elapsedNanos);
+    }
+  }
+
+  @Nullable PlanStall getStall() {
+    return stall;
+  }
+
+  PlanStall getOrStartStall() {
+    if (stall == null) {
+      stall = new PlanStall(this);
+    }
+    return stall;
+  }
+
+  void endStall() {
+    if (stall != null) {
+      stall.logEnd();
+      stall = null;
+    }
+  }
+
+  /** Returns whether the plan waits for one record, so that further executors cannot help it. */
+  boolean isBlocked() {
+    return stall != null && stall.getBlockingTask() != null;
+  }
+
+  /** Returns the backlog that executors can reduce now. */
+  long getActiveBacklogCount() {
+    return stall == null ? backlogRecordCount : 0;
   }
 
   /** Returns whether one record has recently blocked an executor for long, or ended it. */
   boolean isSlow() {
-    return remainingSlowNanos > 0;
+    return remainingSlowNanos > 0 || stall != null || !suspects.isEmpty();
   }
 
   void markSlow() {

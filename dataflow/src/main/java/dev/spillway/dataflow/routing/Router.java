@@ -134,7 +134,7 @@ public final class Router implements JobRunner {
     int planCount = plans.getPlans().size();
     RoutedPlan routed = plans.register(plan);
     if (plans.getPlans().size() > planCount) {
-      dispatcher.reservations.updateReservations(plans.getPlans());
+      assignExecutors();
     }
     return dispatcher.jobs.openJob(routed, endMillis, listener);
   }
@@ -153,7 +153,8 @@ public final class Router implements JobRunner {
         plans.getBacklogRecordCount(),
         plans.estimateMillisPerRecord(estimateCores(clock.getMonotonicNanos())),
         (int) readyResidentCount,
-        scaler.getOwnCores());
+        scaler.getOwnCores(),
+        plans.listStalls());
   }
 
   @Override
@@ -164,11 +165,6 @@ public final class Router implements JobRunner {
   @Override
   public boolean isSlow(TablePlan plan) {
     return plans.isSlow(plan);
-  }
-
-  @Override
-  public boolean needsSeparateScans(int tableId) {
-    return dispatcher.reservations.separations.isSeparated(tableId);
   }
 
   private void tick() {
@@ -185,13 +181,12 @@ public final class Router implements JobRunner {
     }
     supervisor.checkExecutors(elapsedNanos);
     monitor.update(dispatcher.reservations, elapsedNanos, nowNanos);
-    dispatcher.reservations.separations.updateSeparations(plans.getPlans(), nowNanos);
-    dispatcher.reservations.updateReservations(plans.getPlans());
-    dispatcher.assignments.updateAssignments(plans.getPlans(), nowNanos);
+    assignExecutors();
     residents.setSpareCount(dispatcher.reservations.getSpareCount());
     dispatcher.reservations.retireSurplusResident(config.residentCount());
     long backlogMillis = estimateBacklogMillis(nowNanos);
     boolean canHedge = config.isHedgingEnabled() && pool.getExecutors().size() > 1;
+    dispatcher.poison.checkSkippedRecords(plans.getPlans());
     dispatcher.checkDeadlines(canHedge && !HedgePolicy.isOverloaded(backlogMillis));
     clusterArrivals.update(nowNanos, plans.clusterDemand.getRecordCount());
     if (arrivals.update(nowNanos, cluster.getQueuedRecordCount())) {
@@ -206,12 +201,18 @@ public final class Router implements JobRunner {
     mainLoop.schedule(isUrgent ? URGENT_TICK_NANOS : ArrivalRate.SAMPLE_NANOS, this::tick);
   }
 
+  private void assignExecutors() {
+    dispatcher.reservations.updateReservations(plans.getPlans());
+    dispatcher.assignments.updateAssignments(plans.getPlans());
+  }
+
   @SuppressWarnings("ReferenceEquality") // Both are immutable and replaced on change.
   private void followCluster() {
     if (catalog != cluster.getCatalog() || membership != cluster.getMembership()) {
       catalog = cluster.getCatalog();
       membership = cluster.getMembership();
       plans.deploy(catalog);
+      assignExecutors();
       launcherConfiguration =
           new LauncherRequest.Configure(
               membership.getEpoch(),
@@ -327,6 +328,7 @@ public final class Router implements JobRunner {
       if (executor.role == ExecutorRole.OWNED) {
         fleet.admitWorker(executor, clock.getMonotonicNanos());
       }
+      assignExecutors();
     }
 
     @Override

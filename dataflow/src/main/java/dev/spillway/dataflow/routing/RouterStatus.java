@@ -1,5 +1,7 @@
 package dev.spillway.dataflow.routing;
 
+import dev.spillway.log.state.Stall;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -13,6 +15,7 @@ import java.util.Map;
  * @param millisPerRecordByTableId what each further record adds to {@code backlogMillis}
  * @param readyResidentCount resident executors that are connected and warmed up
  * @param demandCores cores that the current arrival rate needs
+ * @param stalls the views that wait for their executors. Their input is in no backlog time
  */
 public record RouterStatus(
     int workerCount,
@@ -22,4 +25,5 @@ public record RouterStatus(
     long backlogRecordCount,
     Map<Integer, Double> millisPerRecordByTableId,
     int readyResidentCount,
-    double demandCores) {}
+    double demandCores,
+    List<Stall> stalls) {}

@@ -28,12 +28,13 @@ final class Task {
   /** Those of them whose executor reported a hang, an exit or a crash. */
   int reportedFailureCount;
 
-  /** By view id, the executors that are known to have been ended by this task's only record. */
+  /** By view id, the fresh executors that this task's only record is known to have ended. */
   final Map<Integer, Integer> evidenceCountByViewId = new HashMap<>();
 
-  /**
-   * Whether a worker vanished or ran out of heap with it. Only a resident executor shows the cause.
-   */
+  /** The fresh executors that ended while they ran its only record, for an unknown cause. */
+  int unexplainedExitCount;
+
+  /** Whether the state of a worker has failed it, which may differ on the node's host. */
   boolean prefersResident;
 
   /** How long an executor must have been ready before it gets this task. */
@@ -53,6 +54,24 @@ final class Task {
   /** Returns whether the job still needs this task's partial. */
   boolean isOpen() {
     return ledger.isOpen(this);
+  }
+
+  boolean isSuspect() {
+    return isIsolated && ledger.plan.suspects.contains(this);
+  }
+
+  /**
+   * Returns whether it must wait for an earlier suspect, whose outcome can spare it an executor: by
+   * a longer timeout, or by a stall.
+   */
+  boolean waitsForSuspect() {
+    return isIsolated
+        && !ledger.plan.suspects.isEmpty()
+        && !ledger.plan.suspects.getFirst().equals(this);
+  }
+
+  IsolationGroup getIsolationGroup() {
+    return isSuspect() ? IsolationGroup.forSuspects(ledger.plan) : ledger.plan.isolationGroup;
   }
 
   long estimateNanos() {

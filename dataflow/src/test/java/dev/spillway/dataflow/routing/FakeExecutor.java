@@ -36,7 +36,9 @@ final class FakeExecutor implements Connection {
     HANG,
     OUT_OF_MEMORY,
     SILENT_CRASH,
-    OVERSIZED
+    OVERSIZED,
+    FAILED_INITIALIZER,
+    KILL
   }
 
   private static final long ABORT_NANOS = 400 * MILLISECOND;
@@ -63,6 +65,7 @@ final class FakeExecutor implements Connection {
   private final Map<Integer, TablePlan> plansById = new HashMap<>();
   private final Set<FunctionDefinition> calledFunctions = new HashSet<>();
   private @Nullable RunTask runningTask;
+  private int udfTaskCount;
   private boolean isAlive = true;
   private boolean isPaused;
   private boolean isBusy;
@@ -171,9 +174,9 @@ final class FakeExecutor implements Connection {
               });
     }
     if (calledFunctions.size() > fixture.maxVersionCount
-        || (!isResident && modelTableIds.size() > fixture.maxModelCount)) {
+        || modelTableIds.size() > fixture.maxModelCount) {
       fixture.failedTaskCount++;
-      replyAfter(0, new WorkerMessage.TaskFailed(task.taskId(), fixture.conflictReason));
+      replyAfter(0, new WorkerMessage.TaskFailed(task.taskId(), true, "a full heap"));
       return;
     }
     long recordCount = task.ranges().stream().mapToLong(BatchRange::recordCount).sum();
@@ -191,7 +194,8 @@ final class FakeExecutor implements Connection {
       partial.writeBoolean(range.poisonReasons() != null);
     }
     long callNanos = isBusyWithOtherPlan() ? fixture.otherNanosPerRecord : fixture.nanosPerRecord;
-    if (callNanos > task.timeoutMillis() * MILLISECOND) {
+    udfTaskCount += plansById.get(task.planId()).callsUdf() ? 1 : 0;
+    if (callNanos > task.timeoutMillis() * MILLISECOND || udfTaskCount > fixture.maxUdfTaskCount) {
       fail(task, Poison.HANG);
       return;
     }
@@ -245,14 +249,19 @@ final class FakeExecutor implements Connection {
               0,
               new WorkerMessage.TaskCompleted(
                   task.taskId(), 0, 0, 0, 0, List.of(7), ByteBuffer.allocate(0)));
-      case EXIT -> replyAfter(0, new WorkerMessage.TaskFailed(task.taskId(), "exit"));
+      case EXIT -> replyAfter(0, new WorkerMessage.TaskFailed(task.taskId(), false, "exit"));
       case OUT_OF_MEMORY ->
           replyAfter(
-              0, new WorkerMessage.TaskFailed(task.taskId(), new OutOfMemoryError().toString()));
+              0,
+              new WorkerMessage.TaskFailed(
+                  task.taskId(), false, new OutOfMemoryError().toString()));
       case HANG ->
           replyAfter(
               (task.timeoutMillis() + 300) * MILLISECOND,
-              new WorkerMessage.TaskFailed(task.taskId(), "hang"));
+              new WorkerMessage.TaskFailed(task.taskId(), false, "hang"));
+      case FAILED_INITIALIZER ->
+          replyAfter(0, new WorkerMessage.TaskFailed(task.taskId(), true, "an initializer"));
+      case KILL -> close();
       case SILENT_CRASH -> {
         fixture.exitCodesByWorkerId.put(workerId, 134);
         close();

@@ -15,7 +15,9 @@ class PoisonTest {
   private final RouterFixture fixture = new RouterFixture(CONFIG, 1);
 
   @ParameterizedTest
-  @EnumSource(FakeExecutor.Poison.class)
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"FAILED_INITIALIZER", "KILL"})
   void deadLettersExactlyThePoisonRecords(FakeExecutor.Poison poison) {
     for (long offset : List.of(0L, 700L, 701L, 2_999L)) {
       fixture.poisonByOffset.put(offset, poison);
@@ -104,7 +106,9 @@ class PoisonTest {
   }
 
   @ParameterizedTest
-  @EnumSource(FakeExecutor.Poison.class)
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"FAILED_INITIALIZER", "KILL"})
   void marksOnlyTheViewAtFault(FakeExecutor.Poison poison) {
     fixture.poisonByOffset.put(5L, poison);
     fixture.poisonViewId = 7;
@@ -158,7 +162,7 @@ class PoisonTest {
     assertThat(node.cluster.proposedPoisonMarks).isEmpty();
   }
 
-  /** A worker serves all tables, so the models of others can fill its heap. */
+  /** A worker's host can give it a smaller heap. */
   @Test
   void neverMarksARecordThatExhaustsOnlyTheHeapsOfWorkers() {
     fixture.enterBurst();

@@ -62,14 +62,14 @@ final class RouterFixture implements ResidentControl {
   boolean areResidentsImmune;
   int poisonViewId;
 
-  /** The number of tables whose UDFs fit the heap of a worker. */
+  /** The number of tables whose UDFs fit the heap of an executor. */
   int maxModelCount = Integer.MAX_VALUE;
 
   /** The number of versions of a UDF that fit the heap of any executor. */
   int maxVersionCount = Integer.MAX_VALUE;
 
-  /** The report of an executor that exceeds one of these counts. */
-  String conflictReason = OutOfMemoryError.class.getName();
+  /** The number of tasks with UDFs after which an executor hangs. */
+  int maxUdfTaskCount = Integer.MAX_VALUE;
 
   /** The cost of decompressing a batch for a part of its records. */
   long rereadNanos;
@@ -83,7 +83,6 @@ final class RouterFixture implements ResidentControl {
   long residentCpuNanos;
   int attemptCount;
   int failedTaskCount;
-  int libraryConflictCount;
   long longestTaskNanos;
   long workerCpuNanos;
   long workerMillis;
@@ -190,11 +189,6 @@ final class RouterFixture implements ResidentControl {
           @Override
           public boolean isDryRun() {
             return isJobDryRun;
-          }
-
-          @Override
-          public void onLibraryConflict() {
-            libraryConflictCount++;
           }
 
           @Override

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A plan whose UDF is slow or hangs, beside one that is cheap. All times are virtual. */
 class SlowPlanTest {
@@ -221,20 +220,9 @@ class SlowPlanTest {
     assertThat(node.exitCodesByWorkerId).hasSize(1);
   }
 
-  @Test
-  void eachOfEightTablesWithUdfsHasAnExecutor() {
-    assertHangsRunConcurrently(8);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "M10: more than eight tables with UDFs share resident executors",
-      withExceptions = AssertionError.class)
-  void eachOfNineTablesWithUdfsHasAnExecutor() {
-    assertHangsRunConcurrently(9);
-  }
-
-  private static void assertHangsRunConcurrently(int tableCount) {
+  @ParameterizedTest
+  @ValueSource(ints = {8, 9, 20})
+  void eachTableWithUdfsHasAnExecutor(int tableCount) {
     RouterFixture node = new RouterFixture(ONE_RESIDENT.withMaxWorkers(0), 1);
     node.otherNanosPerRecord = 3_600_000 * MILLISECOND;
     for (int tableId = 2; tableId < 2 + tableCount; tableId++) {

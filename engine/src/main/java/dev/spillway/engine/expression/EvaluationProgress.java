@@ -109,10 +109,6 @@ public final class EvaluationProgress {
     stepCount.lazySet(stepCount.get() + count);
   }
 
-  public int getViewId() {
-    return viewId;
-  }
-
   public long getStepCount() {
     return stepCount.get();
   }

@@ -16,8 +16,8 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Calls a user-defined function. Whatever it throws fails the row, except an OutOfMemoryError: that
- * depends on the process, not on the record, so it ends the task.
+ * Calls a user-defined function. Whatever it throws fails the row, except an OutOfMemoryError and
+ * what {@link UdfLoader#reportFailure} rethrows: those depend on the process, and end the task.
  */
 final class UdfInvoker implements RowFunction {
   private final FunctionDefinition function;
@@ -78,7 +78,6 @@ final class UdfInvoker implements RowFunction {
       argumentValues[index] = isNull ? null : getJavaValue(arguments[index], row);
     }
     Object value = invokeMethod();
-    udfs.reportSuccess(function);
     if (value instanceof Instant instant) {
       value = getEpochMillis(instant);
     } else if (value instanceof LocalDate date) {
@@ -105,19 +104,21 @@ final class UdfInvoker implements RowFunction {
     }
     udfs.prepareCall(classLoader);
     try {
-      return method.invoke(null, argumentValues);
+      Object value = method.invoke(null, argumentValues);
+      progress.reportStage(EvaluationProgress.NO_CALL);
+      return value;
     } catch (InvocationTargetException | LinkageError e) {
       Throwable cause = e.getCause() == null ? e : e.getCause();
+      udfs.reportFailure(function, e instanceof LinkageError ? e : cause);
       if (cause instanceof OutOfMemoryError error) {
         throw error;
       }
-      udfs.reportFailure(function, e instanceof LinkageError ? e : cause);
+      progress.reportStage(EvaluationProgress.NO_CALL);
       throw new DataException("function " + name + " threw " + cause);
     } catch (IllegalAccessException e) {
       throw new IllegalStateException("function " + name + " is not public", e);
     } finally {
       udfs.finishCall();
-      progress.reportStage(EvaluationProgress.NO_CALL);
     }
   }
 

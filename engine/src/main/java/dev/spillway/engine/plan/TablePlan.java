@@ -38,10 +38,8 @@ public record TablePlan(
 
   public boolean callsUdf() {
     for (ViewDefinition view : views) {
-      for (Expression expression : view.listRecordExpressions()) {
-        if (expression.containsMatch(Expression.UdfCall.class::isInstance)) {
-          return true;
-        }
+      if (view.callsUdf()) {
+        return true;
       }
     }
     return false;

@@ -12,9 +12,6 @@ public interface UdfLoader {
   /** Called after each call, on its thread. */
   default void finishCall() {}
 
-  /** Called for each call that returns. */
-  default void reportSuccess(FunctionDefinition function) {}
-
   /** Called for each call that throws {@code cause}. It throws if the record is not at fault. */
   default void reportFailure(FunctionDefinition function, Throwable cause) {}
 }

@@ -126,6 +126,15 @@ public record ViewDefinition(
                     : streamColumnIndexes(root.arguments()));
   }
 
+  public boolean callsUdf() {
+    for (Expression expression : listRecordExpressions()) {
+      if (expression.containsMatch(Expression.UdfCall.class::isInstance)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns the function of each UDF call. */
   public Stream<FunctionDefinition> listFunctions() {
     return listRecordExpressions().stream().flatMap(Expression::listFunctions);

@@ -3,11 +3,9 @@ package dev.spillway.worker.jar;
 import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.UdfLoader;
 import dev.spillway.worker.protocol.ExitCodes;
-import dev.spillway.worker.protocol.WorkerMessage.TaskFailed;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ref.WeakReference;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -15,7 +13,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 
 /**
  * Loads functions in an executor process, on its task thread.
@@ -29,38 +26,15 @@ public final class ExecutorUdfLoader implements UdfLoader {
 
   private final JarDownloader downloader;
   private final BooleanSupplier isInputReal;
-  private final BooleanSupplier canIsolateJars;
   private final List<String> configuredHashes;
 
   /** Weak, so that the static fields of a replaced version are freed with its last plan. */
   private final Map<List<String>, WeakReference<ClassLoader>> loaders = new HashMap<>();
 
   private final Set<FunctionDefinition> failedFunctions = new HashSet<>();
-  private final InitializerFailures initializerFailures;
-  private final Map<ClassKey, FailedClass> failedClasses = new HashMap<>();
 
-  /** How often a call has used other jars than the previous one, starting with the first call. */
-  private long loaderChangeCount;
-
-  private record ClassKey(List<Path> jars, String name) {}
-
-  /**
-   * Failures are logged only while {@code isInputReal}, since warm-up input is synthetic.
-   *
-   * @param canIsolateJars whether the current view calls the functions of only one set of jars
-   */
-  public ExecutorUdfLoader(
-      JarDownloader downloader, BooleanSupplier isInputReal, BooleanSupplier canIsolateJars) {
-    this(downloader, isInputReal, canIsolateJars, System::nanoTime);
-  }
-
-  ExecutorUdfLoader(
-      JarDownloader downloader,
-      BooleanSupplier isInputReal,
-      BooleanSupplier canIsolateJars,
-      LongSupplier monotonicNanos) {
-    this.canIsolateJars = canIsolateJars;
-    initializerFailures = new InitializerFailures(monotonicNanos);
+  /** Failures are logged only while {@code isInputReal}, since warm-up input is synthetic. */
+  public ExecutorUdfLoader(JarDownloader downloader, BooleanSupplier isInputReal) {
     this.isInputReal = isInputReal;
     this.downloader = downloader;
     String hashes = System.getProperty(CONFIGURED_JARS_PROPERTY, "");
@@ -101,7 +75,6 @@ public final class ExecutorUdfLoader implements UdfLoader {
     Thread.currentThread().setContextClassLoader(classLoader);
     if (!classLoader.equals(ClassLoader.getSystemClassLoader())) {
       SystemClassLoader.replaceWith(classLoader);
-      loaderChangeCount++;
     }
   }
 
@@ -111,19 +84,14 @@ public final class ExecutorUdfLoader implements UdfLoader {
     var _ = Thread.interrupted();
   }
 
-  /** The synthetic arguments of a warm-up may never reach the class that has failed. */
-  @Override
-  public void reportSuccess(FunctionDefinition function) {
-    if (initializerFailures.hasFailures() && isInputReal.getAsBoolean()) {
-      initializerFailures.recordSuccess(function.name());
-    }
-  }
-
+  /** Rethrows the errors that depend on this process, also if the function has wrapped them. */
   @Override
   public void reportFailure(FunctionDefinition function, Throwable cause) {
-    checkLibraryConflict(function, cause);
-    initializerFailures.checkFailure(function.name(), cause, isInputReal.getAsBoolean());
-    checkFailedClass(function, cause);
+    Optional<Error> processError =
+        UdfFailures.findLoadingError(cause).or(() -> UdfFailures.findOutOfMemoryError(cause));
+    if (processError.isPresent()) {
+      throw processError.get();
+    }
     if (isInputReal.getAsBoolean() && failedFunctions.add(function)) {
       System.err.println(
           "Function "
@@ -131,50 +99,6 @@ public final class ExecutorUdfLoader implements UdfLoader {
               + " failed, so its record becomes a dead letter. This executor logs only its first"
               + " failure:");
       cause.printStackTrace();
-    }
-  }
-
-  /**
-   * The JVM binds a JNI library to one class loader. The router then gives each set of jars its own
-   * executors, which helps only if this one has run another set. A UDF that ignores the failed load
-   * fails at its native method instead, so any {@link UnsatisfiedLinkError} counts, also in the
-   * text of a repeated failure.
-   */
-  private void checkLibraryConflict(FunctionDefinition function, Throwable failure) {
-    if (loaderChangeCount > 1
-        && InitializerFailures.listCauses(failure).stream()
-            .filter(LinkageError.class::isInstance)
-            .anyMatch(cause -> cause.toString().contains(UnsatisfiedLinkError.class.getName()))
-        && canIsolateJars.getAsBoolean()) {
-      throw new IllegalStateException(
-          "a JNI library of function %s may be %s"
-              .formatted(function.name(), TaskFailed.LIBRARY_CONFLICT),
-          failure);
-    }
-  }
-
-  /** Ends this executor if {@code failure} is that of an initializer that would succeed now. */
-  private void checkFailedClass(FunctionDefinition function, Throwable failure) {
-    List<Throwable> causes = InitializerFailures.listCauses(failure);
-    Optional<String> className = InitializerFailures.findClassName(causes);
-    if (className.isEmpty()) {
-      return;
-    }
-    List<Path> jars = getJarHashes(function).stream().map(downloader.cache()::getFile).toList();
-    FailedClass failedClass =
-        failedClasses.computeIfAbsent(
-            new ClassKey(jars, className.get()),
-            key ->
-                new FailedClass(
-                    causes,
-                    () -> InitializerProbe.canInitialize(key.name(), key.jars()),
-                    downloader.cache().directory().resolveSibling("initializer-restart"),
-                    System::nanoTime));
-    if (failedClass.hasCauseEnded()) {
-      throw new LinkageError(
-          "the initializer of %s failed for a cause that has ended, so a new executor repeats it"
-              .formatted(className.get()),
-          failure);
     }
   }
 }

@@ -23,15 +23,19 @@ record CrashReport(Path file) {
               + "|^siginfo: .* \\(current process\\)",
           Pattern.MULTILINE);
 
+  /** A frame of the faulting thread. The crash of an initializer does not depend on the record. */
+  private static final Pattern INITIALIZER_FRAME =
+      Pattern.compile("^[jJ] .*\\.<clinit>\\(\\)V", Pattern.MULTILINE);
+
   String getJavaOption() {
     return "-XX:ErrorFile=" + file.toString().replace("%", "%%");
   }
 
-  /** Returns whether something other than the process's own code may have ended it. */
+  /** Returns whether something other than the call of a function may have ended it. */
   boolean allowsExternalCause() {
     try (InputStream input = Files.newInputStream(file)) {
       String text = new String(input.readNBytes(MAX_READ_BYTES), StandardCharsets.ISO_8859_1);
-      return !OWN_FAULT.matcher(text).find();
+      return !OWN_FAULT.matcher(text).find() || INITIALIZER_FRAME.matcher(text).find();
     } catch (NoSuchFileException e) {
       return !canCreateFile();
     } catch (IOException e) {

@@ -9,7 +9,7 @@ import java.util.List;
 /** A message from an executor to its router. */
 public sealed interface WorkerMessage {
   /** The version of this protocol in both directions. {@link Hello} carries it. */
-  int VERSION = 3;
+  int VERSION = 4;
 
   /** Returns the parts whose concatenation is the message. */
   ByteBuffer[] encode();
@@ -36,7 +36,8 @@ public sealed interface WorkerMessage {
               reader.readVarLong(),
               reader.readList(WireReader::readVarInt),
               reader.readRaw(reader.remaining()));
-      case TaskFailed.TAG -> new TaskFailed(reader.readVarLong(), reader.readString());
+      case TaskFailed.TAG ->
+          new TaskFailed(reader.readVarLong(), reader.readBoolean(), reader.readString());
       case TaskRunning.TAG -> new TaskRunning(reader.readVarLong(), reader.readBoolean());
       case LeaseChanged.TAG -> new LeaseChanged(reader.readBoolean());
       default -> throw new FormatException("unknown worker message tag " + tag);
@@ -133,17 +134,19 @@ public sealed interface WorkerMessage {
     }
   }
 
-  /** The last message of an executor that a task has crashed, hung or made exit. */
-  record TaskFailed(long taskId, String reason) implements WorkerMessage {
-    /** In a reason, and in the JVM's error, if another version of a UDF holds its JNI library. */
-    public static final String LIBRARY_CONFLICT = "already loaded in another classloader";
-
+  /**
+   * The last message of an executor that a task has crashed, hung or made exit.
+   *
+   * @param isStateFailure whether the cause is the state of the process: a static initializer,
+   *     linkage, or a heap that stays full between calls. It is no evidence against a record
+   */
+  record TaskFailed(long taskId, boolean isStateFailure, String reason) implements WorkerMessage {
     private static final int TAG = 6;
 
     @Override
     public ByteBuffer[] encode() {
-      return MessageParts.of(
-          new WireWriter().writeByte(TAG).writeVarLong(taskId).writeString(reason));
+      WireWriter writer = new WireWriter().writeByte(TAG).writeVarLong(taskId);
+      return MessageParts.of(writer.writeBoolean(isStateFailure).writeString(reason));
     }
   }
 

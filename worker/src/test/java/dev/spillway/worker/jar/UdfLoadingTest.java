@@ -2,6 +2,7 @@ package dev.spillway.worker.jar;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.spillway.engine.plan.FunctionDefinition;
@@ -9,7 +10,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -24,8 +24,6 @@ class UdfLoadingTest {
   private JarCache cache;
   private List<String> hashes;
   private Path cachedJar;
-  private boolean isInputReal = true;
-  private long nowNanos;
 
   @BeforeEach
   void importJar(@TempDir Path directory) throws IOException {
@@ -85,22 +83,18 @@ class UdfLoadingTest {
   }
 
   @Test
-  void onlyASuccessOnRealInputPostponesTheRetryOfAnInitializer() {
+  void onlyErrorsOfTheProcessEndTheTask() {
     var function = new FunctionDefinition("convert", "shop.Rates", "convert", hashes);
-    Error failure = new ExceptionInInitializerError(new IllegalStateException());
     ExecutorUdfLoader loader = createLoader();
-    loader.reportFailure(function, failure);
-    nowNanos += TimeUnit.SECONDS.toNanos(61);
-    loader.reportSuccess(function);
-    loader.reportFailure(function, failure);
 
-    nowNanos += TimeUnit.SECONDS.toNanos(61);
-    isInputReal = false;
-    loader.reportSuccess(function);
-    isInputReal = true;
-
-    assertThatThrownBy(() -> loader.reportFailure(function, failure))
-        .isExactlyInstanceOf(LinkageError.class);
+    for (Error error : List.of(new NoClassDefFoundError("Rates"), new OutOfMemoryError())) {
+      assertThatThrownBy(() -> loader.reportFailure(function, new IllegalStateException(error)))
+          .isSameAs(error);
+    }
+    for (Throwable failure :
+        List.of(new IOException("Input/output error"), new StackOverflowError())) {
+      assertThatNoException().isThrownBy(() -> loader.reportFailure(function, failure));
+    }
   }
 
   private ClassLoader loadFunction() {
@@ -116,7 +110,7 @@ class UdfLoadingTest {
             node -> {
               throw new IOException("unexpected node " + node);
             });
-    return new ExecutorUdfLoader(withoutNodes, () -> isInputReal, () -> true, () -> nowNanos);
+    return new ExecutorUdfLoader(withoutNodes, () -> true);
   }
 
   private void damageCachedJar() throws IOException {

@@ -20,12 +20,10 @@ import dev.spillway.sql.SqlPlanner;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BatchSizerTest {
 
@@ -130,35 +128,6 @@ class BatchSizerTest {
             .resultNow();
 
     assertThat(size.state().totalBytes()).isGreaterThan(2L * Long.BYTES * recordCount);
-  }
-
-  @Test
-  void libraryConflictEndsADryRunWithTheWorstCase() {
-    assertThat(findOversizeReasonAfterALibraryConflict()).isPresent();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "N362: a dry run does not measure the views with different jars separately",
-      withExceptions = AssertionError.class)
-  void batchIsMeasuredDespiteALibraryConflict() {
-    assertThat(findOversizeReasonAfterALibraryConflict()).isEmpty();
-  }
-
-  private Optional<?> findOversizeReasonAfterALibraryConflict() {
-    Catalog catalog = createPaddedCatalog();
-    TablePlan plan = catalog.getTablePlan(catalog.tables().getFirst());
-    StalledRunner runner = new StalledRunner();
-    var limits = DataflowConfig.DEFAULT.getAdmissionLimits();
-    var measurement =
-        new BatchSizer(limits, runner, _ -> List.of(plan))
-            .computeSize(
-                createLargeBatch(plan), new BatchSizer.Cluster(catalog, 1, 1, 0, Long.MAX_VALUE));
-
-    runner.listeners.getFirst().onLibraryConflict();
-
-    assertThat(runner.isCancelled).isTrue();
-    return limits.findOversizeReason(measurement.resultNow());
   }
 
   private Catalog createPaddedCatalog() {

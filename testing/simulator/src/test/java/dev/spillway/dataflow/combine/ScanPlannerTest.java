@@ -10,6 +10,7 @@ import dev.spillway.log.state.Slices;
 import dev.spillway.sql.SqlPlanner;
 import dev.spillway.transport.Clock;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -74,5 +75,29 @@ class ScanPlannerTest {
     planner.separate(slice.tableId());
 
     assertThat(planner.listScans(slice)).hasSize(expectedScanCount);
+  }
+
+  @Test
+  void viewsWithDifferentJarsNeverShareAScan() {
+    Catalog catalog = Catalog.EMPTY;
+    String table = "CREATE TABLE events (name STRING, arrival_time AS PROCTIME());";
+    for (String jar : List.of("a", "b")) {
+      String script =
+          (jar.equals("a") ? table + VIEW.formatted("cheap", "TRUE") : "")
+              + "CREATE FUNCTION parse_%s AS 'java.lang.Boolean.parseBoolean';".formatted(jar)
+              + VIEW.formatted("true_" + jar, "parse_%s(name)".formatted(jar))
+              + VIEW.formatted("upper_" + jar, "parse_%s(UPPER(name))".formatted(jar));
+      catalog =
+          new SqlPlanner(_ -> getClass().getClassLoader(), () -> List.of(jar.repeat(64)))
+              .apply(catalog, script);
+    }
+    TablePlan plan = catalog.getTablePlan(catalog.tables().getFirst());
+    Slice slice = Slices.createOpenSlice(plan, 0, 1000);
+    plan.views().forEach(view -> Slices.addPendingWindow(slice, view));
+
+    assertThat(new ScanPlanner(Clock.SYSTEM).listScans(slice))
+        .map(scan -> scan.plan().views().stream().map(ViewDefinition::name).toList())
+        .containsExactly(
+            List.of("true_a", "upper_a"), List.of("true_b", "upper_b"), List.of("cheap"));
   }
 }

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Two tables whose UDFs each need 2.5 cores. */
-class WorkerAssignmentsTest {
+class PoolAssignmentsTest {
   private final RouterFixture fixture =
       new RouterFixture(RouterConfig.forNodeCores(1).withMaxWorkers(64), 1);
 
@@ -25,7 +25,6 @@ class WorkerAssignmentsTest {
   void tablesWhoseModelsExceedOneHeapKeepTheirWorkers() {
     fixture.maxModelCount = 1;
     runLoad(20, 2, 3);
-    int failedTaskCount = fixture.failedTaskCount;
 
     List<Set<Integer>> samples = new ArrayList<>();
     for (int second = 0; second < 20; second++) {
@@ -33,7 +32,7 @@ class WorkerAssignmentsTest {
       fixture.getWorkers().forEach(worker -> samples.add(Set.copyOf(worker.modelTableIds)));
     }
 
-    assertThat(fixture.failedTaskCount).isPositive().isEqualTo(failedTaskCount);
+    assertThat(fixture.failedTaskCount).isZero();
     assertThat(fixture.router.getStatus().backlogRecordCount()).isLessThan(10_000);
     assertThat(fixture.getWorkers())
         .map(worker -> worker.modelTableIds)
@@ -58,13 +57,6 @@ class WorkerAssignmentsTest {
         .map(worker -> worker.modelTableIds)
         .contains(Set.of(3))
         .doesNotContain(Set.of(2));
-  }
-
-  @Test
-  void tablesWhoseModelsFitShareTheWorkers() {
-    runLoad(20, 2, 3);
-
-    assertThat(fixture.getWorkers()).map(worker -> worker.modelTableIds).contains(Set.of(2, 3));
   }
 
   private void runLoad(int seconds, int... tableIds) {

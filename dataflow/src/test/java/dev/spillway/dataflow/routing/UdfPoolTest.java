@@ -4,111 +4,79 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.TablePlan;
-import dev.spillway.worker.protocol.WorkerMessage.TaskFailed;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two views of one table call different versions of a UDF. */
-class UdfSeparationsTest {
+class UdfPoolTest {
   private static final int TABLE_ID = 2;
   private static final TablePlan OLD_PLAN = createPlan("a", "score");
   private static final TablePlan NEW_PLAN = createPlan("b", "score");
   private static final TablePlan OTHER_TABLE_PLAN = SlowPlanTest.createUdfPlan(3);
 
   @ParameterizedTest
-  @CsvSource({
-    "1, java.lang.OutOfMemoryError",
-    "4, java.lang.OutOfMemoryError",
-    "16, java.lang.OutOfMemoryError",
-    "1, " + TaskFailed.LIBRARY_CONFLICT,
-    "16, " + TaskFailed.LIBRARY_CONFLICT
-  })
-  void conflictingVersionsGetTheirOwnExecutors(int nodeCores, String reason) {
+  @ValueSource(ints = {1, 4, 16})
+  void versionsNeverShareAnExecutor(int nodeCores) {
     RouterFixture node = createNode(nodeCores);
-    node.conflictReason = reason;
+    int executorCount = node.getExecutors().size();
     node.maxVersionCount = 1;
+
     runLoad(node, 5, OLD_PLAN);
     runLoad(node, 10, OLD_PLAN, NEW_PLAN);
-    int failedTaskCount = node.failedTaskCount;
-
-    runLoad(node, 30, OLD_PLAN, NEW_PLAN);
-
-    assertThat(node.failedTaskCount).isPositive().isEqualTo(failedTaskCount);
-    assertThat(node.router.needsSeparateScans(TABLE_ID)).isTrue();
     runLoad(node, 30, NEW_PLAN);
-    assertThat(node.router.needsSeparateScans(TABLE_ID)).isFalse();
+
     node.assertExactCoverage();
-    assertThat(node.cluster.proposedPoisonMarks).isEmpty();
+    assertThat(node.failedTaskCount).isZero();
+    assertThat(node.getExecutors()).hasSize(executorCount + 1);
   }
 
+  /** They share a pool, so each costs the other an executor now and then. */
   @ParameterizedTest
-  @ValueSource(strings = {"a", "b"})
-  void methodsOfOneClassThatExceedOneHeapGetTheirOwnExecutors(String hexDigit) {
-    assertNoRecordIsMarked(1, OLD_PLAN, createPlan("a", "classify"), createPlan(hexDigit, "rank"));
+  @ValueSource(ints = {2, 10})
+  void modelsOfOneJarThatFitOneAtATimeCostNoRecord(int modelCount) {
+    RouterFixture node = createNode(1);
+    node.maxVersionCount = 1;
+    TablePlan[] plans =
+        IntStream.range(0, modelCount)
+            .mapToObj(index -> createPlan("a", "score" + index))
+            .toArray(TablePlan[]::new);
+
+    runLoad(node, 20, plans);
+
+    node.assertExactCoverage();
+    assertThat(node.failedTaskCount).isPositive();
+    assertThat(node.cluster.proposedPoisonMarks).isEmpty();
   }
 
   /** A large node has executors that no table has reserved. */
   @Test
-  void tablesThatExceedOneHeapShareNoResidentExecutor() {
-    assertNoRecordIsMarked(16, OLD_PLAN, OLD_PLAN, OLD_PLAN, OTHER_TABLE_PLAN, OTHER_TABLE_PLAN);
+  void tablesShareNoResidentExecutor() {
+    assertNoTaskFails(16, OLD_PLAN, OLD_PLAN, OLD_PLAN, OTHER_TABLE_PLAN, OTHER_TABLE_PLAN);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "N363: a node separates at most eight sets of functions",
-      withExceptions = AssertionError.class)
-  void tenModelsThatFitOneAtATimeCostNoRecord() {
+  void tenJarsWhoseModelsFitOneAtATimeCostNoExecutor() {
     TablePlan[] plans =
         IntStream.range(0, 10)
-            .mapToObj(index -> createPlan("a", "score" + index))
+            .mapToObj(index -> createPlan(Integer.toString(index), "score"))
             .toArray(TablePlan[]::new);
 
-    assertNoRecordIsMarked(1, plans);
+    assertNoTaskFails(1, plans);
   }
 
   @Test
-  void separatedVersionsKeepTheirWorkers() {
+  void eachVersionHasItsOwnWorkers() {
     RouterFixture node = new RouterFixture(RouterConfig.forNodeCores(1).withMaxWorkers(64), 1);
     node.otherNanosPerRecord = 50 * Nanos.MILLISECOND;
     node.maxVersionCount = 1;
-    runLoad(node, 10, OLD_PLAN, NEW_PLAN);
-    int failedTaskCount = node.failedTaskCount;
 
-    runLoad(node, 20, OLD_PLAN, NEW_PLAN);
+    runLoad(node, 30, OLD_PLAN, NEW_PLAN);
 
-    assertThat(node.failedTaskCount).isPositive().isEqualTo(failedTaskCount);
+    assertThat(node.failedTaskCount).isZero();
     assertThat(node.getWorkers()).anyMatch(worker -> worker.taskCount > 0);
-  }
-
-  @Test
-  void jobWhoseViewsNeedOneLibraryTwiceLearnsOfTheConflict() {
-    RouterFixture node = createNode(1);
-    node.maxVersionCount = 1;
-    node.conflictReason = TaskFailed.LIBRARY_CONFLICT;
-    runLoad(node, 2, OLD_PLAN, NEW_PLAN);
-    assertThat(node.libraryConflictCount).isZero();
-
-    runLoad(
-        node,
-        2,
-        OLD_PLAN.withViews(List.of(OLD_PLAN.views().getFirst(), NEW_PLAN.views().getFirst())));
-
-    assertThat(node.libraryConflictCount).isPositive();
-  }
-
-  @Test
-  void versionsThatFitShareAnExecutor() {
-    RouterFixture node = createNode(1);
-
-    runLoad(node, 5, OLD_PLAN, NEW_PLAN);
-
-    assertThat(node.router.needsSeparateScans(TABLE_ID)).isFalse();
-    assertThat(node.getExecutors()).hasSize(2);
   }
 
   @Test
@@ -122,15 +90,13 @@ class UdfSeparationsTest {
     assertThat(node.deadLetterOffsets.stream()).containsExactly(100);
   }
 
-  private static void assertNoRecordIsMarked(int nodeCores, TablePlan... plans) {
+  private static void assertNoTaskFails(int nodeCores, TablePlan... plans) {
     RouterFixture node = createNode(nodeCores);
     node.maxVersionCount = 1;
-    runLoad(node, 10, plans);
-    int failedTaskCount = node.failedTaskCount;
 
-    runLoad(node, 10, plans);
+    runLoad(node, 20, plans);
 
-    assertThat(node.failedTaskCount).isPositive().isEqualTo(failedTaskCount);
+    assertThat(node.failedTaskCount).isZero();
     assertThat(node.cluster.proposedPoisonMarks).isEmpty();
     node.assertExactCoverage();
   }
