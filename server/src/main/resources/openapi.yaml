@@ -362,6 +362,46 @@ paths:
           application/json:
             schema: {$ref: "#/components/schemas/RetentionLimits"}
       responses: *retentionResponses
+  /v1/backups:
+    post:
+      operationId: startBackup
+      summary: Take a snapshot for `spillway backup`, and keep its chunks readable
+      x-right: admin
+      responses:
+        "200":
+          description: The backup's id as a big-endian 64-bit integer, followed by the snapshot.
+          content:
+            application/octet-stream: {}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/backups/{id}/chunks:
+    post:
+      operationId: readBackupChunks
+      summary: Read chunks of a backup, which ends after 60 s without such a request
+      x-right: admin
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: integer}}
+      requestBody:
+        required: true
+        description: One chunk id on each line. At most 64 chunks, and 2 MiB unless there is only one.
+        content:
+          text/plain:
+            schema: {type: string}
+      responses:
+        "200":
+          description: The contents of the chunks, in the order of the request.
+          content:
+            application/octet-stream: {}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/backups/{id}:
+    delete:
+      operationId: endBackup
+      summary: Let the cluster delete the chunks that only this backup needed
+      x-right: admin
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: integer}}
+      responses:
+        "200": {description: The backup has ended.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/consumer-groups:
     get:
       operationId: getConsumerGroups
@@ -526,12 +566,20 @@ components:
         rows: {type: array, items: {type: object}}
     WindowPage:
       type: object
-      required: [view, retained_from, published_to, next_from, windows]
+      required: [view, retained_from, published_to, next_from, lost_history, windows]
       properties:
         view: {type: string}
         retained_from: {$ref: "#/components/schemas/Time"}
         published_to: {$ref: "#/components/schemas/Time"}
         next_from: {type: [string, "null"], description: The `from` of the next page; null on the last.}
+        lost_history:
+          type: array
+          description: The times between `from` and `to` whose windows a restore or a forced recovery has lost.
+          items:
+            type: object
+            properties:
+              from: {$ref: "#/components/schemas/Time"}
+              to: {$ref: "#/components/schemas/Time"}
         windows: {type: array, items: {$ref: "#/components/schemas/Window"}}
     Rows:
       type: object

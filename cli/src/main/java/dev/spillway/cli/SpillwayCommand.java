@@ -1,6 +1,7 @@
 package dev.spillway.cli;
 
 import dev.spillway.cli.client.AutoscaleCommand;
+import dev.spillway.cli.client.BackupCommand;
 import dev.spillway.cli.client.DrainCommand;
 import dev.spillway.cli.client.ExplainCommand;
 import dev.spillway.cli.client.HttpLoadCommand;
@@ -9,6 +10,7 @@ import dev.spillway.cli.client.SqlCommand;
 import dev.spillway.cli.client.StatusCommand;
 import dev.spillway.cli.client.TailCommand;
 import dev.spillway.cli.cluster.ClusterCommand;
+import dev.spillway.cli.cluster.RestoreCommand;
 import dev.spillway.cli.load.DemoCommand;
 import dev.spillway.cli.load.LoadCommand;
 import dev.spillway.cli.node.LauncherCommand;
@@ -41,6 +43,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       StandaloneWorkerCommand.class,
       AutoscaleCommand.class,
       DrainCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       LoadCommand.class,
       SqlCommand.class,
       ExplainCommand.class,

@@ -1,5 +1,6 @@
 package dev.spillway.log;
 
+import dev.spillway.log.backup.SnapshotExchange;
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.consensus.ClusterNetwork;
@@ -12,6 +13,7 @@ import dev.spillway.log.replication.ChunkFetcher;
 import dev.spillway.log.replication.ChunkProtocol;
 import dev.spillway.log.replication.ChunkRepair;
 import dev.spillway.log.replication.ChunkReplicator;
+import dev.spillway.log.replication.CopyConfirmations;
 import dev.spillway.log.replication.ResponseMonitor;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.ChunkDescriptor;
@@ -76,11 +78,13 @@ public final class ReplicatedLog {
   private final ChunkProtocol chunkProtocol;
   private final ChunkReplicator replicator;
   private final ChunkFetcher fetcher;
+  private final CopyConfirmations confirmations;
   private final ChunkRepair repair;
   private final LeaderLink link;
   private final InputAppender appender;
   private final ResultCommitter results;
   private final FeedFollower follower;
+  private final SnapshotExchange snapshots;
   private final AtomicLong nextProducerId;
   private volatile boolean isHandingOverInput;
   private long handoverStartMillis;
@@ -97,18 +101,21 @@ public final class ReplicatedLog {
     nextProducerId = new AtomicLong(host.random().nextLong(MIN_PRODUCER_ID, MAX_FIRST_PRODUCER_ID));
     stages = new StageMetrics(environment.registry());
     consensus = new Consensus(config, environment, network);
+    snapshots = new SnapshotExchange(environment, consensus);
     store = new ChunkStore(config, environment);
     ResponseMonitor monitor = new ResponseMonitor(environment.clock());
     chunkProtocol =
         new ChunkProtocol(nodeId, environment.network(), store, monitor, new ChunkReplies());
     replicator = new ChunkReplicator(config, environment, chunkProtocol, monitor, this::getState);
     fetcher = new ChunkFetcher(nodeId, environment, chunkProtocol, monitor, this::getState);
+    confirmations = new CopyConfirmations(chunkProtocol);
     repair =
         new ChunkRepair(
             nodeId,
             environment,
             store,
             fetcher,
+            confirmations,
             this::getState,
             command -> {
               var _ = submit(command);
@@ -138,6 +145,7 @@ public final class ReplicatedLog {
     Scheduler mainLoop = environment.mainLoop();
     environment.network().listen(PeerChannel.CHUNKS, mainLoop, chunkProtocol);
     environment.network().listen(PeerChannel.SEQUENCER, mainLoop, (_, bytes) -> applyFeed(bytes));
+    environment.network().listen(PeerChannel.BACKUP, mainLoop, snapshots);
     mainLoop.repeat(config.timing().getTickMillis(), this::tick);
     mainLoop.repeat(REPAIR_INTERVAL_MILLIS, this::stepRepair);
     mainLoop.repeat(RelayNetwork.BEACON_INTERVAL_MILLIS, this::exchangeBeacons);
@@ -388,6 +396,19 @@ public final class ReplicatedLog {
     return fetcher.fetch(chunkId).thenApply(DiskRecord::getContent);
   }
 
+  /**
+   * Returns an encoded state that is at least as recent as {@link #getState}. The leader encodes it
+   * in the background. Fails with {@link UnavailableException} if it sends none.
+   */
+  public CompletableFuture<ByteBuffer> fetchSnapshot() {
+    return snapshots
+        .fetchSnapshot(link.getLeaderId(), getState().getEntryCount())
+        .thenApply(
+            snapshot ->
+                snapshot.orElseThrow(
+                    () -> new UnavailableException("the sequencer has sent no snapshot")));
+  }
+
   private Optional<DiskRecord> findCachedResult(long chunkId) {
     return getState()
         .getChunks()
@@ -517,6 +538,11 @@ public final class ReplicatedLog {
         chunk.ifPresent(store::cacheResult);
       }
       fetcher.onFetched(nodeId, chunkId, chunk);
+    }
+
+    @Override
+    public void onConfirmed(int nodeId, List<Long> chunkIds) {
+      confirmations.onConfirmed(nodeId, chunkIds);
     }
   }
 }

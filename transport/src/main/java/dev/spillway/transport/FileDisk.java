@@ -46,6 +46,11 @@ public final class FileDisk implements Disk {
     return new ChannelFile(channel);
   }
 
+  /** Returns a file that takes over {@code channel}. */
+  public static DiskFile wrapChannel(FileChannel channel) {
+    return new ChannelFile(channel);
+  }
+
   @Override
   public void delete(String name) throws IOException {
     Files.deleteIfExists(directory.resolve(name));
@@ -56,7 +61,8 @@ public final class FileDisk implements Disk {
     return directory.toFile().getUsableSpace();
   }
 
-  private static void syncDirectory(Path path) throws IOException {
+  /** Makes the creation, renaming and deletion of the files in {@code path} durable. */
+  public static void syncDirectory(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
       channel.force(true);
     }

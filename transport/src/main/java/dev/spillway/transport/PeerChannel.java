@@ -9,5 +9,7 @@ public enum PeerChannel {
   /** Chunk replication and reads. */
   CHUNKS,
   /** Contributions to key group owners. */
-  EXCHANGE
+  EXCHANGE,
+  /** Snapshots of the sequencer's state for backups. */
+  BACKUP
 }

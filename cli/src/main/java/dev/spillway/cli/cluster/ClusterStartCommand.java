@@ -32,7 +32,7 @@ import picocli.CommandLine.Option;
     sortOptions = false,
     abbreviateSynopsis = true)
 public final class ClusterStartCommand implements Callable<Integer> {
-  private static final int MAX_NODE_COUNT = 64;
+  static final int MAX_NODE_COUNT = 64;
 
   @Option(
       names = "--nodes",

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -158,6 +159,21 @@ public final class Consensus implements PeerListener {
   /** Returns whether the running replica is a voter in its own log. Any thread may call. */
   public boolean hasVote() {
     return hasVote;
+  }
+
+  /**
+   * Gives {@code callback} a snapshot of the state, on the consensus loop. It is never called
+   * unless this node's replica has applied {@code minEntryCount} entries. Any thread may call.
+   */
+  public void encodeState(long minEntryCount, Consumer<ByteBuffer> callback) {
+    environment
+        .consensusLoop()
+        .execute(
+            () -> {
+              if (replica != null && replica.getState().getEntryCount() >= minEntryCount) {
+                replica.getStateMachine().encodeState(encoded -> callback.accept(encoded.bytes()));
+              }
+            });
   }
 
   /** Returns why this node cannot run Raft. May be called from any thread. */

@@ -12,6 +12,8 @@ import dev.spillway.transport.PeerChannel;
 import dev.spillway.transport.PeerListener;
 import dev.spillway.transport.PeerNetwork;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -25,13 +27,21 @@ public final class ChunkProtocol implements PeerListener {
 
     /** {@code chunk} is empty if the node has no intact copy. */
     void onFetched(int nodeId, long chunkId, Optional<DiskRecord> chunk);
+
+    /** The node has a synced copy of each of these chunks. */
+    void onConfirmed(int nodeId, List<Long> chunkIds);
   }
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int STORE = 1;
   private static final int STORED = 2;
   private static final int FETCH = 3;
   private static final int FETCHED = 4;
+  private static final int CONFIRM = 5;
+  private static final int CONFIRMED = 6;
+
+  /** Stands in the header of a message that names its chunks in a list. */
+  private static final long NO_CHUNK_ID = 0;
 
   private final int localId;
   private final PeerNetwork network;
@@ -77,6 +87,27 @@ public final class ChunkProtocol implements PeerListener {
     }
   }
 
+  /** Asks which of {@code chunks} the node has synced. */
+  void requestConfirmation(int nodeId, List<ChunkDescriptor> chunks) {
+    WireWriter writer = begin(CONFIRM, NO_CHUNK_ID);
+    writer.writeList(
+        chunks, (chunk, target) -> target.writeVarLong(chunk.chunkId()).writeInt(chunk.checksum()));
+    network.send(nodeId, PeerChannel.CHUNKS, writer.toBuffer());
+  }
+
+  private void confirmCopies(int senderId, WireReader request) {
+    List<Long> storedIds = new ArrayList<>();
+    for (int count = request.readCount(); count > 0; count--) {
+      long chunkId = request.readVarLong();
+      if (store.contains(chunkId, request.readInt())) {
+        storedIds.add(chunkId);
+      }
+    }
+    WireWriter writer = begin(CONFIRMED, NO_CHUNK_ID);
+    writer.writeList(storedIds, (chunkId, target) -> target.writeVarLong(chunkId));
+    network.send(senderId, PeerChannel.CHUNKS, writer.toBuffer());
+  }
+
   @Override
   public void onMessage(int senderId, ByteBuffer message) {
     WireReader reader = new WireReader(message);
@@ -92,6 +123,8 @@ public final class ChunkProtocol implements PeerListener {
         monitor.recordAnswer(senderId, chunkId);
         replies.onFetched(senderId, chunkId, readChunk(reader));
       }
+      case CONFIRM -> confirmCopies(senderId, reader);
+      case CONFIRMED -> replies.onConfirmed(senderId, reader.readList(WireReader::readVarLong));
       default -> throw new FormatException("unknown chunk message " + type);
     }
   }

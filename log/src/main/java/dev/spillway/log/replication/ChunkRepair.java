@@ -45,6 +45,7 @@ public final class ChunkRepair {
   private final LogEnvironment environment;
   private final ChunkStore store;
   private final ChunkFetcher fetcher;
+  private final CopyConfirmations confirmations;
   private final Supplier<SequencerState> state;
   private final Consumer<Command> submitter;
   private final TransferQueue copies = new TransferQueue(MAX_ACTIVE_BYTES, this::startCopy);
@@ -72,17 +73,22 @@ public final class ChunkRepair {
       LogEnvironment environment,
       ChunkStore store,
       ChunkFetcher fetcher,
+      CopyConfirmations confirmations,
       Supplier<SequencerState> state,
       Consumer<Command> submitter) {
     this.localId = localId;
     this.environment = environment;
     this.store = store;
     this.fetcher = fetcher;
+    this.confirmations = confirmations;
     this.state = state;
     this.submitter = submitter;
   }
 
-  /** Returns whether this node holds every chunk that needed a copy here when it started. */
+  /**
+   * Returns whether each chunk that needed a copy here when the node started is stored here, or
+   * confirmed by enough other nodes.
+   */
   public boolean isRestored() {
     return hasScanned && unrestored.isEmpty();
   }
@@ -140,15 +146,18 @@ public final class ChunkRepair {
     Set<Long> nowMissing = new HashSet<>();
     Set<Long> awaitedIds = new HashSet<>();
     List<ChunkDescriptor> requiredChunks = new ArrayList<>();
+    List<ChunkDescriptor> unlistedChunks = new ArrayList<>();
     current.getChunks().stream()
         .forEach(
             chunk -> {
               boolean isListed = chunk.replicas().contains(localId);
               boolean isUnavailable = isUnavailable(chunk);
-              if (!isListed
-                  && !isUnavailable
-                  && isUnderReplicated(chunk, membership, writableMembers)) {
-                awaitedIds.add(chunk.chunkId());
+              if (!isListed && !isUnavailable) {
+                if (isUnderReplicated(chunk, membership, writableMembers)) {
+                  awaitedIds.add(chunk.chunkId());
+                } else if (mayHaveLostCopy(chunk, membership)) {
+                  unlistedChunks.add(chunk);
+                }
               }
               if (isListed && !isStored(chunk)) {
                 nowMissing.add(chunk.chunkId());
@@ -161,6 +170,8 @@ public final class ChunkRepair {
               }
             });
     awaitedIds.addAll(nowMissing);
+    awaitedIds.addAll(
+        confirmations.findUnconfirmed(unlistedChunks, membership.getDurableCopyCount()));
     if (hasScanned) {
       unrestored.retainAll(awaitedIds);
     } else {
@@ -203,6 +214,13 @@ public final class ChunkRepair {
     return replicas.size() < membership.getDurableCopyCount()
         || (replicas.size() < getReplicaCount(membership)
             && writableMembers.stream().anyMatch(member -> !replicas.contains(member.nodeId())));
+  }
+
+  /** A short list may be what this node's previous process left when it gave up a replica. */
+  private boolean mayHaveLostCopy(ChunkDescriptor chunk, Membership membership) {
+    return hasScanned
+        ? unrestored.contains(chunk.chunkId())
+        : chunk.replicas().size() < getReplicaCount(membership);
   }
 
   private static int getReplicaCount(Membership membership) {

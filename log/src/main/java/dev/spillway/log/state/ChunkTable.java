@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The committed chunks that are still needed, oldest first. */
@@ -17,11 +18,27 @@ public final class ChunkTable {
   /** An unavailable chunk counts as lost only after this long, since a read error may pass. */
   private static final long LOSS_TIMEOUT_MILLIS = 30_000;
 
-  /** An input chunk has one reference for each table that it holds batches of. */
+  /**
+   * An input chunk has one reference for each table that it holds batches of. A chunk that only the
+   * {@link BackupHolds} keep has none.
+   */
   private record Entry(ChunkDescriptor descriptor, int referenceCount) {}
 
   private final Map<Long, Entry> entries = new LinkedHashMap<>();
   private final Map<Long, Long> unavailableMillisByChunkId = new LinkedHashMap<>();
+  private final BackupHolds holds = new BackupHolds();
+
+  public BackupHolds getHolds() {
+    return holds;
+  }
+
+  /** Returns the chunks that the state needs: all but those that are kept only for a backup. */
+  public List<ChunkDescriptor> listReferenced() {
+    return entries.values().stream()
+        .filter(entry -> entry.referenceCount() > 0)
+        .map(Entry::descriptor)
+        .toList();
+  }
 
   public Optional<ChunkDescriptor> find(long chunkId) {
     return Optional.ofNullable(entries.get(chunkId)).map(Entry::descriptor);
@@ -93,19 +110,34 @@ public final class ChunkTable {
   }
 
   void add(ChunkDescriptor descriptor, int referenceCount) {
+    holds.recordAddition(descriptor.chunkId());
+    put(descriptor, referenceCount);
+  }
+
+  private void put(ChunkDescriptor descriptor, int referenceCount) {
     entries.put(descriptor.chunkId(), new Entry(descriptor, referenceCount));
   }
 
   void release(long chunkId) {
-    entries.computeIfPresent(
-        chunkId,
-        (_, entry) ->
-            entry.referenceCount() == 1
-                ? null
-                : new Entry(entry.descriptor(), entry.referenceCount() - 1));
-    if (!contains(chunkId)) {
-      unavailableMillisByChunkId.remove(chunkId);
+    Entry entry = entries.get(chunkId);
+    if (entry == null || entry.referenceCount() == 0) {
+      return;
     }
+    if (entry.referenceCount() > 1 || holds.recordRelease(chunkId)) {
+      put(entry.descriptor(), entry.referenceCount() - 1);
+    } else {
+      delete(chunkId);
+    }
+  }
+
+  /** Deletes the chunks that were kept only for backups whose lease has ended. */
+  void expireHolds(long nowMillis) {
+    holds.removeExpiredHolds(nowMillis).forEach(this::delete);
+  }
+
+  private void delete(long chunkId) {
+    entries.remove(chunkId);
+    unavailableMillisByChunkId.remove(chunkId);
   }
 
   /** Adds a replica. Inactive ones are dropped as far as the active ones replace them. */
@@ -131,6 +163,21 @@ public final class ChunkTable {
     return true;
   }
 
+  /** Ends all holds, and spreads the remaining chunks evenly over {@code nodeIds}. */
+  void assignReplicas(List<Integer> nodeIds) {
+    expireHolds(Long.MAX_VALUE);
+    unavailableMillisByChunkId.clear();
+    int index = 0;
+    for (Entry entry : List.copyOf(entries.values())) {
+      setReplicas(
+          entry,
+          IntStream.range(index, index + Math.min(REPLICA_COUNT, nodeIds.size()))
+              .mapToObj(position -> nodeIds.get(position % nodeIds.size()))
+              .toList());
+      index++;
+    }
+  }
+
   void removeReplica(long chunkId, int nodeId) {
     Entry entry = entries.get(chunkId);
     if (entry != null && entry.descriptor().replicas().size() > 1) {
@@ -141,7 +188,7 @@ public final class ChunkTable {
 
   private void setReplicas(Entry entry, List<Integer> replicas) {
     ChunkDescriptor old = entry.descriptor();
-    add(
+    put(
         new ChunkDescriptor(
             old.chunkId(), old.length(), old.checksum(), replicas, old.lastIncarnation()),
         entry.referenceCount());
@@ -149,10 +196,13 @@ public final class ChunkTable {
 
   void restore(WireReader reader) {
     for (int count = reader.readCount(); count > 0; count--) {
-      add(ChunkDescriptor.readFrom(reader), reader.readVarInt());
+      put(ChunkDescriptor.readFrom(reader), reader.readVarInt());
     }
     for (int count = reader.getVersion() > 4 ? reader.readCount() : 0; count > 0; count--) {
       unavailableMillisByChunkId.put(reader.readVarLong(), reader.readVarLong());
+    }
+    if (reader.getVersion() > 8) {
+      holds.restore(reader);
     }
   }
 
@@ -165,5 +215,6 @@ public final class ChunkTable {
     writer.writeList(
         unavailableMillisByChunkId.entrySet(),
         (mark, target) -> target.writeVarLong(mark.getKey()).writeVarLong(mark.getValue()));
+    holds.writeTo(writer);
   }
 }

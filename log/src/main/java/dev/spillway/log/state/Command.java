@@ -137,6 +137,15 @@ public sealed interface Command {
   /** Records the maximum heap of a node, which bounds the state of producers. */
   record SetHeapSize(int nodeId, long byteCount) implements Command {}
 
+  /** Starts one of the {@link BackupHolds}. Rejected if there are too many. */
+  record StartBackup(long backupId) implements Command {}
+
+  /** Seals a backup's hold and extends its lease. Rejected if the hold has ended. */
+  record RenewBackup(long backupId) implements Command {}
+
+  /** Releases a backup's hold, if it still exists. */
+  record EndBackup(long backupId) implements Command {}
+
   /** Changes nothing. Once it is applied, so is everything that committed before it was sent. */
   record Barrier() implements Command {}
 

@@ -97,6 +97,9 @@ final class CommandCodec {
                 (run, target) -> target.writeVarLong(run.firstOffset()).writeVarInt(run.count()));
       }
       case Command.FinishDeadLetterImport() -> writer.writeByte(84);
+      case Command.StartBackup(long backupId) -> writer.writeByte(110).writeLong(backupId);
+      case Command.RenewBackup(long backupId) -> writer.writeByte(111).writeLong(backupId);
+      case Command.EndBackup(long backupId) -> writer.writeByte(112).writeLong(backupId);
       case Command.Barrier() -> writer.writeByte(13);
       case Command.ArchiveResults archive -> {
         writer.writeByte(20).writeVarInt(archive.streamId()).writeVarInt(archive.historyId());
@@ -202,6 +205,9 @@ final class CommandCodec {
       case 60 ->
           new Command.PutValuesInEpoch(reader.readVarInt(), KeyValueStore.readEntries(reader));
       case 62 -> new Command.SetHeapSize(reader.readVarInt(), reader.readVarLong());
+      case 110 -> new Command.StartBackup(reader.readLong());
+      case 111 -> new Command.RenewBackup(reader.readLong());
+      case 112 -> new Command.EndBackup(reader.readLong());
       case 13 -> new Command.Barrier();
       case 20 ->
           new Command.ArchiveResults(

@@ -2,7 +2,9 @@ package dev.spillway.log.state;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.transport.Address;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
@@ -89,6 +91,20 @@ public final class NodeTable {
       membership =
           membership.withMember(Member.forSeed(seed.nodeId(), seed.addresses(), nowMillis));
     }
+  }
+
+  /** Forgets all nodes and their incarnations, and makes {@code seeds} the members. */
+  void replaceMembers(Map<Integer, Address> seeds, long nowMillis) {
+    membership = new Membership(membership.getEpoch(), List.of());
+    liveIncarnations.clear();
+    drainedNodeIds.clear();
+    seeds.forEach(
+        (nodeId, address) ->
+            membership =
+                membership.withMember(
+                    Member.forSeed(
+                        nodeId, new NodeAddresses(address, address, address), nowMillis)));
+    updatePlanEpoch();
   }
 
   boolean register(Command.Register command, long nowMillis) {

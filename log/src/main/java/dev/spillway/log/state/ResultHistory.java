@@ -98,6 +98,14 @@ public final class ResultHistory {
     return findFirst(ResultArchive::startMillis, PublishedWindows::startMillis);
   }
 
+  /** Returns the end of a view's latest retained window. */
+  public Optional<Long> findEndMillis() {
+    if (!getEntries().isEmpty()) {
+      return Optional.of(getEntries().getLast().getEndMillis());
+    }
+    return getArchives().reversed().stream().findFirst().map(ResultArchive::endMillis);
+  }
+
   Optional<Long> findStartOffset(int partition) {
     return findFirst(
         archive -> archive.baseOffsets().get(partition),

@@ -4,6 +4,7 @@ import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.OutputId;
+import dev.spillway.log.state.LostHistory.WindowRun;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -33,6 +35,7 @@ public final class ResultIndex {
   private final RetentionBudget budget = new RetentionBudget();
   private final Version3Retention version3Retention = new Version3Retention();
   private long deadLetterRecordCount;
+  private LostHistory lostHistory = LostHistory.NONE;
 
   ResultIndex(ChunkTable chunks) {
     this.chunks = chunks;
@@ -43,6 +46,10 @@ public final class ResultIndex {
   /** Returns the records that published dead letters stand for. One row can stand for a batch. */
   public long getDeadLetterCount() {
     return deadLetterRecordCount;
+  }
+
+  public LostHistory getLostHistory() {
+    return lostHistory;
   }
 
   public Collection<ResultStream> getStreams() {
@@ -58,6 +65,40 @@ public final class ResultIndex {
     streams.put(viewId, new ResultStream(chunks, viewId, partitionCount));
   }
 
+  /**
+   * Makes all streams continue above the offsets that a history lost in {@code interval} can have
+   * used. {@code eventCount} bounds the offsets that tables have issued since the previous gap.
+   */
+  void openGap(LostHistory.Interval interval, long eventCount, IntToLongFunction nextWindowStart) {
+    long maxEndOffset = lostHistory.minOffset() + eventCount;
+    for (ResultStream stream : streams.values()) {
+      for (int partition = 0; partition < stream.getPartitionCount(); partition++) {
+        maxEndOffset = Math.max(maxEndOffset, stream.getEndOffset(partition));
+      }
+    }
+    lostHistory = lostHistory.withInterval(interval, maxEndOffset);
+    streams.forEach(
+        (id, stream) -> stream.addGap(lostHistory, id > 0 ? nextWindowStart.applyAsLong(id) : 0));
+  }
+
+  /** A lost history may have had a view with the same name, whose readers must get an error. */
+  void skipLostOffsets(int newViewId) {
+    if (!lostHistory.intervals().isEmpty()) {
+      getStream(newViewId).addGap(lostHistory, 0);
+    }
+  }
+
+  /** See {@link RetentionBudget#replaceDisks}. */
+  void resetBudget(int nodeCount) {
+    long deadLetterBytes = sumBytes(getStream(DEAD_LETTERS));
+    long totalBytes = streams.values().stream().mapToLong(ResultIndex::sumBytes).sum();
+    budget.replaceDisks(nodeCount, totalBytes - deadLetterBytes, deadLetterBytes);
+  }
+
+  private static long sumBytes(ResultStream stream) {
+    return stream.getHistories().values().stream().mapToLong(ResultHistory::getByteCount).sum();
+  }
+
   /** The view's receipts stay until they expire. */
   void dropStream(int viewId) {
     getStream(viewId).deleteWhile(_ -> true);
@@ -68,6 +109,21 @@ public final class ResultIndex {
   void publish(
       OutputState output,
       long windowCount,
+      Collection<List<Command.CommitResult>> results,
+      long nowMillis,
+      StateListener listener) {
+    WindowRun windows = new WindowRun(output.getNextWindowStart(), windowCount);
+    for (WindowRun run :
+        results.isEmpty()
+            ? lostHistory.removeLostWindows(windows, output.getWindowMillis())
+            : List.of(windows)) {
+      publishRun(output, run, results, nowMillis, listener);
+    }
+  }
+
+  private void publishRun(
+      OutputState output,
+      WindowRun run,
       Collection<List<Command.CommitResult>> results,
       long nowMillis,
       StateListener listener) {
@@ -95,13 +151,13 @@ public final class ResultIndex {
         new PublishedWindows(
             output.getId().encode(),
             output.getName(),
-            output.getNextWindowStart(),
+            run.startMillis(),
             output.getWindowMillis(),
-            windowCount,
+            run.windowCount(),
             acknowledgedCount,
             deadLetterCount,
             parts,
-            getStream(WINDOW_RECEIPTS).assignOffsets(0, isView ? windowCount : 0),
+            getStream(WINDOW_RECEIPTS).assignOffsets(0, isView ? run.windowCount() : 0),
             nowMillis);
     add(entry);
     deadLetterRecordCount += isView ? 0 : deadLetterCount;
@@ -224,7 +280,8 @@ public final class ResultIndex {
           nowMillis,
           history -> {
             long publishedMillis = history.findFirstPublishedMillis().orElseThrow();
-            return expiryMillis - publishedMillis > settings.retentionMillis()
+            return lostHistory.computeAgeMillis(publishedMillis, expiryMillis)
+                    > settings.retentionMillis()
                 || (history.getByteCount() > maxBytes
                     && nowMillis - publishedMillis > MIN_RETENTION_MILLIS);
           });
@@ -265,6 +322,7 @@ public final class ResultIndex {
       budget.restore(reader);
       version3Retention.restore(reader);
       deadLetterRecordCount = reader.readVarLong();
+      lostHistory = reader.getVersion() > 8 ? LostHistory.readFrom(reader) : LostHistory.NONE;
       return;
     }
     deadLetterRecordCount = getStream(DEAD_LETTERS).getEndOffset(0);
@@ -279,6 +337,6 @@ public final class ResultIndex {
   void writeTo(WireWriter writer) {
     budget.writeTo(writer.writeList(streams.values(), ResultStream::writeTo));
     version3Retention.writeTo(writer);
-    writer.writeVarLong(deadLetterRecordCount);
+    lostHistory.writeTo(writer.writeVarLong(deadLetterRecordCount));
   }
 }

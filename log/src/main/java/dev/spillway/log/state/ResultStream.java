@@ -3,12 +3,14 @@ package dev.spillway.log.state;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.log.state.DeletedRows.Deletion;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
@@ -22,6 +24,7 @@ public final class ResultStream {
   private final long[] endOffsets;
   private final NavigableMap<Integer, ResultHistory> histories = new TreeMap<>();
   private final DeletedRows deletedRows = new DeletedRows();
+  private final List<OffsetGap> gaps = new ArrayList<>();
 
   /** The offset past the latest deleted row of partition 0. */
   private long deletedEndOffset;
@@ -40,13 +43,53 @@ public final class ResultStream {
     return endOffsets.length;
   }
 
-  /** Returns the first retained offset of {@code partition}, or the end offset if there is none. */
+  /**
+   * Returns the first retained offset of {@code partition}, or the end offset if there is none. If
+   * a gap ends there, it returns the start of that gap, since a reader there has missed no row.
+   */
   public long getStartOffset(int partition) {
     long startOffset = endOffsets[partition];
     for (ResultHistory history : histories.values()) {
       startOffset = Math.min(startOffset, history.findStartOffset(partition).orElse(startOffset));
     }
+    for (OffsetGap gap : gaps.reversed()) {
+      startOffset =
+          gap.endOffset() == startOffset ? gap.startOffsets().get(partition) : startOffset;
+    }
     return startOffset;
+  }
+
+  /** Returns the gaps, by ascending offset. */
+  public List<OffsetGap> getGaps() {
+    return List.copyOf(gaps);
+  }
+
+  /** Returns the first gap that ends after {@code offset}. */
+  public Optional<OffsetGap> findNextGap(long offset) {
+    return gaps.stream().filter(gap -> gap.endOffset() > offset).findFirst();
+  }
+
+  /** Returns the number of offsets in a range that lie in no gap. */
+  public long countOffsets(int partition, long startOffset, long endOffset) {
+    long count = Math.max(0, endOffset - startOffset);
+    for (OffsetGap gap : gaps) {
+      long gapStart = Math.max(startOffset, gap.startOffsets().get(partition));
+      count -= Math.max(0, Math.min(endOffset, gap.endOffset()) - gapStart);
+    }
+    return count;
+  }
+
+  /**
+   * Skips to the offset after the latest interval of {@code lost}. The successor of a view that was
+   * dropped since then is past that offset already, so its gap is empty.
+   */
+  void addGap(LostHistory lost, long nextWindowStartMillis) {
+    List<Long> startOffsets =
+        Arrays.stream(endOffsets).mapToObj(end -> Math.min(end, lost.minOffset())).toList();
+    gaps.add(
+        new OffsetGap(
+            lost.intervals().getLast(), startOffsets, lost.minOffset(), nextWindowStartMillis));
+    Arrays.setAll(endOffsets, partition -> Math.max(endOffsets[partition], lost.minOffset()));
   }
 
   /**
@@ -179,6 +222,9 @@ public final class ResultStream {
     if (reader.getVersion() > 4 && stream.streamId < 0) {
       stream.deletedRows.restore(reader);
     }
+    if (reader.getVersion() > 8) {
+      stream.gaps.addAll(reader.readList(OffsetGap::readFrom));
+    }
     return stream;
   }
 
@@ -190,5 +236,6 @@ public final class ResultStream {
     if (streamId < 0) {
       deletedRows.writeTo(writer);
     }
+    writer.writeList(gaps, OffsetGap::writeTo);
   }
 }

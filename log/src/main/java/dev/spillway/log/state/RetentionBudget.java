@@ -34,6 +34,19 @@ final class RetentionBudget {
   }
 
   /**
+   * Forgets the disks of a cluster that is restored on {@code nodeCount} other nodes. The limit
+   * does not fall below what the restored results need.
+   */
+  void replaceDisks(int nodeCount, long viewBytes, long deadLetterBytes) {
+    diskBytesByNodeId.clear();
+    lastNodeCount = nodeCount;
+    long requiredBytes =
+        DEAD_LETTER_DIVISOR
+            * Math.max(deadLetterBytes, Math.ceilDiv(viewBytes, DEAD_LETTER_DIVISOR - 1));
+    floorBytes = Math.min(floorBytes, requiredBytes);
+  }
+
+  /**
    * Keeps a joining node or a replaced disk from lowering the limit: a smaller disk fills and is
    * then avoided. A drain lowers it only to what the largest remaining disks allow.
    */

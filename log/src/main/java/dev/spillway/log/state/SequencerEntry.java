@@ -8,7 +8,7 @@ import java.util.List;
 /** One Raft log entry: the leader's time and the proposals that arrived since its last entry. */
 public record SequencerEntry(int version, long timeMillis, List<Proposal> proposals) {
   static final int MIN_VERSION = 3;
-  static final int VERSION = 8;
+  static final int VERSION = 9;
 
   public SequencerEntry(long timeMillis, List<Proposal> proposals) {
     this(VERSION, timeMillis, proposals);

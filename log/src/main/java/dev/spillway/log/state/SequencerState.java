@@ -4,8 +4,10 @@ import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.FunctionDefinition;
+import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.state.AppendResult.Status;
+import dev.spillway.transport.Address;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,7 +25,7 @@ import java.util.stream.Stream;
  */
 public final class SequencerState {
   private static final int MIN_SNAPSHOT_VERSION = 4;
-  private static final int SNAPSHOT_VERSION = 9;
+  private static final int SNAPSHOT_VERSION = 10;
 
   /** A longer gap between entries is an outage, or a step of the clocks. */
   private static final long OUTAGE_MILLIS = 10_000;
@@ -61,6 +63,9 @@ public final class SequencerState {
   private boolean isRetentionLowered;
 
   private boolean isImportingDeadLetters;
+
+  /** The time of {@link #continueAsNewCluster} until the next entry, and otherwise 0. */
+  private long resumeMillis;
 
   /** Returns 0 until the cluster is created. */
   public long getClusterId() {
@@ -181,6 +186,29 @@ public final class SequencerState {
   public void continueAsNewCluster(long newClusterId, long nowMillis) {
     clusterId = newClusterId;
     nodes.skipLostIds();
+    resumeMillis = nowMillis;
+  }
+
+  /**
+   * As {@link #continueAsNewCluster}, on other nodes. The replicas of the chunks depend only on the
+   * number of {@code seeds}, so each seed can compute its share.
+   */
+  public void startRestoredCluster(long newClusterId, Map<Integer, Address> seeds, long nowMillis) {
+    getMembership().getMembers().forEach(old -> deduplication.getMemory().removeNode(old.nodeId()));
+    nodes.replaceMembers(seeds, nowMillis);
+    chunks.assignReplicas(seeds.keySet().stream().sorted().toList());
+    results.resetBudget(seeds.size());
+    continueAsNewCluster(newClusterId, nowMillis);
+  }
+
+  /** The previous cluster may have run until this entry, which is the first of the new one. */
+  private void openGap(long entryMillis) {
+    long endMillis = Math.max(timeMillis + 1, Math.max(resumeMillis, entryMillis));
+    results.openGap(
+        new LostHistory.Interval(timeMillis, endMillis),
+        eventCount,
+        viewId -> windows.findNextWindowStart(new OutputId.Rows(viewId)).orElseThrow());
+    resumeMillis = 0;
   }
 
   /** Applies an encoded entry to a copy of the state that nobody listens to. */
@@ -190,6 +218,9 @@ public final class SequencerState {
 
   public void apply(SequencerEntry entry, StateListener listener) {
     entryCount++;
+    if (resumeMillis != 0) {
+      openGap(entry.timeMillis());
+    }
     if (entryVersion <= 5 && entry.version() > 7) {
       UnfinishedDeadLetters.markInput(windows, entryVersion, importedDeadLetters, timeMillis);
     }
@@ -231,6 +262,7 @@ public final class SequencerState {
     if (entryVersion > 4) {
       results.updateBudget(settings, getMembership(), entryVersion);
     }
+    chunks.expireHolds(timeMillis);
     jars.deleteUnused(timeMillis, this::listUsedFunctions);
     if (isReplayingVersion3()) {
       results.expireAsVersion3(settings, expiryMillis, timeMillis);
@@ -311,6 +343,12 @@ public final class SequencerState {
         yield true;
       }
       case Command.Barrier() -> true;
+      case Command.StartBackup(long backupId) -> chunks.getHolds().startHold(backupId, timeMillis);
+      case Command.RenewBackup(long backupId) -> chunks.getHolds().renewHold(backupId, timeMillis);
+      case Command.EndBackup(long backupId) -> {
+        chunks.getHolds().releaseHold(backupId);
+        yield true;
+      }
       case Command.ExtendArchive command ->
           !command.archive().chunk().hasStaleReplica(getMembership())
               && results.extendArchive(command);
@@ -483,6 +521,7 @@ public final class SequencerState {
               + batch.partition()
               + " does not exist");
     }
+    table.skipTo(batch.partition(), results.getLostHistory().minOffset());
     AppendResult outcome =
         deduplication.sequence(
             batch, incarnation, table.getEndOffset(batch.partition()), timeMillis, entryVersion);
@@ -512,6 +551,7 @@ public final class SequencerState {
     writer.writeBoolean(isRetentionLowered).writeVarInt(revisionsBySubject.size());
     revisionsBySubject.forEach(
         (subject, revision) -> writer.writeString(subject).writeVarLong(revision));
+    writer.writeVarLong(resumeMillis);
     return writer.toBuffer();
   }
 
@@ -552,6 +592,7 @@ public final class SequencerState {
         state.revisionsBySubject.put(reader.readString(), reader.readVarLong());
       }
     }
+    state.resumeMillis = reader.getVersion() > 8 ? reader.readVarLong() : 0;
     return state;
   }
 }

@@ -51,6 +51,11 @@ final class TableInput {
     return endOffsets[partition];
   }
 
+  /** Raises the end offset of {@code partition} to at least {@code minOffset}. */
+  void skipTo(int partition, long minOffset) {
+    endOffsets[partition] = Math.max(endOffsets[partition], minOffset);
+  }
+
   void advance(int partition, int recordCount) {
     endOffsets[partition] += recordCount;
   }

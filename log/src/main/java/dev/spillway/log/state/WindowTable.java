@@ -214,6 +214,7 @@ public final class WindowTable {
         }
         results.createStream(view.id(), version.partitionCount());
         droppedOffsets.continueStream(view.name(), results.findStream(view.id()).orElseThrow());
+        results.skipLostOffsets(view.id());
       }
     }
     tables.keySet().retainAll(catalog.tables().stream().map(TableDefinition::id).toList());

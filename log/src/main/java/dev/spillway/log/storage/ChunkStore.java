@@ -55,7 +55,6 @@ public final class ChunkStore {
             environment,
             environment.inputWriter(),
             ProposalKind.INPUT,
-            "input-",
             config.segmentBytes(),
             new SegmentLog.Linger(
                 Math.min(config.seeds().size(), ChunkTable.REPLICA_COUNT), INPUT_LINGER_NANOS),
@@ -65,11 +64,15 @@ public final class ChunkStore {
             environment,
             environment.resultWriter(),
             ProposalKind.RESULT,
-            "result-",
             config.segmentBytes(),
             new SegmentLog.Linger(Integer.MAX_VALUE, 0),
             MAX_QUEUED_RESULT_BYTES);
     resultCleaner = new SegmentCleaner(results);
+  }
+
+  /** Returns the name of a file that {@link #start} reads chunks of {@code kind} from. */
+  public static String formatSegmentName(ProposalKind kind, long number) {
+    return SegmentLog.formatSegmentName(kind, number);
   }
 
   /** Reads the disk on the calling thread. */

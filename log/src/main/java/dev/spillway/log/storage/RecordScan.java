@@ -15,13 +15,15 @@ public final class RecordScan {
   /** Each failed read can block for seconds, so a scan ends after this many. */
   private static final int MAX_FAILURE_COUNT = 32;
 
-  enum Content {
+  /** What the scan knows of the content of a record. */
+  public enum Content {
     INTACT,
     UNVERIFIED,
     UNUSABLE
   }
 
-  record Entry(ChunkKey key, long position, int size, Content content) {}
+  /** One record. {@code size} includes its header. */
+  public record Entry(ChunkKey key, long position, int size, Content content) {}
 
   private final List<Entry> entries = new ArrayList<>();
   private final List<IOException> failures = new ArrayList<>();
@@ -55,6 +57,16 @@ public final class RecordScan {
       throw scan.failures.getFirst();
     }
     return scan.entries.stream().map(entry -> entry.key().chunkId()).toList();
+  }
+
+  /** Reads all of {@code file}, and returns the records whose checksums are correct. */
+  public static List<Entry> listIntactRecords(DiskFile file) throws IOException {
+    RecordScan scan = new RecordScan();
+    // What an interrupted process wrote may not be durable yet.
+    file.sync();
+    scan.fileBytes = file.getSize();
+    scan.readEntries(file, 0, Long.MAX_VALUE, Integer.MAX_VALUE);
+    return scan.entries.stream().filter(entry -> entry.content() == Content.INTACT).toList();
   }
 
   List<Entry> getEntries() {

@@ -91,17 +91,24 @@ final class SegmentLog {
       LogEnvironment environment,
       Executor writer,
       ProposalKind kind,
-      String prefix,
       int segmentBytes,
       Linger linger,
       long maxQueuedBytes) {
     this.environment = environment;
     this.writer = writer;
     this.kind = kind;
-    this.prefix = prefix;
+    prefix = getSegmentPrefix(kind);
     this.segmentBytes = segmentBytes;
     this.linger = linger;
     this.maxQueuedBytes = maxQueuedBytes;
+  }
+
+  private static String getSegmentPrefix(ProposalKind kind) {
+    return kind == ProposalKind.INPUT ? "input-" : "result-";
+  }
+
+  static String formatSegmentName(ProposalKind kind, long number) {
+    return getSegmentPrefix(kind) + "%012d".formatted(number);
   }
 
   /**
@@ -254,8 +261,7 @@ final class SegmentLog {
       closeCurrent();
       segment =
           spareSegments.isEmpty()
-              ? new Segment(
-                  environment.chunkDisk(), prefix + "%012d".formatted(nextSegmentNumber++))
+              ? new Segment(environment.chunkDisk(), formatSegmentName(kind, nextSegmentNumber++))
               : spareSegments.removeLast();
       segment.writePosition = 0;
       current = segment;

@@ -133,6 +133,14 @@ final class SequencerFixture {
     return id;
   }
 
+  /** Publishes the current window of a view with 1 s windows, and returns its result's chunk. */
+  long publishWindow(int viewId, int rowCount) {
+    long startMillis = timeMillis;
+    append(ProducerKey.ANONYMOUS, 1, 0);
+    advanceTo(startMillis + 1000);
+    return commitResult(viewId, startMillis, rowCount, 1);
+  }
+
   List<PublishedWindows> getPublished(int streamId) {
     return state.getResults().findStream(streamId).orElseThrow().getEntries();
   }

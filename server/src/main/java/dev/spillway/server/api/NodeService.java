@@ -76,6 +76,8 @@ public interface NodeService {
 
   RetentionService getRetention();
 
+  BackupService getBackups();
+
   /**
    * Returns the lags of Kafka consumer groups, computed on {@code executor}.
    *
@@ -109,9 +111,10 @@ public interface NodeService {
   long getClusterTimeMillis();
 
   /**
-   * Returns the time against which ages are measured. It stands still for a while after an outage.
+   * Returns the age of something from {@code sinceMillis}, for its expiry. It stands still for a
+   * while after an outage, and excludes the time between a backup and its restore.
    */
-  long getExpiryTimeMillis();
+  long computeAgeMillis(long sinceMillis);
 
   /**
    * Atomically writes to the replicated key-value store; an empty value deletes its key. Completes

@@ -1,6 +1,7 @@
 package dev.spillway.server.api;
 
 import dev.spillway.log.state.DeletedRows.Deletion;
+import dev.spillway.log.state.OffsetGap;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
@@ -33,10 +34,17 @@ public interface ResultStreams {
   /**
    * Whole Kafka record batches with their final offsets, compressed with zstd or not at all. The
    * first may start before the requested offset. Empty if that offset is outside {@code range}.
+   *
+   * @param isLost whether the offset lies inside an {@link OffsetGap}. For such an offset, and for
+   *     the start of the gap, {@code batches} is one batch without rows that ends with the gap
    */
-  record FetchResult(OffsetRange range, ByteBuffer batches) {}
+  record FetchResult(OffsetRange range, ByteBuffer batches, boolean isLost) {
+    public FetchResult(OffsetRange range, ByteBuffer batches) {
+      this(range, batches, false);
+    }
+  }
 
-  /** The start of the oldest retained window, and of the first that is not published yet. */
+  /** The start of the oldest retained window, and the end of the latest one. */
   record WindowRange(long startMillis, long endMillis) {}
 
   /** The receipt of one published window. */
@@ -60,6 +68,9 @@ public interface ResultStreams {
 
   /** Returns the offset at which a view's partition began. Lower ones belong to dropped views. */
   CompletableFuture<Long> getInitialOffset(int viewId, int partition);
+
+  /** Returns what restores and forced recoveries have made the stream skip, oldest first. */
+  CompletableFuture<List<OffsetGap>> listGaps(int streamId);
 
   /** Describes a system stream. {@code isReadable} is as for {@link #fetch}. */
   CompletableFuture<Retention> getRetention(int streamId, Predicate<String> isReadable);

@@ -76,7 +76,7 @@ public record NodeConfig(
         Set.copyOf(configuration.getEntries().keySet()));
   }
 
-  private static Map<Integer, Address> indexByNodeId(List<Address> seeds) {
+  public static Map<Integer, Address> indexByNodeId(List<Address> seeds) {
     Map<Integer, Address> addresses = new HashMap<>();
     seeds.forEach(seed -> addresses.put(addresses.size(), seed));
     return addresses;

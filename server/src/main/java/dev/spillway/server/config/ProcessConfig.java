@@ -57,7 +57,7 @@ public record ProcessConfig(
         configuration.get(WORKER_CACHE_DIRECTORY, defaultCacheDirectory));
   }
 
-  static List<Address> readSeeds(Configuration configuration) {
+  public static List<Address> readSeeds(Configuration configuration) {
     return configuration
         .find(CLUSTER_SEEDS)
         .filter(seeds -> !seeds.isEmpty())

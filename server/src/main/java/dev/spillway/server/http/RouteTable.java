@@ -8,6 +8,7 @@ import static dev.spillway.server.http.protocol.Route.forPost;
 
 import dev.spillway.server.api.NodeService;
 import dev.spillway.server.http.cluster.ActivityHistory;
+import dev.spillway.server.http.cluster.BackupApi;
 import dev.spillway.server.http.cluster.CatalogApi;
 import dev.spillway.server.http.cluster.CatalogLookup;
 import dev.spillway.server.http.cluster.ConsumerGroupApi;
@@ -46,6 +47,7 @@ final class RouteTable {
   private final StatusApi status;
   private final RevisionApi revisions;
   private final RetentionApi retention;
+  private final BackupApi backups;
   private final ConsumerGroupApi consumerGroups;
   private final ActivityHistory activity;
   private final MetricsApi metrics;
@@ -69,6 +71,7 @@ final class RouteTable {
     status = new StatusApi(node);
     revisions = new RevisionApi(node);
     retention = new RetentionApi(node);
+    backups = new BackupApi(node);
     consumerGroups = new ConsumerGroupApi(node, threads.virtualThreads);
     activity = new ActivityHistory(node);
     activity.start(threads.eventLoops.next());
@@ -169,6 +172,9 @@ final class RouteTable {
             ADMIN,
             RetentionApi.MAX_BODY_BYTES,
             revisions.guard(retention::setRetention)),
+        forPost("/v1/backups", ADMIN, MAX_IGNORED_BODY_BYTES, backups::startBackup),
+        forPost("/v1/backups/{id}/chunks", ADMIN, BackupApi.MAX_BODY_BYTES, backups::readChunks),
+        Route.forDelete("/v1/backups/{id}", ADMIN, backups::endBackup),
         forGet("/v1/consumer-groups", READ, runSerially(consumerGroups::getLags)),
         forGet("/metrics", READ, runSerially(_ -> metrics.getMetrics())),
         forGet("/healthz", null, _ -> status.checkLiveness()),

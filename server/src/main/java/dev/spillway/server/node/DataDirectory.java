@@ -12,6 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 
 /**
  * Exclusive use of a directory. The lock file also names the directory's owner, so that one node
@@ -32,18 +33,50 @@ public final class DataDirectory implements Closeable {
 
   /** Creates {@code path} if needed, and claims it for {@code owner}, such as {@code node 3}. */
   public static DataDirectory lock(Path path, String owner) throws IOException {
+    DataDirectory directory = lockForAnyOwner(path);
+    try {
+      Optional<String> previousOwner = directory.findOwner();
+      if (previousOwner.isEmpty()) {
+        directory.setOwner(owner);
+      } else if (!previousOwner.get().equals(owner)) {
+        throw new IOException(
+            "the data directory %s belongs to %s, not to %s"
+                .formatted(path, previousOwner.get(), owner));
+      }
+      return directory;
+    } catch (IOException e) {
+      directory.close();
+      throw e;
+    }
+  }
+
+  /** As {@link #lock}, but it neither checks nor changes the owner. */
+  public static DataDirectory lockForAnyOwner(Path path) throws IOException {
     FileChannel lockFile =
         FileChannel.open(Files.createDirectories(path).resolve("lock"), CREATE, READ, WRITE);
     try {
       if (!tryLock(lockFile)) {
         throw new IOException("the data directory " + path + " is in use by another process");
       }
-      claim(path, lockFile, owner);
       return new DataDirectory(path, lockFile);
     } catch (IOException e) {
       lockFile.close();
       throw e;
     }
+  }
+
+  /** Returns nothing for other content too: a damaged lock file must not keep a node down. */
+  public Optional<String> findOwner() throws IOException {
+    ByteBuffer buffer = ByteBuffer.allocate(MAX_OWNER_BYTES);
+    lockFile.read(buffer, 0);
+    return Optional.of(UTF_8.decode(buffer.flip()).toString())
+        .filter(content -> content.matches(OWNER_PREFIX + "[a-z]+( [0-9]+)?\n"))
+        .map(content -> content.substring(OWNER_PREFIX.length()).strip());
+  }
+
+  public void setOwner(String owner) throws IOException {
+    lockFile.truncate(0).write(UTF_8.encode(OWNER_PREFIX + owner + "\n"), 0);
+    lockFile.force(false);
   }
 
   public Path resolve(String name) {
@@ -60,23 +93,6 @@ public final class DataDirectory implements Closeable {
       return lockFile.tryLock() != null;
     } catch (OverlappingFileLockException e) {
       return false;
-    }
-  }
-
-  /** Content that names no owner is replaced: a damaged lock file must not keep a node down. */
-  private static void claim(Path path, FileChannel lockFile, String owner) throws IOException {
-    ByteBuffer buffer = ByteBuffer.allocate(MAX_OWNER_BYTES);
-    lockFile.read(buffer, 0);
-    String content = UTF_8.decode(buffer.flip()).toString();
-    if (!content.matches(OWNER_PREFIX + "[a-z]+( [0-9]+)?\n")) {
-      lockFile.truncate(0).write(UTF_8.encode(OWNER_PREFIX + owner + "\n"), 0);
-      lockFile.force(false);
-      return;
-    }
-    String previousOwner = content.substring(OWNER_PREFIX.length()).strip();
-    if (!previousOwner.equals(owner)) {
-      throw new IOException(
-          "the data directory " + path + " belongs to " + previousOwner + ", not to " + owner);
     }
   }
 }

@@ -7,8 +7,10 @@ import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.UnavailableException;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.Command;
+import dev.spillway.log.state.LostHistory;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.StoredValues;
+import dev.spillway.server.api.BackupService;
 import dev.spillway.server.api.ClusterStatus;
 import dev.spillway.server.api.ClusterView;
 import dev.spillway.server.api.NodeService;
@@ -43,6 +45,7 @@ final class LogNodeService implements NodeService, LogListener {
   private final CatalogService catalogs;
   private final WindowTimeline timeline;
   private final ResultStreams results;
+  private final BackupService backups;
   private final ProducerRejections rejections = new ProducerRejections();
   private final AtomicInteger pendingAppendCount = new AtomicInteger();
   private final List<Runnable> clusterListeners = new CopyOnWriteArrayList<>();
@@ -52,6 +55,7 @@ final class LogNodeService implements NodeService, LogListener {
   private volatile boolean isStopping;
   private volatile long clusterTimeMillis;
   private volatile long expiryTimeMillis;
+  private volatile LostHistory lostHistory = LostHistory.NONE;
 
   LogNodeService(
       ReplicatedLog log,
@@ -65,6 +69,7 @@ final class LogNodeService implements NodeService, LogListener {
     this.catalogs = catalogs;
     this.timeline = timeline;
     results = new LogResultStreams(log, mainLoop, registry);
+    backups = new LogBackupService(log, mainLoop, access);
     view = createView();
     revision = Revision.of(log.getState());
     log.addListener(this);
@@ -187,6 +192,11 @@ final class LogNodeService implements NodeService, LogListener {
   }
 
   @Override
+  public BackupService getBackups() {
+    return backups;
+  }
+
+  @Override
   public RetentionService getRetention() {
     return new LogRetentionService(access);
   }
@@ -223,8 +233,8 @@ final class LogNodeService implements NodeService, LogListener {
   }
 
   @Override
-  public long getExpiryTimeMillis() {
-    return expiryTimeMillis;
+  public long computeAgeMillis(long sinceMillis) {
+    return lostHistory.computeAgeMillis(sinceMillis, expiryTimeMillis);
   }
 
   @Override
@@ -250,6 +260,7 @@ final class LogNodeService implements NodeService, LogListener {
   /** Keeps an unchanged view, so that each request can compare it by identity. */
   private void refreshView() {
     clusterTimeMillis = log.getState().getTimeMillis();
+    lostHistory = log.getState().getResults().getLostHistory();
     expiryTimeMillis = log.getState().getExpiryMillis();
     ClusterView latest = createView();
     if (!latest.equals(view)) {

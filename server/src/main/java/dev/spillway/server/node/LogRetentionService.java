@@ -86,8 +86,10 @@ final class LogRetentionService implements RetentionService {
     int partition = position.partition();
     long endOffset = stream.getEndOffset(partition);
     long offset = Math.clamp(position.offset(), 0, endOffset);
-    double unreadShare =
-        (double) (endOffset - offset) / Math.max(1, endOffset - stream.getStartOffset(partition));
+    long unreadCount = stream.countOffsets(partition, offset, endOffset);
+    long retainedCount =
+        stream.countOffsets(partition, stream.getStartOffset(partition), endOffset);
+    double unreadShare = (double) unreadCount / Math.max(1, retainedCount);
     double retentionUse = 0;
     for (ResultHistory history : stream.getHistories().values()) {
       Optional<Long> publishedMillis = history.findPublishedMillis(partition, offset);
@@ -95,16 +97,19 @@ final class LogRetentionService implements RetentionService {
         long limitBytes =
             limitBytesByHistory.computeIfAbsent(
                 history, _ -> computeLimitBytes(state, stream, history));
-        double ageUse =
-            (double) (state.getTimeMillis() - publishedMillis.get())
-                / state.getSettings().retentionMillis();
+        long ageMillis =
+            state
+                .getResults()
+                .getLostHistory()
+                .computeAgeMillis(publishedMillis.get(), state.getTimeMillis());
+        double ageUse = (double) ageMillis / state.getSettings().retentionMillis();
         double sizeUse = unreadShare * (double) history.getByteCount() / Math.max(1, limitBytes);
         retentionUse = Math.max(retentionUse, Math.max(ageUse, sizeUse));
       }
     }
     return new Lag(
-        endOffset - offset,
-        Math.max(0, stream.getCompleteOffset(partition) - offset),
+        unreadCount,
+        stream.countOffsets(partition, offset, stream.getCompleteOffset(partition)),
         retentionUse);
   }
 

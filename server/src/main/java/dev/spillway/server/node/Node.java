@@ -53,7 +53,8 @@ import org.slf4j.LoggerFactory;
  * Assembles a node from its configuration, and takes it apart in reverse order. One per process.
  */
 public final class Node implements AutoCloseable {
-  static final String RAFT_DIRECTORY = "raft";
+  public static final String RAFT_DIRECTORY = "raft";
+  public static final String CHUNK_DIRECTORY = "chunks";
 
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(2);
@@ -251,7 +252,7 @@ public final class Node implements AutoCloseable {
         startThread("chunk-reader"),
         startThread("snapshot-writer"),
         new FileDisk(directory.resolve(RAFT_DIRECTORY)),
-        new FileDisk(directory.resolve("chunks")),
+        new FileDisk(directory.resolve(CHUNK_DIRECTORY)),
         new LazyFileDisk(
             Path.of(
                 config.dataDirectory().toAbsolutePath().normalize()

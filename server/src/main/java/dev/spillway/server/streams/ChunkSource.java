@@ -15,7 +15,7 @@ import java.util.function.LongFunction;
  * Reads chunks for clients, with a timeout. The log searches for a lost chunk as long as it is
  * retained, and would keep every reader waiting and in memory. Main loop only.
  */
-final class ChunkSource {
+public final class ChunkSource {
   /** Below the timeout of an HTTP read, so that the client learns the cause. */
   private static final Duration TIMEOUT = Duration.ofSeconds(8);
 
@@ -25,12 +25,12 @@ final class ChunkSource {
   /** A read that has timed out stays until the log's ends, so that later readers fail at once. */
   private final Map<Long, CompletableFuture<ByteBuffer>> reads = new HashMap<>();
 
-  ChunkSource(LongFunction<CompletableFuture<ByteBuffer>> log, Scheduler mainLoop) {
+  public ChunkSource(LongFunction<CompletableFuture<ByteBuffer>> log, Scheduler mainLoop) {
     this.log = log;
     this.mainLoop = mainLoop;
   }
 
-  CompletableFuture<ByteBuffer> readChunk(long chunkId) {
+  public CompletableFuture<ByteBuffer> readChunk(long chunkId) {
     CompletableFuture<ByteBuffer> pending = reads.get(chunkId);
     return (pending == null ? startRead(chunkId) : pending).thenApply(ByteBuffer::duplicate);
   }
@@ -49,7 +49,7 @@ final class ChunkSource {
                 read.completeExceptionally(
                     new ChunkUnavailableException(
                         chunkId,
-                        "no node has delivered result chunk %s within %d s; see /v1/status"
+                        "no node has delivered chunk %s within %d s; see /v1/status"
                             .formatted(ProposalId.format(chunkId), TIMEOUT.toSeconds()))));
     var _ =
         content.whenComplete(

@@ -1,6 +1,7 @@
 package dev.spillway.server.streams;
 
 import dev.spillway.log.state.ArchiveContent;
+import dev.spillway.log.state.OffsetGap;
 import dev.spillway.log.state.PublishedWindows;
 import dev.spillway.log.state.ResultArchive;
 import dev.spillway.log.state.ResultHistory;
@@ -12,6 +13,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -40,10 +42,18 @@ final class IndexReader {
 
   /**
    * Returns the entries that have rows at or after {@code offset}, and whose view or table has a
-   * name that meets {@code isReadable}, up to the end of an archive.
+   * name that meets {@code isReadable}, up to the end of an archive or the start of a gap. The page
+   * of an offset in a gap is empty, and ends with that gap.
    */
   CompletableFuture<IndexPage> readFromOffset(
       ResultStream stream, int partition, long offset, Predicate<String> isReadable) {
+    Optional<OffsetGap> gap = stream.findNextGap(offset);
+    long gapStartOffset =
+        gap.map(next -> next.startOffsets().get(partition)).orElse(Long.MAX_VALUE);
+    if (offset >= gapStartOffset) {
+      return CompletableFuture.completedFuture(
+          new IndexPage(List.of(), Map.of(), gap.orElseThrow().endOffset()));
+    }
     boolean isReceipts = stream.getId() == ResultIndex.WINDOW_RECEIPTS;
     Predicate<ResultArchive> isUnread = archive -> archive.endOffsets().get(partition) > offset;
     List<ResultHistory> histories =
@@ -54,8 +64,7 @@ final class IndexReader {
         histories.stream()
             .flatMap(history -> history.getArchivesFrom(isUnread).stream().limit(1))
             .mapToLong(archive -> archive.endOffsets().get(partition))
-            .min()
-            .orElse(stream.getEndOffset(partition));
+            .reduce(Math.min(gapStartOffset, stream.getEndOffset(partition)), Math::min);
     List<CompletableFuture<ArchiveContent>> reads = new ArrayList<>();
     for (ResultHistory history : histories) {
       List<ResultArchive> archives = history.getArchivesFrom(isUnread);

@@ -5,6 +5,7 @@ import dev.spillway.log.LogListener;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.StageMetrics.Stage;
 import dev.spillway.log.state.ArchiveContent;
+import dev.spillway.log.state.OffsetGap;
 import dev.spillway.log.state.PublishedWindows;
 import dev.spillway.log.state.PublishedWindows.Chunk;
 import dev.spillway.log.state.ResultArchive;
@@ -60,6 +61,11 @@ public final class LogResultStreams implements ResultStreams {
   public CompletableFuture<Long> getInitialOffset(int viewId, int partition) {
     return CompletableFuture.supplyAsync(
         () -> log.getState().getWindows().getInitialOffset(viewId, partition), mainLoop);
+  }
+
+  @Override
+  public CompletableFuture<List<OffsetGap>> listGaps(int streamId) {
+    return CompletableFuture.supplyAsync(() -> getStream(streamId, 0).getGaps(), mainLoop);
   }
 
   @Override
@@ -175,6 +181,13 @@ public final class LogResultStreams implements ResultStreams {
         partition,
         stream -> {
           OffsetRange range = getRange(streamId, partition);
+          OffsetGap gap = stream.findNextGap(offset).orElse(null);
+          if (gap != null
+              && offset >= Math.max(range.startOffset(), gap.startOffsets().get(partition))) {
+            ByteBuffer batch = StoredBatches.createGap(gap.endOffset() - 1, gap.endOffset());
+            return CompletableFuture.completedFuture(
+                new FetchResult(range, batch, gap.isLost(partition, offset)));
+          }
           if (offset < range.startOffset()
               && (streamId < 0
                   || range.startOffset()
@@ -234,12 +247,14 @@ public final class LogResultStreams implements ResultStreams {
   private CompletableFuture<WindowPage> collectWindows(
       int viewId, long fromMillis, int limit, List<Window> windows) {
     ResultStream stream = getStream(viewId, 0);
+    Optional<ResultHistory> history = Optional.ofNullable(stream.getHistories().get(viewId));
+    // After a restore, the next window to be published does not follow the latest one directly.
     long endMillis =
-        log.getState().getWindows().findNextWindowStart(new OutputId.Rows(viewId)).orElseThrow();
-    long startMillis =
-        Optional.ofNullable(stream.getHistories().get(viewId))
-            .flatMap(ResultHistory::findStartMillis)
-            .orElse(endMillis);
+        history
+            .flatMap(ResultHistory::findEndMillis)
+            .or(() -> log.getState().getWindows().findNextWindowStart(new OutputId.Rows(viewId)))
+            .orElseThrow();
+    long startMillis = history.flatMap(ResultHistory::findStartMillis).orElse(endMillis);
     windows.removeIf(window -> window.startMillis() < startMillis);
     if (windows.size() >= limit || Math.max(fromMillis, startMillis) >= endMillis) {
       return CompletableFuture.completedFuture(

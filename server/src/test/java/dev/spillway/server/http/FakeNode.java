@@ -16,6 +16,7 @@ import dev.spillway.log.state.NodeAddresses;
 import dev.spillway.log.state.NodeReport;
 import dev.spillway.log.state.Refusal;
 import dev.spillway.log.state.StoredValues;
+import dev.spillway.server.api.BackupService;
 import dev.spillway.server.api.ClusterStatus;
 import dev.spillway.server.api.ClusterView;
 import dev.spillway.server.api.NodeService;
@@ -172,6 +173,11 @@ final class FakeNode implements NodeService {
   }
 
   @Override
+  public BackupService getBackups() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public RetentionService getRetention() {
     return new RetentionService() {
       @Override
@@ -250,7 +256,7 @@ final class FakeNode implements NodeService {
   }
 
   @Override
-  public long getExpiryTimeMillis() {
+  public long computeAgeMillis(long sinceMillis) {
     throw new UnsupportedOperationException();
   }
 

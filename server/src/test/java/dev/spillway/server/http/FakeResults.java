@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.spillway.log.UnavailableException;
 import dev.spillway.log.state.DeletedRows.Deletion;
+import dev.spillway.log.state.OffsetGap;
 import dev.spillway.server.api.ResultStreams;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -115,6 +116,11 @@ final class FakeResults implements ResultStreams {
   @Override
   public CompletableFuture<Long> getInitialOffset(int viewId, int partition) {
     throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<List<OffsetGap>> listGaps(int streamId) {
+    return completedFuture(List.of());
   }
 
   @Override

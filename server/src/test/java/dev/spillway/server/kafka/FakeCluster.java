@@ -13,6 +13,7 @@ import dev.spillway.log.state.Member;
 import dev.spillway.log.state.Membership;
 import dev.spillway.log.state.NodeAddresses;
 import dev.spillway.log.state.StoredValues;
+import dev.spillway.server.api.BackupService;
 import dev.spillway.server.api.ClientSecurity;
 import dev.spillway.server.api.ClusterStatus;
 import dev.spillway.server.api.ClusterView;
@@ -278,6 +279,11 @@ final class FakeCluster implements AutoCloseable {
     }
 
     @Override
+    public BackupService getBackups() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public RetentionService getRetention() {
       throw new UnsupportedOperationException();
     }
@@ -293,8 +299,8 @@ final class FakeCluster implements AutoCloseable {
     }
 
     @Override
-    public long getExpiryTimeMillis() {
-      return Math.min(clusterTimeMillis, maxExpiryTimeMillis);
+    public long computeAgeMillis(long sinceMillis) {
+      return Math.min(clusterTimeMillis, maxExpiryTimeMillis) - sinceMillis;
     }
 
     @Override

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.log.UnavailableException;
 import dev.spillway.log.state.DeletedRows.Deletion;
+import dev.spillway.log.state.OffsetGap;
 import dev.spillway.server.api.ResultStreams;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -131,6 +132,11 @@ final class FakeStreams implements ResultStreams {
         partition == 0 ? delivery.thenApply(_ -> result) : completedFuture(result);
     fetchCount.incrementAndGet();
     return delivered;
+  }
+
+  @Override
+  public CompletableFuture<List<OffsetGap>> listGaps(int streamId) {
+    return completedFuture(List.of());
   }
 
   @Override

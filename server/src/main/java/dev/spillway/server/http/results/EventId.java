@@ -11,10 +11,11 @@ import java.util.regex.Pattern;
  * one of the same name.
  *
  * @param position the next window's start in a view, or the next row's offset in a system stream
- * @param openedMillis the rows past {@code position} that were deleted by this time were not part
- *     of the subscription, or 0 if there are none
+ * @param sinceMillis in a view, its {@link StreamGaps#getHistoryId}. In a system stream, the rows
+ *     past {@code position} that were deleted by this time were not part of the subscription, or 0
+ *     if there are none
  */
-record EventId(int streamId, long position, long openedMillis) {
+record EventId(int streamId, long position, long sinceMillis) {
   private static final Pattern SYNTAX =
       Pattern.compile("(-?[0-9]{1,9}):([0-9]{1,18})(?::([0-9]{1,18}))?");
 
@@ -46,11 +47,6 @@ record EventId(int streamId, long position, long openedMillis) {
 
   /** Returns the event's {@code id} line. */
   String formatField() {
-    return "id: "
-        + streamId
-        + ":"
-        + position
-        + (openedMillis == 0 ? "" : ":" + openedMillis)
-        + "\n";
+    return "id: " + streamId + ":" + position + (sinceMillis == 0 ? "" : ":" + sinceMillis) + "\n";
   }
 }

@@ -1,7 +1,9 @@
 package dev.spillway.server.http.results;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.log.state.LostHistory;
 import dev.spillway.server.api.NodeService;
 import dev.spillway.server.api.ResultStreams;
 import dev.spillway.server.api.ResultStreams.OffsetRange;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -104,6 +107,13 @@ public final class ResultsApi {
             .put("retained_from", Json.formatTime(page.range().startMillis()))
             .put("published_to", Json.formatTime(page.range().endMillis()))
             .put("next_from", hasMore ? Json.formatTime(windows.getLast().startMillis()) : null);
+    ArrayNode lostHistory = header.putArray("lost_history");
+    for (LostHistory.Interval lost : loadGaps(view).listIntervals(fromMillis, toMillis)) {
+      lostHistory
+          .addObject()
+          .put("from", Json.formatTime(lost.startMillis()))
+          .put("to", Json.formatTime(lost.endMillis()));
+    }
     if (!windows.isEmpty()) {
       // Only the first window can fail with a status. A later one closes the connection.
       var _ = prepareFirstWindow(view, writer, page);
@@ -157,15 +167,19 @@ public final class ResultsApi {
     ViewDefinition view = getView(request);
     WindowWriter writer = new WindowWriter(cache, view, parseQuery(request, view));
     WindowRange range = getRange(view);
-    Optional<Long> position = EventId.findResumePosition(request, view.id()).map(EventId::position);
-    if (position.isEmpty()) {
-      position =
-          isFromEarliest(request)
-              ? Optional.of(range.startMillis())
-              : request.findTimeParameter("from");
+    StreamGaps gaps = loadGaps(view);
+    Optional<EventId> lastId = EventId.findResumePosition(request, view.id());
+    lastId.ifPresent(id -> gaps.checkWindowPosition(id.position(), id.sinceMillis()));
+    Optional<Long> position = lastId.map(EventId::position);
+    if (position.isEmpty() && isFromEarliest(request)) {
+      position = Optional.of(range.startMillis());
+    } else if (position.isEmpty()) {
+      position = request.findTimeParameter("from");
+      position.ifPresent(fromMillis -> gaps.checkStartTime(fromMillis, view.windowMillis()));
     }
     return new WindowCursor(
         view.id(),
+        gaps.getHistoryId(),
         writer,
         previous -> previous.updateDefinition(node.getCluster().catalog(), request),
         position.orElse(range.endMillis()),
@@ -181,11 +195,14 @@ public final class ResultsApi {
     SystemStream stream =
         new SystemStream(results, cache, request.getUser(), request.getPathParameter(), streamId);
     Optional<EventId> lastId = EventId.findResumePosition(request, streamId);
+    StreamGaps gaps = new StreamGaps(Futures.await(results.listGaps(streamId)));
     if (lastId.isPresent()) {
+      gaps.checkOffset(lastId.get().position());
       return RowCursor.resumeAfter(stream, lastId.get());
     }
     Optional<Long> fromMillis =
         isFromEarliest(request) ? Optional.empty() : request.findTimeParameter("from");
+    fromMillis.ifPresent(millis -> gaps.checkStartTime(millis, 0));
     return fromMillis.isPresent()
         ? RowCursor.openAtTime(stream, fromMillis.get())
         : RowCursor.openAtOffset(stream, isFromEarliest(request));
@@ -208,8 +225,16 @@ public final class ResultsApi {
   }
 
   private WindowPage listWindows(ViewDefinition view, long fromMillis, int limit) {
+    return awaitViewRead(view, results.listWindows(view.id(), fromMillis, limit));
+  }
+
+  private StreamGaps loadGaps(ViewDefinition view) {
+    return new StreamGaps(awaitViewRead(view, results.listGaps(view.id())));
+  }
+
+  private static <T> T awaitViewRead(ViewDefinition view, CompletableFuture<T> read) {
     try {
-      return Futures.await(results.listWindows(view.id(), fromMillis, limit));
+      return Futures.await(read);
     } catch (NoSuchElementException e) {
       throw new ApiException(404, "unknown_view", "view " + view.name() + " was dropped");
     }

@@ -14,7 +14,7 @@ final class RowCursor implements Subscription.Cursor {
   private final SystemStream stream;
   private long nextOffset;
 
-  /** See {@link EventId#openedMillis}. */
+  /** See {@link EventId#sinceMillis}. */
   private long openedMillis;
 
   private RowCursor(SystemStream stream, long nextOffset, long openedMillis, Retention retention) {
@@ -55,7 +55,7 @@ final class RowCursor implements Subscription.Cursor {
 
   static RowCursor resumeAfter(SystemStream stream, EventId id) {
     Retention retention = stream.getRetention();
-    RowCursor cursor = new RowCursor(stream, id.position(), id.openedMillis(), retention);
+    RowCursor cursor = new RowCursor(stream, id.position(), id.sinceMillis(), retention);
     cursor.checkDeletions(retention);
     return cursor;
   }

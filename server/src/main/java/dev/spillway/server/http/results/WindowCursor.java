@@ -12,6 +12,7 @@ import java.util.function.UnaryOperator;
 /** Follows a view: one event per window, empty windows included. */
 final class WindowCursor implements Subscription.Cursor {
   private final int viewId;
+  private final long historyId;
   private final UnaryOperator<WindowWriter> writerUpdate;
   private WindowWriter writer;
 
@@ -21,11 +22,13 @@ final class WindowCursor implements Subscription.Cursor {
   /** {@code writerUpdate} runs before each window, and fails if the query is no longer valid. */
   WindowCursor(
       int viewId,
+      long historyId,
       WindowWriter writer,
       UnaryOperator<WindowWriter> writerUpdate,
       long nextStartMillis,
       WindowRange retained) {
     this.viewId = viewId;
+    this.historyId = historyId;
     this.writer = writer;
     this.writerUpdate = writerUpdate;
     this.nextStartMillis = nextStartMillis;
@@ -34,7 +37,7 @@ final class WindowCursor implements Subscription.Cursor {
 
   @Override
   public EventId getEventId() {
-    return new EventId(viewId, nextStartMillis, 0);
+    return new EventId(viewId, nextStartMillis, historyId);
   }
 
   @Override

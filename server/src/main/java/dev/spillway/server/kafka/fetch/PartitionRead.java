@@ -232,7 +232,11 @@ final class PartitionRead {
             access::canRead,
             admission)
         .thenCompose(
-            fetched -> DeletionNotices.reportGap(node.getResults(), access, startOffset, fetched))
+            fetched ->
+                fetched.isLost()
+                    ? CompletableFuture.completedFuture(
+                        new FetchResult(fetched.range(), NO_RESULT.batches(), true))
+                    : DeletionNotices.reportGap(node.getResults(), access, startOffset, fetched))
         .thenCompose(
             fetched ->
                 omitsGaps && fetched.batches().remaining() == BatchFormat.HEADER_BYTES
@@ -283,7 +287,9 @@ final class PartitionRead {
   }
 
   private Errors checkRange(FetchResult fetched) {
-    return offset < fetched.range().startOffset() || offset > fetched.range().endOffset()
+    return fetched.isLost()
+            || offset < fetched.range().startOffset()
+            || offset > fetched.range().endOffset()
         ? Errors.OFFSET_OUT_OF_RANGE
         : Errors.NONE;
   }

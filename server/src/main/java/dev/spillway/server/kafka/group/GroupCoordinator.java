@@ -196,8 +196,7 @@ public final class GroupCoordinator implements AutoCloseable {
     if (stored.lastUseMillis().isEmpty()) {
       return store.saveEmptyState(epoch, groupId, getClusterTimeMillis());
     }
-    return stored.lastUseMillis().getAsLong()
-            < node.getExpiryTimeMillis() - OFFSET_RETENTION.toMillis()
+    return node.computeAgeMillis(stored.lastUseMillis().getAsLong()) > OFFSET_RETENTION.toMillis()
         ? store.deleteGroup(epoch, stored)
         : completedFuture(false);
   }

@@ -16,7 +16,6 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The repair of replicas after nodes are lost or added. */
 class ChunkRepairTest {
@@ -91,9 +90,6 @@ class ChunkRepairTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "N306: readiness counts a listed replica that has no copy yet",
-      withExceptions = AssertionError.class)
   void replacedDiskThatIsFullIsReadyOnlyWhenTwoNodesStoreEachChunk() {
     LogCluster cluster = new LogCluster(3, 1, RESERVED_BYTES);
     ProducerBatch batch =

@@ -67,6 +67,7 @@ final class LogCluster {
   private final long reservedDiskBytes;
   private final Map<Integer, Long> skewMillisByNodeId;
   private int nextSequence;
+  private long nextOffset;
 
   LogCluster(int nodeCount, long seed) {
     this(nodeCount, seed, 0);
@@ -219,9 +220,13 @@ final class LogCluster {
             ByteBuffer.allocate(300).putInt(0, sequence));
     for (int attempt = 0; attempt < 200; attempt++) {
       List<ReplicatedLog> running = List.copyOf(logs.values());
-      AppendResult result = await(running.get((sequence + attempt) % running.size()).append(batch));
+      ReplicatedLog log = running.get((sequence + attempt) % running.size());
+      AppendResult result = await(log.append(batch));
       if (result.isAcknowledged()) {
-        assertThat(result.baseOffset()).isEqualTo(sequence);
+        long minOffset = log.getState().getResults().getLostHistory().minOffset();
+        assertThat(result.baseOffset())
+            .isEqualTo(minOffset == 0 ? sequence : Math.max(nextOffset, minOffset));
+        nextOffset = result.baseOffset() + 1;
         return result;
       }
       runForMillis(50);

@@ -5,11 +5,13 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.spillway.systemtest.ClientProcess;
+import dev.spillway.systemtest.CommandProcess;
 import dev.spillway.systemtest.LocalCluster;
 import dev.spillway.systemtest.upgrade.Recording.Acknowledgement;
 import dev.spillway.systemtest.upgrade.Recording.Protocol;
 import dev.spillway.systemtest.upgrade.Recording.Row;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -17,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,6 +69,32 @@ class UpgradeIT {
       cluster.resume();
       assertRecording(client, recording);
       assertTotals(client, "per_second", 1_000, acknowledgements);
+    }
+  }
+
+  @Test
+  void restoresCopiedDirectoriesOnAnotherNumberOfNodes() throws Exception {
+    extractArchive("0.6.0");
+    Path copy = Files.move(directory.resolve("cluster"), directory.resolve("copy"));
+    Recording recording =
+        OrderClient.JSON.readValue(
+            directory.resolve(OrderClient.RECORDING_FILE).toFile(), Recording.class);
+
+    CommandProcess.Result result =
+        CommandProcess.run(
+            directory,
+            "restore",
+            copy.toString(),
+            "--nodes=1",
+            "--data-dir=" + directory.resolve("cluster"));
+
+    assertThat(result.exitCode()).as(result.output()).isZero();
+    try (LocalCluster cluster =
+        LocalCluster.builder(directory).withNodes(1).withOptions("--max-workers", "0").start()) {
+      OrderClient client = new OrderClient(cluster);
+      assertRecording(client, recording);
+      assertTotals(client, "per_minute", 60_000, recording.acknowledgements());
+      recording.pendingRows().forEach((view, rows) -> awaitRows(client, view, rows));
     }
   }
 

@@ -1,0 +1,137 @@
+package dev.spillway.log.state;
+
+import static dev.spillway.log.state.SequencerFixture.createView;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.spillway.transport.Address;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The sequencer's state after a restore or a forced recovery. */
+class LostHistoryTest {
+  private static final int VIEW_ID = 5;
+  private static final long DAY_MILLIS = 86_400_000;
+
+  private final SequencerFixture fixture = new SequencerFixture(createView(VIEW_ID, 1000));
+
+  @Test
+  void everyStreamAndTableContinuesAboveTheGap() {
+    fixture.publishWindow(VIEW_ID, 10);
+
+    resumeAfter(DAY_MILLIS);
+    long tableOffset = fixture.append(ProducerKey.ANONYMOUS, 1, 0).baseOffset();
+
+    long minOffset = getLostHistory().minOffset();
+    assertThat(minOffset).isGreaterThan(DAY_MILLIS / 1000 * 10_000_000);
+    assertThat(tableOffset).isEqualTo(minOffset);
+    assertThat(fixture.state.getResults().getStreams())
+        .allMatch(stream -> stream.getEndOffset(0) == minOffset);
+    OffsetGap gap = getStream(VIEW_ID).getGaps().getFirst();
+    assertThat(List.of(10L, 11L, minOffset - 1, minOffset))
+        .map(offset -> gap.isLost(0, offset))
+        .containsExactly(false, true, true, false);
+    assertThat(getStream(VIEW_ID).countOffsets(0, 4, minOffset)).isEqualTo(6);
+  }
+
+  @Test
+  void lostWindowsGetNoReceiptsButUnpublishedInputDoes() {
+    long backupWindowMillis = fixture.timeMillis;
+    fixture.append(ProducerKey.ANONYMOUS, 7, 0);
+
+    resumeAfter(DAY_MILLIS + 500);
+    fixture.advanceTo(fixture.timeMillis + 2000);
+    fixture.commitResult(VIEW_ID, backupWindowMillis, 3, 7);
+
+    assertThat(fixture.getPublished(ResultIndex.WINDOW_RECEIPTS))
+        .map(entry -> List.of(entry.startMillis(), entry.windowCount(), entry.acknowledgedCount()))
+        .containsExactly(
+            List.of(backupWindowMillis, 1L, 7L), List.of(backupWindowMillis + DAY_MILLIS, 2L, 0L));
+  }
+
+  @Test
+  void resultsDoNotAgeBetweenTheBackupAndTheRestore() {
+    long retentionMillis = DAY_MILLIS / 24;
+    fixture.applyAsLeader(
+        new Command.SetRetention(Optional.of(retentionMillis), Optional.of(1L << 30)));
+    long chunkId = fixture.publishWindow(VIEW_ID, 1);
+
+    resumeAfter(30 * DAY_MILLIS);
+    long expiryMillis = fixture.timeMillis + retentionMillis;
+    while (fixture.timeMillis < expiryMillis) {
+      fixture.advanceTo(fixture.timeMillis + 10_000);
+    }
+
+    assertThat(fixture.state.isGarbage(chunkId)).isFalse();
+    fixture.advanceTo(expiryMillis + 1);
+    assertThat(fixture.state.isGarbage(chunkId)).isTrue();
+  }
+
+  @Test
+  void aViewCreatedAfterTheRestoreRefusesThePositionsOfALostNamesake() {
+    resumeAfter(DAY_MILLIS);
+
+    fixture.setViews(createView(VIEW_ID, 1000), createView(6, 1000));
+
+    assertThat(getStream(6).getGaps()).singleElement().matches(gap -> gap.isLost(0, 20));
+    assertThat(getStream(6).getStartOffset(0)).isZero();
+  }
+
+  @Test
+  void aSecondRestoreOfABackupSkipsTheOffsetsOfTheFirst() {
+    long backupMillis = Instant.parse("2030-01-01T00:00:00Z").toEpochMilli();
+    LostHistory first =
+        LostHistory.NONE.withInterval(
+            new LostHistory.Interval(backupMillis - DAY_MILLIS, backupMillis + 1000), 10);
+
+    LostHistory second =
+        LostHistory.NONE.withInterval(
+            new LostHistory.Interval(backupMillis, backupMillis + 61_000), 500);
+
+    assertThat(second.minOffset() - first.minOffset()).isEqualTo(60 * 10_000_000L);
+    assertThat(second.minOffset()).isLessThan(1L << 53);
+  }
+
+  @Test
+  void aRestoreSpreadsTheChunksOverTheNewNodesAndReusesNoId() {
+    for (int index = 0; index < 10; index++) {
+      fixture.publishWindow(VIEW_ID, 1);
+    }
+    fixture.applyAsLeader(new Command.StartBackup(1));
+    Map<Integer, Address> seeds =
+        IntStream.range(0, 5)
+            .boxed()
+            .collect(Collectors.toMap(id -> id, id -> new Address("localhost", 7000 + id)));
+
+    fixture.state.startRestoredCluster(77, seeds, fixture.timeMillis);
+
+    assertThat(fixture.state.getClusterId()).isEqualTo(77);
+    assertThat(fixture.state.getMembership().getMembers()).hasSize(5).noneMatch(Member::isLive);
+    assertThat(fixture.state.getNodes().getLastIncarnation()).isGreaterThan(10_000);
+    assertThat(fixture.state.getChunks().getHolds().findExpiryMillis(1)).isEmpty();
+    Map<Integer, Long> countsByNodeId =
+        fixture.state.getChunks().stream()
+            .flatMap(chunk -> chunk.replicas().stream())
+            .collect(Collectors.groupingBy(id -> id, Collectors.counting()));
+    assertThat(countsByNodeId).containsOnlyKeys(seeds.keySet());
+    assertThat(countsByNodeId.values())
+        .containsOnly(3 * fixture.state.getChunks().stream().count() / 5);
+  }
+
+  private void resumeAfter(long lostMillis) {
+    fixture.state.continueAsNewCluster(2, fixture.timeMillis);
+    fixture.advanceTo(fixture.timeMillis + lostMillis);
+  }
+
+  private LostHistory getLostHistory() {
+    return fixture.state.getResults().getLostHistory();
+  }
+
+  private ResultStream getStream(int streamId) {
+    return fixture.state.getResults().findStream(streamId).orElseThrow();
+  }
+}
