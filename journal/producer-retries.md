@@ -33,6 +33,41 @@ The Go clients were not run: the tests imitate sarama with raw requests and a si
 Cutting trusts that a sequence names one record. kafkajs rewinds its sequences after an error, and after a bump sarama labels old sequences
 with the new epoch. So it needs ApiVersions 3, which kafkajs does not send, and epoch 0.
 
+Cutting was later removed: see the next section.
+
+## No success without a comparison
+
+franz-go up to 1.22.1 reuses the sequences of a stored batch that it has failed. It was on our list of clients that never do, so its next 50 events got
+`DUPLICATE_SEQUENCE_NUMBER` and were dropped. That was the third loss from trusting a sequence, after sarama and @platformatic/kafka. Reading a client's source had been the wrong
+kind of evidence: it holds for one version. Now success needs a stored batch with the same epoch, sequence and values, and a name only saves the decompression.
+
+| Code | Java | librdkafka | franz-go 1.22.1 and 1.22.5 | sarama 1.62 | kafkajs 2.2.4 |
+|---|---|---|---|---|---|
+| `NOT_ENOUGH_REPLICAS`, `REQUEST_TIMED_OUT` | Retries | Retries | Retries | Retries | Rewinds, retries |
+| `OUT_OF_ORDER_SEQUENCE_NUMBER` | Bumps and resends its oldest batch; resends any other unchanged, without end | Fatal, except behind a gap | Bumps, resends | Fails the batch | Fails, rewinds |
+| `UNKNOWN_SERVER_ERROR`, `POLICY_VIOLATION`, `INVALID_RECORD` | Fails the batch, bumps | Fails the batch, bumps | Fails the partition's buffer; 1.22.1 keeps its sequence | Fails the batch | Fails, rewinds |
+
+kafka-go has no idempotence. The table decided three details:
+
+- Other values under a remembered sequence got `INVALID_RECORD`. franz-go 1.22.1 would then fail every later batch of that size, so they get `OUT_OF_ORDER_SEQUENCE_NUMBER`, on which it bumps.
+- franz-go can have a second batch stored behind the rejected one, and resends both under the new epoch. So every batch of a later epoch is compared with earlier epochs, not only the first.
+- The Java client would resend a forgotten batch for ever. Its third attempt gets a final error.
+
+A renumbered batch that equals a stored one was acknowledged, which lost a new batch with the same bytes. It now gets `UNKNOWN_SERVER_ERROR`, and the state does not change, so that its retry gets the same.
+The cost is that stored batches are reported as failed after an epoch bump, where Kafka stores them twice. A producer whose batches are all equal, create times included, gets that error after every bump.
+
+## kafkajs's messages without a key
+
+kafkajs partitions them in turn at each attempt, so a retry looks like a second send. [The first fix](w11-kafkajs-send-across-partitions.md) guessed from delays whether a request could be a retry, and left four ways to count twice.
+
+| Option | Outcome |
+|---|---|
+| Refuse every record without a key from a client without ApiVersions 3 | Breaks aiokafka and old sarama, whose retries are safe, and messages that name a partition, which the manual allowed |
+| Keep a digest of each request in the sequencer | Exact, but equal heartbeats take one retry per partition, which was measured at 5.4 s |
+| **Store such a request only when two attempts in a row have the same layout** | Chosen. A message that moves is never stored, and fails at its third attempt. It needs no barrier, clock or replicated state |
+
+The check applies to clients without a software name whose batches have leader epoch 0. If that takes another client for kafkajs, the client pays one retry.
+
 ## Create times
 
 One digest cannot serve both comparisons. Under the same sequence, times must not count. Under a new epoch they must, or a new event with

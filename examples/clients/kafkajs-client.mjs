@@ -15,11 +15,6 @@ const METADATA_MAX_AGE_MS = 2000;
 const RETRY = { retries: Number.MAX_SAFE_INTEGER, initialRetryTime: 50, maxRetryTime: 500 };
 
 async function produceLines(kafka, table) {
-  const admin = kafka.admin();
-  await admin.connect();
-  const { topics } = await admin.fetchTopicMetadata({ topics: [table] });
-  await admin.disconnect();
-
   const producer = kafka.producer({
     idempotent: true,
     metadataMaxAge: METADATA_MAX_AGE_MS,
@@ -28,15 +23,15 @@ async function produceLines(kafka, table) {
   });
   await producer.connect();
 
-  // kafkajs partitions its messages again on a retry, so a retry is safe only if each send() names
-  // one partition and finishes before the next starts.
+  // kafkajs partitions its messages again on a retry, so each needs a key. One key per send() keeps
+  // its messages in one batch.
   let sendCount = 0;
   const sendValues = (values) => {
-    const partition = sendCount++ % topics[0].partitions.length;
+    const key = String(sendCount++);
     return producer.send({
       topic: table,
       compression: kafkajs.CompressionTypes.GZIP,
-      messages: values.map((value) => ({ partition, value })),
+      messages: values.map((value) => ({ key, value })),
     });
   };
 

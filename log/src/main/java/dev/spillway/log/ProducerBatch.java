@@ -6,6 +6,7 @@ import dev.spillway.log.state.BatchDescriptor;
 import dev.spillway.log.state.InputBatch;
 import dev.spillway.log.state.ProducerKey;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 
 /**
  * One Kafka record batch to append to a table.
@@ -49,7 +50,7 @@ public record ProducerBatch(
    * which an epoch bump rewrites. It covers the create times, which tell a renumbered batch from a
    * later one with equal values.
    *
-   * @param isReencoded whether a retry can have other bytes, so that the values must be read
+   * @param values without them, a retry is recognized only if its records have the same bytes
    */
   public static ProducerBatch forKafka(
       int tableId,
@@ -57,18 +58,23 @@ public record ProducerBatch(
       ProducerKey key,
       int recordCount,
       ByteBuffer batch,
-      boolean isReencoded) {
+      Optional<RecordValues> values) {
     int recordsCrc = BatchFormat.computeRecordsCrc(batch);
-    long digest = Integer.toUnsignedLong(recordsCrc) | (long) batch.limit() << Integer.SIZE;
-    digest = mixHash(digest, recordCount);
+    long digest = hashRecords(batch, recordsCrc, recordCount);
     digest = mixHash(digest, batch.getLong(BatchFormat.BASE_TIMESTAMP));
     digest = mixHash(digest, batch.getLong(BatchFormat.MAX_TIMESTAMP));
-    int valueDigest =
-        isReencoded && key.kind() == ProducerKey.Kind.KAFKA
-            ? RecordValues.computeChecksum(batch, recordCount).orElse(recordsCrc)
-            : recordsCrc;
+    int valueDigest = values.map(RecordValues::checksum).orElse(recordsCrc);
     // The lowest bit keeps it from being NO_VALUE_DIGEST.
     return new ProducerBatch(tableId, partition, key, recordCount, digest, valueDigest | 1, batch);
+  }
+
+  /**
+   * Returns this Kafka batch with the digest that sequencer entries of version 3 have for clients
+   * without ApiVersions 3. It omits the create times, and those entries have no value digest.
+   */
+  public ProducerBatch withVersion3Digest() {
+    long oldDigest = hashRecords(batch, BatchFormat.computeRecordsCrc(batch), recordCount);
+    return new ProducerBatch(tableId, partition, key, recordCount, oldDigest, valueDigest, batch);
   }
 
   /** Returns the record count for estimates of work. A node has counted the lines of a batch. */
@@ -85,6 +91,11 @@ public record ProducerBatch(
   /** {@code length} is 0 if the batch is refused. */
   BatchDescriptor describe(int length) {
     return new BatchDescriptor(tableId, partition, key, recordCount, digest, valueDigest, length);
+  }
+
+  private static long hashRecords(ByteBuffer batch, int recordsCrc, int recordCount) {
+    return mixHash(
+        Integer.toUnsignedLong(recordsCrc) | (long) batch.limit() << Integer.SIZE, recordCount);
   }
 
   private static long mixHash(long hash, long value) {

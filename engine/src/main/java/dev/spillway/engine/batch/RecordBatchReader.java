@@ -22,6 +22,7 @@ public final class RecordBatchReader {
   private final int maxBytes;
   private long[] values = new long[256];
   private int position;
+  private int nullKeyCount;
 
   public RecordBatchReader(ByteArena arena) {
     this(arena, Decompressor.MAX_BYTES);
@@ -69,13 +70,9 @@ public final class RecordBatchReader {
     return values[index];
   }
 
-  /** Returns the arena offset after {@code recordCount} records that were read to {@code start}. */
-  int skipRecords(int start, int recordCount) {
-    position = start;
-    for (int index = 0; index < recordCount; index++) {
-      position = readLength(arena.getArray(), arena.getSize(), 0, index) + position;
-    }
-    return position;
+  /** Returns how many records of the latest Kafka batch have no key. */
+  int getNullKeyCount() {
+    return nullKeyCount;
   }
 
   private static void checkHeader(ByteBuffer batch) {
@@ -97,6 +94,7 @@ public final class RecordBatchReader {
     byte[] bytes = arena.getArray();
     int end = arena.getSize();
     int index = 0;
+    nullKeyCount = 0;
     for (position = start; position < end; index++) {
       int recordEnd = readLength(bytes, end, 0, index) + position;
       position++; // attributes
@@ -104,6 +102,7 @@ public final class RecordBatchReader {
       readVarLong(bytes, index); // offset delta
       int keyLength = readLength(bytes, recordEnd, -1, index);
       position += Math.max(keyLength, 0);
+      nullKeyCount += keyLength < 0 ? 1 : 0;
       int valueLength = readLength(bytes, recordEnd - 1, -1, index); // A header count follows.
       long value = valueLength < 0 ? NULL_VALUE : ByteArena.createSlice(position, valueLength);
       storeIfInRange(index - firstRecord, recordCount, value);

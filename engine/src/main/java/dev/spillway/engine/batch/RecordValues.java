@@ -1,31 +1,29 @@
 package dev.spillway.engine.batch;
 
-import dev.spillway.codec.BatchFormat;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.DataException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.zip.CRC32C;
 
 /**
- * Opens a Kafka batch on a node, for a client that encodes its retries again. The results are empty
- * if the batch is corrupt, or so large that opening it would delay other clients.
+ * What a node reads from the Kafka batch of a client that encodes its retries again.
+ *
+ * @param checksum covers the values alone, without create times and compression
+ * @param nullKeyCount the number of records without a key
  */
-public final class RecordValues {
+public record RecordValues(int checksum, int nullKeyCount) {
   /** Four times the default batch limit of such clients. */
   private static final int MAX_BYTES = 4 << 20;
 
-  private RecordValues() {}
-
-  /** Returns a checksum of the values alone, without create times and compression. */
-  public static OptionalInt computeChecksum(ByteBuffer batch, int recordCount) {
+  /** Returns nothing if the batch is corrupt, or so large that it would delay other clients. */
+  public static Optional<RecordValues> read(ByteBuffer batch, int recordCount) {
     ByteArena arena = new ByteArena(0);
     RecordBatchReader reader = new RecordBatchReader(arena, MAX_BYTES);
     try {
       reader.read(batch, recordCount, 0, recordCount);
     } catch (DataException e) {
-      return OptionalInt.empty();
+      return Optional.empty();
     }
     CRC32C checksum = new CRC32C();
     for (int index = 0; index < recordCount; index++) {
@@ -35,27 +33,6 @@ public final class RecordValues {
       }
       checksum.update(0);
     }
-    return OptionalInt.of((int) checksum.getValue());
-  }
-
-  /** Returns an uncompressed batch with the records after the first {@code removedCount}. */
-  public static Optional<ByteBuffer> removeFirstRecords(
-      ByteBuffer batch, int recordCount, int removedCount) {
-    ByteArena arena = new ByteArena(0);
-    RecordBatchReader reader = new RecordBatchReader(arena, MAX_BYTES);
-    try {
-      reader.read(batch, recordCount, 0, 0);
-    } catch (DataException e) {
-      return Optional.empty();
-    }
-    int start = reader.skipRecords(0, removedCount);
-    ByteBuffer suffix = ByteBuffer.allocate(BatchFormat.HEADER_BYTES + arena.getSize() - start);
-    suffix.put(batch.slice(batch.position(), BatchFormat.HEADER_BYTES));
-    suffix.put(arena.getArray(), start, suffix.remaining()).flip();
-    suffix.putInt(BatchFormat.LENGTH, suffix.limit() - BatchFormat.LEADER_EPOCH);
-    suffix.putShort(BatchFormat.ATTRIBUTES, (short) BatchFormat.CODEC_NONE);
-    suffix.putInt(BatchFormat.RECORD_COUNT, recordCount - removedCount);
-    suffix.putInt(BatchFormat.CHECKSUM, BatchFormat.computeChecksum(suffix));
-    return Optional.of(suffix);
+    return Optional.of(new RecordValues((int) checksum.getValue(), reader.getNullKeyCount()));
   }
 }

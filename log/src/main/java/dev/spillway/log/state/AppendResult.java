@@ -6,8 +6,8 @@ package dev.spillway.log.state;
  * @param baseOffset the offset of the first commit, or -1
  * @param arrivalMillis the time of the first commit, or -1
  * @param message the cause, unless the batch is acknowledged
- * @param storedRecordCount for {@link Status#OVERLAP}, how many of the first records are stored, or
- *     after how many source offsets the batch must be split
+ * @param storedRecordCount for {@link Status#OVERLAP}, after how many source offsets the batch must
+ *     be split
  * @param retryAfterMillis for {@link Status#REFUSED}, how long the cause lasts, or 0 if unknown
  */
 public record AppendResult(
@@ -23,9 +23,11 @@ public record AppendResult(
     COMMITTED,
     /** Committed by an earlier attempt, whose offset and time are given. */
     DUPLICATE,
-    /** All its sequences are stored, but in forgotten or other batches, so it is not compared. */
-    OLD_DUPLICATE,
-    /** Its first sequences are stored, in other batches, and the rest are not. */
+    /** Perhaps stored: its first sequence is used, and it equals no remembered batch there. */
+    PAST_SEQUENCE,
+    /** Perhaps stored: it equals a stored batch of another epoch, so it may be a retry of that. */
+    RENUMBERED,
+    /** Some of its source offsets are stored, and others are not. */
     OVERLAP,
     /** Not stored, because capacity is exhausted. Retry later. */
     REFUSED,
@@ -36,7 +38,7 @@ public record AppendResult(
     TOO_LARGE,
     /** Not stored, because an earlier batch of the producer is missing. Retry after that one. */
     SEQUENCE_GAP,
-    /** The missing earlier batch is not retried, or this one precedes the producer's state. */
+    /** Not stored: an earlier batch of the producer is missing, and is not retried. */
     OUT_OF_ORDER,
     /** Not stored: the producer has since used a higher epoch. */
     STALE_EPOCH,

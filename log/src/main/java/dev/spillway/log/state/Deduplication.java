@@ -52,11 +52,6 @@ public final class Deduplication {
             .findFirst());
   }
 
-  /** Returns the batches of a Kafka producer that have its latest arrival time in the table. */
-  public List<StoredValues> listLatestValues(int tableId, long producerId, int partitionCount) {
-    return kafka.listLatestValues(tableId, producerId, partitionCount);
-  }
-
   AppendResult sequence(
       BatchDescriptor batch, int incarnation, long nextOffset, long nowMillis, int entryVersion) {
     ProducerTable table =

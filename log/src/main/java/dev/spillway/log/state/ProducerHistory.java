@@ -7,7 +7,16 @@ import java.util.Arrays;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
-/** The latest batches of one producer in one partition, and the rules that judge its next one. */
+/**
+ * The latest batches of one producer in one partition, and the rules that judge its next one.
+ *
+ * <p>A batch is acknowledged only if it is stored now, or if a remembered batch has its epoch, its
+ * sequence and its content. A sequence alone proves nothing, because some clients reuse those of a
+ * batch that they have failed. For example, after 100 records at sequence 0, a retry of these 100
+ * is a {@link Status#DUPLICATE}, any other batch below sequence 100 is a {@link
+ * Status#PAST_SEQUENCE}, and the same 100 records under the next epoch are {@link
+ * Status#RENUMBERED}.
+ */
 final class ProducerHistory {
   /** Clients keep five batches in flight, and the Java client can retry a slightly older one. */
   private static final int KAFKA_BATCH_COUNT = 8;
@@ -23,7 +32,7 @@ final class ProducerHistory {
   private static final int SEQUENCE_MASK = Integer.MAX_VALUE;
 
   /** Half of all sequences count as past, and the other half as future. */
-  private static final int MAX_STORED_SEQUENCE_COUNT = 1 << 30;
+  private static final int PAST_SEQUENCE_COUNT = 1 << 30;
 
   private static final long GAP_TIMEOUT_MILLIS = 5_000;
   private static final int GAP_ATTEMPT_COUNT = 3;
@@ -59,12 +68,7 @@ final class ProducerHistory {
   private int epoch;
   private int nextSequence;
 
-  /** How many sequences before {@link #nextSequence} are known to be stored. */
-  private int storedSequenceCount;
-
-  /**
-   * Whether a batch has been stored under {@link #epoch}. Until then, batches may be renumbered.
-   */
+  /** Whether a batch is stored under {@link #epoch}. Only entries up to version 8 depend on it. */
   private boolean isEpochConfirmed;
 
   private long lastUsedMillis;
@@ -102,12 +106,6 @@ final class ProducerHistory {
     return lastUsedMillis;
   }
 
-  /** Returns the values of the latest batch. The history must not be unused. */
-  StoredValues getLatestValues(int partition) {
-    int slot = Math.floorMod(nextSlot - FIELD_COUNT, maxRingLength);
-    return new StoredValues(partition, (int) ring[slot + VALUES], ring[slot + ARRIVAL]);
-  }
-
   boolean isUnused() {
     return rememberedCount == 0;
   }
@@ -139,12 +137,14 @@ final class ProducerHistory {
     }
     int expected = key.epoch() == epoch ? nextSequence : 0;
     if (key.sequence() != expected) {
-      return key.epoch() == epoch && !isUnused() && getDistance(key) < MAX_STORED_SEQUENCE_COUNT
-          ? judgePastSequence(batch)
+      return key.epoch() == epoch && !isUnused() && getDistance(key) < PAST_SEQUENCE_COUNT
+          ? rejectPastSequence(key)
           : judgeGap(key, expected, nowMillis, isPossiblyExpired);
     }
     gapCount = 0;
-    return key.epoch() > epoch || !isEpochConfirmed ? judgeRenumbered(batch, entryVersion) : null;
+    boolean mayBeRenumbered =
+        entryVersion > 8 ? key.epoch() > 0 : key.epoch() > epoch || !isEpochConfirmed;
+    return mayBeRenumbered ? judgeRenumbered(batch, entryVersion) : null;
   }
 
   private @Nullable AppendResult judgeSourceRange(
@@ -170,40 +170,22 @@ final class ProducerHistory {
   /** Judges a batch that starts at the same sequence as the remembered one in {@code slot}. */
   private AppendResult judgeRetry(BatchDescriptor batch, long[] batches, int slot) {
     ProducerKey key = batch.key();
-    if (batches[slot + DIGEST] == batch.digest()) {
+    boolean hasEqualValues =
+        batch.valueDigest() != BatchDescriptor.NO_VALUE_DIGEST
+            && batches[slot + VALUES] == packValues(batch);
+    if (hasEqualValues || batches[slot + DIGEST] == batch.digest()) {
       return acknowledge(batches, slot);
     }
-    if (key.kind() == ProducerKey.Kind.KAFKA) {
-      int recordCount = (int) (batches[slot + VALUES] >>> 32);
-      int valueDigest = (int) batches[slot + VALUES];
-      if (recordCount != batch.recordCount()) {
-        AppendResult outcome = judgePastSequence(batch);
-        return recordCount == 0 && outcome.status() == Status.OLD_DUPLICATE
-            ? acknowledge(batches, slot)
-            : outcome;
-      }
-      if (valueDigest == batch.valueDigest() || valueDigest == BatchDescriptor.NO_VALUE_DIGEST) {
-        return acknowledge(batches, slot);
-      }
-    }
-    return AppendResult.reject(Status.CONFLICT, describeConflict(key));
+    return key.kind() == ProducerKey.Kind.KAFKA
+        ? rejectPastSequence(key)
+        : AppendResult.reject(Status.CONFLICT, describeConflict(key));
   }
 
-  /** Judges a batch that starts before {@link #nextSequence} and equals no remembered one. */
-  private AppendResult judgePastSequence(BatchDescriptor batch) {
-    ProducerKey key = batch.key();
-    int distance = getDistance(key);
-    if (key.epoch() != epoch || distance > storedSequenceCount) {
-      return AppendResult.reject(
-          Status.OUT_OF_ORDER,
-          "sequence " + key.sequence() + " precedes all that is known of the producer");
-    }
-    return distance < getSequenceCount(batch)
-        ? AppendResult.forOverlap(distance)
-        : AppendResult.reject(
-            Status.OLD_DUPLICATE,
-            "sequence %d is stored, but its batch cannot be compared; the next is %d"
-                .formatted(key.sequence(), nextSequence));
+  private AppendResult rejectPastSequence(ProducerKey key) {
+    return AppendResult.reject(
+        Status.PAST_SEQUENCE,
+        "sequence %d is already used, and the batch equals no remembered one; the next is %d"
+            .formatted(key.sequence(), nextSequence));
   }
 
   /** Returns the number of sequences from {@code key} up to {@link #nextSequence}. */
@@ -211,7 +193,10 @@ final class ProducerHistory {
     return (nextSequence - key.sequence()) & SEQUENCE_MASK;
   }
 
-  /** A client that bumps its epoch resends its unacknowledged batches, which may be stored. */
+  /**
+   * A client that bumps its epoch resends its unacknowledged batches, which may be stored. A new
+   * batch can have the same bytes, so an equal one is neither stored nor acknowledged.
+   */
   private @Nullable AppendResult judgeRenumbered(BatchDescriptor batch, int entryVersion) {
     long[] batches = ring;
     int slot = findSlot(DIGEST, batch.digest());
@@ -221,6 +206,12 @@ final class ProducerHistory {
     }
     if (slot < 0 || (int) (batches[slot + KEY] >>> 32) == batch.key().epoch()) {
       return null;
+    }
+    if (entryVersion > 8) {
+      return AppendResult.reject(
+          Status.RENUMBERED,
+          "the batch is perhaps stored: it equals the one at offset %d, of an earlier producer epoch"
+              .formatted(batches[slot + OFFSET]));
     }
     batches[slot + KEY] = pack(batch.key());
     advance(batch);
@@ -273,8 +264,7 @@ final class ProducerHistory {
     ring[nextSlot + DIGEST] = batch.digest();
     ring[nextSlot + OFFSET] = baseOffset;
     ring[nextSlot + ARRIVAL] = arrivalMillis;
-    ring[nextSlot + VALUES] =
-        (long) batch.recordCount() << 32 | Integer.toUnsignedLong(batch.valueDigest());
+    ring[nextSlot + VALUES] = packValues(batch);
     nextSlot = (nextSlot + FIELD_COUNT) % maxRingLength;
     rememberedCount = Math.min(rememberedCount + 1, maxRingLength / FIELD_COUNT);
     advance(batch);
@@ -300,14 +290,8 @@ final class ProducerHistory {
 
   private void advance(BatchDescriptor batch) {
     ProducerKey key = batch.key();
-    long storedCount = (key.epoch() == epoch ? storedSequenceCount : 0L) + getSequenceCount(batch);
-    storedSequenceCount = (int) Math.min(storedCount, MAX_STORED_SEQUENCE_COUNT);
     epoch = key.epoch();
     nextSequence = key.getNextSequence(batch.recordCount());
-  }
-
-  private static int getSequenceCount(BatchDescriptor batch) {
-    return batch.key().kind() == ProducerKey.Kind.KAFKA ? batch.recordCount() : 1;
   }
 
   private int findSlot(int field, long value) {
@@ -333,6 +317,10 @@ final class ProducerHistory {
         : (long) key.epoch() << 32 | Integer.toUnsignedLong(key.sequence());
   }
 
+  private static long packValues(BatchDescriptor batch) {
+    return (long) batch.recordCount() << 32 | Integer.toUnsignedLong(batch.valueDigest());
+  }
+
   private static String describeConflict(ProducerKey key) {
     String subject =
         key.kind() == ProducerKey.Kind.KEYED ? "the idempotency key" : "sequence " + key.sequence();
@@ -350,8 +338,9 @@ final class ProducerHistory {
     lastUsedMillis = reader.readVarLong();
     gapSinceMillis = reader.readVarLong();
     gapCount = reader.readVarInt();
-    storedSequenceCount =
-        isVersion3 ? Math.min(nextSequence, MAX_STORED_SEQUENCE_COUNT) : reader.readVarInt();
+    if (!isVersion3 && reader.getVersion() < 9) {
+      reader.readVarInt(); // the number of stored sequences
+    }
     gapKey = isVersion3 ? 0 : reader.readVarLong();
     ring = readBatches(reader, rememberedCount);
     lastIncarnation = reader.readVarInt();
@@ -377,8 +366,7 @@ final class ProducerHistory {
   void writeTo(WireWriter writer) {
     writer.writeVarInt(rememberedCount).writeVarInt(nextSlot).writeVarInt(epoch);
     writer.writeVarInt(nextSequence).writeBoolean(isEpochConfirmed).writeVarLong(lastUsedMillis);
-    writer.writeVarLong(gapSinceMillis).writeVarInt(gapCount);
-    writer.writeVarInt(storedSequenceCount).writeVarLong(gapKey);
+    writer.writeVarLong(gapSinceMillis).writeVarInt(gapCount).writeVarLong(gapKey);
     writeBatches(writer, ring, rememberedCount * FIELD_COUNT);
     writer.writeVarInt(lastIncarnation).writeVarLong(nodeChangeMillis);
     writeBatches(writer.writeVarInt(earlierBatches.length), earlierBatches, earlierBatches.length);

@@ -4,10 +4,8 @@ import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.log.state.AppendResult.Status;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -100,21 +98,6 @@ final class ProducerTable {
     return batch.isRefused()
         ? AppendResult.reject(Status.REFUSED, "")
         : new AppendResult(Status.COMMITTED, nextOffset, nowMillis, "");
-  }
-
-  /** Returns the producer's batches that have its latest arrival time. Changes nothing. */
-  List<StoredValues> listLatestValues(int tableId, long producerId, int partitionCount) {
-    var histories = historiesByTable.get(tableId);
-    List<StoredValues> latest = new ArrayList<>();
-    for (int partition = 0; histories != null && partition < partitionCount; partition++) {
-      ProducerHistory history = histories.get(new Key(producerId, partition));
-      if (history != null && !history.isUnused()) {
-        latest.add(history.getLatestValues(partition));
-      }
-    }
-    long maxMillis = latest.stream().mapToLong(StoredValues::arrivalMillis).max().orElse(0);
-    latest.removeIf(values -> values.arrivalMillis() < maxMillis);
-    return latest;
   }
 
   int getHistoryCount(int tableId) {

@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DeduplicationTest {
@@ -46,16 +48,29 @@ class DeduplicationTest {
   }
 
   @Test
-  void recognizesBatchesRenumberedByEpochBump() {
+  void neitherStoresNorAcknowledgesBatchesRenumberedByAnEpochBump() {
     sequencer.append(forKafka(1, 0, 0), 2, 10);
     sequencer.append(forKafka(1, 0, 2), 2, 11);
     sequencer.append(forKafka(1, 0, 4), 2, 12);
 
-    assertThat(sequencer.append(forKafka(1, 1, 0), 2, 11).baseOffset()).isEqualTo(2);
-    assertThat(sequencer.append(forKafka(1, 1, 2), 2, 12).baseOffset()).isEqualTo(4);
-    assertThat(sequencer.append(forKafka(1, 1, 4), 2, 13).status()).isEqualTo(Status.COMMITTED);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(sequencer.append(forKafka(1, 1, 0), 2, 11).status()).isEqualTo(Status.RENUMBERED);
+    }
+    assertThat(sequencer.append(forKafka(1, 2, 0), 2, 12).status()).isEqualTo(Status.RENUMBERED);
+    assertThat(sequencer.append(forKafka(1, 3, 0), 2, 13).status()).isEqualTo(Status.COMMITTED);
     assertThat(sequencer.append(forKafka(1, 0, 6), 2, 13).status()).isEqualTo(Status.STALE_EPOCH);
     assertThat(sequencer.state.getEventCount()).isEqualTo(8);
+  }
+
+  /** franz-go 1.22.1 fails a stored batch, and pipelines two others from the same sequence. */
+  @Test
+  void recognizesARenumberedBatchBehindANewOne() {
+    sequencer.append(forKafka(1, 0, 0), 2, 10);
+
+    assertThat(sequencer.append(forKafka(1, 0, 0), 2, 11).status()).isEqualTo(Status.PAST_SEQUENCE);
+    assertThat(sequencer.append(forKafka(1, 0, 2), 2, 12).status()).isEqualTo(Status.COMMITTED);
+    assertThat(sequencer.append(forKafka(1, 1, 0), 2, 11).status()).isEqualTo(Status.COMMITTED);
+    assertThat(sequencer.append(forKafka(1, 1, 2), 2, 12).status()).isEqualTo(Status.RENUMBERED);
   }
 
   @Test
@@ -65,10 +80,10 @@ class DeduplicationTest {
   }
 
   @Test
-  void reportsForgottenBatchAsOldDuplicate() {
+  void doesNotAcknowledgeAForgottenBatch() {
     IntStream.range(0, 20)
         .forEach(sequence -> sequencer.append(forKafka(1, 0, sequence), 1, sequence));
-    assertThat(sequencer.append(forKafka(1, 0, 2), 1, 2).status()).isEqualTo(Status.OLD_DUPLICATE);
+    assertThat(sequencer.append(forKafka(1, 0, 2), 1, 2).status()).isEqualTo(Status.PAST_SEQUENCE);
   }
 
   @Test
@@ -97,35 +112,28 @@ class DeduplicationTest {
       sequencer.append(forKafka(1, 0, sequence), 1, 100 + sequence);
     }
 
-    assertThat(sequencer.append(forKafka(1, 1, 0), 1, 101).baseOffset()).isEqualTo(1);
-    assertThat(sequencer.append(forKafka(1, 1, 0), 1, 101).baseOffset()).isEqualTo(1);
-    assertThat(sequencer.append(forKafka(1, 1, 1), 1, 200).baseOffset()).isEqualTo(30);
-  }
-
-  /** The client gives up on the first of three stored events, and sends the others as one batch. */
-  @Test
-  @ExpectedToFail(
-      value = "W10: regrouped and renumbered events count twice",
-      withExceptions = AssertionError.class)
-  void countsEventsOnceThatAreRegroupedAndRenumbered() {
-    sequencer.append(describeBatch(forKafka(1, 0, 0), "a", "b", "c"));
-    sequencer.append(describeBatch(forKafka(1, 1, 0), "b", "c"));
-
-    assertThat(sequencer.state.getEventCount()).isEqualTo(3);
+    assertThat(sequencer.append(forKafka(1, 1, 0), 1, 101).status()).isEqualTo(Status.RENUMBERED);
+    assertThat(sequencer.append(forKafka(1, 2, 0), 1, 200).baseOffset()).isEqualTo(30);
   }
 
   /**
-   * The first event is acknowledged, and the client gives up on the second, which is not stored.
+   * As in Kafka: the client gives up on the first of three stored events, and regroups the rest.
    */
   @Test
-  @ExpectedToFail(
-      value = "W10: a new batch is taken for a renumbered one",
-      withExceptions = AssertionError.class)
-  void countsANewBatchThatEqualsOneOfThePreviousEpoch() {
-    sequencer.append(describeBatch(forKafka(1, 0, 0), "a"));
-    sequencer.append(describeBatch(forKafka(1, 1, 0), "a"));
+  void storesEventsAgainThatAreRegroupedAndRenumbered() {
+    sequencer.append(describeBatch(forKafka(1, 0, 0), "a", "b", "c"));
+    sequencer.append(describeBatch(forKafka(1, 1, 0), "b", "c"));
 
-    assertThat(sequencer.state.getEventCount()).isEqualTo(2);
+    assertThat(sequencer.state.getEventCount()).isEqualTo(5);
+  }
+
+  /** The first event is acknowledged, and an equal one follows an epoch bump. */
+  @Test
+  void doesNotAcknowledgeANewBatchThatEqualsOneOfThePreviousEpoch() {
+    sequencer.append(describeBatch(forKafka(1, 0, 0), "a"));
+
+    assertThat(sequencer.append(describeBatch(forKafka(1, 1, 0), "a")).isAcknowledged()).isFalse();
+    assertThat(sequencer.state.getEventCount()).isEqualTo(1);
   }
 
   /** All events have the same create time. */
@@ -168,17 +176,15 @@ class DeduplicationTest {
     }
     assertThat(getStatus(forKafka(5, 0, 2), 1)).isEqualTo(Status.COMMITTED);
     assertThat(getStatus(forKafka(5, 0, 3), 1)).isEqualTo(Status.COMMITTED);
-    assertThat(getStatus(forKafka(5, 0, 1), 1)).isEqualTo(Status.OUT_OF_ORDER);
+    assertThat(getStatus(forKafka(5, 0, 1), 1)).isEqualTo(Status.PAST_SEQUENCE);
   }
 
-  @Test
-  void tellsStoredSequencesOfARegroupedBatchFromNewOnes() {
+  @ParameterizedTest
+  @CsvSource({"0, 4", "0, 10", "4, 6", "4, 7", "0, 11", "2147483647, 2"})
+  void neitherStoresNorAcknowledgesAnotherBatchAtStoredSequences(int sequence, int recordCount) {
     sequencer.append(forKafka(1, 0, 0), 10, 77);
-    assertThat(getStatus(forKafka(1, 0, 0), 4)).isEqualTo(Status.OLD_DUPLICATE);
-    assertThat(getStatus(forKafka(1, 0, 4), 6)).isEqualTo(Status.OLD_DUPLICATE);
-    assertThat(sequencer.append(forKafka(1, 0, 4), 7, 1)).isEqualTo(AppendResult.forOverlap(6));
-    assertThat(sequencer.append(forKafka(1, 0, 0), 11, 1)).isEqualTo(AppendResult.forOverlap(10));
-    assertThat(getStatus(forKafka(1, 0, Integer.MAX_VALUE), 2)).isEqualTo(Status.OUT_OF_ORDER);
+
+    assertThat(getStatus(forKafka(1, 0, sequence), recordCount)).isEqualTo(Status.PAST_SEQUENCE);
     assertThat(sequencer.state.getEventCount()).isEqualTo(10);
   }
 
@@ -186,7 +192,7 @@ class DeduplicationTest {
   void comparesARetryByValuesAndARenumberedBatchByCreateTimesToo() {
     assertThat(appendValues(forKafka(1, 0, 0), 10, 7)).isEqualTo(Status.COMMITTED);
     assertThat(appendValues(forKafka(1, 0, 0), 11, 7)).isEqualTo(Status.DUPLICATE);
-    assertThat(appendValues(forKafka(1, 0, 0), 12, 9)).isEqualTo(Status.CONFLICT);
+    assertThat(appendValues(forKafka(1, 0, 0), 12, 9)).isEqualTo(Status.PAST_SEQUENCE);
     assertThat(appendValues(forKafka(1, 1, 0), 13, 7)).isEqualTo(Status.COMMITTED);
   }
 

@@ -4,7 +4,6 @@ import dev.spillway.engine.plan.Catalog;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.DiscardedWindows;
-import dev.spillway.log.state.StoredValues;
 import dev.spillway.sql.SqlFile;
 import java.util.List;
 import java.util.Map;
@@ -62,12 +61,6 @@ public interface NodeService {
 
   /** Never fails. Batches that one thread appends are sequenced in that order. */
   CompletableFuture<AppendResult> append(ProducerBatch batch);
-
-  /**
-   * Returns a Kafka producer's latest batches in a table, among all that committed before this
-   * call.
-   */
-  CompletableFuture<List<StoredValues>> getLatestValues(int tableId, long producerId);
 
   /** Records for the status that a batch was rejected because a retry could be counted twice. */
   void countNonIdempotentBatch(int tableId, String clientId);

@@ -9,7 +9,6 @@ import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.Command;
 import dev.spillway.log.state.LostHistory;
 import dev.spillway.log.state.SequencerState;
-import dev.spillway.log.state.StoredValues;
 import dev.spillway.server.api.BackupService;
 import dev.spillway.server.api.ClusterStatus;
 import dev.spillway.server.api.ClusterView;
@@ -159,15 +158,6 @@ final class LogNodeService implements NodeService, LogListener {
                 rejections.logProducerLimit(view.catalog(), batch.tableId(), outcome.message());
               }
             });
-  }
-
-  @Override
-  public CompletableFuture<List<StoredValues>> getLatestValues(int tableId, long producerId) {
-    return access.readLatest(
-        state ->
-            state
-                .getDeduplication()
-                .listLatestValues(tableId, producerId, state.getSettings().partitionCount()));
   }
 
   @Override

@@ -15,7 +15,6 @@ import dev.spillway.log.state.Membership;
 import dev.spillway.log.state.NodeAddresses;
 import dev.spillway.log.state.NodeReport;
 import dev.spillway.log.state.Refusal;
-import dev.spillway.log.state.StoredValues;
 import dev.spillway.server.api.BackupService;
 import dev.spillway.server.api.ClusterStatus;
 import dev.spillway.server.api.ClusterView;
@@ -240,11 +239,6 @@ final class FakeNode implements NodeService {
   @Override
   public CompletableFuture<Boolean> drainNode(int nodeId, Precondition precondition) {
     return completedFuture(false);
-  }
-
-  @Override
-  public CompletableFuture<List<StoredValues>> getLatestValues(int tableId, long producerId) {
-    throw new UnsupportedOperationException();
   }
 
   @Override

@@ -135,7 +135,7 @@ class IngestTest extends EndpointFixture {
     "UNAVAILABLE, 503, unavailable, true",
     "CONFLICT, 409, content_mismatch, false",
     "SEQUENCE_GAP, 409, sequence_gap, false",
-    "OLD_DUPLICATE, 409, sequence_too_old, false",
+    "PAST_SEQUENCE, 409, sequence_too_old, false",
     "UNKNOWN_TABLE, 404, unknown_table, false"
   })
   void outcomeSelectsTheStatus(

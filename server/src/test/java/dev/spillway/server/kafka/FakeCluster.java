@@ -12,7 +12,6 @@ import dev.spillway.log.state.ClusterSettings;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.Membership;
 import dev.spillway.log.state.NodeAddresses;
-import dev.spillway.log.state.StoredValues;
 import dev.spillway.server.api.BackupService;
 import dev.spillway.server.api.ClientSecurity;
 import dev.spillway.server.api.ClusterStatus;
@@ -93,7 +92,6 @@ final class FakeCluster implements AutoCloseable {
   final Set<Integer> isolatedNodeIds = ConcurrentHashMap.newKeySet();
   volatile Function<ProducerBatch, CompletableFuture<AppendResult>> sequencer =
       batch -> completedFuture(commitAt(batch.key().sequence()));
-  volatile List<StoredValues> latestValues = List.of();
   volatile long pausedNanos;
   volatile Runnable onReadBarrier = () -> {};
   volatile String lastReadPrefix = "";
@@ -245,11 +243,6 @@ final class FakeCluster implements AutoCloseable {
     @Override
     public void addClusterListener(Runnable listener) {
       clusterListeners.add(listener);
-    }
-
-    @Override
-    public CompletableFuture<List<StoredValues>> getLatestValues(int tableId, long producerId) {
-      return completedFuture(latestValues);
     }
 
     @Override

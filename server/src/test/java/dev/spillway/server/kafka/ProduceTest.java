@@ -19,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -101,13 +102,13 @@ class ProduceTest {
 
   @ParameterizedTest
   @CsvSource({
-    "OLD_DUPLICATE, DUPLICATE_SEQUENCE_NUMBER",
+    "PAST_SEQUENCE, OUT_OF_ORDER_SEQUENCE_NUMBER",
+    "RENUMBERED, UNKNOWN_SERVER_ERROR",
     "REFUSED, NOT_ENOUGH_REPLICAS",
     "SEQUENCE_GAP, NOT_ENOUGH_REPLICAS",
     "OUT_OF_ORDER, OUT_OF_ORDER_SEQUENCE_NUMBER",
     "STALE_EPOCH, INVALID_PRODUCER_EPOCH",
     "OVERLAP, OUT_OF_ORDER_SEQUENCE_NUMBER",
-    "CONFLICT, INVALID_RECORD",
     "UNKNOWN_TABLE, UNKNOWN_TOPIC_OR_PARTITION",
     "UNAVAILABLE, REQUEST_TIMED_OUT"
   })
@@ -174,44 +175,37 @@ class ProduceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "apache-kafka-java, 1, DUPLICATE_SEQUENCE_NUMBER",
-    "confluent-kafka-python, 1, DUPLICATE_SEQUENCE_NUMBER",
-    "kgo, 1, DUPLICATE_SEQUENCE_NUMBER",
-    "sarama, 0, DUPLICATE_SEQUENCE_NUMBER",
-    "sarama, 1, OUT_OF_ORDER_SEQUENCE_NUMBER",
-    "platformatic-kafka, 0, OUT_OF_ORDER_SEQUENCE_NUMBER",
-    ", 0, OUT_OF_ORDER_SEQUENCE_NUMBER"
-  })
-  void uncomparedRetryIsSuccessOnlyIfItsSequencesIdentifyRecords(
-      String software, int epoch, Errors expected) throws Exception {
-    cluster.sequencer = _ -> completedFuture(AppendResult.reject(Status.OLD_DUPLICATE, "stored"));
-    try (var client = new RawClient(cluster.getPort(0))) {
-      if (software != null) {
-        client.negotiateVersions(software);
-      }
-      client.send(createProduce(createBatch(epoch, 0, 1, "a")), 9);
+  @ValueSource(strings = {"apache-kafka-java", "confluent-kafka-python", "kgo", "sarama", "other"})
+  void uncomparedBatchIsAnErrorForEveryClient(String software) throws Exception {
+    cluster.sequencer = _ -> completedFuture(AppendResult.reject(Status.PAST_SEQUENCE, "used"));
+    try (var client = new RawClient(cluster.getPort(0)).negotiateVersions(software)) {
+      client.send(createProduce(createBatch(0, 0, 1, "a")), 9);
       assertThat(Errors.forCode(client.receiveProduce().getFirst().errorCode()))
-          .isEqualTo(expected);
+          .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
     }
   }
 
-  @ParameterizedTest
-  @CsvSource({"sarama, DUPLICATE_SEQUENCE_NUMBER, 2", "other, OUT_OF_ORDER_SEQUENCE_NUMBER, 1"})
-  void removesStoredSequencesOnlyForAClientThatKeepsThem(
-      String software, Errors expected, int appendCount) throws Exception {
+  /** Without a final error, it would resend a batch that precedes an acknowledged one for ever. */
+  @Test
+  void javaClientReportsAnUncomparedRetryAsPerhapsStored() throws Exception {
+    var firstOutcome = new CompletableFuture<AppendResult>();
     cluster.sequencer =
         batch ->
-            completedFuture(
-                batch.recordCount() == 2
-                    ? new AppendResult(Status.OVERLAP, -1, -1, "overlap", 1, 0)
-                    : FakeCluster.commitAt(1));
-    try (var client = new RawClient(cluster.getPort(0)).negotiateVersions(software)) {
-      client.send(createProduce(createPair(1, 1, "a", "b")), 9);
-      assertThat(Errors.forCode(client.receiveProduce().getFirst().errorCode()))
-          .isEqualTo(expected);
+            batch.key().sequence() == 0
+                ? firstOutcome
+                : completedFuture(FakeCluster.commitAt(batch.key().sequence()));
+    try (var producer = cluster.createProducer(Map.of())) {
+      var firstAck = producer.send(new ProducerRecord<>(TABLE, 0, null, "a"));
+      waitUntil(() -> cluster.appends.size() == 1);
+      var secondAck = producer.send(new ProducerRecord<>(TABLE, 0, null, "b"));
+      waitUntil(() -> cluster.appends.size() == 2);
+      var pastSequence = completedFuture(AppendResult.reject(Status.PAST_SEQUENCE, "used"));
+      cluster.sequencer = _ -> pastSequence;
+      firstOutcome.complete(AppendResult.reject(Status.REFUSED, "full"));
+
+      assertThat(secondAck.get().offset()).isEqualTo(1);
+      assertThatThrownBy(firstAck::get).hasMessageContaining("perhaps stored");
     }
-    assertThat(cluster.appends).hasSize(appendCount);
   }
 
   /** kafkajs negotiates with ApiVersions 2, and only with its seed. */

@@ -155,7 +155,7 @@ public final class IngestApi {
       case CONFLICT -> new ApiException(409, "content_mismatch", message).toResponse();
       case SEQUENCE_GAP, OUT_OF_ORDER ->
           new ApiException(409, "sequence_gap", message).toResponse();
-      case OLD_DUPLICATE, OVERLAP, STALE_EPOCH ->
+      case PAST_SEQUENCE, RENUMBERED, OVERLAP, STALE_EPOCH ->
           new ApiException(409, "sequence_too_old", message).toResponse();
     };
   }

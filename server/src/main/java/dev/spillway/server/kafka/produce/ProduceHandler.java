@@ -1,6 +1,6 @@
 package dev.spillway.server.kafka.produce;
 
-import dev.spillway.log.OverlapResolver;
+import dev.spillway.engine.batch.RecordValues;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.ProducerKey;
@@ -9,6 +9,7 @@ import dev.spillway.server.api.NodeService;
 import dev.spillway.server.kafka.metadata.ClusterMetadata;
 import dev.spillway.server.kafka.metadata.MetadataCache;
 import dev.spillway.server.kafka.metadata.Topic;
+import dev.spillway.server.kafka.produce.PartitionCheck.UnkeyedBatch;
 import dev.spillway.server.kafka.produce.ProduceOperation.Entry;
 import dev.spillway.server.kafka.wire.ClientSession;
 import dev.spillway.server.kafka.wire.Request;
@@ -16,6 +17,7 @@ import io.netty.util.AttributeKey;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.errors.ApiException;
@@ -39,12 +41,12 @@ public final class ProduceHandler {
   private static final AttributeKey<Boolean> REJECTION_LOGGED =
       AttributeKey.valueOf(ProduceHandler.class, "rejectionLogged");
 
-  /** {@code parts} has one element, unless the batch has several source partitions. */
-  private record ValidBatch(List<ProducerBatch> parts, RetryBehavior retries, Entry entry) {
-    boolean isIdempotent() {
-      return parts.getFirst().key().kind() == ProducerKey.Kind.KAFKA;
-    }
-  }
+  /**
+   * @param parts has one element, unless the batch has several source partitions
+   * @param unkeyed present if the batch needs a {@link PartitionCheck}
+   */
+  private record ValidBatch(
+      List<ProducerBatch> parts, Optional<UnkeyedBatch> unkeyed, Entry entry) {}
 
   private final NodeService node;
   private final MetadataCache cache;
@@ -107,33 +109,21 @@ public final class ProduceHandler {
         Request.checkEntryCount(entryCount);
       }
     }
-    boolean isResponseExpected = body.acks() != 0;
     // kafkajs rewinds the sequences of a whole request after an error on any of its partitions.
     if (rejection != null && !session.isModernClient()) {
       rejectBatches(
           operation, batches, Errors.forException(rejection), "another batch was rejected");
-    } else if (session.isModernClient()
-        || !isResponseExpected
-        || batches.stream().noneMatch(ValidBatch::isIdempotent)) {
-      submitBatches(operation, batches, metadata, request, isResponseExpected);
-    } else {
-      RepartitionedRetries.getOrCreate(node, request)
-          .checkRequest(
-              request,
-              batches.stream().map(valid -> valid.parts().getFirst()).toList(),
-              operation.getResponse(),
-              isAccepted -> {
-                if (isAccepted) {
-                  submitBatches(operation, batches, metadata, request, true);
-                } else {
-                  rejectBatches(
-                      operation,
-                      batches,
-                      Errors.NOT_ENOUGH_REPLICAS,
-                      "the request may repeat messages that another partition has stored");
-                }
-              });
+      return operation.getResponse();
     }
+    try {
+      PartitionCheck.checkRequest(
+          session, batches.stream().flatMap(valid -> valid.unkeyed().stream()).toList());
+    } catch (ApiException e) {
+      logRejection(request, e);
+      rejectBatches(operation, batches, Errors.forException(e), String.valueOf(e.getMessage()));
+      return operation.getResponse();
+    }
+    submitBatches(operation, batches, metadata, request, body.acks() != 0);
     return operation.getResponse();
   }
 
@@ -158,7 +148,7 @@ public final class ProduceHandler {
             metadata.getTableLeader(partition),
             metadata.getLeaderEpoch());
       } else {
-        operation.awaitOutcome(valid.entry(), valid.retries(), appendBatch(valid, request));
+        operation.awaitOutcome(valid.entry(), appendBatch(valid, request));
       }
     }
     operation.finishSubmission();
@@ -169,9 +159,16 @@ public final class ProduceHandler {
     if (first.key().kind() == ProducerKey.Kind.SOURCE) {
       return new SourceAppender(node::append, request.getEventLoop()).appendBatches(valid.parts());
     }
-    return valid.retries() == RetryBehavior.SAME_SEQUENCES
-        ? new OverlapResolver(node::append, request.getEventLoop()).append(first)
-        : node.append(first);
+    if (request.getSession().isModernClient()) {
+      return node.append(first);
+    }
+    return node.append(first)
+        .thenComposeAsync(
+            outcome ->
+                outcome.status() == AppendResult.Status.PAST_SEQUENCE
+                    ? node.append(first.withVersion3Digest())
+                    : CompletableFuture.completedFuture(outcome),
+            request.getEventLoop());
   }
 
   private ValidBatch validateBatch(ClusterMetadata metadata, Request request, Entry entry) {
@@ -204,22 +201,27 @@ public final class ProduceHandler {
               + " 'at-least-once')");
     }
     ProducerKey key = batch.getProducerKey();
-    RetryBehavior retries = RetryBehavior.identify(session, key);
     if (batch.isIdempotent() && SourceBatches.hasSourceOffsets(entry.batch())) {
       List<ProducerBatch> parts = SourceBatches.splitBySource(topic.id(), partition, batch);
       parts.forEach(part -> request.addDerivedBytes(part.batch().capacity()));
-      return new ValidBatch(parts, retries, entry);
+      return new ValidBatch(parts, Optional.empty(), entry);
     }
+    Optional<RecordValues> values =
+        batch.isIdempotent() && !session.resendsSameBytes()
+            ? RecordValues.read(entry.batch(), batch.getRecordCount())
+            : Optional.empty();
+    var part =
+        ProducerBatch.forKafka(
+            topic.id(), partition, key, batch.getRecordCount(), entry.batch(), values);
+    int nullKeyCount = values.map(RecordValues::nullKeyCount).orElse(1);
+    boolean needsCheck =
+        batch.isIdempotent()
+            && topic.kind() != Topic.Kind.AT_LEAST_ONCE_TABLE
+            && nullKeyCount > 0
+            && PartitionCheck.isRequired(session, entry.batch());
     return new ValidBatch(
-        List.of(
-            ProducerBatch.forKafka(
-                topic.id(),
-                partition,
-                key,
-                batch.getRecordCount(),
-                entry.batch(),
-                retries != RetryBehavior.SAME_BYTES)),
-        retries,
+        List.of(part),
+        needsCheck ? Optional.of(new UnkeyedBatch(part, nullKeyCount)) : Optional.empty(),
         entry);
   }
 

@@ -17,6 +17,9 @@ import org.apache.kafka.common.protocol.Errors;
 final class ProduceOperation {
   private static final int FIRST_VERSION_WITH_LEADER_HINTS = 10;
 
+  /** The one code that every client reports without a retry, and that claims no outcome. */
+  private static final Errors PERHAPS_STORED = Errors.UNKNOWN_SERVER_ERROR;
+
   /** One batch of the request, and its part of the response. */
   record Entry(String topic, ByteBuffer batch, PartitionProduceResponse response) {}
 
@@ -29,7 +32,7 @@ final class ProduceOperation {
   private final Request request;
   private final boolean responseExpected;
   private final ProduceMetrics metrics;
-  private final OversizedBatches oversizedBatches;
+  private final RepeatedRejections rejections;
 
   ProduceOperation(
       Request request, boolean responseExpected, int throttleMillis, ProduceMetrics metrics) {
@@ -37,7 +40,7 @@ final class ProduceOperation {
     this.request = request;
     this.responseExpected = responseExpected;
     this.metrics = metrics;
-    oversizedBatches = OversizedBatches.getOrCreate(request.getSession());
+    rejections = RepeatedRejections.getOrCreate(request.getSession());
     if (!responseExpected) {
       request.suppressResponse();
     }
@@ -49,17 +52,21 @@ final class ProduceOperation {
     return topic;
   }
 
-  void awaitOutcome(Entry entry, RetryBehavior retries, CompletableFuture<AppendResult> outcome) {
+  void awaitOutcome(Entry entry, CompletableFuture<AppendResult> outcome) {
     pendingCount.incrementAndGet();
     var _ =
         outcome.thenAccept(
             result -> {
               entry.response.setBaseOffset(result.baseOffset());
               entry.response.setLogAppendTimeMs(result.arrivalMillis());
-              Errors error = toError(result.status(), retries);
+              Errors error = toError(result.status());
               if (result.status() == AppendResult.Status.SEQUENCE_GAP) {
                 metrics.countSequenceGap();
                 setError(entry.response, error, result.message());
+              } else if (result.status() == AppendResult.Status.PAST_SEQUENCE
+                  && !tryAllowRetry(entry)) {
+                setOutcome(
+                    entry, PERHAPS_STORED, "the batch is perhaps stored: " + result.message());
               } else {
                 setOutcome(entry, error, result.message());
               }
@@ -69,8 +76,7 @@ final class ProduceOperation {
 
   /** Sets an outcome that the entry's own batch has caused. */
   void setOutcome(Entry entry, Errors error, String message) {
-    if (error == Errors.MESSAGE_TOO_LARGE
-        && !oversizedBatches.tryRequestSplit(entry.topic, entry.response.index(), entry.batch)) {
+    if (error == Errors.MESSAGE_TOO_LARGE && !tryAllowRetry(entry)) {
       setOutcome(
           entry.response,
           Errors.RECORD_LIST_TOO_LARGE,
@@ -85,6 +91,10 @@ final class ProduceOperation {
     if (error != Errors.NONE) {
       setError(partition, error, message);
     }
+  }
+
+  private boolean tryAllowRetry(Entry entry) {
+    return rejections.tryAllowRetry(entry.topic, entry.response.index(), entry.batch);
   }
 
   private void setError(PartitionProduceResponse partition, Errors error, String message) {
@@ -132,20 +142,16 @@ final class ProduceOperation {
   /**
    * NOT_ENOUGH_REPLICAS is the one code that every client retries and reads as "not stored", and
    * REQUEST_TIMED_OUT as "perhaps stored". Neither causes an epoch bump, as a gap error would.
-   * DUPLICATE_SEQUENCE_NUMBER is success to clients, so it needs sequences that identify records.
+   * DUPLICATE_SEQUENCE_NUMBER is never sent, because clients report it as success.
    */
-  private static Errors toError(AppendResult.Status status, RetryBehavior retries) {
+  private static Errors toError(AppendResult.Status status) {
     return switch (status) {
       case COMMITTED, DUPLICATE -> Errors.NONE;
-      case OLD_DUPLICATE ->
-          retries == RetryBehavior.UNKNOWN
-              ? Errors.OUT_OF_ORDER_SEQUENCE_NUMBER
-              : Errors.DUPLICATE_SEQUENCE_NUMBER;
+      case RENUMBERED -> PERHAPS_STORED;
       case REFUSED, SEQUENCE_GAP -> Errors.NOT_ENOUGH_REPLICAS;
       case TOO_LARGE -> Errors.MESSAGE_TOO_LARGE;
-      case OUT_OF_ORDER, OVERLAP -> Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
+      case OUT_OF_ORDER, PAST_SEQUENCE, OVERLAP, CONFLICT -> Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
       case STALE_EPOCH -> Errors.INVALID_PRODUCER_EPOCH;
-      case CONFLICT -> Errors.INVALID_RECORD;
       case UNKNOWN_TABLE -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
       case UNAVAILABLE -> Errors.REQUEST_TIMED_OUT;
     };

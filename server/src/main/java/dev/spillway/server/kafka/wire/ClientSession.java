@@ -9,6 +9,7 @@ import io.netty.util.AttributeKey;
 import java.net.InetSocketAddress;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What is known about the client of one connection. Only its event loop modifies it. */
@@ -81,6 +82,11 @@ public final class ClientSession {
     return softwareName.contains("rdkafka") || softwareName.startsWith("confluent-kafka");
   }
 
+  /** Returns whether a retry has the bytes of its batch, so that no values need to be read. */
+  public boolean resendsSameBytes() {
+    return isJavaClient() || isLibrdkafka() || softwareName.equals("kgo");
+  }
+
   /** Returns the name from ApiVersions 3 or later, or an empty string. */
   public String getSoftwareName() {
     return softwareName;
@@ -120,6 +126,15 @@ public final class ClientSession {
   /** Returns the state that one handler keeps for this connection. */
   public <T> Attribute<T> getAttribute(AttributeKey<T> key) {
     return channel.attr(key);
+  }
+
+  /** Returns the state under {@code key}, which {@code factory} creates at its first use. */
+  public <T> T getOrCreateState(AttributeKey<T> key, Supplier<T> factory) {
+    Attribute<T> attribute = channel.attr(key);
+    if (attribute.get() == null) {
+      attribute.set(factory.get());
+    }
+    return attribute.get();
   }
 
   EventLoop getEventLoop() {

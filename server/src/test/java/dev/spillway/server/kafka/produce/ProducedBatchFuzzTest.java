@@ -3,6 +3,7 @@ package dev.spillway.server.kafka.produce;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.codec.BatchFormat;
+import dev.spillway.engine.batch.RecordValues;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.server.FuzzInputs;
 import java.io.IOException;
@@ -54,7 +55,13 @@ public final class ProducedBatchFuzzTest {
     assertThat(expected.isTransactional() || expected.isControlBatch()).isFalse();
     assertThat(batch.isIdempotent()).isEqualTo(expected.hasProducerId());
     var appended =
-        ProducerBatch.forKafka(1, 0, batch.getProducerKey(), batch.getRecordCount(), bytes, true);
+        ProducerBatch.forKafka(
+            1,
+            0,
+            batch.getProducerKey(),
+            batch.getRecordCount(),
+            bytes,
+            RecordValues.read(bytes, batch.getRecordCount()));
     assertThat(appended.recordCount()).isEqualTo(expected.countOrNull());
   }
 }

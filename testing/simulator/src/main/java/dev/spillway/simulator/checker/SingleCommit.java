@@ -28,7 +28,7 @@ final class SingleCommit implements Checker {
       case REFUSED, SEQUENCE_GAP, OUT_OF_ORDER, UNAVAILABLE -> {}
       default -> {
         // Only an attempt that was delayed past many later batches can be too old to compare.
-        if (answer.status() != Status.OLD_DUPLICATE || !firstAnswers.containsKey(batch.id())) {
+        if (answer.status() != Status.PAST_SEQUENCE || !firstAnswers.containsKey(batch.id())) {
           throw new InvariantViolation(
               SingleCommit.class, "%s of a correct producer got %s", batch, answer);
         }

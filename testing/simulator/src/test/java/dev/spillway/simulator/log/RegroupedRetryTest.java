@@ -18,7 +18,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Each record of a {@link RegroupingProducer} is stored once, while nodes lose power. */
+/**
+ * While nodes lose power, each record of a {@link RegroupingProducer} is stored at most once, and
+ * each acknowledged one at its acknowledged offset.
+ */
 class RegroupedRetryTest {
   private static final int RECORD_COUNT = 300;
 
@@ -35,7 +38,7 @@ class RegroupedRetryTest {
     RegroupingProducer producer = new RegroupingProducer(cluster);
     while (producer.getAcknowledgedCount() < RECORD_COUNT) {
       assertThat(producer.attempts).hasSizeLessThan(20 * RECORD_COUNT);
-      producer.sendAttempt(RECORD_COUNT);
+      producer.sendAttempt();
       if (cluster.random.nextInt(40) == 0) {
         int nodeId = cluster.random.nextInt(3);
         cluster.cutPower(nodeId);
@@ -48,7 +51,9 @@ class RegroupedRetryTest {
     Map<Long, StoredRecord> records = readRecords(cluster);
     assertThat(records.values())
         .map(StoredRecord::value)
-        .isEqualTo(IntStream.range(0, RECORD_COUNT).boxed().toList());
+        .hasSizeGreaterThanOrEqualTo(RECORD_COUNT)
+        .doesNotHaveDuplicates()
+        .isSorted();
     Set<Status> statuses = EnumSet.noneOf(Status.class);
     for (RegroupingProducer.Attempt attempt : producer.attempts) {
       if (attempt.outcome().isDone()) {
@@ -63,11 +68,12 @@ class RegroupedRetryTest {
       }
     }
     assertThat(statuses)
-        .contains(Status.DUPLICATE, Status.OLD_DUPLICATE)
+        .contains(Status.DUPLICATE, Status.PAST_SEQUENCE)
         .isSubsetOf(
             Status.COMMITTED,
             Status.DUPLICATE,
-            Status.OLD_DUPLICATE,
+            Status.PAST_SEQUENCE,
+            Status.STALE_EPOCH,
             Status.REFUSED,
             Status.UNAVAILABLE);
   }

@@ -1,6 +1,6 @@
 package dev.spillway.simulator.log;
 
-import dev.spillway.log.OverlapResolver;
+import dev.spillway.engine.batch.RecordValues;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.state.AppendResult;
@@ -17,25 +17,25 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
 
 /**
- * A Kafka producer that builds each attempt anew from its oldest unacknowledged record, with
- * another size and other create times, as sarama does. A record's value is its sequence.
+ * A Kafka producer that builds each attempt anew, with another size and other create times. It
+ * sometimes gives up on a batch and reuses its sequences for other records, as franz-go 1.22.1
+ * does. After {@link Status#PAST_SEQUENCE} it fails the batch and bumps its epoch, as sarama does.
  */
 final class RegroupingProducer {
   private static final int MAX_BATCH_RECORD_COUNT = 6;
 
-  /** A request for the records from {@code start} to {@code end}, exclusive. */
-  record Attempt(int start, int end, CompletableFuture<AppendResult> outcome) {
-    boolean isSuccess() {
-      return outcome.isDone()
-          && (outcome.join().isAcknowledged() || outcome.join().status() == Status.OLD_DUPLICATE);
-    }
-  }
+  /** A request for the values from {@code start} to {@code end}, exclusive. */
+  record Attempt(int start, int end, CompletableFuture<AppendResult> outcome) {}
 
   /** Also those that the producer has given up on, which may still commit. */
   final List<Attempt> attempts = new ArrayList<>();
 
   private final LogCluster cluster;
   private int acknowledgedCount;
+  private int nextValue;
+  private int endValue;
+  private int epoch;
+  private int sequence;
 
   RegroupingProducer(LogCluster cluster) {
     this.cluster = cluster;
@@ -46,20 +46,25 @@ final class RegroupingProducer {
   }
 
   /** Sends one attempt to a random node, and waits a random time for an answer that may be lost. */
-  void sendAttempt(int totalCount) {
-    int start = acknowledgedCount;
-    int end = Math.min(totalCount, start + 1 + cluster.random.nextInt(MAX_BATCH_RECORD_COUNT));
+  void sendAttempt() {
+    int end = nextValue + 1 + cluster.random.nextInt(MAX_BATCH_RECORD_COUNT);
+    endValue = Math.max(endValue, end);
     List<ReplicatedLog> logs = List.copyOf(cluster.logs.values());
     ReplicatedLog log = logs.get(cluster.random.nextInt(logs.size()));
-    var attempt =
-        new Attempt(
-            start,
-            end,
-            new OverlapResolver(log::append, Runnable::run).append(createBatch(start, end)));
-    attempts.add(attempt);
+    var outcome = log.append(createBatch(nextValue, end));
+    attempts.add(new Attempt(nextValue, end, outcome));
     cluster.runForMillis(cluster.random.nextInt(60));
-    if (attempt.isSuccess() && cluster.random.nextBoolean()) {
-      acknowledgedCount = end;
+    boolean isAnswered = outcome.isDone() && cluster.random.nextBoolean();
+    if (isAnswered && outcome.join().isAcknowledged()) {
+      acknowledgedCount += end - nextValue;
+      sequence += end - nextValue;
+      nextValue = end;
+    } else if (isAnswered && outcome.join().status() == Status.PAST_SEQUENCE) {
+      nextValue = endValue;
+      sequence = 0;
+      epoch++;
+    } else if (cluster.random.nextInt(10) == 0) {
+      nextValue = endValue;
     }
   }
 
@@ -67,14 +72,19 @@ final class RegroupingProducer {
     SimpleRecord[] records =
         IntStream.range(start, end)
             .mapToObj(
-                sequence ->
+                value ->
                     new SimpleRecord(
-                        cluster.random.nextLong(1_000), Utils.utf8(Integer.toString(sequence))))
+                        cluster.random.nextLong(1_000), Utils.utf8(Integer.toString(value))))
             .toArray(SimpleRecord[]::new);
     Compression compression =
         cluster.random.nextBoolean() ? Compression.NONE : Compression.gzip().build();
     ByteBuffer batch = MemoryRecords.withRecords(compression, records).buffer();
     return ProducerBatch.forKafka(
-        1, 0, ProducerKey.forKafka(7, 0, start), end - start, batch, true);
+        1,
+        0,
+        ProducerKey.forKafka(7, epoch, sequence),
+        end - start,
+        batch,
+        RecordValues.read(batch, end - start));
   }
 }

@@ -4,10 +4,10 @@ import static dev.spillway.systemtest.kafka.EventTable.assertCountedOnce;
 import static dev.spillway.systemtest.kafka.EventTable.createEvents;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.spillway.systemtest.ClientProcess;
 import dev.spillway.systemtest.LocalCluster;
-import dev.spillway.systemtest.kafka.FaultProxy.Attempt;
 import dev.spillway.systemtest.kafka.FaultProxy.Fault;
 import dev.spillway.systemtest.kafka.FaultProxy.FaultPlan;
 import java.io.IOException;
@@ -21,20 +21,29 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** kafkajs retries a {@code send()} whose messages name no partition. */
+/** kafkajs assigns the partitions of a {@code send()} again at each attempt. */
 class KafkaJsIT {
   private static final String SCRIPT =
       """
-      const [brokers, topic, hasKeys] = process.argv.slice(2);
+      const [brokers, topic, assignment] = process.argv.slice(2);
       const { Kafka } = require(process.argv[1]);
       const retry = { retries: Number.MAX_SAFE_INTEGER, maxRetryTime: 500 };
       const producer = new Kafka({ brokers: brokers.split(','), requestTimeout: 5000, retry })
         .producer({ idempotent: true, metadataMaxAge: 2000, retry });
       const messages = require('node:fs').readFileSync(0, 'utf8').trim().split('\\n')
-        .map((value) => ({ key: hasKeys === 'true' ? value : null, value }));
+        .map((value) => ({ value, ...{ KEY: { key: value }, PARTITION: { partition: 3 } }[assignment] }));
       producer.connect().then(() => producer.send({ topic, messages })).then(() => process.exit());
       """;
+
+  enum Assignment {
+    KEY,
+    PARTITION,
+    NONE
+  }
 
   @TempDir private static Path directory;
   @AutoClose private static LocalCluster cluster;
@@ -63,7 +72,7 @@ class KafkaJsIT {
         };
     try (var proxy = new FaultProxy(cluster, plan)) {
       try {
-        sendEvents(proxy, true, createEvents("keyed", 100));
+        sendEvents(proxy, Assignment.KEY, createEvents("keyed", 100));
       } finally {
         cluster.getNode(pausedId.get()).resume();
       }
@@ -71,28 +80,31 @@ class KafkaJsIT {
     assertCountedOnce(cluster, "keyed", 100);
   }
 
-  @Test
-  void messageWithoutAKeyIsStoredOnceAfterALostResponse() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"PARTITION, 1, 1", "PARTITION, 29, 0", "NONE, 24, 1"})
+  void messagesThatKeepTheirPartitionsAreCountedOnceAfterLostResponses(
+      Assignment assignment, int eventCount, int firstStoredAttempt) throws Exception {
     var attemptCount = new AtomicInteger();
-    try (var proxy =
-        new FaultProxy(
-            cluster, _ -> attemptCount.getAndIncrement() == 0 ? Fault.LOSE_RESPONSE : Fault.NONE)) {
-      sendEvents(proxy, false, createEvents("unkeyed", 1));
-
-      assertThat(proxy.acknowledgedAttempts.stream().map(Attempt::partition).distinct()).hasSize(1);
+    String run = "stable-" + eventCount;
+    FaultPlan plan =
+        _ ->
+            attemptCount.getAndIncrement() == firstStoredAttempt ? Fault.LOSE_RESPONSE : Fault.NONE;
+    try (var proxy = new FaultProxy(cluster, plan)) {
+      sendEvents(proxy, assignment, createEvents(run, eventCount));
+      assertThat(proxy.countRepeatedAttempts()).isPositive();
     }
-    assertCountedOnce(cluster, "unkeyed", 1);
+    assertCountedOnce(cluster, run, eventCount);
   }
 
-  @Test
-  void messagesWithoutKeysAreCountedOnceAfterALostResponse() throws Exception {
-    var attemptCount = new AtomicInteger();
-    try (var proxy =
-        new FaultProxy(
-            cluster, _ -> attemptCount.getAndIncrement() == 0 ? Fault.LOSE_RESPONSE : Fault.NONE)) {
-      sendEvents(proxy, false, createEvents("rotated", 29));
+  @ParameterizedTest
+  @ValueSource(ints = {1, 6, 29})
+  void messagesThatMoveAreRefused(int eventCount) throws Exception {
+    try (var proxy = new FaultProxy(cluster, _ -> Fault.NONE)) {
+      assertThatThrownBy(
+              () -> sendEvents(proxy, Assignment.NONE, createEvents("moved", eventCount)))
+          .hasMessageContaining("POLICY_VIOLATION");
+      assertThat(proxy.acknowledgedAttempts).isEmpty();
     }
-    assertCountedOnce(cluster, "rotated", 29);
   }
 
   /** By default, kafkajs gives up after 6 attempts to connect. */
@@ -113,7 +125,7 @@ class KafkaJsIT {
     }
   }
 
-  private static void sendEvents(FaultProxy proxy, boolean hasKeys, List<String> events)
+  private static void sendEvents(FaultProxy proxy, Assignment assignment, List<String> events)
       throws Exception {
     ClientProcess.run(
         directory,
@@ -124,7 +136,7 @@ class KafkaJsIT {
             StockClient.installKafkaJs().toString(),
             proxy.getBootstrapServers(),
             EventTable.TABLE,
-            Boolean.toString(hasKeys)),
+            assignment.name()),
         events);
   }
 }

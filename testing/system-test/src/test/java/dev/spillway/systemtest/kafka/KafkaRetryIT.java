@@ -86,14 +86,17 @@ class KafkaRetryIT {
         await()
             .atMost(LocalCluster.TIMEOUT)
             .until(() -> proxy.acknowledgedAttempts.size() >= acks.size());
+        if (acks.size() == 3) {
+          producer.flush();
+        }
       }
       assertThatThrownBy(acks.getFirst()::get).hasMessageContaining("Policy");
-      long offset = acks.get(1).get().offset();
-      assertThat(acks.get(2).get().offset()).isEqualTo(offset + 1);
-      assertThat(acks.get(3).get().offset()).isEqualTo(offset + 2);
+      assertThatThrownBy(acks.get(1)::get).hasMessageContaining("perhaps stored");
+      assertThatThrownBy(acks.get(2)::get).hasMessageContaining("perhaps stored");
+      assertThat(acks.get(3).get().hasOffset()).isTrue();
       assertThat(proxy.acknowledgedAttempts)
           .map(attempt -> attempt.batch().producerEpoch() + "/" + attempt.batch().baseSequence())
-          .containsExactly("0/0", "0/1", "0/2", "1/0", "1/1", "1/2");
+          .containsExactly("0/0", "0/1", "0/2", "3/0");
     }
     assertCountedOnce(cluster, "java-bump", 4);
   }
@@ -125,10 +128,13 @@ class KafkaRetryIT {
       try (var producer = ClientProcess.start(directory, command, lines)) {
         var result = producer.awaitResult();
         assertThat(result.exitCode()).isNotZero();
+        assertThat(result.errors()).contains("Unknown broker error");
       }
       assertThat(proxy.acknowledgedAttempts)
           .map(attempt -> (int) attempt.batch().producerEpoch())
-          .contains(0, 1);
+          .contains(0)
+          .doesNotContain(1)
+          .anyMatch(epoch -> epoch > 1);
     }
     assertCountedOnce(cluster, "kcat-bump", 400);
   }

@@ -62,7 +62,7 @@ class ProducerStateIT {
   }
 
   @Test
-  void regroupedRetryStoresOnlyItsNewRecords() throws Exception {
+  void onlyAnEqualBatchSucceedsAtStoredSequences() throws Exception {
     try (var node = FrameSocket.connect(cluster.getKafkaPort(0))) {
       node.exchange(
           new RequestHeader(ApiKeys.API_VERSIONS, (short) 3, "test", 0),
@@ -71,8 +71,8 @@ class ProducerStateIT {
               .setClientSoftwareVersion("1"));
       assertThat(sendRange(node, 0, 10)).isEqualTo(Errors.NONE);
       assertThat(sendRange(node, 0, 10)).isEqualTo(Errors.NONE);
-      assertThat(sendRange(node, 0, 5)).isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
-      assertThat(sendRange(node, 5, 15)).isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
+      assertThat(sendRange(node, 0, 5)).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+      assertThat(sendRange(node, 5, 15)).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
       assertThat(sendRange(node, 10, 15)).isEqualTo(Errors.NONE);
     }
     assertCountedOnce(cluster, "regrouped", 15);
