@@ -150,7 +150,7 @@ paths:
     get:
       operationId: getRecentDeadLetters
       summary: Read the newest rows of dead_letters
-      x-right: read
+      x-right: dead-letters
       parameters:
         - $ref: "#/components/parameters/recentLimit"
         - name: max_payload_length

@@ -17,7 +17,7 @@ public final class FileDisk implements Disk {
   /** Creates {@code directory} if it does not exist. */
   public FileDisk(Path directory) throws IOException {
     this.directory = PrivateDirectories.createDirectory(directory).toRealPath();
-    syncDirectory(this.directory.resolve(".."));
+    DurableFiles.syncDirectory(this.directory.resolve(".."));
   }
 
   @Override
@@ -37,7 +37,7 @@ public final class FileDisk implements Disk {
             StandardOpenOption.WRITE);
     try {
       if (channel.size() == 0) {
-        syncDirectory(directory);
+        DurableFiles.syncDirectory(directory);
       }
     } catch (IOException e) {
       channel.close();
@@ -59,13 +59,6 @@ public final class FileDisk implements Disk {
   @Override
   public long getFreeBytes() {
     return directory.toFile().getUsableSpace();
-  }
-
-  /** Makes the creation, renaming and deletion of the files in {@code path} durable. */
-  public static void syncDirectory(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
-      channel.force(true);
-    }
   }
 
   private record ChannelFile(FileChannel channel) implements DiskFile {

@@ -4,13 +4,13 @@ import dev.spillway.server.config.Configuration;
 import dev.spillway.server.config.Settings;
 import dev.spillway.server.config.UserTable;
 import dev.spillway.transport.Address;
+import dev.spillway.transport.DurableFiles;
 import dev.spillway.transport.security.ClusterSecret;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.List;
@@ -98,7 +98,7 @@ final class ClusterFiles {
   static void replaceFile(Path file, String text) throws IOException {
     Path temporary = Files.createTempFile(Files.createDirectories(file.getParent()), ".", ".tmp");
     Files.writeString(temporary, text, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
-    Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.rename(temporary, file);
   }
 
   static void deleteDirectory(Path directory) throws IOException {

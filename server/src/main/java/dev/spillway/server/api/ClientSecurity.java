@@ -2,17 +2,30 @@ package dev.spillway.server.api;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
 /** The users of the Kafka and HTTP endpoints. Every method may be called from any thread. */
 public interface ClientSecurity {
-  /** An action that a user may be granted. No right implies another. */
+  /** An action that a user may be granted. Only an unlimited READ includes another right. */
   enum Right {
     PRODUCE,
     READ,
-    ADMIN
+    /** Reading the dead letters of tables, which hold raw events. */
+    DEAD_LETTERS,
+    ADMIN;
+
+    /** Returns the right that reading a view or system stream needs. */
+    public static Right forStream(String streamName) {
+      return streamName.equals(ResultStreams.DEAD_LETTERS_NAME) ? DEAD_LETTERS : READ;
+    }
+
+    /** Returns the name in a configuration. */
+    public String getName() {
+      return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
   }
 
   /**
@@ -25,9 +38,13 @@ public interface ClientSecurity {
   record User(String name, Set<Right> rights, Map<Right, List<String>> namePatterns) {
     public static final User UNAUTHENTICATED = new User("", Set.of());
 
-    /** Every reader may open these, and gets the rows of the views and tables that it may read. */
-    private static final Set<String> SYSTEM_STREAM_NAMES =
-        Set.of(ResultStreams.DEAD_LETTERS_NAME, ResultStreams.WINDOW_RECEIPTS_NAME);
+    /** A limited right opens its system stream, and selects the rows of its views or tables. */
+    private static final Map<Right, String> SYSTEM_STREAM_NAMES =
+        Map.of(
+            Right.READ,
+            ResultStreams.WINDOW_RECEIPTS_NAME,
+            Right.DEAD_LETTERS,
+            ResultStreams.DEAD_LETTERS_NAME);
 
     public User(String name, Set<Right> rights) {
       this(name, rights, Map.of());
@@ -35,7 +52,7 @@ public interface ClientSecurity {
 
     /** Returns whether the user has {@code right} without a limit. */
     public boolean hasRight(Right right) {
-      return rights.contains(right);
+      return rights.contains(right) || (right == Right.DEAD_LETTERS && rights.contains(Right.READ));
     }
 
     /** Returns whether the user has {@code right} for a table, view or system stream. */
@@ -44,8 +61,15 @@ public interface ClientSecurity {
           || namePatterns.getOrDefault(right, List.of()).stream()
               .anyMatch(
                   pattern ->
-                      SYSTEM_STREAM_NAMES.contains(objectName)
-                          || matchesPattern(objectName, pattern));
+                      SYSTEM_STREAM_NAMES.containsValue(objectName)
+                          ? objectName.equals(SYSTEM_STREAM_NAMES.get(right))
+                          : matchesPattern(objectName, pattern));
+    }
+
+    /** Returns whether the user may read the rows that a view or table has in a stream. */
+    public boolean canReadRows(int streamId, String sourceName) {
+      return hasRight(
+          streamId == ResultStreams.DEAD_LETTERS ? Right.DEAD_LETTERS : Right.READ, sourceName);
     }
 
     /** Returns whether the user has {@code right}, with or without a limit. */
@@ -62,7 +86,8 @@ public interface ClientSecurity {
     public boolean canUseGroup(String groupId) {
       return hasRight(Right.READ)
           || hasRight(Right.ADMIN)
-          || (hasRightForAnyName(Right.READ) && groupId.startsWith(name + ":"));
+          || ((hasRightForAnyName(Right.READ) || hasRightForAnyName(Right.DEAD_LETTERS))
+              && groupId.startsWith(name + ":"));
     }
 
     private static boolean matchesPattern(String objectName, String pattern) {

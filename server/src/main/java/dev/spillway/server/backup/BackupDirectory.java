@@ -7,6 +7,7 @@ import dev.spillway.log.state.ChunkDescriptor;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.server.api.BackupService;
 import dev.spillway.server.node.DataDirectory;
+import dev.spillway.transport.DurableFiles;
 import dev.spillway.transport.FileDisk;
 import java.io.Closeable;
 import java.io.IOException;
@@ -168,7 +169,7 @@ public final class BackupDirectory implements Closeable {
           path.resolve(NEXT_MANIFEST_NAME),
           path.resolve(BackupManifest.FILE_NAME),
           StandardCopyOption.ATOMIC_MOVE);
-      FileDisk.syncDirectory(path);
+      DurableFiles.syncDirectory(path);
       for (String name : listChunkFiles()) {
         if (!byteCountsByName.containsKey(name)) {
           disk.delete(name);

@@ -126,7 +126,8 @@ public final class UserTable implements ClientSecurity {
     Setting<List<Grant>> setting =
         new Setting<>(key, ValueParsers.createListParser(UserTable::parseGrant));
     if (!configuration.isSet(setting)) {
-      configuration.addProblem(key + " is missing: list any of produce, read and admin");
+      configuration.addProblem(
+          key + " is missing: list any of produce, read, dead-letters and admin");
     }
     Set<Right> rights = EnumSet.noneOf(Right.class);
     Map<Right, List<String>> namePatterns = new EnumMap<>(Right.class);
@@ -155,8 +156,11 @@ public final class UserTable implements ClientSecurity {
 
   private static Right parseRight(String text) {
     return Arrays.stream(Right.values())
-        .filter(right -> right.name().equalsIgnoreCase(text))
+        .filter(right -> right.getName().equalsIgnoreCase(text))
         .findFirst()
-        .orElseThrow(() -> new IllegalArgumentException("expected any of produce, read and admin"));
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "expected any of produce, read, dead-letters and admin"));
   }
 }

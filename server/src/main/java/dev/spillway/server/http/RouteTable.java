@@ -1,6 +1,7 @@
 package dev.spillway.server.http;
 
 import static dev.spillway.server.api.ClientSecurity.Right.ADMIN;
+import static dev.spillway.server.api.ClientSecurity.Right.DEAD_LETTERS;
 import static dev.spillway.server.api.ClientSecurity.Right.PRODUCE;
 import static dev.spillway.server.api.ClientSecurity.Right.READ;
 import static dev.spillway.server.http.protocol.Route.forGet;
@@ -132,7 +133,7 @@ final class RouteTable {
             .allowLimitedRight(),
         forGet(
                 "/v1/dead-letters",
-                READ,
+                DEAD_LETTERS,
                 runRead(results::getRecentDeadLetters),
                 "limit",
                 "max_payload_length")

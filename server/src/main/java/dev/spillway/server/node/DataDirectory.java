@@ -5,12 +5,12 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.spillway.transport.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 
@@ -53,7 +53,7 @@ public final class DataDirectory implements Closeable {
   /** As {@link #lock}, but it neither checks nor changes the owner. */
   public static DataDirectory lockForAnyOwner(Path path) throws IOException {
     FileChannel lockFile =
-        FileChannel.open(Files.createDirectories(path).resolve("lock"), CREATE, READ, WRITE);
+        FileChannel.open(DurableFiles.createDirectories(path).resolve("lock"), CREATE, READ, WRITE);
     try {
       if (!tryLock(lockFile)) {
         throw new IOException("the data directory " + path + " is in use by another process");

@@ -37,7 +37,7 @@ class NodeConfigTest {
     assertThat(config.listeners().isLoopback()).isTrue();
     assertThat(config.log().addresses().kafka()).isEqualTo(new Address("127.0.0.1", 9092));
     assertThat(config.log().seeds()).containsOnlyKeys(0);
-    assertThat(config.security().getAnonymousUser().orElseThrow().rights()).hasSize(3);
+    assertThat(config.security().getAnonymousUser().orElseThrow().rights()).hasSize(4);
   }
 
   @Test
@@ -93,7 +93,7 @@ class NodeConfigTest {
           sql.udf-jars = pom.xml | is not a jar file
           tls.ca-file = pom.xml | tls.key-file is required for TLS
           user.shop.rights = read | needs user.shop.password or user.shop.token
-          user.shop.rights = write | expected any of produce, read and admin
+          user.shop.rights = write | expected any of produce, read, dead-letters and admin
           user.shop.rights = admin:events | cannot be limited
           user.shop.rights = read: | a table or view after the colon
           user.shop.rights = read:*_stats | a table or view after the colon

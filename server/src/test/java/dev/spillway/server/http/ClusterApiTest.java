@@ -146,7 +146,7 @@ class ClusterApiTest extends EndpointFixture {
                 .path(route.method().name().toLowerCase(Locale.ROOT));
         assertThat(operation.has("operationId")).as(route.path()).isTrue();
         assertThat(operation.path("x-right").asText("null"))
-            .isEqualToIgnoringCase(String.valueOf(route.right()));
+            .isEqualTo(route.right() == null ? "null" : route.right().getName());
         assertThat(
                 operation
                     .path("parameters")

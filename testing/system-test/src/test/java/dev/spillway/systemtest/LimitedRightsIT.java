@@ -45,10 +45,8 @@ class LimitedRightsIT {
       """;
 
   private static final String SECRET = ClusterSecret.generateText();
-  private static final String JAAS_CONFIG =
-      "org.apache.kafka.common.security.plain.PlainLoginModule required username=\"shop\" password=\""
-          + SECRET
-          + "\";";
+  private static final String SELLER_SECRET = ClusterSecret.generateText();
+  private static final String AUDITOR_SECRET = ClusterSecret.generateText();
 
   @TempDir static Path directory;
   private static LocalCluster cluster;
@@ -62,7 +60,12 @@ class LimitedRightsIT {
             .withToken(ClusterSecret.generateText())
             .withSetting("user.shop.password", SECRET)
             .withSetting("user.shop.token", SECRET)
-            .withSetting("user.shop.rights", "produce:orders, read:orders*")
+            .withSetting("user.shop.rights", "produce:orders, read:orders*, dead-letters:orders")
+            .withSetting("user.seller.password", SELLER_SECRET)
+            .withSetting("user.seller.token", SELLER_SECRET)
+            .withSetting("user.seller.rights", "read:orders*, read:dead*")
+            .withSetting("user.auditor.token", AUDITOR_SECRET)
+            .withSetting("user.auditor.rights", "dead-letters")
             .start();
     // The shop's dead letters have another table's before, between and after them.
     int count = 0;
@@ -185,7 +188,8 @@ class LimitedRightsIT {
   void kafkaRefusesOtherTopicsAndGroups() throws Exception {
     try (KafkaConsumer<String, String> consumer = createConsumer("billing");
         var producer =
-            new KafkaProducer<>(createConfig(), new StringSerializer(), new StringSerializer())) {
+            new KafkaProducer<>(
+                createConfig("shop", SECRET), new StringSerializer(), new StringSerializer())) {
       assertThat(consumer.listTopics().keySet())
           .containsExactlyInAnyOrder("orders", "orders_total", "dead_letters", "window_receipts");
       assertThatThrownBy(() -> consumer.partitionsFor("payments_total"))
@@ -201,6 +205,44 @@ class LimitedRightsIT {
     }
   }
 
+  @Test
+  void readRightWhosePrefixMatchesATableShowsNoDeadLetters() throws Exception {
+    for (String path : List.of("/v1/dead-letters", "/v1/views/dead_letters/stream")) {
+      assertThat(getStatus(path, SELLER_SECRET)).as(path).isEqualTo(403);
+    }
+    assertThat(getStatus("/v1/receipts", SELLER_SECRET)).isEqualTo(200);
+    try (var consumer =
+        new KafkaConsumer<>(
+            createConfig("seller", SELLER_SECRET),
+            new StringDeserializer(),
+            new StringDeserializer())) {
+      assertThat(consumer.listTopics())
+          .containsKey("orders_total")
+          .doesNotContainKey("dead_letters");
+      consumer.assign(List.of(new TopicPartition("dead_letters", 0)));
+      assertThatThrownBy(() -> consumer.poll(LocalCluster.TIMEOUT))
+          .isInstanceOf(TopicAuthorizationException.class);
+    }
+  }
+
+  @Test
+  void deadLettersRightShowsNoResults() throws Exception {
+    assertThat(getStatus("/v1/dead-letters", AUDITOR_SECRET)).isEqualTo(200);
+    for (String path : List.of("/v1/receipts", "/v1/views/orders_total/windows", "/v1/status")) {
+      assertThat(getStatus(path, AUDITOR_SECRET)).as(path).isEqualTo(403);
+    }
+  }
+
+  private static int getStatus(String path, String token) throws Exception {
+    HttpRequest request =
+        cluster.createRequest(0, path).setHeader("Authorization", "Bearer " + token).build();
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      var response = http.send(request, BodyHandlers.ofInputStream());
+      response.body().close();
+      return response.statusCode();
+    }
+  }
+
   private static void assertOnlyOwnDeadLetters(String text) {
     assertThat(text).containsSubsequence("bad orders 1", "bad orders 3").doesNotContain("payments");
   }
@@ -210,13 +252,13 @@ class LimitedRightsIT {
   }
 
   private static KafkaConsumer<String, String> createConsumer(String groupId) {
-    Map<String, Object> config = new HashMap<>(createConfig());
+    Map<String, Object> config = new HashMap<>(createConfig("shop", SECRET));
     config.putAll(
         Map.of("group.id", groupId, "auto.offset.reset", "earliest", "enable.auto.commit", false));
     return new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer());
   }
 
-  private static Map<String, Object> createConfig() {
+  private static Map<String, Object> createConfig(String user, String password) {
     return Map.of(
         "bootstrap.servers",
         cluster.getBootstrapServers(),
@@ -225,6 +267,7 @@ class LimitedRightsIT {
         "sasl.mechanism",
         "PLAIN",
         "sasl.jaas.config",
-        JAAS_CONFIG);
+        "org.apache.kafka.common.security.plain.PlainLoginModule required username=\"%s\" password=\"%s\";"
+            .formatted(user, password));
   }
 }

@@ -6,7 +6,6 @@ import dev.spillway.server.api.ClientSecurity.User;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.NetUtil;
-import java.util.Locale;
 
 /** Decides from its headers, before any of its body is read, whether a request may run. */
 public final class AccessControl {
@@ -31,6 +30,9 @@ public final class AccessControl {
     String authorization = headers.get(HttpHeaderNames.AUTHORIZATION);
     User user = authorization == null ? admitAnonymous(headers) : authenticate(authorization);
     String name = match.pathParameter();
+    if (right == Right.READ) {
+      right = Right.forStream(name);
+    }
     boolean isLimitable = match.route().isLimitable();
     if (user.hasRight(right)
         || (isLimitable
@@ -42,8 +44,7 @@ public final class AccessControl {
     throw new ApiException(
         403,
         "forbidden",
-        "user %s lacks the %s right%s"
-            .formatted(user.name(), right.name().toLowerCase(Locale.ROOT), scope));
+        "user %s lacks the %s right%s".formatted(user.name(), right.getName(), scope));
   }
 
   private User authenticate(String authorization) {

@@ -1,6 +1,5 @@
 package dev.spillway.server.http.results;
 
-import dev.spillway.server.api.ClientSecurity.Right;
 import dev.spillway.server.api.ClientSecurity.User;
 import dev.spillway.server.api.ResultStreams;
 import dev.spillway.server.api.ResultStreams.OffsetRange;
@@ -138,6 +137,6 @@ record SystemStream(ResultStreams results, WindowCache cache, User user, String 
   }
 
   private boolean canRead(String source) {
-    return user.hasRight(Right.READ, source);
+    return user.canReadRows(id, source);
   }
 }

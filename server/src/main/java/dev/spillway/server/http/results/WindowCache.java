@@ -1,6 +1,5 @@
 package dev.spillway.server.http.results;
 
-import dev.spillway.server.api.ClientSecurity.Right;
 import dev.spillway.server.api.ClientSecurity.User;
 import dev.spillway.server.api.ResultStreams;
 import dev.spillway.server.api.ResultStreams.FetchResult;
@@ -191,7 +190,7 @@ public final class WindowCache {
                     range.startOffset(),
                     SYSTEM_FETCH_BYTES,
                     Long.MAX_VALUE,
-                    source -> key.user().hasRight(Right.READ, source),
+                    source -> key.user().canReadRows(key.streamId(), source),
                     _ -> true)
                 .thenApply(FetchResult::batches),
         batches ->

@@ -22,7 +22,7 @@ public record StreamAccess(Errors error, int streamId, User user) {
     Topic topic = metadata.findTopic(topicName);
     // Tables are write-only. Consumers report this code at once, and retry most others
     // indefinitely.
-    if (!user.hasRight(Right.READ, topicName)
+    if (!user.hasRight(Right.forStream(topicName), topicName)
         || (topic != null && topic.kind() != Topic.Kind.STREAM)) {
       return new StreamAccess(Errors.TOPIC_AUTHORIZATION_FAILED, 0, user);
     }
@@ -37,7 +37,7 @@ public record StreamAccess(Errors error, int streamId, User user) {
 
   /** Returns whether the user may read the rows of a view, or the dead letters of a table. */
   boolean canRead(String sourceName) {
-    return user.hasRight(Right.READ, sourceName);
+    return user.canReadRows(streamId, sourceName);
   }
 
   public boolean isGranted() {

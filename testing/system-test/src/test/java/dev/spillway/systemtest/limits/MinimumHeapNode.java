@@ -27,7 +27,7 @@ final class MinimumHeapNode implements AutoCloseable {
 
   MinimumHeapNode(Path directory) throws IOException {
     cluster = new ManualCluster(directory, 1);
-    cluster.setVariable("SPILLWAY_JAVA_OPTS", "-Xms64m -Xmx768m -XX:ActiveProcessorCount=2");
+    cluster.setVariable("SPILLWAY_JAVA_OPTS", "-Xmx768m -XX:ActiveProcessorCount=2");
     cluster.setSetting("router.max-workers", 0);
     cluster.startNode(0);
   }
