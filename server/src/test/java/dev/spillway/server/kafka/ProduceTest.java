@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -79,13 +80,45 @@ class ProduceTest {
   }
 
   @Test
-  void sendsNoResponseWithoutAcknowledgementsAndDisconnectsOnAnError() throws Exception {
+  void storesTheValidBatchesOfAProducerWithoutAcknowledgements() throws Exception {
+    cluster.startNode(1);
     try (var client = new RawClient(cluster.getPort(0))) {
-      client.send(createProduce(createBatch(0, 0, 1, "a")).setAcks((short) 0), 9);
-      client.send(createProduce(MemoryRecords.EMPTY).setAcks((short) 0), 9);
+      client.send(createProduce(MemoryRecords.EMPTY, createAnonymous("a")).setAcks((short) 0), 7);
+      client.send(createProduce(createAnonymous("b")).setAcks((short) 0), 7);
+      client.shutdownOutput();
       assertThat(client.isClosedByServer()).isTrue();
     }
-    assertThat(cluster.appends).hasSize(1);
+    assertThat(cluster.appends).map(append -> append.batch().partition()).containsExactly(1, 0);
+  }
+
+  @Test
+  void refusalPausesAProducerWithoutAcknowledgementsAndLosesNothingAtItsDisconnect()
+      throws Exception {
+    cluster.sequencer = _ -> completedFuture(AppendResult.reject(Status.REFUSED, "full"));
+    List<Long> storedDigests = new CopyOnWriteArrayList<>();
+    try (var client = new RawClient(cluster.getPort(0))) {
+      client.send(createProduce(createAnonymous("first")).setAcks((short) 0), 7);
+      waitUntil(() -> cluster.appends.size() > 1);
+      for (int index = 1; index < 100; index++) {
+        client.send(createProduce(createAnonymous("v" + index)).setAcks((short) 0), 7);
+      }
+      client.shutdownOutput();
+      int attemptCount = cluster.appends.size();
+      waitUntil(() -> cluster.appends.size() > attemptCount + 1);
+      assertThat(cluster.appends.stream().map(a -> a.batch().digest()).distinct()).hasSize(1);
+
+      cluster.sequencer =
+          batch -> {
+            storedDigests.add(batch.digest());
+            return completedFuture(FakeCluster.commitAt(0));
+          };
+      assertThat(client.isClosedByServer()).isTrue();
+    }
+    assertThat(storedDigests).hasSize(100).doesNotHaveDuplicates();
+  }
+
+  private static MemoryRecords createAnonymous(String value) {
+    return MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(1, Utils.utf8(value)));
   }
 
   @Test

@@ -86,7 +86,10 @@ public final class ProduceHandler {
     ClientSession session = request.getSession();
     int throttleMillis = throttle.recordRequest(request.getFrameLength(), System.nanoTime());
     metrics.countThrottle(throttleMillis);
-    var operation = new ProduceOperation(request, body.acks() != 0, throttleMillis, metrics);
+    if (body.acks() == 0) {
+      request.suppressResponse();
+    }
+    var operation = new ProduceOperation(request, throttleMillis, metrics);
     List<ValidBatch> batches = new ArrayList<>();
     ApiException rejection = null;
     int entryCount = Request.checkPartitionCount(body.topicData(), topic -> topic.partitionData());
@@ -110,7 +113,7 @@ public final class ProduceHandler {
       }
     }
     // kafkajs rewinds the sequences of a whole request after an error on any of its partitions.
-    if (rejection != null && !session.isModernClient()) {
+    if (rejection != null && !session.isModernClient() && request.isResponseExpected()) {
       rejectBatches(
           operation, batches, Errors.forException(rejection), "another batch was rejected");
       return operation.getResponse();
@@ -123,7 +126,7 @@ public final class ProduceHandler {
       rejectBatches(operation, batches, Errors.forException(e), String.valueOf(e.getMessage()));
       return operation.getResponse();
     }
-    submitBatches(operation, batches, metadata, request, body.acks() != 0);
+    submitBatches(operation, batches, metadata, request);
     return operation.getResponse();
   }
 
@@ -137,12 +140,16 @@ public final class ProduceHandler {
       ProduceOperation operation,
       List<ValidBatch> batches,
       ClusterMetadata metadata,
-      Request request,
-      boolean isResponseExpected) {
+      Request request) {
     ClientSession session = request.getSession();
     for (ValidBatch valid : batches) {
       int partition = valid.entry().response().index();
-      if (isResponseExpected && RedirectPolicy.tryRedirect(session, metadata, partition)) {
+      if (!request.isResponseExpected()) {
+        operation.awaitOutcome(
+            valid.entry(),
+            UnacknowledgedAppender.appendBatch(
+                request, metrics, () -> appendBatch(valid, request)));
+      } else if (RedirectPolicy.tryRedirect(session, metadata, partition)) {
         operation.redirectPartition(
             valid.entry().response(),
             metadata.getTableLeader(partition),
@@ -191,7 +198,10 @@ public final class ProduceHandler {
           "'" + name + "' is a read-only result stream; produce to a table");
     }
     var batch = new ProducedBatch(entry.batch());
-    if (!batch.isIdempotent() && topic.kind() != Topic.Kind.AT_LEAST_ONCE_TABLE) {
+    // A producer with acks=0 cannot learn of a rejection, and has no failure to retry.
+    boolean needsSafeRetries =
+        request.isResponseExpected() && topic.kind() != Topic.Kind.AT_LEAST_ONCE_TABLE;
+    if (needsSafeRetries && !batch.isIdempotent()) {
       node.countNonIdempotentBatch(topic.id(), request.getClientId());
       throw Errors.POLICY_VIOLATION.exception(
           "table '"
@@ -215,10 +225,7 @@ public final class ProduceHandler {
             topic.id(), partition, key, batch.getRecordCount(), entry.batch(), values);
     int nullKeyCount = values.map(RecordValues::nullKeyCount).orElse(1);
     boolean needsCheck =
-        batch.isIdempotent()
-            && topic.kind() != Topic.Kind.AT_LEAST_ONCE_TABLE
-            && nullKeyCount > 0
-            && PartitionCheck.isRequired(session, entry.batch());
+        needsSafeRetries && nullKeyCount > 0 && PartitionCheck.isRequired(session, entry.batch());
     return new ValidBatch(
         List.of(part),
         needsCheck ? Optional.of(new UnkeyedBatch(part, nullKeyCount)) : Optional.empty(),

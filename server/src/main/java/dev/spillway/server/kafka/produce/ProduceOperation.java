@@ -30,20 +30,14 @@ final class ProduceOperation {
   private final AtomicInteger pendingCount = new AtomicInteger(1);
 
   private final Request request;
-  private final boolean responseExpected;
   private final ProduceMetrics metrics;
   private final RepeatedRejections rejections;
 
-  ProduceOperation(
-      Request request, boolean responseExpected, int throttleMillis, ProduceMetrics metrics) {
+  ProduceOperation(Request request, int throttleMillis, ProduceMetrics metrics) {
     response.setThrottleTimeMs(throttleMillis);
     this.request = request;
-    this.responseExpected = responseExpected;
     this.metrics = metrics;
     rejections = RepeatedRejections.getOrCreate(request.getSession());
-    if (!responseExpected) {
-      request.suppressResponse();
-    }
   }
 
   TopicProduceResponse addTopic(String name) {
@@ -99,9 +93,9 @@ final class ProduceOperation {
 
   private void setError(PartitionProduceResponse partition, Errors error, String message) {
     partition.setErrorCode(error.code()).setErrorMessage(message);
-    // A disconnect is the only error signal for acks=0. After REQUEST_TIMED_OUT it makes the client
-    // refresh its metadata, without which it would retry on a partitioned node for minutes.
-    if (!responseExpected || error == Errors.REQUEST_TIMED_OUT) {
+    // A disconnect makes the client refresh its metadata, without which it would stay on a
+    // partitioned or draining node for minutes.
+    if (error == Errors.REQUEST_TIMED_OUT) {
       request.disconnectAfterResponse();
     }
   }

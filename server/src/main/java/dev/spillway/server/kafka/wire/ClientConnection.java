@@ -10,6 +10,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelProgressiveFuture;
 import io.netty.channel.ChannelProgressiveFutureListener;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -41,6 +42,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   /** librdkafka sends one partition per request and up to five requests per partition. */
   private static final int MAX_PIPELINED_REQUESTS = 1024;
+
+  /** A producer with {@code acks=0} waits for no response, so only this bounds its requests. */
+  private static final int MAX_UNACKNOWLEDGED_BYTES = 1 << 20;
 
   private static final int MAX_UNAUTHENTICATED_FRAME_BYTES = 4096;
 
@@ -94,6 +98,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private long bytesSinceReadProgress;
   private int awaitedFrameLength;
   private long unsentBytes;
+  private long unacknowledgedBytes;
+  private boolean hasInputEnded;
   private boolean waitingForMemory;
   private boolean closing;
   private boolean mayBeAdminClient = true;
@@ -139,6 +145,15 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     startRequests();
   }
 
+  /** A producer with {@code acks=0} disconnects before its last requests have run. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      hasInputEnded = true;
+      startRequests();
+    }
+  }
+
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     if (channel.isWritable()) {
@@ -177,10 +192,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     return awaitedFrameLength;
   }
 
-  /** Returns the length of an incomplete frame without progress for {@code timeout}, or 0. */
-  int getStalledFrameLength(long nowNanos, Duration timeout) {
+  /** Returns the length of incomplete or refused frames without progress for {@code timeout}. */
+  long getStalledFrameLength(long nowNanos, Duration timeout) {
     long stalledNanos = Math.min(nowNanos - frameStartNanos, nowNanos - readProgressNanos);
-    return stalledNanos > timeout.toNanos() ? frames.getPartialFrameLength() : 0;
+    long refusedBytes = session.isInputPaused() ? unacknowledgedBytes : 0;
+    return stalledNanos > timeout.toNanos() ? frames.getPartialFrameLength() + refusedBytes : 0;
   }
 
   void closeIfExpired(long nowNanos, Duration writeTimeout) {
@@ -242,6 +258,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     if (waitingForMemory
         || parseGrant != null
         || !channel.isWritable()
+        || session.isInputPaused()
+        || unacknowledgedBytes >= MAX_UNACKNOWLEDGED_BYTES
         || exchanges.size() >= MAX_PIPELINED_REQUESTS
         || (last != null && last.request().getApiKey() != ApiKeys.PRODUCE)) {
       return false;
@@ -276,6 +294,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       }
       channel.config().setAutoRead(!frames.hasUnreadInput());
       reportBufferedBytes();
+      if (hasInputEnded && exchanges.isEmpty() && !waitingForMemory && parseGrant == null) {
+        close("the client has disconnected");
+      }
     } catch (RuntimeException e) {
       closeAfterFailure(e);
     }
@@ -347,6 +368,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       throw e;
     }
     connections.reserveRequestBytes(request.getDerivedBytes());
+    if (!request.isResponseExpected()) {
+      unacknowledgedBytes += request.getFrameLength();
+      channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+    }
     mayBeAdminClient &= !NON_ADMIN_APIS.contains(request.getApiKey());
     hasAccessedGroups |= GROUP_ADMIN_APIS.contains(request.getApiKey());
     exchanges.add(exchange);
@@ -363,6 +388,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private long releaseExchange(Exchange exchange) {
     Request request = exchange.request();
     releaseParsedBytes(request, exchange.parsedBytes());
+    unacknowledgedBytes -= request.isResponseExpected() ? 0 : request.getFrameLength();
     return request.getFrameLength() + request.getDerivedBytes();
   }
 

@@ -22,6 +22,7 @@ public final class ClientSession {
   private boolean modernClient;
   private boolean hasNegotiatedVersions;
   private String softwareName = "";
+  private int inputPauseCount;
 
   ClientSession(Channel channel, ConnectionSet connections, @Nullable User anonymousUser) {
     this.channel = channel;
@@ -111,6 +112,15 @@ public final class ClientSession {
   /** Runs {@code task} once the responses that are written so far have left the node's memory. */
   public void runAfterSending(Runnable task) {
     var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> task.run());
+  }
+
+  /** While the sum of all {@code delta} is positive, the connection starts no further request. */
+  public void addInputPauses(int delta) {
+    inputPauseCount += delta;
+  }
+
+  boolean isInputPaused() {
+    return inputPauseCount > 0;
   }
 
   public boolean isOpen() {

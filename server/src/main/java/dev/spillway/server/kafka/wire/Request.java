@@ -138,7 +138,7 @@ public final class Request {
     return lastOfConnection;
   }
 
-  boolean isResponseExpected() {
+  public boolean isResponseExpected() {
     return responseExpected;
   }
 

@@ -14,6 +14,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Admission control refuses pipelined batches, and their retries are counted once. */
 class KafkaRefusalIT {
@@ -48,15 +50,19 @@ class KafkaRefusalIT {
     }
   }
 
-  @Test
-  void producerRetriesRefusedBatchesUntilTheyAreCounted() throws Exception {
+  /** With {@code acks=0} the node retries them, and the producer disconnects before that ends. */
+  @ParameterizedTest
+  @CsvSource({"all, true", "0, false"})
+  void refusedBatchesAreRetriedUntilTheyAreCounted(String acks, boolean isIdempotent)
+      throws Exception {
+    Map<String, Object> settings =
+        Map.of("batch.size", 1024, "acks", acks, "enable.idempotence", isIdempotent);
     var eventCount = new AtomicInteger();
     try (LocalCluster cluster =
         EventTable.defineCluster(directory)
             .withSetting("limits.max-keys-per-window", 500)
             .start()) {
-      try (var producer =
-          EventTable.createProducer(cluster.getBootstrapServers(), Map.of("batch.size", 1024))) {
+      try (var producer = EventTable.createProducer(cluster.getBootstrapServers(), settings)) {
         await()
             .atMost(LocalCluster.TIMEOUT)
             .pollInterval(Duration.ofMillis(20))
@@ -72,6 +78,7 @@ class KafkaRefusalIT {
                       .contains(REFUSAL_METRIC);
                 });
       }
+      cluster.awaitStatus(status -> status.required("event_count").asLong() >= eventCount.get());
       EventTable.assertCountedOnce(cluster, "refusal", eventCount.get());
     }
   }
