@@ -2,6 +2,7 @@
 
 import os
 import secrets
+import subprocess
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
@@ -86,9 +87,22 @@ def start_cluster(options: Options, installation: Path) -> Iterator[Cluster]:
         write_config(config_file, installation, cluster.nodes)
         for host in hosts:
             host.start()
+        initialize_cluster(installation, cluster.nodes[0])
         if not cluster.wait_until_ready(START_TIMEOUT_SECONDS):
             raise TimeoutError(f"the nodes were not ready after {START_TIMEOUT_SECONDS} s")
         yield cluster
+
+
+def initialize_cluster(installation: Path, seed: Host) -> None:
+    """Runs `spillway init`, which waits for the seeds to start."""
+    url = f"http://{seed.network.address}:{HTTP_PORT}"
+    command = [installation / "bin/spillway", "init", "--url", url, "--allow-plaintext"]
+    variables = {
+        "SPILLWAY_LIB": str(installation / "lib"),
+        "SPILLWAY_TOKEN": os.environ[TOKEN_VARIABLE],
+    }
+    timeout_option = f"--timeout={START_TIMEOUT_SECONDS}"
+    subprocess.run([*command, timeout_option], env=os.environ | variables, check=True)
 
 
 def write_config(config_file: Path, installation: Path, nodes: list[Host]) -> None:

@@ -313,6 +313,19 @@ paths:
                                 node: {type: integer, description: "The node that is responsible, or -1."}
                                 ms: {type: integer}
         default: {$ref: "#/components/responses/Error"}
+  /v1/init:
+    post:
+      operationId: initializeCluster
+      summary: Create a cluster from seeds that are all running and empty
+      description: The status is 503 while a seed does not answer, and 409 if one already belongs to a cluster.
+      x-right: admin
+      responses:
+        "202":
+          description: The creation has started. It is finished when /readyz succeeds.
+          content:
+            application/json:
+              schema: {type: object, properties: {state: {const: creating}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/nodes/{id}/drain:
     post:
       operationId: drainNode

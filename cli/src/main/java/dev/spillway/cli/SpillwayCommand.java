@@ -5,6 +5,7 @@ import dev.spillway.cli.client.BackupCommand;
 import dev.spillway.cli.client.DrainCommand;
 import dev.spillway.cli.client.ExplainCommand;
 import dev.spillway.cli.client.HttpLoadCommand;
+import dev.spillway.cli.client.InitCommand;
 import dev.spillway.cli.client.ProduceCommand;
 import dev.spillway.cli.client.SqlCommand;
 import dev.spillway.cli.client.StatusCommand;
@@ -39,6 +40,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       DemoCommand.class,
       ClusterCommand.class,
       NodeCommand.class,
+      InitCommand.class,
       LauncherCommand.class,
       StandaloneWorkerCommand.class,
       AutoscaleCommand.class,

@@ -40,7 +40,6 @@ final class FeedFollower {
   private Membership membership = Membership.EMPTY;
   private List<Integer> voterIds = List.of();
   private boolean areVotersSettled;
-  private int feedTerm;
   private boolean hasRegistered;
   private volatile int incarnation;
 
@@ -98,7 +97,6 @@ final class FeedFollower {
     FeedEnvelope envelope = FeedEnvelope.decode(bytes);
     envelope.forward(environment.network());
     FeedMessage message = FeedMessage.decode(envelope.message());
-    feedTerm = Math.max(feedTerm, message.term());
     if (message.entryCount() > state.getEntryCount()) {
       message.snapshot().ifPresent(this::installSnapshot);
     }
@@ -150,21 +148,11 @@ final class FeedFollower {
   private void finishUpdate() {
     clusterTime.recordEntry(state.getTimeMillis(), environment.clock().getMonotonicMillis());
     appender.recordEntryTime(state.getTimeMillis());
-    checkClusterId();
     if (state.getMembership().getEpoch() != membership.getEpoch()) {
       updateMembership();
       listeners.forEach(LogListener::onMembershipChanged);
     }
     listeners.forEach(LogListener::onEntryApplied);
-  }
-
-  private void checkClusterId() {
-    long clusterId = state.getClusterId();
-    if (clusterId != 0 && clusterId != consensus.getClusterId()) {
-      throw new IllegalStateException(
-          "the leader has the log of cluster %016x, but the cluster file of cluster %016x"
-              .formatted(clusterId, consensus.getClusterId()));
-    }
   }
 
   private void updateMembership() {
@@ -198,7 +186,7 @@ final class FeedFollower {
         link.openQueues(own.incarnation());
         incarnation = own.incarnation();
         hasRegistered = true;
-        consensus.recordRegistration(feedTerm);
+        consensus.recordRegistration();
       } else {
         reset("the node was suspected of failure while it registered");
       }

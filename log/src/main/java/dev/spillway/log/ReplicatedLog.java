@@ -6,7 +6,6 @@ import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.consensus.ClusterNetwork;
 import dev.spillway.log.consensus.Consensus;
 import dev.spillway.log.consensus.PeerDirectory;
-import dev.spillway.log.consensus.StoredState;
 import dev.spillway.log.consensus.VoterStatus;
 import dev.spillway.log.relay.RelayNetwork;
 import dev.spillway.log.replication.ChunkFetcher;
@@ -19,6 +18,7 @@ import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.ChunkDescriptor;
 import dev.spillway.log.state.ChunkTable;
 import dev.spillway.log.state.Command;
+import dev.spillway.log.state.InitRefusal;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.Membership;
 import dev.spillway.log.state.NodeReport;
@@ -29,7 +29,6 @@ import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.UnavailableData;
 import dev.spillway.log.storage.ChunkStore;
 import dev.spillway.log.storage.DiskRecord;
-import dev.spillway.transport.Disk;
 import dev.spillway.transport.PeerChannel;
 import dev.spillway.transport.PeerNetwork;
 import dev.spillway.transport.Scheduler;
@@ -94,7 +93,7 @@ public final class ReplicatedLog {
   public ReplicatedLog(LogConfig config, LogEnvironment host) {
     this.config = config;
     peers = new PeerDirectory(config, host, this::hasLeader);
-    relay = new RelayNetwork(config.nodeId(), host.network(), this::getBranchId);
+    relay = new RelayNetwork(config.nodeId(), host.network(), this::getNetworkClusterId);
     network = new ClusterNetwork(config, relay, peers);
     environment = host.withNetwork(network);
     int nodeId = config.nodeId();
@@ -151,9 +150,9 @@ public final class ReplicatedLog {
     mainLoop.repeat(RelayNetwork.BEACON_INTERVAL_MILLIS, this::exchangeBeacons);
   }
 
-  /** Reads a stopped node's disk. See {@link StoredState#readState}. */
-  public static Optional<SequencerState> readStoredState(Disk consensusDisk) throws IOException {
-    return StoredState.readState(consensusDisk);
+  /** See {@link Consensus#requestInit}. */
+  public CompletableFuture<Optional<InitRefusal>> requestInit() {
+    return consensus.requestInit();
   }
 
   /** Returns the network for all messages between nodes, which excludes other clusters. */
@@ -182,7 +181,7 @@ public final class ReplicatedLog {
   /** Returns whether this node has an incarnation and hears a leader. Any thread may call. */
   public boolean isServing() {
     return getIncarnation() != 0
-        && !consensus.isClaimed()
+        && !consensus.isDisplaced()
         && link.hasHeardLeaderWithin(
             SERVING_TIMEOUT_FACTOR * config.timing().electionTimeoutMillis());
   }
@@ -194,7 +193,7 @@ public final class ReplicatedLog {
    */
   public Optional<String> getUnreadyReason() {
     return isServing()
-        ? startUpUnreadyReason.or(consensus::getMissingRecordReason)
+        ? startUpUnreadyReason
         : Optional.of(
             "the node is not in contact with the sequencer"
                 + consensus.getConflict().map(conflict -> ": " + conflict).orElse(""));
@@ -432,8 +431,8 @@ public final class ReplicatedLog {
     }
   }
 
-  private long getBranchId() {
-    return network.getBranchId();
+  private long getNetworkClusterId() {
+    return network.getClusterId();
   }
 
   private void exchangeBeacons() {

@@ -72,6 +72,11 @@ final class ApiClient implements AutoCloseable {
     return retryTimeout;
   }
 
+  /** Makes requests wait for nodes that are still starting, instead of failing at once. */
+  void retryFirstConnection() {
+    hasConnected = true;
+  }
+
   JsonNode getJson(String path) throws CommandException, InterruptedException {
     return readJson(send(path, HttpRequest.newBuilder(), Idempotency.IDEMPOTENT));
   }

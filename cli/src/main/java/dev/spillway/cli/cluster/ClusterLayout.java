@@ -46,6 +46,7 @@ record ClusterLayout(
   private static final List<Setting<?>> MANAGED_SETTINGS =
       List.of(
           Settings.CLUSTER_SEEDS,
+          Settings.AUTO_INIT,
           Settings.NODE_ID,
           Settings.DATA_DIRECTORY,
           Settings.NODE_ADDRESS,

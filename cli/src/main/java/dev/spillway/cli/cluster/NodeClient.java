@@ -75,6 +75,16 @@ final class NodeClient {
     return Optional.empty();
   }
 
+  /** Returns whether the seeds have accepted the request. */
+  boolean requestInit() {
+    try {
+      HttpRequest.Builder request = HttpRequest.newBuilder(getUri(0, "/v1/init")).timeout(TIMEOUT);
+      return send(request.POST(HttpRequest.BodyPublishers.noBody())).statusCode() == 202;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
   void drainNode(int nodeId) {
     try {
       sendConditionally("POST", "/v1/nodes/" + nodeId + "/drain", "", TIMEOUT);

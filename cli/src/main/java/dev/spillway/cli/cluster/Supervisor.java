@@ -141,8 +141,20 @@ final class Supervisor implements Provisioner, AutoCloseable {
     return nodes.computeIfAbsent(nodeId, this::createNode);
   }
 
+  /**
+   * The seeds of such a cluster create it only on request. Otherwise they would create a second one
+   * after losing their directories, while an added node still has the first.
+   */
+  private boolean canGrow() {
+    return layout.maxNodeCount() > layout.seedCount();
+  }
+
   private ChildProcess createNode(int nodeId) {
-    ProcessBuilder builder = createProcess("node", layout.getNodeSettings(nodeId));
+    Map<String, String> settings = layout.getNodeSettings(nodeId);
+    if (canGrow()) {
+      settings.put(Settings.AUTO_INIT.key(), "false");
+    }
+    ProcessBuilder builder = createProcess("node", settings);
     builder
         .environment()
         .merge(JAVA_OPTIONS_VARIABLE, layout.getNodeJavaOptions(), (user, own) -> own + " " + user);
@@ -239,10 +251,13 @@ final class Supervisor implements Provisioner, AutoCloseable {
 
   private void awaitReadiness() throws InterruptedException {
     long reportNanos = System.nanoTime() + PROGRESS_INTERVAL.toNanos();
+    boolean isInitPending = canGrow();
     for (int nodeId = 0; nodeId < layout.nodeCount(); nodeId++) {
       for (Optional<String> reason = client.findUnreadyReason(nodeId);
           reason.isPresent() && hasNode(nodeId);
           reason = client.findUnreadyReason(nodeId)) {
+        // The seeds include every node with a directory, and refuse this if one has a cluster.
+        isInitPending = isInitPending && !client.requestInit();
         if (System.nanoTime() - reportNanos > 0) {
           reportNanos += PROGRESS_INTERVAL.toNanos();
           output.println("waiting for node-" + nodeId + ": " + reason.get());

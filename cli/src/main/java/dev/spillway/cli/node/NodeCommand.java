@@ -47,7 +47,7 @@ public final class NodeCommand implements Callable<Integer> {
       names = "--seeds",
       paramLabel = "HOST:PORT,...",
       description =
-          "Internal addresses of the nodes that create the cluster, in the same order on every node. Default: 127.0.0.1:7070.")
+          "Internal addresses of the first nodes, in the same order on every node. Off loopback, spillway init creates the cluster. Default: 127.0.0.1:7070.")
   private @Nullable String seeds;
 
   @Option(
@@ -76,7 +76,7 @@ public final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--force-recovery",
       description =
-          "After losing a majority of voters for good, continue from this node's disk alone. Commits that it lacks are lost; read docs/operations.md first.")
+          "After losing a majority of voters for good, give this to every survivor. They continue as a new cluster from their best log. Commits that it lacks are lost; read docs/operations.md first.")
   private boolean isRecoveryForced;
 
   @Mixin private ConfigurationOptions options = new ConfigurationOptions();

@@ -16,8 +16,9 @@ import java.util.TreeMap;
  * @param reservedDiskBytes free space that input may not use, kept for results, repair and Raft
  * @param maxEagerCopyBytes the size up to which a chunk's third copy is sent at once. That of a
  *     larger chunk is made only if the second is late, or the chunk lives for over a second
- * @param isRecoveryForced makes this node the only voter, from whatever its disk holds. Commits
- *     that the disk lacks are lost
+ * @param isAutoInitEnabled whether empty seeds create a cluster without {@code spillway init}
+ * @param isRecoveryForced lets this node leave its cluster for a successor that the survivors form
+ *     from their best log. Commits that this log lacks are lost
  */
 public record LogConfig(
     int nodeId,
@@ -29,14 +30,12 @@ public record LogConfig(
     long maxEagerCopyBytes,
     int segmentBytes,
     int snapshotInterval,
+    boolean isAutoInitEnabled,
     boolean isRecoveryForced) {
 
   public static final long DEFAULT_RESERVED_DISK_BYTES = 512L << 20;
   public static final long DEFAULT_MAX_EAGER_COPY_BYTES = 64 << 10;
   public static final int DEFAULT_SEGMENT_BYTES = 8 << 20;
-
-  /** Follows the data directory's name in that of {@link LogEnvironment#hostDisk}. */
-  public static final String HOST_DIRECTORY_SUFFIX = ".members";
 
   /** Raft entries between snapshots: about 20 s under load. A restart replays them. */
   public static final int DEFAULT_SNAPSHOT_INTERVAL = 2_048;
@@ -99,6 +98,7 @@ public record LogConfig(
         DEFAULT_MAX_EAGER_COPY_BYTES,
         DEFAULT_SEGMENT_BYTES,
         DEFAULT_SNAPSHOT_INTERVAL,
-        false);
+        /* isAutoInitEnabled= */ true,
+        /* isRecoveryForced= */ false);
   }
 }

@@ -17,7 +17,6 @@ import java.util.random.RandomGenerator;
  * @param resultWriter blocks on {@code chunkDisk} for result chunks
  * @param chunkReader blocks on reads of {@code chunkDisk}
  * @param snapshotWriter encodes the sequencer's state, and blocks on {@code consensusDisk} for it
- * @param hostDisk a directory outside the data directory, which outlasts the other two disks
  */
 public record LogEnvironment(
     Clock clock,
@@ -31,7 +30,6 @@ public record LogEnvironment(
     Executor snapshotWriter,
     Disk consensusDisk,
     Disk chunkDisk,
-    Disk hostDisk,
     PrometheusRegistry registry) {
   public LogEnvironment withNetwork(PeerNetwork replacement) {
     return new LogEnvironment(
@@ -46,7 +44,6 @@ public record LogEnvironment(
         snapshotWriter,
         consensusDisk,
         chunkDisk,
-        hostDisk,
         registry);
   }
 }

@@ -9,8 +9,9 @@ import java.util.Optional;
  * Tells another node which cluster the sender belongs to. No other message passes between nodes of
  * different clusters.
  *
- * @param isJoinable whether the sender is sure of {@code identity}, and other nodes may adopt it
+ * @param isJoinable whether the sender is sure of {@code identity}, and empty nodes may adopt it
  * @param hasJoined whether the sender's disk has been part of a cluster that was fully created
+ * @param isInitRequested whether the sender has just accepted {@code spillway init}
  * @param isReceiverMember whether a member of the sender's cluster has the receiver's address
  * @param isReceiverSeed whether the receiver's address is among the sender's seeds
  * @param isReceiverIdTaken in a reply, whether a responsive member elsewhere has the receiver's id
@@ -19,11 +20,10 @@ import java.util.Optional;
 record Announcement(
     Kind kind,
     ClusterIdentity identity,
-    long seedsHash,
-    long wallMillis,
     boolean isJoinable,
     boolean hasJoined,
     boolean hasLeader,
+    boolean isInitRequested,
     boolean isReceiverMember,
     boolean isReceiverSeed,
     boolean isReceiverIdTaken,
@@ -39,8 +39,7 @@ record Announcement(
     return new Announcement(
         reader.readEnum(Kind.values()),
         ClusterIdentity.readFrom(reader),
-        reader.readLong(),
-        reader.readLong(),
+        reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean(),
@@ -53,16 +52,9 @@ record Announcement(
   ByteBuffer encode() {
     WireWriter writer = new WireWriter().writeEnum(kind);
     identity.writeTo(writer);
-    writer
-        .writeLong(seedsHash)
-        .writeLong(wallMillis)
-        .writeBoolean(isJoinable)
-        .writeBoolean(hasJoined);
-    writer
-        .writeBoolean(hasLeader)
-        .writeBoolean(isReceiverMember)
-        .writeBoolean(isReceiverSeed)
-        .writeBoolean(isReceiverIdTaken);
+    writer.writeBoolean(isJoinable).writeBoolean(hasJoined).writeBoolean(hasLeader);
+    writer.writeBoolean(isInitRequested).writeBoolean(isReceiverMember);
+    writer.writeBoolean(isReceiverSeed).writeBoolean(isReceiverIdTaken);
     writer.writeOptional(
         forcedPosition,
         (position, target) -> target.writeVarInt(position.term()).writeVarLong(position.index()));

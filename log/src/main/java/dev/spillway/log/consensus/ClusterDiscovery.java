@@ -2,7 +2,6 @@ package dev.spillway.log.consensus;
 
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.transport.Address;
-import dev.spillway.transport.Clock;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -27,7 +26,6 @@ final class ClusterDiscovery implements ClusterNetwork.DiscoveryListener {
   }
 
   private final LogConfig config;
-  private final Clock clock;
   private final ClusterNetwork network;
   private final PeerDirectory peers;
   private final Participant participant;
@@ -41,13 +39,8 @@ final class ClusterDiscovery implements ClusterNetwork.DiscoveryListener {
   private long nextSendMillis;
 
   ClusterDiscovery(
-      LogConfig config,
-      Clock clock,
-      ClusterNetwork network,
-      PeerDirectory peers,
-      Participant participant) {
+      LogConfig config, ClusterNetwork network, PeerDirectory peers, Participant participant) {
     this.config = config;
-    this.clock = clock;
     this.network = network;
     this.peers = peers;
     this.participant = participant;
@@ -99,7 +92,8 @@ final class ClusterDiscovery implements ClusterNetwork.DiscoveryListener {
   }
 
   @Override
-  public void onAnnouncement(int senderId, Address sender, Announcement announcement) {
+  public void onAnnouncement(
+      int senderId, Address sender, int memberEpoch, Announcement announcement) {
     boolean isOwn = senderId == config.nodeId() && sender.equals(config.addresses().internal());
     if (announcement.kind() == Announcement.Kind.SEED_REPLY
         || (isOwn && announcement.isReceiverSeed())) {
@@ -112,13 +106,12 @@ final class ClusterDiscovery implements ClusterNetwork.DiscoveryListener {
         new Contact(
             senderId,
             sender,
+            memberEpoch,
             announcement,
             seedAddresses.contains(sender),
-            Math.max(0, clock.getWallMillis() - announcement.wallMillis()),
             listeningMillis);
     Contact previous = contactsByAddress.put(sender, contact);
-    participant.onContact(
-        contact, previous == null || !previous.getIdentity().equals(contact.getIdentity()));
+    participant.onContact(contact, previous == null || !previous.belongsTo(contact.getIdentity()));
     if (announcement.kind() == Announcement.Kind.REQUEST) {
       send(
           announcement.isReceiverSeed() ? Announcement.Kind.SEED_REPLY : Announcement.Kind.REPLY,

@@ -2,18 +2,17 @@ package dev.spillway.log.consensus;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.log.migration.EarlierClusterRecord;
 import dev.spillway.log.storage.DiskRecord;
 import dev.spillway.transport.Address;
 import dev.spillway.transport.Disk;
 import dev.spillway.transport.DiskFile;
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Remembers which cluster a disk belongs to, its nodes, and the last Raft id that was dismissed
@@ -21,12 +20,7 @@ import java.util.function.Consumer;
  */
 final class ClusterFile {
   private static final List<String> NAMES = List.of("cluster", "cluster-copy");
-
-  /** Follows the fields of version 1, which had no number. Version 3 has added the seeds. */
-  private static final int FORMAT_VERSION = 3;
-
-  /** How the node was configured when it last took part in its cluster. */
-  record Location(Address address, long seedsHash) {}
+  private static final int FORMAT_VERSION = 4;
 
   /** The fields of one record. The one with the highest sequence holds. */
   private static final class Content {
@@ -34,28 +28,35 @@ final class ClusterFile {
     ClusterIdentity identity = ClusterIdentity.NONE;
     MemberAddresses members = new MemberAddresses(0, Map.of());
     long dismissedGeneration = -1;
-    Optional<Location> location = Optional.empty();
     boolean isRecoveryOptionUsed;
     List<Address> seeds = List.of();
 
-    static Content decode(DiskRecord record) {
+    /** {@code previousSeeds} are those of the previous record. */
+    static Content decode(DiskRecord record, List<Address> previousSeeds) {
       Content content = new Content();
       WireReader reader = new WireReader(record.getContent());
       content.members = MemberAddresses.readFrom(reader);
       content.dismissedGeneration = reader.readSignedVarLong();
-      if (reader.remaining() == 0) {
-        content.identity = ClusterIdentity.forNewCluster(record.getKey());
+      int version =
+          reader.remaining() == 0 ? 1 : reader.readVersion("cluster file", 2, FORMAT_VERSION);
+      if (version == FORMAT_VERSION) {
+        content.sequence = reader.readVarLong();
+        content.identity = ClusterIdentity.readFrom(reader);
+        content.isRecoveryOptionUsed = reader.readBoolean();
+        content.seeds = reader.readList(Address::readFrom);
         return content;
       }
-      int version = reader.readVersion("cluster file", 2, FORMAT_VERSION);
-      content.sequence = reader.readVarLong();
-      content.identity = ClusterIdentity.readFrom(reader);
-      content.location =
-          reader.readOptional(source -> new Location(Address.readFrom(source), source.readLong()));
-      content.isRecoveryOptionUsed = reader.readBoolean();
-      if (version >= 3) {
-        content.seeds = reader.readList(Address::readFrom);
-      }
+      EarlierClusterRecord earlier =
+          version == 1
+              ? EarlierClusterRecord.forVersion1(record.getKey())
+              : EarlierClusterRecord.readFrom(reader, version);
+      content.sequence = earlier.sequence();
+      content.identity = new ClusterIdentity(earlier.clusterId(), earlier.predecessorIds());
+      content.isRecoveryOptionUsed = earlier.isRecoveryOptionUsed();
+      // Without stored seeds, each address that has been a member's counts as one.
+      Stream<Address> known =
+          Stream.concat(previousSeeds.stream(), content.members.addresses().values().stream());
+      content.seeds = earlier.seeds().orElseGet(() -> known.distinct().toList());
       return content;
     }
 
@@ -64,12 +65,6 @@ final class ClusterFile {
       members.writeTo(writer);
       writer.writeSignedVarLong(dismissedGeneration).writeByte(FORMAT_VERSION);
       identity.writeTo(writer.writeVarLong(sequence));
-      writer.writeOptional(
-          location,
-          (value, target) -> {
-            value.address.writeTo(target);
-            target.writeLong(value.seedsHash);
-          });
       writer.writeBoolean(isRecoveryOptionUsed).writeList(seeds, Address::writeTo);
       return DiskRecord.create(identity.clusterId(), List.of(writer.toBuffer()));
     }
@@ -78,9 +73,6 @@ final class ClusterFile {
   private final Disk disk;
   private final Map<Integer, Address> seeds;
   private final Map<String, Long> endPositionsByName = new HashMap<>();
-  private final Set<Address> loadedMemberAddresses = new HashSet<>();
-  private boolean hasHadSoleMember;
-  private boolean hasLoadedBytes;
   private Content content = new Content();
 
   ClusterFile(Disk disk, Map<Integer, Address> seeds) {
@@ -98,24 +90,14 @@ final class ClusterFile {
 
   private void loadFile(String name) throws IOException {
     try (DiskFile file = disk.open(name)) {
-      hasLoadedBytes |= file.getSize() > 0;
       for (DiskRecord record : DiskRecord.readAll(file)) {
-        Content loaded = Content.decode(record);
-        if (loaded.members.epoch() > 0) {
-          loadedMemberAddresses.addAll(loaded.members.addresses().values());
-          hasHadSoleMember |= loaded.members.addresses().size() == 1;
-        }
+        Content loaded = Content.decode(record, content.seeds);
         if (loaded.sequence >= content.sequence) {
           content = loaded;
         }
         endPositionsByName.merge(name, (long) record.getSize(), Long::sum);
       }
     }
-  }
-
-  /** Returns whether {@link #load} has found bytes, but no intact record. */
-  boolean isDamaged() {
-    return hasLoadedBytes && endPositionsByName.isEmpty();
   }
 
   ClusterIdentity getIdentity() {
@@ -131,34 +113,9 @@ final class ClusterFile {
     return hasJoined() ? content.members : new MemberAddresses(0, seeds);
   }
 
-  /** Returns whether any record that {@link #load} read lists a member at {@code address}. */
-  boolean hasHadMember(Address address) {
-    return loadedMemberAddresses.contains(address);
-  }
-
-  /** Returns whether {@code address} is known to have been a seed when the node last took part. */
+  /** Returns whether {@code address} was a seed when the node last took part in its cluster. */
   boolean wasSeed(Address address) {
     return content.seeds.contains(address);
-  }
-
-  /** Returns whether any record lists exactly one member. */
-  boolean hasHadSoleMember() {
-    return hasHadSoleMember;
-  }
-
-  /** Returns whether the file has a record of version 2 or later. */
-  boolean hasCurrentFormat() {
-    return content.sequence > 0;
-  }
-
-  /** Repeats the latest record in {@link #FORMAT_VERSION}. */
-  void upgradeFormat() throws IOException {
-    appendRecord(Content.decode(content.encode()));
-  }
-
-  /** Returns nothing for a disk that is empty or was last used by a release before 0.3.0. */
-  Optional<Location> getLocation() {
-    return content.location;
   }
 
   /** Returns whether the node has had a leader since {@code --force-recovery} was added. */
@@ -171,13 +128,8 @@ final class ClusterFile {
     return content.dismissedGeneration;
   }
 
-  void recordIdentity(ClusterIdentity identity, Location location) throws IOException {
-    update(
-        next -> {
-          next.identity = identity;
-          next.location = Optional.of(location);
-          next.seeds = List.copyOf(seeds.values());
-        });
+  void recordIdentity(ClusterIdentity identity) throws IOException {
+    recordCluster(identity, content.members);
   }
 
   void recordCluster(ClusterIdentity identity, MemberAddresses members) throws IOException {
@@ -185,6 +137,7 @@ final class ClusterFile {
         next -> {
           next.identity = identity;
           next.members = members;
+          next.seeds = List.copyOf(seeds.values());
         });
   }
 
@@ -192,20 +145,6 @@ final class ClusterFile {
     if (current.epoch() > content.members.epoch()
         && !current.addresses().equals(content.members.addresses())) {
       update(next -> next.members = current);
-    }
-  }
-
-  /** With {@code isForced}, writes a record even if the files already say the same. */
-  void copyFrom(ClusterFile source, boolean isForced) throws IOException {
-    long sequence = content.sequence;
-    update(
-        next -> {
-          next.identity = source.content.identity;
-          next.members = source.content.members;
-          next.location = source.content.location;
-        });
-    if (isForced && content.sequence == sequence) {
-      upgradeFormat();
     }
   }
 
@@ -217,20 +156,9 @@ final class ClusterFile {
     update(next -> next.dismissedGeneration = Math.max(next.dismissedGeneration, id.generation()));
   }
 
-  /** Replaces members whose epoch the cluster has not passed, because a restore rolled it back. */
-  void rollBackMembers(MemberAddresses latest) throws IOException {
-    if (latest.epoch() > 0 && latest.epoch() <= content.members.epoch()) {
-      update(next -> next.members = latest);
-    }
-  }
-
-  void clearDismissal() throws IOException {
-    update(next -> next.dismissedGeneration = -1);
-  }
-
   /** Writes a record unless the files already say the same. */
   private void update(Consumer<Content> change) throws IOException {
-    Content next = Content.decode(content.encode());
+    Content next = Content.decode(content.encode(), content.seeds);
     change.accept(next);
     if (!next.encode().equals(content.encode())) {
       appendRecord(next);
@@ -250,6 +178,5 @@ final class ClusterFile {
       endPositionsByName.put(name, position + record.getSize());
     }
     content = next;
-    hasHadSoleMember |= next.members.addresses().size() == 1;
   }
 }

@@ -25,8 +25,8 @@ public final class ClusterFounder {
   }
 
   /**
-   * Makes {@code raftDisk} that of a founding member of the cluster with {@code clusterId}, and
-   * syncs it. No Raft replica may be running on it.
+   * Makes the empty {@code raftDisk} that of a founding member of the cluster with {@code
+   * clusterId}, and syncs it.
    *
    * @param members the internal address of each founding member, by node id
    * @param state present for exactly one member, which becomes the first voter. The others receive
@@ -39,31 +39,42 @@ public final class ClusterFounder {
       Map<Integer, Address> members,
       Optional<SequencerState> state)
       throws IOException {
-    if (state.isPresent()) {
-      writeFirstLog(raftDisk, nodeId, clusterId, state.get());
-    }
     ClusterFile file = new ClusterFile(raftDisk, members);
-    file.load();
-    int epoch = state.map(first -> first.getMembership().getEpoch()).orElse(1);
-    file.recordCluster(
-        ClusterIdentity.forNewCluster(clusterId), new MemberAddresses(epoch, members));
+    ClusterIdentity identity = ClusterIdentity.forNewCluster(clusterId);
+    if (state.isPresent()) {
+      prepareFirstVoter(raftDisk, file, identity, nodeId, FIRST_TERM, state.get());
+    } else {
+      file.recordCluster(identity, new MemberAddresses(1, members));
+    }
   }
 
-  private static void writeFirstLog(Disk raftDisk, int nodeId, long clusterId, SequencerState state)
+  /**
+   * Replaces the log on {@code raftDisk} by one that consists of {@code state}, and returns it. The
+   * identity is stored first, so that a crash cannot leave that log in the disk's previous cluster.
+   */
+  static RaftImage prepareFirstVoter(
+      Disk raftDisk,
+      ClusterFile file,
+      ClusterIdentity identity,
+      int nodeId,
+      int term,
+      SequencerState state)
       throws IOException {
-    if (state.getClusterId() != clusterId) {
+    if (state.getClusterId() != identity.clusterId()) {
       throw new IllegalArgumentException(
-          "state has the cluster id %016x, but clusterId is %016x"
-              .formatted(state.getClusterId(), clusterId));
+          "state has the cluster id %016x, expected %s".formatted(state.getClusterId(), identity));
     }
+    file.recordCluster(identity, MemberAddresses.of(state.getMembership()));
     RaftImage image =
         RaftImage.createFromSnapshot(
-            VoterId.create(nodeId, 0, 0),
-            FIRST_TERM,
+            VoterId.create(nodeId, term, 0),
+            term,
             state.getEntryCount(),
             new Snapshot(state.encodeSnapshot(), List.of()));
     SnapshotFiles snapshotFiles =
-        new SnapshotFiles(raftDisk, Runnable::run, Runnable::run, new SplittableRandom(clusterId));
+        new SnapshotFiles(
+            raftDisk, Runnable::run, Runnable::run, new SplittableRandom(identity.clusterId()));
     new RaftFileStore(raftDisk, snapshotFiles, image).close();
+    return image;
   }
 }

@@ -13,8 +13,9 @@ import java.nio.ByteBuffer;
 import java.util.Optional;
 
 /**
- * Confines a node's messages to its own cluster. Each carries the sender's branch and address, and
- * is dropped if the branch differs or another running process has the sender's id. Thread-safe.
+ * Confines a node's messages to its own cluster. Each carries the sender's cluster id and address,
+ * and is dropped if the id differs or another running process has the sender's node id.
+ * Thread-safe.
  *
  * <p>A starting node may still change its identity. It is <em>bound</em> to one from its first
  * applied entry or the start of its Raft replica, and stores nothing before that.
@@ -22,11 +23,12 @@ import java.util.Optional;
 public final class ClusterNetwork implements PeerNetwork {
   /** Receives what is not for the cluster's protocols, on the consensus loop. */
   interface DiscoveryListener {
-    void onAnnouncement(int senderId, Address sender, Announcement announcement);
+    void onAnnouncement(int senderId, Address sender, int memberEpoch, Announcement announcement);
 
     void onForeignMessage(Address sender);
   }
 
+  private final int ownId;
   private final Address ownAddress;
   private final PeerNetwork network;
   private final PeerDirectory peers;
@@ -35,9 +37,11 @@ public final class ClusterNetwork implements PeerNetwork {
   private volatile ByteBuffer messageHeader;
   private volatile boolean isBound;
   private volatile boolean isDisabled;
-  private volatile boolean isFeedBlocked;
+  private volatile int memberEpoch;
+  private volatile int maxSenderEpoch = Integer.MAX_VALUE;
 
   public ClusterNetwork(LogConfig config, PeerNetwork network, PeerDirectory peers) {
+    ownId = config.nodeId();
     ownAddress = config.addresses().internal();
     this.network = network;
     this.peers = peers;
@@ -56,8 +60,8 @@ public final class ClusterNetwork implements PeerNetwork {
     return identity;
   }
 
-  public long getBranchId() {
-    return identity.branchId();
+  public long getClusterId() {
+    return identity.clusterId();
   }
 
   boolean isBound() {
@@ -66,7 +70,7 @@ public final class ClusterNetwork implements PeerNetwork {
 
   /** Changes the identity unless the node is bound, and returns whether it has changed. */
   synchronized boolean selectIdentity(ClusterIdentity selected) {
-    if (isBound || selected.equals(identity)) {
+    if (isBound || selected.isSameCluster(identity)) {
       return false;
     }
     identity = selected;
@@ -80,9 +84,34 @@ public final class ClusterNetwork implements PeerNetwork {
     isBound = true;
   }
 
-  /** While {@code isBlocked}, a node that is not bound drops the feed, which would bind it. */
-  void setFeedBlocked(boolean isBlocked) {
-    isFeedBlocked = isBlocked;
+  /** Returns false if the feed has bound the node to its previous identity first. */
+  synchronized boolean bindUnlessBound(ClusterIdentity bound) {
+    if (isBound) {
+      return false;
+    }
+    bindIdentity(bound);
+    return true;
+  }
+
+  /**
+   * Sets the members that the disk remembers. Each message carries their epoch, or 0 if they are
+   * just one other node, which this one is joining or leaving.
+   *
+   * <p>Only a sole member can resume without another disk to compare with, so only it can continue
+   * from an old disk while the cluster has grown. It has committed every change of the members
+   * itself, so a later epoch proves that. Dropping such messages keeps the two histories apart.
+   *
+   * @param isSoleMember whether this node's log has no other member or voter
+   */
+  synchronized void setMembers(MemberAddresses members, boolean isSoleMember) {
+    memberEpoch = members.addresses().size() > 1 || members.isOnly(ownId) ? members.epoch() : 0;
+    maxSenderEpoch = isSoleMember ? members.epoch() : Integer.MAX_VALUE;
+    messageHeader = encodeHeader(false);
+  }
+
+  /** Returns whether the sender knows members that this sole member has never committed. */
+  boolean isLaterHistory(int senderId, int senderEpoch) {
+    return senderEpoch > maxSenderEpoch && senderId != ownId;
   }
 
   /** Stops all sending, permanently. */
@@ -149,8 +178,8 @@ public final class ClusterNetwork implements PeerNetwork {
   /** The version of this format is that of the connection's handshake. */
   private ByteBuffer encodeHeader(boolean isAnnouncement) {
     WireWriter writer =
-        new WireWriter().writeBoolean(isAnnouncement).writeLong(identity.branchId());
-    ownAddress.writeTo(writer);
+        new WireWriter().writeBoolean(isAnnouncement).writeLong(identity.clusterId());
+    ownAddress.writeTo(writer.writeVarInt(memberEpoch));
     return writer.toBuffer();
   }
 
@@ -167,7 +196,7 @@ public final class ClusterNetwork implements PeerNetwork {
     public void onMessage(int senderId, ByteBuffer message) {
       if (isBound || channel == PeerChannel.CONSENSUS) {
         deliver(senderId, message);
-      } else if (channel == PeerChannel.SEQUENCER && !isFeedBlocked) {
+      } else if (channel == PeerChannel.SEQUENCER) {
         // The identity must not change between the check and bindToFeed.
         synchronized (ClusterNetwork.this) {
           deliver(senderId, message);
@@ -178,12 +207,18 @@ public final class ClusterNetwork implements PeerNetwork {
     private void deliver(int senderId, ByteBuffer message) {
       WireReader reader = new WireReader(message);
       boolean isAnnouncement = reader.readBoolean();
-      long branchId = reader.readLong();
+      long clusterId = reader.readLong();
+      int senderEpoch = reader.readVarInt();
       Address sender = Address.readFrom(reader);
-      boolean isAdmitted = branchId == identity.branchId() && peers.admitSender(senderId, sender);
+      boolean isAdmitted =
+          clusterId == identity.clusterId()
+              && !isLaterHistory(senderId, senderEpoch)
+              && peers.admitSender(senderId, sender);
       if (isAnnouncement) {
         discovery.ifPresent(
-            target -> target.onAnnouncement(senderId, sender, Announcement.readFrom(reader)));
+            target ->
+                target.onAnnouncement(
+                    senderId, sender, senderEpoch, Announcement.readFrom(reader)));
       } else if (isAdmitted) {
         listener.onMessage(senderId, reader.readRaw(reader.remaining()));
       } else if (channel == PeerChannel.CONSENSUS) {

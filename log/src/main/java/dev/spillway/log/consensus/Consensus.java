@@ -8,17 +8,18 @@ import dev.spillway.log.consensus.ConsensusMessage.Invitation;
 import dev.spillway.log.consensus.ConsensusMessage.LogQuery;
 import dev.spillway.log.consensus.ConsensusMessage.LogReply;
 import dev.spillway.log.consensus.ConsensusMessage.StepDown;
+import dev.spillway.log.state.InitRefusal;
 import dev.spillway.log.state.Membership;
 import dev.spillway.transport.Disk;
 import dev.spillway.transport.PeerChannel;
 import dev.spillway.transport.PeerListener;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +43,6 @@ public final class Consensus implements PeerListener {
   private final ClusterNetwork network;
   private final IdentityManager identities;
   private final LogComparison comparison;
-  private final RestoreDetector restoreDetector = new RestoreDetector();
   private final ClusterFile clusterFile;
   private final EarlyHeartbeats earlyHeartbeats;
   private final Map<Integer, Integer> exitedIncarnationByNodeId = new HashMap<>();
@@ -55,12 +55,11 @@ public final class Consensus implements PeerListener {
   private boolean isDiskDamaged;
   private long resumedMillis;
 
-  /** The highest term that the disk showed a leader of at the start, until the registration. */
-  private int storedLeaderTerm;
-
   private volatile VoterStatus status;
   private volatile long lastTickMillis;
   private volatile boolean hasVote;
+  private volatile boolean isStarted;
+  private volatile boolean hasRegistered;
 
   /** {@code network} must also be that of {@code environment}. */
   public Consensus(LogConfig config, LogEnvironment environment, ClusterNetwork network) {
@@ -73,7 +72,7 @@ public final class Consensus implements PeerListener {
     random = new SplittableRandom(environment.random().nextLong());
     clusterFile = new ClusterFile(environment.consensusDisk(), config.seeds());
     identities =
-        new IdentityManager(config, environment, random, network, clusterFile, () -> image);
+        new IdentityManager(config, environment, random, network, clusterFile, this::reloadImage);
     comparison = new LogComparison(config, random, identities::isWholeCluster);
   }
 
@@ -90,70 +89,35 @@ public final class Consensus implements PeerListener {
     comparedIdentity = network.getIdentity();
     isImageIdentified = !network.getIdentity().isNone();
     setStored(stored);
-    storedLeaderTerm =
-        Math.max(
-            new VoterId(config.nodeId(), clusterFile.getDismissedGeneration()).getTerm(),
-            image
-                .map(log -> Math.max(log.getId().getTerm(), log.getLastPosition().term()))
-                .orElse(0));
     lastTickMillis = environment.clock().getMonotonicMillis();
     environment.network().listen(PeerChannel.CONSENSUS, environment.consensusLoop(), this);
     environment.consensusLoop().repeat(TICK_MILLIS, this::tick);
+    isStarted = true;
   }
 
-  /**
-   * Notes that the cluster has accepted this process as a member, in {@code leaderTerm} at the
-   * latest. Any thread may call.
-   */
-  public void recordRegistration(int leaderTerm) {
-    environment
-        .consensusLoop()
-        .execute(
-            () -> {
-              identities.recordRegistration();
-              if (leaderTerm < storedLeaderTerm && replica == null) {
-                abandonLog();
-              }
-              storedLeaderTerm = 0;
-            });
+  /** Notes that the cluster has accepted this process as a member. Any thread may call. */
+  public void recordRegistration() {
+    hasRegistered = true;
   }
 
-  /**
-   * No leader commits anything once a later one exists, so the other nodes have been restored from
-   * a copy. This node's log would outrank theirs, and it would refuse their invitations.
-   */
-  private void abandonLog() {
-    LOGGER.warn(
-        "node.data-dir has term {}, which the cluster has not reached since its restore; keeping its log as raft/abandoned-*",
-        storedLeaderTerm);
-    try {
-      AbandonedLogs.saveCopy(environment.consensusDisk(), clusterFile.getIdentity());
-      RaftFileStore.deleteAll(environment.consensusDisk());
-      clusterFile.clearDismissal();
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot abandon the Raft log in node.data-dir", e);
+  /** Handles {@code spillway init}, and completes with its refusal, if any. Any thread may call. */
+  public CompletableFuture<Optional<InitRefusal>> requestInit() {
+    if (!isStarted) {
+      return CompletableFuture.completedFuture(
+          Optional.of(new InitRefusal("the node is starting", true)));
     }
-    reloadImage();
+    return CompletableFuture.supplyAsync(
+        identities::acceptInitRequest, environment.consensusLoop());
   }
 
-  /** Returns 0 until the node has found a cluster. May be called from any thread. */
-  public long getClusterId() {
-    return network.getIdentity().clusterId();
-  }
-
-  /** See {@link RestoreDetector#getConflict} and {@link IdentityManager#getConflict}. */
+  /** See {@link IdentityManager#getConflict}. */
   public Optional<String> getConflict() {
-    return restoreDetector.getConflict().or(identities::getConflict);
+    return identities.getConflict();
   }
 
-  /** See {@link IdentityManager#getMissingRecordReason}. */
-  public Optional<String> getMissingRecordReason() {
-    return identities.getMissingRecordReason();
-  }
-
-  /** See {@link IdentityManager#isClaimed}. */
-  public boolean isClaimed() {
-    return identities.isClaimed();
+  /** See {@link IdentityManager#isDisplaced}. */
+  public boolean isDisplaced() {
+    return identities.isDisplaced();
   }
 
   /** Returns whether the running replica is a voter in its own log. Any thread may call. */
@@ -202,7 +166,9 @@ public final class Consensus implements PeerListener {
         .execute(
             () -> {
               try {
-                identities.recordMembership(membership);
+                identities.recordMembership(
+                    membership,
+                    replica != null && image.filter(RaftImage::isSoleVoter).isPresent());
               } catch (IOException e) {
                 LOGGER.warn("cannot write the cluster file: {}", e.toString());
               }
@@ -297,9 +263,7 @@ public final class Consensus implements PeerListener {
     if (replica != null || isReceivingFeed) {
       comparison.reset();
     }
-    if (isReceivingFeed) {
-      restoreDetector.reset();
-    } else {
+    if (!isReceivingFeed) {
       // A running replica compares nothing. Its query tells restarted nodes its address.
       LogQuery query = comparison.getQuery(environment.clock().getMonotonicMillis());
       network.broadcast(PeerChannel.CONSENSUS, query.encode());
@@ -307,8 +271,6 @@ public final class Consensus implements PeerListener {
   }
 
   private void forceRecovery(RaftImage forced) {
-    LOGGER.warn(
-        "node {} forces a recovery, and continues as {}", config.nodeId(), network.getIdentity());
     run(forced, LogPosition.EMPTY);
     if (replica == null) {
       throw new IllegalStateException("cannot force recovery: the Raft log cannot be written");
@@ -360,27 +322,22 @@ public final class Consensus implements PeerListener {
       // The round's earlier replies came from another cluster.
       comparedIdentity = network.getIdentity();
       comparison.reset();
-      restoreDetector.reset();
     }
-    boolean isAdmitted =
-        restoreDetector.admitReply(senderId, reply, environment.clock().getMonotonicMillis());
     if (replica != null && reply.log().filter(this::hasLaterOwnId).isPresent()) {
       // An old disk has followed an outdated invitation, and the group may need the later id's
       // vote.
       stopReplica();
       reloadImage();
     }
-    if (isAdmitted && replica == null && identities.mayResume()) {
+    if (replica == null && identities.mayResume()) {
       comparison.accept(senderId, reply).ifPresent(this::leaveRecovery);
     }
   }
 
   private boolean hasLaterOwnId(LogSummary log) {
     VoterId own = status.id().orElseThrow();
-    // A log that ends earlier in time may be one that a restore has abandoned.
     return log.voters().stream()
-            .anyMatch(id -> id.nodeId() == own.nodeId() && id.generation() > own.generation())
-        && log.lastEntryMillis() >= image.map(RaftImage::getLastEntryMillis).orElse(0L);
+        .anyMatch(id -> id.nodeId() == own.nodeId() && id.generation() > own.generation());
   }
 
   private void leaveRecovery(LogComparison.Outcome outcome) {
@@ -429,7 +386,7 @@ public final class Consensus implements PeerListener {
           new SequencerLeader(
               config,
               environment,
-              network.getIdentity().clusterId(),
+              network.getClusterId(),
               peers,
               elected,
               exitedIncarnationByNodeId::containsValue);
@@ -439,7 +396,7 @@ public final class Consensus implements PeerListener {
 
   private void dismiss(VoterId id) {
     // A drained node keeps its log, because the disk may be a backup.
-    if (identities.hasRegistered() && status.id().equals(Optional.of(id))) {
+    if (hasRegistered && status.id().equals(Optional.of(id))) {
       stopReplica();
       try {
         identities.storeIdentity();

@@ -16,7 +16,7 @@ import java.util.Optional;
 
 /** A message on {@link PeerChannel#CONSENSUS}. */
 public sealed interface ConsensusMessage {
-  int FORMAT_VERSION = 7;
+  int FORMAT_VERSION = 8;
 
   void writeTo(WireWriter writer);
 

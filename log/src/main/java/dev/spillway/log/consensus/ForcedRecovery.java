@@ -1,10 +1,6 @@
 package dev.spillway.log.consensus;
 
 import dev.spillway.log.config.LogConfig;
-import dev.spillway.log.state.Command;
-import dev.spillway.log.state.Proposal;
-import dev.spillway.log.state.ProposalId;
-import dev.spillway.log.state.SequencerEntry;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.transport.Disk;
 import java.io.IOException;
@@ -16,21 +12,23 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides whether {@code --force-recovery} takes effect. It does so once each time that it is added
- * to a node's options, and only if the cluster cannot continue without it.
+ * Implements {@code --force-recovery}, which the operator gives to every survivor. The survivor
+ * with the best log founds a successor of their cluster, and the others join it with their chunks.
+ * The option takes effect once each time that it is added, and only if the cluster cannot continue.
  */
 final class ForcedRecovery {
+  /** The time in which the node may still find a leader, or resume with the other voters. */
+  static final long DELAY_MILLIS = 5_000;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(ForcedRecovery.class);
 
-  /** The time in which the node may still find a leader, or resume with the other voters. */
-  private static final long DELAY_MILLIS = 5_000;
-
-  /** Puts a forced recovery above every term that the lost disks can have reached. */
+  /** Puts the new log above all previous ones, whose deletion a power loss may undo. */
   private static final int TERM_STEP = 100_000;
 
   private final LogConfig config;
   private final Disk disk;
   private final ClusterFile file;
+  private boolean isRequested;
   private Optional<RaftImage> source = Optional.empty();
 
   ForcedRecovery(LogConfig config, Disk disk, ClusterFile file) {
@@ -42,20 +40,23 @@ final class ForcedRecovery {
   /** {@code stored} is empty if the log is damaged, and {@code intactPrefix} ends at the damage. */
   void start(Optional<RaftImage> stored, Optional<RaftImage> intactPrefix) throws IOException {
     if (!config.isRecoveryForced()) {
-      clearOption(stored);
+      clearOption();
     } else if (isLeftOver(stored)) {
       LOGGER.warn(
           "ignoring --force-recovery, which an earlier start has used; to force another recovery, start this node once without it");
     } else {
-      source = intactPrefix.isPresent() ? intactPrefix : loadNewestSnapshot();
+      source = intactPrefix.filter(log -> log.replayEntries().getClusterId() != 0);
       if (source.isEmpty()) {
-        throw new IOException(
-            "cannot force recovery: node "
-                + config.nodeId()
-                + " has no readable Raft log or snapshot; use another voter, a backup or an empty node.data-dir");
+        source = loadNewestSnapshot();
       }
+      if (source.isEmpty() && file.getMemberAddresses().isOnly(config.nodeId())) {
+        throw new IOException(
+            "cannot force recovery: node %d has no readable Raft log or snapshot; restore a backup"
+                .formatted(config.nodeId()));
+      }
+      isRequested = true;
       LOGGER.warn(
-          "node {} forces a recovery in {} ms, unless it finds its cluster able to continue",
+          "node {} takes part in a forced recovery in {} ms, unless it finds its cluster able to continue",
           config.nodeId(),
           DELAY_MILLIS);
     }
@@ -64,11 +65,8 @@ final class ForcedRecovery {
   /** A snapshot file holds a committed state, even if the checkpoint that names it is damaged. */
   private Optional<RaftImage> loadNewestSnapshot() throws IOException {
     VoterId id = new VoterId(config.nodeId(), RaftFileStore.findGeneration(disk).orElse(0L));
-    long recoveryCount =
-        file.getIdentity().ancestors().stream()
-            .filter(ClusterIdentity.Ancestor::isRolledBack)
-            .count();
-    int minTerm = Math.max(id.getTerm(), Math.toIntExact(1 + recoveryCount * TERM_STEP));
+    List<Long> predecessorIds = file.getIdentity().predecessorIds();
+    int minTerm = Math.max(id.getTerm(), 1 + predecessorIds.size() * TERM_STEP);
     Optional<RaftImage> newest = Optional.empty();
     for (String name : disk.listFiles()) {
       Optional<ByteBuffer> base =
@@ -78,7 +76,7 @@ final class ForcedRecovery {
       if (base.isPresent()) {
         Snapshot snapshot = new Snapshot(base.get(), List.of());
         SequencerState state = snapshot.decode();
-        if (state.getClusterId() == file.getIdentity().clusterId()
+        if (state.getClusterId() != 0
             && state.getEntryCount() > newest.map(RaftImage::getSnapshotIndex).orElse(0L)) {
           newest =
               Optional.of(
@@ -89,29 +87,22 @@ final class ForcedRecovery {
     return newest;
   }
 
-  private void clearOption(Optional<RaftImage> stored) {
+  private void clearOption() {
     try {
-      if (isUsedByEarlierRelease(stored)) {
-        file.upgradeFormat();
-      }
       file.recordRecoveryOption(false);
     } catch (IOException e) {
       LOGGER.warn("cannot write the cluster file: {}", e.toString());
     }
   }
 
+  /** A sole voter has every commit, and may need the option while lost nodes are still members. */
   private boolean isLeftOver(Optional<RaftImage> stored) {
-    // A sole voter has every commit, and may need the option while lost nodes are still members.
-    if (stored.filter(RaftImage::isSoleVoter).isPresent()) {
-      return false;
-    }
-    return file.isRecoveryOptionUsed() || isUsedByEarlierRelease(stored);
+    return file.isRecoveryOptionUsed() && stored.filter(RaftImage::isSoleVoter).isEmpty();
   }
 
-  /** Releases before 0.3.0 left no other trace of the option than the term. */
-  private boolean isUsedByEarlierRelease(Optional<RaftImage> stored) {
-    return !file.hasCurrentFormat()
-        && stored.filter(image -> image.getTerm() > TERM_STEP).isPresent();
+  /** Returns whether the operator has allowed this disk to leave its cluster for a successor. */
+  boolean isRequested() {
+    return isRequested;
   }
 
   /** Returns the end of the log from which this node would force a recovery. */
@@ -119,15 +110,15 @@ final class ForcedRecovery {
     return source.map(RaftImage::getLastPosition);
   }
 
+  /** Returns whether this node is to found the successor of the cluster with {@code identity}. */
   boolean isDue(ClusterIdentity identity, Collection<Contact> contacts, long listeningMillis) {
     return source.isPresent()
         && listeningMillis >= DELAY_MILLIS
         && contacts.stream()
-            .filter(contact -> contact.getIdentity().equals(identity))
-            .noneMatch(contact -> contact.announcement().hasLeader() || hasPrecedence(contact));
+            .filter(contact -> contact.belongsTo(identity))
+            .noneMatch(contact -> contact.hasLeader() || hasPrecedence(contact));
   }
 
-  /** Of several nodes that have the option, only the one with the best log uses it. */
   private boolean hasPrecedence(Contact contact) {
     int order =
         contact
@@ -138,17 +129,21 @@ final class ForcedRecovery {
     return order > 0 || (order == 0 && contact.nodeId() < config.nodeId());
   }
 
-  /** Returns the stored log, changed so that its voter continues alone. */
-  RaftImage rewriteLog() {
-    RaftImage image = source.orElseThrow();
-    image.makeSoleVoter(image.getTerm() + TERM_STEP);
-    Proposal skip = Proposal.create(ProposalId.LEADER, new Command.SkipLostIds());
-    image.appendOperation(new SequencerEntry(image.getLastEntryMillis(), List.of(skip)).encode());
-    return image;
+  /**
+   * Stores and returns the first log of {@code successor}, in which this node is the only voter.
+   */
+  RaftImage foundSuccessor(ClusterIdentity successor, long nowMillis) throws IOException {
+    RaftImage previous = source.orElseThrow();
+    SequencerState state = previous.replayEntries();
+    state.continueAsNewCluster(successor.clusterId(), nowMillis);
+    RaftFileStore.saveAbandonedCopy(disk, file.getIdentity().clusterId());
+    return ClusterFounder.prepareFirstVoter(
+        disk, file, successor, config.nodeId(), previous.getTerm() + TERM_STEP, state);
   }
 
   /** Called once the node takes part in a cluster. */
   void cancel() {
+    isRequested = false;
     source = Optional.empty();
   }
 }

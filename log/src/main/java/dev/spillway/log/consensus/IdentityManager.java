@@ -2,39 +2,40 @@ package dev.spillway.log.consensus;
 
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
+import dev.spillway.log.state.InitRefusal;
 import dev.spillway.log.state.Membership;
 import dev.spillway.transport.Address;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the identity of a node's network and disk: it selects one at the start, stores it before
- * anything else is stored, starts new branches, and reports conflicts with other clusters. It runs
- * on the consensus loop, except where a method says otherwise.
+ * Decides which cluster a node belongs to, and reports conflicts with other clusters. It runs on
+ * the consensus loop, except where a method says otherwise.
+ *
+ * <p>The invariant is that a disk stores its cluster id before anything else, and keeps it unless
+ * the operator starts the node with {@code --force-recovery}. An empty node selects the cluster of
+ * its seeds, and may change that choice until it is {@linkplain ClusterNetwork bound}. For example,
+ * a seed whose disk was replaced while the other nodes are down has no id and waits. When they
+ * start, it adopts their id, answers their {@link LogComparison} as a lost disk, and catches up.
  */
 final class IdentityManager implements ClusterDiscovery.Participant {
   private static final Logger LOGGER = LoggerFactory.getLogger(IdentityManager.class);
 
-  /** The time in which a living cluster reaches an empty seed, before that creates a new one. */
-  private static final long CREATION_DELAY_MILLIS = 3_000;
-
-  /** The same for a disk that knows no other node, and may predate the cluster's growth. */
-  private static final long SOLE_NODE_DELAY_MILLIS = 1_500;
-
-  /** Added to the fence timeout, after which a member that is still responsive must be running. */
-  private static final long DUPLICATE_MARGIN_MILLIS = 5_000;
+  /** The time in which running nodes reach one that would otherwise start without them. */
+  private static final long DISCOVERY_DELAY_MILLIS = 1_500;
 
   /** Three rounds of announcements. */
   private static final long RESUME_DELAY_MILLIS = 750;
 
-  private static final long HOST_RECORD_RETRY_MILLIS = 1_000;
+  /** Added to the fence timeout, after which a member that is still responsive must be running. */
+  private static final long DUPLICATE_MARGIN_MILLIS = 5_000;
 
   private final LogConfig config;
   private final LogEnvironment environment;
@@ -42,20 +43,17 @@ final class IdentityManager implements ClusterDiscovery.Participant {
   private final ClusterNetwork network;
   private final PeerDirectory peers;
   private final ClusterFile file;
-  private final ClusterFile.Location location;
-  private final Supplier<Optional<RaftImage>> image;
+  private final Runnable onLogDeleted;
   private final ClusterDiscovery discovery;
+  private final ClusterInitializer initializer;
   private final ForcedRecovery recovery;
-  private final HostRecord hostRecord;
-  private IdentitySelector selector;
-  private boolean hasFoundCluster;
-  private boolean hasRegistered;
-  private boolean isGrowing;
+
+  /** The cluster that the disk belonged to at the start. */
+  private ClusterIdentity stored = ClusterIdentity.NONE;
+
   private long idTakenMillis;
   private boolean isDuplicate;
-  private long nextHostRecordMillis;
-  private volatile Optional<String> missingRecordReason = Optional.empty();
-  private volatile boolean isClaimed;
+  private volatile boolean isDisplaced;
   private volatile Optional<String> conflict = Optional.empty();
 
   IdentityManager(
@@ -64,39 +62,39 @@ final class IdentityManager implements ClusterDiscovery.Participant {
       RandomGenerator random,
       ClusterNetwork network,
       ClusterFile file,
-      Supplier<Optional<RaftImage>> image) {
+      Runnable onLogDeleted) {
     this.config = config;
     this.environment = environment;
     this.random = random;
     this.network = network;
     this.file = file;
-    this.image = image;
+    this.onLogDeleted = onLogDeleted;
     peers = network.getPeers();
-    location =
-        new ClusterFile.Location(
-            config.addresses().internal(), ClusterIdentity.hashSeeds(config.seeds()));
-    discovery = new ClusterDiscovery(config, environment.clock(), network, peers, this);
+    discovery = new ClusterDiscovery(config, network, peers, this);
+    initializer = new ClusterInitializer(config, file, discovery);
     recovery = new ForcedRecovery(config, environment.consensusDisk(), file);
-    hostRecord = new HostRecord(config, environment.hostDisk(), file);
-    selector = new IdentitySelector(config, file, Optional.empty());
   }
 
-  /** Called once the cluster file is loaded, with the log that the disk holds. */
-  void start(Optional<RaftImage> stored) throws IOException {
+  /** Called once the cluster file is loaded, with the intact log that the disk holds. */
+  void start(Optional<RaftImage> log) throws IOException {
     Optional<RaftImage> intactPrefix =
-        stored.isPresent() ? stored : RaftFileStore.loadIntactPrefix(environment.consensusDisk());
-    selector = new IdentitySelector(config, file, intactPrefix);
-    recovery.start(stored, intactPrefix);
-    hostRecord.load();
-    network.setFeedBlocked(selector.mayBePartialCopy());
-    network.selectIdentity(selector.getInitialIdentity());
+        log.isPresent() ? log : RaftFileStore.loadIntactPrefix(environment.consensusDisk());
+    stored = file.getIdentity();
+    if (stored.isNone()) {
+      stored =
+          ClusterIdentity.forNewCluster(
+              intactPrefix.map(prefix -> prefix.replayEntries().getClusterId()).orElse(0L));
+    }
+    recovery.start(log, intactPrefix);
+    network.selectIdentity(stored);
+    network.setMembers(
+        file.getMemberAddresses(),
+        isAlone()
+            && log.filter(RaftImage::isSoleVoter)
+                .filter(own -> own.replayEntries().getMembership().getMembers().size() == 1)
+                .isPresent());
     network.setDiscoveryListener(discovery);
-    if (selector.isCopy()) {
-      LOGGER.warn(
-          "node.address and cluster.seeds are new to this data directory, so it continues as {}, apart from {}",
-          network.getIdentity(),
-          file.getIdentity());
-    } else if (file.hasJoined()) {
+    if (file.hasJoined()) {
       peers.putStored(file.getMemberAddresses().addresses());
     }
   }
@@ -106,18 +104,16 @@ final class IdentityManager implements ClusterDiscovery.Participant {
     return conflict;
   }
 
-  /** See {@link HostRecord#findMissingRecordReason}. May be called from any thread. */
-  Optional<String> getMissingRecordReason() {
-    return missingRecordReason;
+  /**
+   * Returns whether this node must not serve, because clients that reach it mean another cluster,
+   * and would lose their events here. See {@link #isDisplacedBy}. Any thread may call.
+   */
+  boolean isDisplaced() {
+    return isDisplaced;
   }
 
-  /**
-   * Returns whether this is a cluster of one node whose address another cluster counts as a member,
-   * or a forced recovery of a cluster that is still running. Clients that mean the other cluster
-   * would lose their events here. Any thread may call.
-   */
-  boolean isClaimed() {
-    return isClaimed;
+  Optional<InitRefusal> acceptInitRequest() {
+    return initializer.acceptRequest();
   }
 
   void tick(long intervalMillis) {
@@ -126,25 +122,13 @@ final class IdentityManager implements ClusterDiscovery.Participant {
     }
     discovery.tick(intervalMillis, peers.hasLeader());
     selectIdentity();
-    if (hostRecord.hasFailure()
-        && hasRegistered
-        && discovery.getListeningMillis() >= nextHostRecordMillis) {
-      updateHostRecord();
-    }
-    isClaimed =
-        discovery.getContacts().stream()
-            .anyMatch(contact -> isClaimedBy(contact) || isRunningOriginal(contact));
+    isDisplaced = hasContact(this::isDisplacedBy);
     Optional<String> current = findConflict();
-    if (current.isPresent()
-        && conflict.isEmpty()
-        && discovery.getContacts().stream().noneMatch(this::isForeign)) {
+    if (current.isPresent() && conflict.isEmpty() && !hasContact(this::isForeign)) {
       LOGGER.warn("{}", current.get());
     }
     conflict = current;
-    boolean isIdTaken =
-        discovery.getContacts().stream()
-            .anyMatch(contact -> !isForeign(contact) && contact.announcement().isReceiverIdTaken());
-    idTakenMillis = isIdTaken && !peers.hasLeader() ? idTakenMillis + intervalMillis : 0;
+    idTakenMillis = isIdTaken() && !peers.hasLeader() ? idTakenMillis + intervalMillis : 0;
     if (idTakenMillis > config.timing().getFenceTimeoutMillis() + DUPLICATE_MARGIN_MILLIS) {
       withdrawAsDuplicate();
     }
@@ -153,90 +137,72 @@ final class IdentityManager implements ClusterDiscovery.Participant {
   /** Otherwise this process would take over the id at the next restart of the node that has it. */
   private void withdrawAsDuplicate() {
     isDuplicate = true;
-    conflict =
-        Optional.of(
-            "a running node of %s has node.id %d, so this process no longer tries to join"
-                .formatted(network.getIdentity(), config.nodeId()));
+    conflict = Optional.of(describeTakenId() + "; this process no longer tries to join");
     LOGGER.error("{}", conflict.get());
     network.disable();
   }
 
   /** Returns whether the nodes with {@code repliedIds} can be trusted to be the whole cluster. */
   boolean isWholeCluster(Set<Integer> repliedIds, boolean isCreation) {
-    long delayMillis = isCreation ? CREATION_DELAY_MILLIS : SOLE_NODE_DELAY_MILLIS;
-    if (discovery.getListeningMillis() < delayMillis
-        || isWaitingForNewSeeds()
-        || hostRecord.findObstacle(repliedIds).isPresent()
-        || (isCreation && (hasFoundCluster || !discovery.isSeed()))) {
-      return false;
-    }
-    for (Contact contact : discovery.getContacts()) {
-      boolean isObstacle =
-          contact.getIdentity().equals(network.getIdentity())
-              ? contact.announcement().hasLeader() || !repliedIds.contains(contact.nodeId())
-              : isClaimedBy(contact) || (isCreation && isForeign(contact));
-      if (isObstacle) {
-        return false;
-      }
-    }
-    return true;
+    Predicate<Contact> isObstacle =
+        contact ->
+            contact.belongsTo(network.getIdentity())
+                ? contact.hasLeader() || !repliedIds.contains(contact.nodeId())
+                : isDisplacedBy(contact) || (isCreation && isForeign(contact));
+    return discovery.getListeningMillis() >= DISCOVERY_DELAY_MILLIS
+        && (isCreation ? initializer.isCreationAllowed() : !isWaitingForNewSeeds())
+        && !hasContact(isObstacle);
   }
 
-  /** Seeds that were added since this disk was last used suggest that its cluster has grown. */
+  /** Seeds that were added since this disk was last used show that its cluster may have grown. */
   private boolean isWaitingForNewSeeds() {
     return isAlone()
         && config.seeds().size() > (discovery.isSeed() ? 1 : 0)
-        && hasNewSeeds()
-        && discovery.getContacts().stream().noneMatch(Contact::isSeed);
-  }
-
-  private boolean hasNewSeeds() {
-    List<Address> addedSeeds =
-        config.seeds().values().stream()
-            .filter(seed -> !seed.equals(location.address()) && !file.wasSeed(seed))
-            .toList();
-    boolean hasUnknownSeed = !addedSeeds.stream().allMatch(file::hasHadMember);
-    if (file.getLocation().isEmpty()) {
-      // Releases before 0.3.0 stored no seeds, so a seed counts as new if it was never a member.
-      return hasUnknownSeed;
-    }
-    // A drained seed may have rejoined, unless the host record shows that it has not.
-    return file.getLocation().get().seedsHash() != location.seedsHash()
-        && !addedSeeds.isEmpty()
-        && (hasUnknownSeed || !hostRecord.isDirectoryCurrent());
-  }
-
-  /** Returns whether the node has listened for a successor of its branch, and heard of none. */
-  boolean mayResume() {
-    return discovery.getListeningMillis() >= RESUME_DELAY_MILLIS && !isSuperseded();
+        && config.seeds().values().stream()
+            .anyMatch(seed -> !seed.equals(config.addresses().internal()) && !file.wasSeed(seed))
+        && !hasContact(Contact::isSeed);
   }
 
   /**
-   * Returns whether the node must not resume its branch, because it is about to join a successor.
+   * Returns whether the node may start Raft without a leader. It must first have listened for a
+   * successor of its cluster, and for a running original of which its disk is a copy.
    */
+  boolean mayResume() {
+    return discovery.getListeningMillis() >= RESUME_DELAY_MILLIS && !isSuperseded() && !isIdTaken();
+  }
+
   private boolean isSuperseded() {
-    return !network.isBound()
-        && network.getIdentity().equals(selector.getInitialIdentity())
-        && discovery.getContacts().stream().anyMatch(selector::isSuccessor);
+    return !network.isBound() && hasContact(this::isSuccessor);
+  }
+
+  private boolean isIdTaken() {
+    return hasContact(contact -> !isForeign(contact) && contact.announcement().isReceiverIdTaken());
   }
 
   /** Keeps the identity of a creation that was interrupted, because other seeds may have it. */
   void createIdentity() {
     if (network.getIdentity().isNone()) {
-      network.bindIdentity(ClusterIdentity.forNewCluster(random.nextLong() | 1));
+      network.bindIdentity(ClusterIdentity.forNewCluster(ClusterFounder.createClusterId(random)));
     }
   }
 
-  /** If a recovery is to be forced, starts its branch and returns its log. */
+  /** If this node is to force a recovery, founds the successor and returns its first log. */
   Optional<RaftImage> startRecoveryIfDue() {
-    boolean isStarted =
-        !network.isBound()
-            && !isSuperseded()
-            && recovery.isDue(
-                network.getIdentity(), discovery.getContacts(), discovery.getListeningMillis())
-            && network.getIdentity().equals(selector.getInitialIdentity())
-            && network.selectIdentity(createSuccessor(true));
-    return isStarted ? Optional.of(recovery.rewriteLog()) : Optional.empty();
+    if (network.isBound()
+        || isSuperseded()
+        || !recovery.isDue(stored, discovery.getContacts(), discovery.getListeningMillis())) {
+      return Optional.empty();
+    }
+    ClusterIdentity successor = stored.createSuccessor(ClusterFounder.createClusterId(random));
+    if (!network.bindUnlessBound(successor)) {
+      return Optional.empty();
+    }
+    LOGGER.warn("node {} forces a recovery of {} as {}", config.nodeId(), stored, successor);
+    try {
+      return Optional.of(recovery.foundSuccessor(successor, environment.clock().getWallMillis()));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot force recovery: node.data-dir cannot be written", e);
+    }
   }
 
   /** Binds the node to its identity and stores that. It must precede every change of the log. */
@@ -244,60 +210,41 @@ final class IdentityManager implements ClusterDiscovery.Participant {
     ClusterIdentity identity = network.getIdentity();
     network.bindIdentity(identity);
     recovery.cancel();
-    boolean isNew = !identity.equals(file.getIdentity());
-    if (identity.findAncestor(file.getIdentity()).isPresent()) {
-      AbandonedLogs.saveCopy(environment.consensusDisk(), file.getIdentity());
-    }
-    file.recordIdentity(identity, location);
+    boolean isNew = !identity.isSameCluster(file.getIdentity());
+    file.recordIdentity(identity);
     if (isNew) {
       discovery.sendRequests(peers.hasLeader());
     }
   }
 
-  void recordRegistration() {
-    hasRegistered = true;
-    try {
-      // The membership that holds the registration is later than all that the disk had seen.
-      file.rollBackMembers(MemberAddresses.of(peers.getMembership()));
-    } catch (IOException e) {
-      LOGGER.warn("cannot write the cluster file: {}", e.toString());
-    }
-  }
-
-  /** Returns whether this process is or was a member, so that its membership is not an old one. */
-  boolean hasRegistered() {
-    return hasRegistered;
-  }
-
-  void recordMembership(Membership membership) throws IOException {
+  void recordMembership(Membership membership, boolean isSoleVoter) throws IOException {
     peers.setMembership(membership);
-    storeIdentity();
-    file.recordMembers(MemberAddresses.of(membership));
-    updateHostRecord();
-    isGrowing &= isAlone();
-    file.recordRecoveryOption(config.isRecoveryForced());
-  }
-
-  private void updateHostRecord() {
-    boolean isFounder = config.hasFounderId() && discovery.isSeed();
-    hostRecord.recordMembers(isFounder);
-    missingRecordReason = hostRecord.findMissingRecordReason(isFounder);
-    nextHostRecordMillis = discovery.getListeningMillis() + HOST_RECORD_RETRY_MILLIS;
+    try {
+      storeIdentity();
+      file.recordMembers(MemberAddresses.of(membership));
+      file.recordRecoveryOption(config.isRecoveryForced());
+    } finally {
+      network.setMembers(
+          file.getMemberAddresses(),
+          isSoleVoter && isAlone() && membership.getMembers().size() == 1);
+    }
   }
 
   @Override
   public Announcement createAnnouncement(
       Announcement.Kind kind, Address receiver, boolean isIdTaken) {
     ClusterIdentity identity = network.getIdentity();
-    boolean isCertain = network.isBound() || identity.equals(selector.getInitialIdentity());
+    boolean isCertain = !identity.isNone() && (network.isBound() || !stored.isNone());
+    // With an empty disk, such a seed would create a second cluster beside the nodes that it
+    // admits.
+    boolean isStandalone = config.isAutoInitEnabled() && config.seeds().size() == 1 && isAlone();
     return new Announcement(
         kind,
         identity,
-        location.seedsHash(),
-        environment.clock().getWallMillis(),
-        !identity.isNone() && isCertain && (!isAlone() || isGrowing || hasOtherVoter()),
+        isCertain && !isStandalone,
         file.hasJoined(),
         peers.hasLeader(),
+        initializer.isRequested(),
         peers.listMemberAddresses().contains(receiver),
         config.seeds().containsValue(receiver),
         isIdTaken,
@@ -306,11 +253,15 @@ final class IdentityManager implements ClusterDiscovery.Participant {
 
   @Override
   public void onContact(Contact contact, boolean isNew) {
-    hasFoundCluster |= contact.announcement().hasJoined() && selector.isConfiguredCluster(contact);
-    if (isAlone() && !isGrowing && !isClaimed && isJoining(contact)) {
-      startGrowth();
-    } else if (isGrowthOfOwnCluster(contact)) {
-      network.bindIdentity(contact.getIdentity());
+    initializer.recordContact(contact);
+    if (!network.isBound() && knowsLaterMembers(contact)) {
+      abandonLog(contact + " has joined the cluster since node.data-dir was last used");
+    } else if (recovery.isRequested()
+        && contact.hasLeader()
+        && isSuccessor(contact)
+        && network.bindUnlessBound(contact.getIdentity())) {
+      abandonLog("this node joins the forced recovery of " + contact);
+      peers.admitSender(contact.nodeId(), contact.address());
     }
     selectIdentity();
     if (isNew && isForeign(contact) && !network.getIdentity().isNone()) {
@@ -318,170 +269,127 @@ final class IdentityManager implements ClusterDiscovery.Participant {
     }
   }
 
-  /** Returns whether this is the cluster's only node, apart from those that are draining. */
-  private boolean isAlone() {
-    return !file.getIdentity().isNone()
-        && file.getMemberAddresses().addresses().keySet().equals(Set.of(config.nodeId()));
-  }
-
-  /**
-   * While a draining node votes, no copy of this disk can resume alone, and a node joins without a
-   * new branch. That node may be the leader, which could admit a third one to the old branch.
-   */
-  private boolean hasOtherVoter() {
-    return image.get().stream()
-        .flatMap(log -> log.getVoters().stream())
-        .anyMatch(id -> id.nodeId() != config.nodeId());
-  }
-
-  private boolean isJoining(Contact contact) {
-    // An empty node may have taken an earlier branch from a draining node.
-    boolean isOnEarlierBranch =
-        !contact.announcement().hasJoined()
-            && network.getIdentity().hasGrownFrom(contact.getIdentity());
-    return (!isForeign(contact) || isOnEarlierBranch)
-        && hasRegistered
-        && peers.getMembership().getPermanentCount() == 1
-        && image.get().filter(RaftImage::isSoleVoter).isPresent()
-        && (contact.getIdentity().isNone()
-            || peers.getMembership().findByNodeId(contact.nodeId()).isEmpty());
-  }
-
-  /** A node that is joining or draining must follow when the only other one starts a branch. */
-  private boolean isGrowthOfOwnCluster(Contact contact) {
-    Set<Integer> memberIds = file.getMemberAddresses().addresses().keySet();
-    boolean isDraining = !memberIds.contains(config.nodeId());
-    return network.isBound()
-        && !isAlone()
-        && contact.getIdentity().hasGrownFrom(network.getIdentity())
-        && (!file.hasJoined()
-            || (isDraining && memberIds.contains(contact.nodeId()))
-            || List.of(config.nodeId(), contact.nodeId()).containsAll(memberIds));
-  }
-
-  /**
-   * An older copy of this disk would resume alone, so it must not share the grown cluster's branch.
-   */
-  private void startGrowth() {
-    if (!hostRecord.verifyWrite()) {
-      return;
-    }
-    ClusterIdentity grown = createSuccessor(false);
+  /** Deletes the log, so that the node catches up like one that has lost it. */
+  private void abandonLog(String cause) {
+    LOGGER.warn("{}; keeping the previous Raft log as raft/abandoned-*", cause);
     try {
-      file.recordIdentity(grown, location);
-      isGrowing = true;
-      network.bindIdentity(grown);
+      RaftFileStore.saveAbandonedCopy(environment.consensusDisk(), stored.clusterId());
+      RaftFileStore.deleteAll(environment.consensusDisk());
+      file.recordIdentity(network.getIdentity());
     } catch (IOException e) {
-      LOGGER.warn(
-          "cannot admit a second node, because the cluster file cannot be written: {}",
-          e.toString());
+      throw new UncheckedIOException("cannot abandon the Raft log in node.data-dir", e);
     }
-  }
-
-  private ClusterIdentity createSuccessor(boolean isRecovery) {
-    long lastEntryMillis = image.get().map(RaftImage::getLastEntryMillis).orElse(0L);
-    return network
-        .getIdentity()
-        .createSuccessor(
-            random, Math.max(lastEntryMillis, environment.clock().getWallMillis()), isRecovery);
+    recovery.cancel();
+    network.setMembers(file.getMemberAddresses(), false);
+    onLogDeleted.run();
   }
 
   private void selectIdentity() {
-    if (network.isBound()) {
+    if (!stored.isNone()) {
       return;
     }
     Optional<ClusterIdentity> selected =
-        selector
-            .selectIdentity(discovery.getContacts(), discovery.getListeningMillis())
-            .filter(identity -> !identity.equals(network.getIdentity()));
+        ClusterSelector.selectCluster(
+            config, discovery.getContacts(), discovery.getListeningMillis());
     if (selected.isPresent() && network.selectIdentity(selected.get())) {
       LOGGER.info("node {} joins {}", config.nodeId(), selected.get());
       discovery.getContacts().stream()
-          .filter(contact -> contact.getIdentity().equals(selected.get()))
+          .filter(contact -> contact.belongsTo(selected.get()))
           .forEach(contact -> peers.admitSender(contact.nodeId(), contact.address()));
     }
-    if (discovery.getContacts().stream()
-        .anyMatch(contact -> contact.hasLeaderIn(network.getIdentity()))) {
-      network.setFeedBlocked(false);
-    }
+  }
+
+  /** Returns whether this is the cluster's only node, apart from those that are draining. */
+  private boolean isAlone() {
+    return !file.getIdentity().isNone() && file.getMemberAddresses().isOnly(config.nodeId());
+  }
+
+  private boolean hasContact(Predicate<Contact> condition) {
+    return discovery.getContacts().stream().anyMatch(condition);
   }
 
   private boolean isForeign(Contact contact) {
-    return !contact.getIdentity().isNone() && !contact.getIdentity().equals(network.getIdentity());
+    return !contact.getIdentity().isNone() && !contact.belongsTo(network.getIdentity());
   }
 
-  private boolean isClaimedBy(Contact contact) {
-    ClusterIdentity own = network.getIdentity();
-    ClusterIdentity other = contact.getIdentity();
-    return isAlone()
-        && isForeign(contact)
-        && contact.announcement().isReceiverMember()
-        && (other.clusterId() != own.clusterId() || other.findAncestor(own).isPresent());
+  private boolean isSuccessor(Contact contact) {
+    return contact.getIdentity().isSuccessorOf(network.getIdentity());
   }
 
-  /** Returns whether {@code contact} has a leader in a branch that a forced recovery replaced. */
-  private boolean isRunningOriginal(Contact contact) {
-    return contact.announcement().hasLeader()
-        && network
-            .getIdentity()
-            .findAncestor(contact.getIdentity())
-            .filter(ClusterIdentity.Ancestor::isRolledBack)
-            .isPresent();
+  /** Returns whether {@code contact} proves that this sole member has a disk from before growth. */
+  private boolean knowsLaterMembers(Contact contact) {
+    return contact.belongsTo(network.getIdentity())
+        && network.isLaterHistory(contact.nodeId(), contact.memberEpoch());
+  }
+
+  /** Returns whether {@code contact} has a leader in a cluster that a forced recovery replaced. */
+  private boolean isRunningPredecessor(Contact contact) {
+    return contact.hasLeader() && network.getIdentity().isSuccessorOf(contact.getIdentity());
+  }
+
+  private boolean isDisplacedBy(Contact contact) {
+    boolean isAddressClaimed =
+        isAlone()
+            && isForeign(contact)
+            && contact.announcement().isReceiverMember()
+            && !network.getIdentity().isSuccessorOf(contact.getIdentity());
+    return isAddressClaimed || isRunningPredecessor(contact) || knowsLaterMembers(contact);
   }
 
   private Optional<String> findConflict() {
-    Optional<String> foreign =
+    Optional<String> contactConflict =
         discovery.getContacts().stream()
-            .filter(this::isForeign)
-            .max(Comparator.comparing(this::isRunningOriginal))
+            .filter(contact -> isForeign(contact) || knowsLaterMembers(contact))
+            .max(Comparator.comparing(this::isDisplacedBy).thenComparing(this::isSuccessor))
             .map(this::describeConflict);
-    if (foreign.isPresent()
-        || network.isBound()
-        || discovery.getListeningMillis() < CREATION_DELAY_MILLIS) {
-      return foreign;
+    if (contactConflict.isPresent() || network.isBound()) {
+      return contactConflict;
     }
-    ClusterIdentity own = network.getIdentity();
-    if (discovery.getContacts().stream()
-        .anyMatch(
-            contact -> contact.hasLeaderIn(own) && !contact.announcement().isReceiverMember())) {
-      return Optional.of(
-          "%s has not admitted this node; check that no running node has node.id %d"
-              .formatted(own, config.nodeId()));
+    long listeningMillis = discovery.getListeningMillis();
+    if (listeningMillis < 2 * DISCOVERY_DELAY_MILLIS) {
+      return Optional.empty();
     }
-    Optional<String> obstacle = hostRecord.findObstacle(Set.of());
-    if ((!file.hasJoined() || isAlone()) && obstacle.isPresent()) {
-      return obstacle;
+    if (network.getIdentity().isNone()) {
+      return Optional.of(initializer.describeWait());
+    }
+    if (isIdTaken()) {
+      return Optional.of(describeTakenId());
     }
     if (isWaitingForNewSeeds()) {
       return Optional.of(
           "node.data-dir knows no other node and may be outdated; start another of the new cluster.seeds %s, or remove them"
               .formatted(config.seeds().values()));
     }
-    if (own.isNone() && !discovery.isSeed()) {
-      return Optional.of(
-          "no cluster answers at cluster.seeds %s, and this node creates none, because its address %s is not among them"
-              .formatted(config.seeds().values(), location.address()));
-    }
-    return Optional.empty();
+    return recovery.isRequested() && recovery.getPosition().isEmpty()
+        ? Optional.of(
+            "this node has no readable Raft log or snapshot; start a surviving voter with --force-recovery too")
+        : Optional.empty();
+  }
+
+  private String describeTakenId() {
+    return "a running node of %s has node.id %d; if node.data-dir is a copy, prepare it with spillway restore"
+        .formatted(network.getIdentity(), config.nodeId());
   }
 
   private String describeConflict(Contact contact) {
     ClusterIdentity own = network.getIdentity();
-    if (isRunningOriginal(contact)) {
-      return "this node does not serve, because %s is a forced recovery of %s, which still runs on node %d at %s; stop all nodes of one of the two"
-          .formatted(own, contact.getIdentity(), contact.nodeId(), contact.address());
+    if (knowsLaterMembers(contact)) {
+      return "this node does not serve, because it has resumed alone from a node.data-dir that is older than %s; restart it to rejoin %s, without the events that it has accepted alone"
+          .formatted(contact, own);
     }
-    if (own.isNone()
-        && contact.hasLeaderIn(contact.getIdentity())
-        && !contact.announcement().isJoinable()) {
-      return "node %d at %s is the only node of %s, and admits no second one; see its log"
-          .formatted(contact.nodeId(), contact.address(), contact.getIdentity());
+    if (isRunningPredecessor(contact)) {
+      return "this node does not serve, because %s is a forced recovery of %s, which still runs on %s; stop all nodes of one of the two"
+          .formatted(own, contact.getIdentity(), contact);
     }
-    return "node %d at %s belongs to %s, but this node belongs to %s; check node.data-dir and cluster.seeds of both, and restart the wrong one"
-        .formatted(
-            contact.nodeId(),
-            contact.address(),
-            contact.getIdentity(),
-            own.isNone() ? "none" : own);
+    if (isSuccessor(contact)) {
+      return "%s belongs to %s, a forced recovery of this node's %s; to join it and give up the commits that it lacks, restart this node with --force-recovery"
+          .formatted(contact, contact.getIdentity(), own);
+    }
+    if (own.isNone() && contact.hasLeader() && !contact.announcement().isJoinable()) {
+      return "%s is the only seed of %s and on loopback, so it admits no other node; restart it with cluster.auto-init=false"
+          .formatted(contact, contact.getIdentity());
+    }
+    return "%s belongs to %s, but this node belongs to %s; check node.data-dir and cluster.seeds of both, and restart the wrong one"
+        .formatted(contact, contact.getIdentity(), own);
   }
 }

@@ -25,7 +25,7 @@ final class LogComparison {
   /** What the node may do. */
   sealed interface Outcome {}
 
-  /** All seeds have blank disks, and this node is the one to create the cluster. */
+  /** All seeds have empty disks, and this node is to create the cluster. */
   record Create() implements Outcome {}
 
   /**
@@ -48,9 +48,6 @@ final class LogComparison {
   private final LogConfig config;
   private final RandomGenerator random;
   private final CompletenessCheck completeness;
-  private final Map<Integer, LogReply> allReplies = new TreeMap<>();
-
-  /** {@link #allReplies} without those of abandoned logs, whose nodes count as silent voters. */
   private final Map<Integer, LogReply> replies = new TreeMap<>();
 
   private long nonce;
@@ -89,17 +86,8 @@ final class LogComparison {
       return Optional.empty();
     }
     if (!reply.isRunning() || reply.log().orElseThrow().term() >= minTerm) {
-      allReplies.put(senderId, reply);
+      replies.put(senderId, reply);
     }
-    replies.putAll(allReplies);
-    replies
-        .values()
-        .removeIf(
-            other ->
-                other
-                    .log()
-                    .filter(log -> AbandonedLogs.mayBeAbandoned(log, allReplies))
-                    .isPresent());
     List<LogSummary> logs =
         replies.values().stream().flatMap(other -> other.log().stream()).toList();
     if (logs.isEmpty()) {
@@ -149,7 +137,6 @@ final class LogComparison {
     this.minTerm = minTerm;
     copySourceId = -1;
     nonce = random.nextLong();
-    allReplies.clear();
     replies.clear();
   }
 
@@ -166,7 +153,7 @@ final class LogComparison {
             .map(LogReply::members)
             .max(Comparator.comparingInt(MemberAddresses::epoch))
             .orElseGet(() -> new MemberAddresses(0, config.seeds()));
-    return allReplies.keySet().containsAll(newest.addresses().keySet());
+    return replies.keySet().containsAll(newest.addresses().keySet());
   }
 
   /**

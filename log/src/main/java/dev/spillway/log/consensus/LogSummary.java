@@ -6,18 +6,12 @@ import java.util.List;
 
 /** What restarted voters compare: a log's end, and the newest configuration in it. */
 record LogSummary(
-    VoterId id,
-    int term,
-    LogPosition position,
-    long lastEntryMillis,
-    List<VoterId> voters,
-    List<VoterId> learners) {
+    VoterId id, int term, LogPosition position, List<VoterId> voters, List<VoterId> learners) {
   static LogSummary of(RaftImage image) {
     return new LogSummary(
         image.getId(),
         image.getTerm(),
         image.getLastPosition(),
-        image.getLastEntryMillis(),
         image.getVoters(),
         image.listLearners());
   }
@@ -27,7 +21,6 @@ record LogSummary(
         VoterId.readFrom(reader),
         reader.readVarInt(),
         new LogPosition(reader.readVarInt(), reader.readVarLong()),
-        reader.readLong(),
         reader.readList(VoterId::readFrom),
         reader.readList(VoterId::readFrom));
   }
@@ -36,7 +29,7 @@ record LogSummary(
     id.writeTo(writer);
 
     writer.writeVarInt(term).writeVarInt(position.term()).writeVarLong(position.index());
-    writer.writeLong(lastEntryMillis).writeList(voters, VoterId::writeTo);
+    writer.writeList(voters, VoterId::writeTo);
     writer.writeList(learners, VoterId::writeTo);
   }
 }

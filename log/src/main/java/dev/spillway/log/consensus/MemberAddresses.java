@@ -25,6 +25,10 @@ record MemberAddresses(int epoch, Map<Integer, Address> addresses) {
     return new MemberAddresses(membership.getEpoch(), addresses);
   }
 
+  boolean isOnly(int nodeId) {
+    return addresses.size() == 1 && addresses.containsKey(nodeId);
+  }
+
   static MemberAddresses readFrom(WireReader reader) {
     return new MemberAddresses(reader.readVarInt(), readAddresses(reader));
   }

@@ -33,6 +33,7 @@ import org.slf4j.LoggerFactory;
  */
 final class RaftFileStore implements RaftStore {
   private static final String FILE_PREFIX = "raft-";
+  private static final String ABANDONED_PREFIX = "abandoned-";
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftFileStore.class);
 
   /** A sync that does not grow the file needs no file system journal commit. */
@@ -102,6 +103,19 @@ final class RaftFileStore implements RaftStore {
     for (String name : disk.listFiles()) {
       if (name.startsWith(FILE_PREFIX) || name.startsWith(SnapshotFiles.FILE_PREFIX)) {
         disk.delete(name);
+      }
+    }
+  }
+
+  /** Copies the files of a log that is about to be replaced, and may hold commits that are lost. */
+  static void saveAbandonedCopy(Disk disk, long clusterId) throws IOException {
+    for (String name : disk.listFiles()) {
+      if (!name.startsWith(ABANDONED_PREFIX)) {
+        try (DiskFile source = disk.open(name);
+            DiskFile target = disk.open(ABANDONED_PREFIX + "%016x-".formatted(clusterId) + name)) {
+          target.write(0, source.read(0, Math.toIntExact(source.getSize())));
+          target.sync();
+        }
       }
     }
   }

@@ -5,7 +5,6 @@ import static dev.spillway.log.consensus.RaftLogCodec.MODELS;
 import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
-import dev.spillway.log.state.SequencerEntry;
 import dev.spillway.log.state.SequencerState;
 import io.microraft.MembershipChangeMode;
 import io.microraft.RaftEndpoint;
@@ -26,9 +25,6 @@ import java.util.function.Function;
 /** The persistent Raft state of one {@link VoterId}, in memory. */
 final class RaftImage {
   private final VoterId id;
-  private long timedSnapshotIndex = -1;
-  private long snapshotMillis;
-
   private final ArrayDeque<LogEntry> entries = new ArrayDeque<>();
   private boolean isVoting;
   private int term;
@@ -122,21 +118,6 @@ final class RaftImage {
     return state;
   }
 
-  /** Returns the time of the last sequencer entry, or 0. */
-  long getLastEntryMillis() {
-    for (LogEntry entry : entries.reversed()) {
-      if (entry.getOperation() instanceof ByteBuffer encoded) {
-        return SequencerEntry.decode(encoded).timeMillis();
-      }
-    }
-    // Each reply to a LogQuery needs the time, and a large snapshot is slow to decode.
-    if (timedSnapshotIndex != getSnapshotIndex()) {
-      snapshotMillis = replayEntries().getTimeMillis();
-      timedSnapshotIndex = getSnapshotIndex();
-    }
-    return snapshotMillis;
-  }
-
   long getSnapshotIndex() {
     return snapshot.map(SnapshotChunk::getIndex).orElse(0L);
   }
@@ -210,17 +191,12 @@ final class RaftImage {
             .setEndpoint(id)
             .setMode(MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER)
             .build();
-    appendOperation(change);
-  }
-
-  /** Appends an entry of the current term. */
-  void appendOperation(Object operation) {
     append(
         MODELS
             .createLogEntryBuilder()
             .setIndex(getLastPosition().index() + 1)
             .setTerm(term)
-            .setOperation(operation)
+            .setOperation(change)
             .build());
   }
 

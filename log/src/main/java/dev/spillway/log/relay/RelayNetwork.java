@@ -37,13 +37,13 @@ public final class RelayNetwork implements PeerNetwork {
 
   private final int ownId;
   private final PeerNetwork network;
-  private final LongSupplier branchId;
+  private final LongSupplier clusterId;
   private final PathTable routes;
   private volatile Map<Integer, List<Integer>> indirectPaths = Map.of();
 
-  /** Nodes relay only for those that have the same {@code branchId}. */
-  public RelayNetwork(int ownId, PeerNetwork network, LongSupplier branchId) {
-    this.branchId = branchId;
+  /** Nodes relay only for those that have the same {@code clusterId}. */
+  public RelayNetwork(int ownId, PeerNetwork network, LongSupplier clusterId) {
+    this.clusterId = clusterId;
     this.ownId = ownId;
     this.network = network;
     routes = new PathTable(ownId);
@@ -75,7 +75,7 @@ public final class RelayNetwork implements PeerNetwork {
     receiverIds.addAll(peerIds);
     receiverIds.remove(ownId);
     for (int receiverId : receiverIds) {
-      WireWriter writer = new WireWriter().writeByte(BEACON).writeLong(branchId.getAsLong());
+      WireWriter writer = new WireWriter().writeByte(BEACON).writeLong(clusterId.getAsLong());
       new Beacon(heardIds.contains(receiverId), offeredPaths).writeTo(writer);
       network.send(receiverId, PeerChannel.SEQUENCER, writer.toBuffer());
     }
@@ -141,7 +141,7 @@ public final class RelayNetwork implements PeerNetwork {
         case DIRECT -> listener.onMessage(senderId, reader.readRaw(reader.remaining()));
         case RELAYED -> receiveRelayed(reader);
         case BEACON -> {
-          if (reader.readLong() == branchId.getAsLong() && senderId != ownId) {
+          if (reader.readLong() == clusterId.getAsLong() && senderId != ownId) {
             routes.recordBeacon(senderId, Beacon.readFrom(reader));
           }
         }

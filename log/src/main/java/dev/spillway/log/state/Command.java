@@ -30,7 +30,10 @@ public sealed interface Command {
     }
   }
 
-  /** Skips the incarnations and epochs that the commits lost in a forced recovery may have used. */
+  /**
+   * Marks a forced recovery in entries before version 9. It skips the incarnations and epochs of
+   * lost commits.
+   */
   record SkipLostIds() implements Command {}
 
   /** Ends an incarnation permanently: its later proposals are ignored and its work moves. */

@@ -44,7 +44,7 @@ class LogComparisonTest {
   @Test
   void asksForACopyOfTheBestLogIfItsHolderCannotBeElected() {
     VoterId learner = VoterId.create(3, 0, 1);
-    LogSummary best = new LogSummary(learner, 2, new LogPosition(2, 25), 0, VOTERS, List.of());
+    LogSummary best = new LogSummary(learner, 2, new LogPosition(2, 25), VOTERS, List.of());
 
     assertThat(compareTwice(Optional.of(best), -1)).isEmpty();
     assertThat(comparison.getQuery(0).copySourceId()).isEqualTo(3);
@@ -56,7 +56,7 @@ class LogComparisonTest {
     for (int round = 0; round < 2; round++) {
       LogQuery query = comparison.getQuery(0);
       for (VoterId voter : VOTERS.subList(0, 3)) {
-        LogSummary log = new LogSummary(voter, 2, POSITION, 0, VOTERS, List.of());
+        LogSummary log = new LogSummary(voter, 2, POSITION, VOTERS, List.of());
         comparison.accept(voter.nodeId(), createReply(query, Optional.of(log), -1));
       }
       outcome = comparison.accept(3, createReply(query, lastLog, lastRetiredGeneration));

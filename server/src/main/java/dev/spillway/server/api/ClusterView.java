@@ -21,4 +21,9 @@ public record ClusterView(
     ClusterSettings settings,
     Membership membership,
     Catalog catalog,
-    Map<Integer, Integer> partitionCounts) {}
+    Map<Integer, Integer> partitionCounts) {
+  /** Returns the cluster id as Kafka clients see it. */
+  public String formatClusterId() {
+    return "spillway-" + Long.toHexString(clusterId);
+  }
+}

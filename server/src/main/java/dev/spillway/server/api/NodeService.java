@@ -4,6 +4,7 @@ import dev.spillway.engine.plan.Catalog;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.DiscardedWindows;
+import dev.spillway.log.state.InitRefusal;
 import dev.spillway.sql.SqlFile;
 import java.util.List;
 import java.util.Map;
@@ -93,6 +94,9 @@ public interface NodeService {
 
   /** Describes both plan shapes of a view, given by name or by its SQL. */
   CompletableFuture<String> explain(String viewNameOrSql);
+
+  /** Has the seeds create a cluster, and completes with the reason if they do not. */
+  CompletableFuture<Optional<InitRefusal>> requestInit();
 
   /** Starts the removal of a node. Completes with false if it is unknown or the last one. */
   CompletableFuture<Boolean> drainNode(int nodeId, Precondition precondition);

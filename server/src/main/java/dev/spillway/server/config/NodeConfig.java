@@ -6,6 +6,7 @@ import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.state.ClusterSettings;
 import dev.spillway.server.api.ClientSecurity;
 import dev.spillway.transport.Address;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -50,6 +51,7 @@ public record NodeConfig(
               + listeners.bindHost().getHostAddress()
               + " needs a user: set user.NAME.rights, and user.NAME.password or user.NAME.token");
     }
+    boolean isAutoInitEnabled = readAutoInit(configuration, process.seeds(), dataDirectory);
     configuration.checkValid();
     return new NodeConfig(
         dataDirectory,
@@ -70,10 +72,26 @@ public record NodeConfig(
                 Settings.MAX_EAGER_COPY_BYTES, LogConfig.DEFAULT_MAX_EAGER_COPY_BYTES),
             LogConfig.DEFAULT_SEGMENT_BYTES,
             LogConfig.DEFAULT_SNAPSHOT_INTERVAL,
+            isAutoInitEnabled,
             isRecoveryForced),
         readRouter(configuration),
         readDataflow(configuration),
         Set.copyOf(configuration.getEntries().keySet()));
+  }
+
+  private static boolean readAutoInit(
+      Configuration configuration, List<Address> seeds, Path dataDirectory) {
+    boolean isLoopback = seeds.stream().allMatch(seed -> ProcessConfig.isLoopback(seed.host()));
+    // Releases 0.4.0 to 0.6.0 kept this file for a node whose cluster had outgrown its seeds.
+    boolean hasGrown =
+        Files.exists(Path.of(dataDirectory.toAbsolutePath().normalize() + ".members", "cluster"));
+    boolean isEnabled = configuration.get(Settings.AUTO_INIT, isLoopback && !hasGrown);
+    if (isEnabled && !isLoopback) {
+      configuration.addProblem(
+          Settings.AUTO_INIT.key()
+              + " can be true only if all cluster.seeds are on loopback; create the cluster with spillway init");
+    }
+    return isEnabled;
   }
 
   public static Map<Integer, Address> indexByNodeId(List<Address> seeds) {

@@ -157,6 +157,7 @@ final class RouteTable {
             "/v1/revision", ADMIN, CatalogLookup.withLatestCatalog(node, revisions::getRevision)),
         forGet("/v1/status", READ, revisions.addTag(status::getStatus)),
         forGet("/v1/timeline", READ, runSerially(new TimelineApi(node)::getTimeline), "limit"),
+        forPost("/v1/init", ADMIN, MAX_IGNORED_BODY_BYTES, status::initializeCluster),
         forGet("/v1/activity", READ, runSerially(_ -> activity.getActivity())),
         forPost(
             "/v1/nodes/{id}/drain",

@@ -70,7 +70,7 @@ public final class KafkaServer implements AutoCloseable {
       throws IOException {
     var cache = new MetadataCache(node);
     coordinator = new GroupCoordinator(node, cache, eventLoops.next());
-    var dispatcher = new ApiDispatcher(new OutageHold(node, cache)::awaitService);
+    var dispatcher = new ApiDispatcher(node::getCluster, new OutageHold(node, cache)::awaitService);
     addDataRoutes(dispatcher, node, cache, throttle, limits, registry);
     addGroupRoutes(dispatcher, coordinator, cache);
     var sasl = new SaslHandler(security, tls != null);

@@ -7,6 +7,7 @@ import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.UnavailableException;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.Command;
+import dev.spillway.log.state.InitRefusal;
 import dev.spillway.log.state.LostHistory;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.server.api.BackupService;
@@ -205,6 +206,11 @@ final class LogNodeService implements NodeService, LogListener {
   @Override
   public CompletableFuture<String> explain(String viewNameOrSql) {
     return catalogs.explain(viewNameOrSql);
+  }
+
+  @Override
+  public CompletableFuture<Optional<InitRefusal>> requestInit() {
+    return log.requestInit();
   }
 
   @Override

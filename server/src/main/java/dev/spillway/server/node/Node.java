@@ -4,7 +4,6 @@ import dev.spillway.dataflow.Dataflow;
 import dev.spillway.dataflow.routing.Router;
 import dev.spillway.dataflow.runtime.ComputeThreads;
 import dev.spillway.log.ReplicatedLog;
-import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.server.config.ListenerConfig;
 import dev.spillway.server.config.NodeConfig;
@@ -32,7 +31,6 @@ import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Deque;
@@ -253,10 +251,6 @@ public final class Node implements AutoCloseable {
         startThread("snapshot-writer"),
         new FileDisk(directory.resolve(RAFT_DIRECTORY)),
         new FileDisk(directory.resolve(CHUNK_DIRECTORY)),
-        new LazyFileDisk(
-            Path.of(
-                config.dataDirectory().toAbsolutePath().normalize()
-                    + LogConfig.HOST_DIRECTORY_SUFFIX)),
         registry);
   }
 

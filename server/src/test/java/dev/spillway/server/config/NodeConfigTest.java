@@ -41,6 +41,20 @@ class NodeConfigTest {
   }
 
   @Test
+  void onlySeedsThatAreAllOnLoopbackInitializeByThemselves() throws IOException {
+    Path secretFile = Files.writeString(directory.resolve("secret"), "s".repeat(32));
+    String mixedSeeds =
+        "cluster.seeds=127.0.0.1:7070,node-1.example:7070\ncluster.secret-file=" + secretFile;
+
+    assertThat(read("cluster.seeds=localhost:7070,127.0.0.2:7071").log().isAutoInitEnabled())
+        .isTrue();
+    assertThat(read("cluster.auto-init=false").log().isAutoInitEnabled()).isFalse();
+    assertThat(read(mixedSeeds).log().isAutoInitEnabled()).isFalse();
+    assertThatThrownBy(() -> read(mixedSeeds + "\ncluster.auto-init=true"))
+        .hasMessageContaining("spillway init");
+  }
+
+  @Test
   void acceptsAByteOrderMarkCarriageReturnsAndSpaces() throws IOException {
     NodeConfig config =
         read(

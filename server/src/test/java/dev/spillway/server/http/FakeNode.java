@@ -10,6 +10,7 @@ import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.ClusterSettings;
 import dev.spillway.log.state.Command;
 import dev.spillway.log.state.Deduplication;
+import dev.spillway.log.state.InitRefusal;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.Membership;
 import dev.spillway.log.state.NodeAddresses;
@@ -234,6 +235,12 @@ final class FakeNode implements NodeService {
   @Override
   public CompletableFuture<Boolean> readmitNode(int nodeId, Precondition precondition) {
     throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Optional<InitRefusal>> requestInit() {
+    return CompletableFuture.completedFuture(
+        Optional.of(new InitRefusal("the cluster exists", false)));
   }
 
   @Override

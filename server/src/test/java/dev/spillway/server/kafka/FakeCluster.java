@@ -9,6 +9,7 @@ import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.UnavailableException;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.ClusterSettings;
+import dev.spillway.log.state.InitRefusal;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.Membership;
 import dev.spillway.log.state.NodeAddresses;
@@ -352,6 +353,11 @@ final class FakeCluster implements AutoCloseable {
 
     @Override
     public CompletableFuture<Boolean> readmitNode(int nodeId, Precondition precondition) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Optional<InitRefusal>> requestInit() {
       throw new UnsupportedOperationException();
     }
 

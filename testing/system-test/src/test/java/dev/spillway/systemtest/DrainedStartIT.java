@@ -12,7 +12,9 @@ class DrainedStartIT {
   @Test
   void nodeThatIsDrainedWhileItStartsExits(@TempDir Path directory) throws Exception {
     try (ManualCluster cluster = new ManualCluster(directory, 1)) {
+      cluster.setSetting("cluster.auto-init", false);
       cluster.startNode(0);
+      CommandProcess.run(directory, "init", "--url=" + cluster.getHttpUri(0));
       cluster.awaitReady(0);
       // The second node waits for the first to apply this file, which the first does not have.
       cluster.setSetting(

@@ -23,7 +23,7 @@ import java.security.MessageDigest;
  */
 public final class Handshake {
   private static final int MAGIC = 0x53505759; // "SPWY"
-  private static final int VERSION = 4;
+  private static final int VERSION = 5;
   private static final int NONCE_BYTES = 32;
   private static final byte[] CLIENT_SIDE = {'C'};
   private static final byte[] SERVER_SIDE = {'S'};

@@ -51,6 +51,21 @@ public final class StatusApi {
         .orElseGet(() -> Response.ofText(200, "ok"));
   }
 
+  public CompletableFuture<Response> initializeCluster(Request request) {
+    return node.requestInit()
+        .thenApplyAsync(
+            refusal -> {
+              if (refusal.isEmpty()) {
+                return Response.ofJson(202, Json.createObject().put("state", "creating"));
+              }
+              String reason = refusal.get().reason();
+              throw refusal.get().isRetriable()
+                  ? ApiException.forUnavailableNode(reason)
+                  : new ApiException(409, "cluster_exists", reason);
+            },
+            request.getEventLoop());
+  }
+
   public CompletableFuture<Response> drainNode(Request request, Precondition precondition) {
     int nodeId = parseNodeId(request);
     ClusterView cluster = node.getCluster();

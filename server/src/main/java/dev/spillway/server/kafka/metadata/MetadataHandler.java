@@ -38,7 +38,7 @@ public final class MetadataHandler implements ApiHandler {
     }
     var response =
         new MetadataResponseData()
-            .setClusterId("spillway-" + Long.toHexString(metadata.view().clusterId()))
+            .setClusterId(metadata.view().formatClusterId())
             .setControllerId(metadata.view().nodeId());
     for (Member member : metadata.view().membership().getResponsiveMembers()) {
       Address address = member.addresses().kafka();

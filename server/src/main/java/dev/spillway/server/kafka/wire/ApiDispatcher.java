@@ -1,11 +1,13 @@
 package dev.spillway.server.kafka.wire;
 
+import dev.spillway.server.api.ClusterView;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -19,6 +21,7 @@ public final class ApiDispatcher implements ApiHandler {
   private static final Set<ApiKeys> UNAUTHENTICATED_APIS =
       EnumSet.of(ApiKeys.API_VERSIONS, ApiKeys.SASL_HANDSHAKE, ApiKeys.SASL_AUTHENTICATE);
   private static final int FIRST_MODERN_API_VERSIONS_VERSION = 3;
+  private static final int NO_NODE_ID = -1;
 
   /** Requests other than Produce are parsed into objects many times their size. */
   private static final int MAX_CONTROL_FRAME_BYTES = 1 << 20;
@@ -28,12 +31,13 @@ public final class ApiDispatcher implements ApiHandler {
   private final Map<ApiKeys, Route> routes = new EnumMap<>(ApiKeys.class);
 
   /** The response to ApiVersions waits for the future that {@code hold} returns. */
-  public ApiDispatcher(Function<Request, CompletableFuture<?>> hold) {
+  public ApiDispatcher(
+      Supplier<ClusterView> cluster, Function<Request, CompletableFuture<?>> hold) {
     addRoute(
         ApiKeys.API_VERSIONS,
         5,
         request -> {
-          ApiMessage response = negotiateVersions(request);
+          ApiMessage response = negotiateVersions(request, cluster.get());
           return hold.apply(request).thenApply(_ -> response);
         });
   }
@@ -70,12 +74,26 @@ public final class ApiDispatcher implements ApiHandler {
     return route.handler().handle(request);
   }
 
-  private ApiMessage negotiateVersions(Request request) {
+  private ApiMessage negotiateVersions(Request request, ClusterView cluster) {
+    ApiVersionsRequestData body = request.parseBody(ApiVersionsRequestData::new);
     request.getSession().setModernClient(request.getVersion() >= FIRST_MODERN_API_VERSIONS_VERSION);
-    request
-        .getSession()
-        .setSoftwareName(request.parseBody(ApiVersionsRequestData::new).clientSoftwareName());
-    return listVersions();
+    request.getSession().setSoftwareName(body.clientSoftwareName());
+    Errors error = checkTarget(body, cluster);
+    return error == Errors.NONE
+        ? listVersions()
+        : new ApiVersionsResponseData().setErrorCode(error.code());
+  }
+
+  /** KIP-1242: a client names both the cluster and the node that it expects, or neither. */
+  private static Errors checkTarget(ApiVersionsRequestData body, ClusterView cluster) {
+    if (body.clusterId() == null || body.nodeId() == NO_NODE_ID) {
+      return body.clusterId() == null && body.nodeId() == NO_NODE_ID
+          ? Errors.NONE
+          : Errors.INVALID_REQUEST;
+    }
+    return body.clusterId().equals(cluster.formatClusterId()) && body.nodeId() == cluster.nodeId()
+        ? Errors.NONE
+        : Errors.REBOOTSTRAP_REQUIRED;
   }
 
   private ApiVersionsResponseData listVersions() {

@@ -1,6 +1,7 @@
 package dev.spillway.simulator.cluster;
 
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.state.ClusterSettings;
 import dev.spillway.log.state.Command;
@@ -34,6 +35,18 @@ public final class Cluster {
       seeds.put(nodeId, getAddress(nodeId));
     }
     seeds.keySet().forEach(_ -> addMachine());
+    requestInitUntilCreated();
+  }
+
+  /** Stands for an operator who repeats {@code spillway init}, on any seed, until it has worked. */
+  private void requestInitUntilCreated() {
+    if (listNodes().stream().allMatch(node -> node.getLog().getState().getClusterId() == 0)) {
+      world
+          .pick(machines)
+          .findNode()
+          .ifPresent(node -> node.call(ReplicatedLog::requestInit, _ -> {}));
+      world.runAfter(100, 200, this::requestInitUntilCreated);
+    }
   }
 
   /** Returns the machines that have not left the cluster. */
@@ -148,7 +161,8 @@ public final class Cluster {
         scenario.seed() % 2 == 0 ? LogConfig.DEFAULT_MAX_EAGER_COPY_BYTES : 0,
         scenario.segmentBytes(),
         scenario.snapshotInterval(),
-        false);
+        /* isAutoInitEnabled= */ false,
+        /* isRecoveryForced= */ false);
   }
 
   /** An operator gives an added node the addresses of the nodes that are in the cluster now. */

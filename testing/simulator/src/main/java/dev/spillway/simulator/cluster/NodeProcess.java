@@ -185,8 +185,6 @@ public final class NodeProcess {
         process.createDiskScheduler(diskDelay),
         machine.getDisk().mount(process, "consensus"),
         machine.getDisk().mount(process, "chunks"),
-        // Every fault of the disk takes the host record with it.
-        machine.getDisk().mount(process, "host"),
         registry);
   }
 

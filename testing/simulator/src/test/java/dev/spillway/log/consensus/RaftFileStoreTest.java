@@ -102,7 +102,6 @@ class RaftFileStoreTest {
             loop,
             disk,
             disk,
-            disk,
             new PrometheusRegistry());
     RaftFileStore store =
         new RaftFileStore(

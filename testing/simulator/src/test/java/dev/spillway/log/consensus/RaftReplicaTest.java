@@ -202,13 +202,13 @@ class RaftReplicaTest {
   private static Consensus startConsensus(LogEnvironment environment) throws IOException {
     LogConfig config = createConfig(BEHIND.nodeId());
     ClusterFile file = new ClusterFile(environment.consensusDisk(), SEEDS);
-    file.recordIdentity(IDENTITY, new ClusterFile.Location(ADDRESS, 0));
+    file.recordIdentity(IDENTITY);
     file.recordMembers(new MemberAddresses(1, SEEDS));
     ClusterNetwork clusterNetwork = createClusterNetwork(config, environment);
     Consensus consensus =
         new Consensus(config, environment.withNetwork(clusterNetwork), clusterNetwork);
     consensus.start();
-    consensus.recordRegistration(Integer.MAX_VALUE);
+    consensus.recordRegistration();
     return consensus;
   }
 
@@ -293,7 +293,6 @@ class RaftReplicaTest {
         loop,
         loop,
         disk.mount(process, "raft"),
-        disk.mount(process, "chunks"),
         disk.mount(process, "chunks"),
         new PrometheusRegistry());
   }

@@ -18,10 +18,10 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Empty, foreign and restored disks, wrong seeds, and nodes that move. */
+/** Empty, foreign, old and copied disks, wrong seeds, and nodes that move. */
 class ClusterIdentityTest {
   private static final int OTHER_HOST_ID = 100;
 
@@ -54,94 +54,37 @@ class ClusterIdentityTest {
     cluster.assertNothingLost();
   }
 
-  @Test
-  void emptyOnlySeedCreatesNoClusterWhileTheOtherNodesAreDown() {
-    assertEmptySeedWaits(false, true);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A2: the only seed on a new machine cannot know of nodes that are all down",
-      withExceptions = AssertionError.class)
-  void onlySeedOnANewMachineCreatesNoClusterWhileTheOtherNodesAreDown() {
-    assertEmptySeedWaits(false, false);
-  }
-
-  @Test
-  void emptySeedCreatesNoClusterIfItsSeedsNameAnAddedNode() {
-    assertEmptySeedWaits(true, false);
-  }
-
-  private static void assertEmptySeedWaits(boolean areSeedsExtended, boolean hasHostRecord) {
-    LogCluster cluster = new LogCluster(1, 2);
-    addNodes(cluster, 1, 2);
-    cluster.cutAllPower();
-    cluster.disks.remove(0);
-    if (!hasHostRecord) {
-      cluster.hostDisks.clear();
-    }
-    if (areSeedsExtended) {
-      cluster.seeds.put(1, cluster.getAddress(1));
-    }
-    cluster.runForMillis(1_000);
-
-    cluster.start(0);
-    cluster.runForMillis(10_000);
-
-    assertThat(cluster.logs.get(0).isServing()).isFalse();
-    cluster.start(1);
-    cluster.start(2);
-    cluster.assertNothingLost();
-  }
-
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void diskOfASoleNodeWaitsForTheNodesThatWereAddedSince(int firstNodeCount) {
-    LogCluster cluster = new LogCluster(firstNodeCount, 23);
-    if (firstNodeCount == 2) {
-      drainSecondNode(cluster);
+  @ValueSource(ints = {1, 3})
+  void emptySeedsCreateNoClusterWhileTheOtherNodesAreDown(int seedCount) {
+    LogCluster cluster = new LogCluster(seedCount, 2);
+    addNodes(cluster, 3, 4);
+    cluster.cutAllPower();
+    cluster.disks.keySet().removeAll(cluster.seeds.keySet());
+    cluster.runForMillis(1_000);
+
+    cluster.seeds.keySet().forEach(cluster::start);
+    cluster.runForMillis(30_000);
+
+    assertRefused(cluster, List.of("spillway init"));
+    if (seedCount == 1) {
+      cluster.start(3);
+      cluster.start(4);
+      cluster.assertNothingLost();
     }
-    restartAll(cluster);
-    SimulatedDisk oldDisk = cluster.disks.get(0).copyDurableContent();
-    addNodes(cluster, 2, 3);
-    cluster.cutAllPower();
-    cluster.runForMillis(1_000);
-    cluster.disks.put(0, oldDisk);
-
-    cluster.start(0);
-    cluster.runForMillis(10_000);
-
-    assertRefused(cluster, List.of("empty or outdated", "node-2", "node-3"));
-    cluster.start(2);
-    cluster.start(3);
-    cluster.assertNothingLost();
   }
 
   @Test
-  void grownClusterIsCreatedAgainIfAllItsDisksAreEmpty() {
-    LogCluster cluster = new LogCluster(1, 24);
-    addNodes(cluster, 1, 2);
-    String firstName = getClusterName(cluster);
-    cluster.cutAllPower();
-    cluster.runForMillis(1_000);
-    cluster.disks.clear();
-
-    IntStream.range(0, 3).forEach(cluster::start);
-    cluster.waitUntilReady();
-
-    assertThat(getClusterName(cluster)).isNotEqualTo(firstName);
-  }
-
-  @Test
-  void secondClusterOfTheOnlySeedStopsServingWhenTheFirstReturns() {
+  void clusterOfAMistakenInitStopsServingWhenTheFirstReturns() {
     LogCluster cluster = new LogCluster(1, 2);
     addNodes(cluster, 1, 2);
     String firstName = getClusterName(cluster);
     cluster.cutAllPower();
     cluster.disks.remove(0);
-    cluster.hostDisks.clear();
+    cluster.runForMillis(1_000);
     cluster.start(0);
-    cluster.runForMillis(10_000);
+    assertThat(cluster.requestInit(0)).isEmpty();
+    cluster.waitUntilReady();
 
     cluster.start(1);
     cluster.start(2);
@@ -157,26 +100,62 @@ class ClusterIdentityTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void diskFromBeforeTheGrowthDoesNotRollTheClusterBack(boolean startsAlone) {
+  void diskFromBeforeTheGrowthCatchesUp(boolean doAllRestart) {
     LogCluster cluster = new LogCluster(1, 3);
+    for (int round = 0; round < 5; round++) {
+      restartAll(cluster);
+    }
     SimulatedDisk oldDisk = cluster.disks.get(0).copyDurableContent();
     addNodes(cluster, 1, 2);
     cluster.cutPower(0);
-    SimulatedDisk currentDisk = cluster.disks.put(0, oldDisk);
-    cluster.hostDisks.clear();
-
-    if (startsAlone) {
-      cluster.cutAllPower();
-      cluster.start(0);
-      cluster.runForMillis(10_000);
-      cluster.start(1);
-      cluster.start(2);
-      cluster.runForMillis(10_000);
-      cluster.kill(0);
-      cluster.disks.put(0, currentDisk);
-    }
+    cluster.disks.put(0, oldDisk);
     cluster.start(0);
 
+    if (doAllRestart) {
+      restartAll(cluster);
+    }
+
+    cluster.assertNothingLost();
+  }
+
+  /** The other nodes are running behind a partition, or stopped. The old disk has higher terms. */
+  @ParameterizedTest
+  @CsvSource({"3, false", "3, true", "5, false", "5, true"})
+  void diskFromBeforeTheGrowthThatResumesAloneDoesNotRollTheClusterBack(
+      int nodeCount, boolean areOthersStopped) {
+    LogCluster cluster = new LogCluster(1, 3);
+    SimulatedDisk oldDisk = cluster.disks.get(0).copyDurableContent();
+    int[] addedIds = IntStream.range(1, nodeCount).toArray();
+    addNodes(cluster, addedIds);
+    for (int nodeId : addedIds) {
+      cluster.network.blockLink(0, nodeId);
+      cluster.network.blockLink(nodeId, 0);
+    }
+    if (areOthersStopped) {
+      IntStream.of(addedIds).forEach(cluster::cutPower);
+    }
+    cluster.cutPower(0);
+    cluster.disks.put(0, oldDisk);
+    for (int round = 0; round < 8; round++) {
+      cluster.start(0);
+      cluster.waitUntil(cluster.logs.get(0)::isServing);
+      if (round < 7) {
+        cluster.kill(0);
+      }
+    }
+
+    cluster.network.healPartitions();
+    if (areOthersStopped) {
+      IntStream.of(addedIds).forEach(cluster::start);
+    }
+    cluster.runForMillis(10_000);
+
+    assertThat(cluster.logs.get(0).isServing()).isFalse();
+    assertThat(cluster.logs.get(0).getUnreadyReason().orElse("")).contains("resumed alone");
+    cluster.kill(0);
+    cluster.start(0);
+    cluster.assertNothingLost();
+    restartAll(cluster);
     cluster.assertNothingLost();
   }
 
@@ -189,7 +168,6 @@ class ClusterIdentityTest {
     cluster.cutAllPower();
     cluster.runForMillis(1_000);
     cluster.disks.put(0, oldDisk);
-    cluster.hostDisks.clear();
 
     for (int nodeId = 0; nodeId < 3; nodeId++) {
       cluster.start(nodeId);
@@ -209,7 +187,6 @@ class ClusterIdentityTest {
     cluster.cutAllPower();
     cluster.runForMillis(1_000);
     cluster.disks.put(0, oldDisk);
-    cluster.hostDisks.clear();
     LegacyClusterFile.downgradeFile(cluster, 0);
 
     cluster.start(0);
@@ -227,7 +204,6 @@ class ClusterIdentityTest {
     drainSecondNode(cluster);
     cluster.append(5);
     cluster.kill(0);
-    cluster.hostDisks.clear();
     LegacyClusterFile.downgradeFile(cluster, 0);
 
     cluster.start(0);
@@ -236,16 +212,35 @@ class ClusterIdentityTest {
   }
 
   @Test
-  void soleNodeResumesWithoutANewSeedThatWasDrained() {
+  void soleNodeWaitsForANewSeedThatItHasDrainedBecauseThatMayHaveRejoined() {
     LogCluster cluster = new LogCluster(1, 22);
     cluster.start(1);
     cluster.waitUntilReady();
     drainSecondNode(cluster);
+    cluster.kill(0);
     cluster.seeds.put(1, cluster.getAddress(1));
 
-    restartAll(cluster);
+    cluster.start(0);
+    cluster.runForMillis(10_000);
 
-    cluster.assertNothingLost();
+    assertRefused(cluster, List.of("may be outdated", "or remove them"));
+    cluster.seeds.remove(1);
+    restartAll(cluster);
+  }
+
+  @Test
+  void nodeThatWasDrainedWhileItWasDownDoesNotStopTheSoleNode() {
+    LogCluster cluster = new LogCluster(3, 27);
+    cluster.kill(2);
+    assertThat(cluster.await(cluster.logs.get(0).submit(new Command.Drain(2)))).isTrue();
+    cluster.waitUntil(() -> cluster.logs.get(0).getState().getNodes().isDrained(2));
+    drainSecondNode(cluster);
+
+    cluster.start(2);
+    cluster.await(cluster.logs.get(2).getRemoval());
+
+    cluster.runForMillis(1_000);
+    assertThat(cluster.logs.get(0).isServing()).isTrue();
   }
 
   @Test
@@ -263,7 +258,7 @@ class ClusterIdentityTest {
   }
 
   @Test
-  void emptyNodeJoinsAfterItHasTakenTheOldBranchOfADrainingNode() {
+  void emptyNodeJoinsAfterItHasOnlyHeardADrainingNode() {
     LogCluster cluster = new LogCluster(2, 26);
     // Node 1 stays in the cluster for its input, which no dataflow consumes here.
     cluster.append(4);
@@ -332,7 +327,6 @@ class ClusterIdentityTest {
     cluster.cutAllPower();
     cluster.runForMillis(1_000);
     SimulatedDisk currentDisk = cluster.disks.put(0, oldDisk);
-    cluster.hostDisks.clear();
 
     for (int nodeId : List.of(0, 2, 3)) {
       cluster.start(nodeId);
@@ -476,35 +470,61 @@ class ClusterIdentityTest {
     cluster.waitUntilReady();
   }
 
-  @Test
-  void copyOnOtherAddressesRunsApartFromItsOriginal() {
-    LogCluster original = new LogCluster(3, 8);
-    addNodes(original, 3, 4);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyOnOtherAddressesRunsBesideItsOriginalOnlyAfterARestore(boolean isRestored)
+      throws IOException {
+    LogCluster original = new LogCluster(5, 8);
+    original.append(10);
+    original.runForMillis(2_000);
     original.cutAllPower();
     LogCluster copy = new LogCluster(original, OTHER_HOST_ID);
     original.disks.forEach((nodeId, disk) -> copy.disks.put(nodeId, disk.copyDurableContent()));
     original.seeds.keySet().forEach(nodeId -> copy.seeds.put(nodeId, copy.getAddress(nodeId)));
+    if (isRestored) {
+      copy.prepareRestore();
+    }
     IntStream.range(0, 5).forEach(original::start);
     original.waitUntilReady();
     List<Object> roles = listRoles(original);
 
     for (int nodeId = 0; nodeId < 5; nodeId++) {
       copy.start(nodeId);
-      original.runForMillis(3_000);
+      original.runForMillis(4_000);
       original.append(5);
     }
 
-    copy.waitUntilReady();
-    assertThat(copy.logs.values())
-        .allSatisfy(log -> assertThat(log.getState().getEventCount()).isEqualTo(10));
+    if (isRestored) {
+      copy.assertNothingLost();
+    } else {
+      assertRefused(copy, List.of("spillway restore"));
+    }
     original.assertNothingLost();
     assertThat(listRoles(original)).isEqualTo(roles);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void copyThatStartsAtOnceDoesNotResumeBesideItsOriginal(int nodeCount) {
+    LogCluster original = new LogCluster(nodeCount, 28);
+    LogCluster copy = new LogCluster(original, OTHER_HOST_ID);
+    original.disks.forEach((nodeId, disk) -> copy.disks.put(nodeId, disk.copyDurableContent()));
+    original.seeds.keySet().forEach(nodeId -> copy.seeds.put(nodeId, copy.getAddress(nodeId)));
+
+    copy.seeds.keySet().forEach(copy::start);
+    original.runForMillis(20_000);
+
+    assertRefused(copy, List.of("spillway restore"));
+    original.append(5);
+    restartAll(original);
+    original.assertNothingLost();
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void restoredOrEmptyDiskIssuesNoProducerIdAgain(boolean isEmpty) {
     LogCluster cluster = new LogCluster(1, 13);
+    cluster.isAutoInitEnabled = true;
     SimulatedDisk backup =
         isEmpty ? new SimulatedDisk(cluster.random) : cluster.disks.get(0).copyDurableContent();
     List<Long> producerIds = new ArrayList<>();
@@ -519,7 +539,7 @@ class ClusterIdentityTest {
   }
 
   @Test
-  void copyStartsOnTheAddressOfANodeThatWasDrainedSince() {
+  void restoredCopyStartsOnTheAddressOfANodeThatWasDrainedSince() throws IOException {
     LogCluster original = new LogCluster(3, 19);
     LogCluster copy = new LogCluster(original, OTHER_HOST_ID);
     original.disks.forEach((nodeId, disk) -> copy.disks.put(nodeId, disk.copyDurableContent()));
@@ -529,6 +549,7 @@ class ClusterIdentityTest {
     copy.hostIds.put(0, 0);
     original.seeds.keySet().forEach(nodeId -> copy.seeds.put(nodeId, copy.getAddress(nodeId)));
 
+    copy.prepareRestore();
     copy.seeds.keySet().forEach(copy::start);
     copy.runForMillis(20_000);
 

@@ -7,12 +7,16 @@ import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
+import dev.spillway.log.consensus.ClusterFounder;
+import dev.spillway.log.consensus.StoredLog;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.ClusterSettings;
 import dev.spillway.log.state.Command;
+import dev.spillway.log.state.InitRefusal;
 import dev.spillway.log.state.InputChunk;
 import dev.spillway.log.state.NodeAddresses;
 import dev.spillway.log.state.ProducerKey;
+import dev.spillway.log.state.SequencerState;
 import dev.spillway.simulator.environment.DelayDistribution;
 import dev.spillway.simulator.environment.SimulatedClock;
 import dev.spillway.simulator.environment.SimulatedDisk;
@@ -28,9 +32,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -53,7 +57,6 @@ final class LogCluster {
   final SplittableRandom random;
   final SimulatedNetwork network;
   final Map<Integer, SimulatedDisk> disks = new TreeMap<>();
-  final Map<Address, SimulatedDisk> hostDisks = new HashMap<>();
   final Map<Integer, SimulatedProcess> processes = new TreeMap<>();
   final Map<Integer, ReplicatedLog> logs = new TreeMap<>();
   final Map<Integer, SimulatedClock> clocks = new TreeMap<>();
@@ -64,6 +67,7 @@ final class LogCluster {
   final Map<Integer, Integer> hostIds = new TreeMap<>();
 
   UnaryOperator<Disk> raftDiskDecorator = UnaryOperator.identity();
+  boolean isAutoInitEnabled;
   private final long reservedDiskBytes;
   private final Map<Integer, Long> skewMillisByNodeId;
   private int nextSequence;
@@ -100,8 +104,16 @@ final class LogCluster {
   void create(int nodeCount) {
     IntStream.range(0, nodeCount).forEach(nodeId -> seeds.put(nodeId, getAddress(nodeId)));
     seeds.keySet().forEach(this::start);
+    for (int attempt = 0; !isAutoInitEnabled && requestInit(0).isPresent(); attempt++) {
+      assertThat(attempt).as("refused attempts of init").isLessThan(100);
+      runForMillis(50);
+    }
     waitUntilReady();
     assertThat(await(logs.get(0).submit(new Command.UpdateCatalog(0, CATALOG)))).isTrue();
+  }
+
+  Optional<InitRefusal> requestInit(int nodeId) {
+    return await(logs.get(nodeId).requestInit());
   }
 
   void start(int nodeId) {
@@ -129,6 +141,7 @@ final class LogCluster {
                 LogConfig.DEFAULT_MAX_EAGER_COPY_BYTES,
                 4_096,
                 64,
+                isAutoInitEnabled,
                 isRecoveryForced),
             new LogEnvironment(
                 clocks.get(nodeId),
@@ -143,9 +156,6 @@ final class LogCluster {
                 process.createScheduler(slow),
                 raftDiskDecorator.apply(disk.mount(process, "raft")),
                 disk.mount(process, "chunks"),
-                hostDisks
-                    .computeIfAbsent(address, _ -> new SimulatedDisk(new SplittableRandom(nodeId)))
-                    .mount(process, "host"),
                 new PrometheusRegistry()));
     processes.put(nodeId, process);
     logs.put(nodeId, log);
@@ -167,10 +177,28 @@ final class LogCluster {
     logs.remove(nodeId);
   }
 
-  /** Removes the data disk and the record of the members, as a new machine does. */
   void loseDisks(int nodeId) {
     disks.remove(nodeId);
-    hostDisks.remove(getAddress(nodeId));
+  }
+
+  /** Gives the stopped seeds a new cluster id, and the state that the disk of node 0 holds. */
+  void prepareRestore() throws IOException {
+    SimulatedProcess tool = new SimulatedProcess("restore", time, random.split());
+    SequencerState state =
+        StoredLog.readFrom(disks.get(0).mount(tool, "raft")).orElseThrow().getState();
+    long clusterId = ClusterFounder.createClusterId(random);
+    state.continueAsNewCluster(clusterId, state.getTimeMillis());
+    nextSequence = Math.toIntExact(state.getEventCount());
+    nextOffset = 0;
+    for (int nodeId : seeds.keySet()) {
+      Disk disk = disks.get(nodeId).mount(tool, "raft");
+      for (String name : disk.listFiles()) {
+        disk.delete(name);
+      }
+      ClusterFounder.prepareDisk(
+          disk, nodeId, clusterId, seeds, Optional.of(state).filter(_ -> nodeId == 0));
+      disks.put(nodeId, disks.get(nodeId).copyDurableContent());
+    }
   }
 
   void cutAllPower() {

@@ -103,7 +103,7 @@ class OperatorFaultTest {
     if (cluster.random.nextBoolean()) {
       cluster.cutAllPower();
     }
-    // The option is refused with an empty disk, and new to any other.
+    // The option would be new to this disk.
     forcedNodeIds.remove(nodeId);
     startStoppedNodes();
   }
@@ -127,9 +127,15 @@ class OperatorFaultTest {
 
   /** The leader's log has every commit, and the other disks return afterwards with their chunks. */
   private void forceRecovery() {
+    // The option works again only after a start without it.
+    forcedNodeIds.clear();
+    restartAll();
+    cluster.waitUntilReady();
     int leaderId = cluster.getAnyLog().getLeaderId();
     cluster.cutAllPower();
-    forcedNodeIds.add(leaderId);
+    // These belong to the previous cluster now, which makes them foreign disks.
+    backups.clear();
+    IntStream.range(0, nodeCount).forEach(forcedNodeIds::add);
     startNode(leaderId);
     cluster.runForMillis(7_000);
     startStoppedNodes();

@@ -233,7 +233,8 @@ class ResultSegmentTest {
                 0,
                 SEGMENT_BYTES,
                 64,
-                false),
+                /* isAutoInitEnabled= */ true,
+                /* isRecoveryForced= */ false),
             new LogEnvironment(
                 new SimulatedClock(time, 0),
                 new SimulatedNetwork(time, random.split()).attachNode(0, process),
@@ -245,7 +246,6 @@ class ResultSegmentTest {
                 process.createScheduler(delay),
                 process.createScheduler(delay),
                 disk.mount(process, "raft"),
-                disk.mount(process, "chunks"),
                 disk.mount(process, "chunks"),
                 new PrometheusRegistry()));
     store.start();
