@@ -1,5 +1,6 @@
 package dev.spillway.server.backup;
 
+import java.util.Set;
 import dev.spillway.log.backup.ChunkFileIndex;
 import dev.spillway.log.backup.ChunkFileIndex.ChunkFile;
 import dev.spillway.log.backup.ChunkFileWriter;
@@ -38,6 +39,8 @@ public final class BackupDirectory implements Closeable {
       Pattern.compile("[0-9a-f]{16}-[0-9a-f]{16}-[a-z]+-[0-9]+");
 
   private static final String NEXT_MANIFEST_NAME = BackupManifest.FILE_NAME + ".next";
+  private static final Set<String> OTHER_FILE_NAMES =
+      Set.of(NEXT_MANIFEST_NAME, "lock", "lost+found");
 
   /** Chunks that one request reads, and their total length. */
   public record Batch(List<Long> chunkIds, int byteCount) {}
@@ -49,6 +52,15 @@ public final class BackupDirectory implements Closeable {
   /** Creates the directory if needed, and locks it against other backups. */
   public BackupDirectory(Path path) throws IOException {
     this.path = path;
+    // The directory becomes private, which must not happen to one that has another use.
+    boolean isBackup = Files.exists(path.resolve(BackupManifest.FILE_NAME));
+    for (String name : new ReadOnlyDisk(path).listFiles()) {
+      if (!isBackup && !OTHER_FILE_NAMES.contains(name) && !CHUNK_FILE_NAME.matcher(name).matches()) {
+        throw new IOException(
+            "%s contains %s, which is no part of a backup; use a directory of its own"
+                .formatted(path, name));
+      }
+    }
     lock = DataDirectory.lock(path, "backup");
     disk = new FileDisk(path);
   }

@@ -132,6 +132,13 @@ class BackupDirectoryTest {
   }
 
   @Test
+  void refusesADirectoryThatHasAnotherUse() throws IOException {
+    Files.createFile(root.resolve("notes.txt"));
+
+    assertThatThrownBy(() -> new BackupDirectory(root)).hasMessageContaining("contains notes.txt");
+  }
+
+  @Test
   void allSeedsOfARestoreMustHaveTheSameBackup() throws IOException {
     addChunks(1);
     backUp();
