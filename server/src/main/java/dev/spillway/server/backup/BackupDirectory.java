@@ -1,6 +1,5 @@
 package dev.spillway.server.backup;
 
-import java.util.Set;
 import dev.spillway.log.backup.ChunkFileIndex;
 import dev.spillway.log.backup.ChunkFileIndex.ChunkFile;
 import dev.spillway.log.backup.ChunkFileWriter;
@@ -21,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Pattern;
@@ -55,7 +55,9 @@ public final class BackupDirectory implements Closeable {
     // The directory becomes private, which must not happen to one that has another use.
     boolean isBackup = Files.exists(path.resolve(BackupManifest.FILE_NAME));
     for (String name : new ReadOnlyDisk(path).listFiles()) {
-      if (!isBackup && !OTHER_FILE_NAMES.contains(name) && !CHUNK_FILE_NAME.matcher(name).matches()) {
+      if (!isBackup
+          && !OTHER_FILE_NAMES.contains(name)
+          && !CHUNK_FILE_NAME.matcher(name).matches()) {
         throw new IOException(
             "%s contains %s, which is no part of a backup; use a directory of its own"
                 .formatted(path, name));

@@ -339,6 +339,7 @@ class NettyTransportTest {
       network.listen(PeerChannel.CONSENSUS, transport.startLoop("second-loop"), this);
       network.listen(PeerChannel.SEQUENCER, transport.getMainLoop(), this);
       network.listen(PeerChannel.CHUNKS, transport.getMainLoop(), this);
+      network.listen(PeerChannel.BACKUP, transport.getMainLoop(), this);
       network.listen(PeerChannel.EXCHANGE, thread, this);
       transport.bind(
           (connection, _) -> {
