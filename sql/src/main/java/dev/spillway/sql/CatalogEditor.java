@@ -1,6 +1,5 @@
 package dev.spillway.sql;
 
-import com.google.re2j.Pattern;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.TableDefinition;
@@ -17,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -372,7 +372,7 @@ final class CatalogEditor {
       throw new SqlException(
           statement.getName(), "the name " + name + " is reserved for a system stream");
     }
-    if (!TOPIC_NAME.matches(name) || name.equals(".") || name.equals("..")) {
+    if (!TOPIC_NAME.matcher(name).matches() || name.equals(".") || name.equals("..")) {
       throw new SqlException(
           statement.getName(),
           "`%s` is not a valid topic name: use 1 to 249 ASCII letters, digits, '.', '_' or '-'"

@@ -1,10 +1,10 @@
 package dev.spillway.sql;
 
-import com.google.re2j.Pattern;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.LengthBound;
 import dev.spillway.engine.plan.PatternSize;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.regex.ParsedRegex;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -78,6 +78,6 @@ final class EvaluationLimit {
 
   private static int countInstructions(Expression expression) {
     String regex = PatternSize.findRegex(expression);
-    return regex == null ? 0 : Patterns.countInstructions(Pattern.compile(regex));
+    return regex == null ? 0 : ParsedRegex.parse(regex).countInstructions();
   }
 }

@@ -3,7 +3,6 @@ package dev.spillway.sql;
 import static dev.spillway.sql.Expressions.callBoolean;
 import static dev.spillway.sql.Expressions.createString;
 
-import com.google.re2j.Pattern;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Expression.Literal;
@@ -15,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Lowers LIKE to a plain string search where the pattern allows, else to a regular expression. */
 final class LikePattern {
   private static final int NO_ESCAPE = -1;
+  private static final String METACHARACTERS = "\\.+*?()|[]{}^$";
 
   private final StringBuilder regex = new StringBuilder();
 
@@ -53,8 +53,8 @@ final class LikePattern {
     if (search != null) {
       return search;
     }
-    String flags = ignoresCase ? "(?is)" : "(?s)";
-    String regex = Patterns.compile(arguments, flags + "^" + pattern.regex + "$").pattern();
+    String flags = ignoresCase ? "(?ius)" : "(?s)";
+    String regex = Patterns.parse(arguments, flags + "^" + pattern.regex + "\\z").getText();
     return callBoolean(ScalarFunction.REGEXP, text, createString(regex));
   }
 
@@ -81,7 +81,7 @@ final class LikePattern {
   }
 
   private void appendLiteral(int codePoint) {
-    regex.append(Pattern.quote(Character.toString(codePoint)));
+    regex.append(METACHARACTERS.indexOf(codePoint) < 0 ? "" : "\\").appendCodePoint(codePoint);
     segments.getLast().appendCodePoint(codePoint);
   }
 

@@ -1,64 +1,50 @@
 package dev.spillway.sql;
 
-import com.google.re2j.Matcher;
-import com.google.re2j.Pattern;
-import com.google.re2j.PatternSyntaxException;
+import dev.spillway.engine.regex.ParsedRegex;
+import java.util.regex.PatternSyntaxException;
 
-/** Compiles the regular expressions of a query, within limits on their cost. */
+/** Checks the regular expressions of a query, and the limits on their cost. */
 final class Patterns {
   /** Bounds the time to compile a pattern, and the recursion of the compiler. */
   static final int MAX_LENGTH = 4000;
 
-  /** Bounds the time per character of input, and the recursion of the matcher. */
+  /** Bounds the time per character of input. */
   static final int MAX_INSTRUCTION_COUNT = 2500;
-
-  /** Ignoring the case of a range visits each of its code points, so it counts as this many. */
-  private static final int FOLDED_RANGE_INSTRUCTION_COUNT = 100;
-
-  private static final Pattern IGNORE_CASE_FLAG = Pattern.compile("\\(\\?[msU]*i");
-  private static final Pattern WIDE_RANGE_END = Pattern.compile("-(\\\\x\\{|\\\\?[^\\x00-\\xFF])");
 
   private Patterns() {}
 
   /** Errors point at argument 1, from which {@code regex} derives. */
-  static Pattern compile(Arguments arguments, String regex) {
+  static ParsedRegex parse(Arguments arguments, String regex) {
     if (regex.length() > MAX_LENGTH) {
       throw arguments.createError(
           1,
           "the regular expression has %d characters; the limit is %d"
               .formatted(regex.length(), MAX_LENGTH));
     }
-    checkInstructionCount(arguments, countFoldingInstructions(regex));
+    ParsedRegex parsed;
     try {
-      Pattern pattern = Pattern.compile(regex);
-      checkInstructionCount(arguments, countInstructions(pattern));
-      return pattern;
+      parsed = ParsedRegex.parse(regex);
     } catch (PatternSyntaxException e) {
       throw arguments.createError(
-          1, "invalid RE2 regular expression: " + e.getDescription() + " in " + e.getPattern());
+          1, "invalid regular expression " + regex + ": " + e.getDescription());
     }
-  }
-
-  static int countInstructions(Pattern pattern) {
-    return pattern.programSize() + countFoldingInstructions(pattern.pattern());
-  }
-
-  private static int countFoldingInstructions(String regex) {
-    int count = 0;
-    if (regex.contains("[") && IGNORE_CASE_FLAG.matcher(regex).find()) {
-      for (Matcher ranges = WIDE_RANGE_END.matcher(regex); ranges.find(); ) {
-        count += FOLDED_RANGE_INSTRUCTION_COUNT;
-      }
-    }
-    return count;
-  }
-
-  private static void checkInstructionCount(Arguments arguments, int count) {
-    if (count > MAX_INSTRUCTION_COUNT) {
+    if (parsed.countInstructions() > MAX_INSTRUCTION_COUNT) {
       throw arguments.createError(
           1,
           "the regular expression compiles to %d instructions; the limit is %d"
-              .formatted(count, MAX_INSTRUCTION_COUNT));
+              .formatted(parsed.countInstructions(), MAX_INSTRUCTION_COUNT));
+    }
+    return parsed;
+  }
+
+  /** Refuses to read a group whose value could differ from Java's. */
+  static void checkGroup(Arguments arguments, ParsedRegex regex, int group) {
+    if (regex.isUnreliableGroup(group)) {
+      throw arguments.createError(
+          1,
+          ("group %d is captured inside a repeated group of a fixed length, where Java can return the"
+                  + " text of a failed attempt; write the last repetition out, as in (?:ab)*(a)b")
+              .formatted(group));
     }
   }
 }

@@ -11,13 +11,14 @@ import static dev.spillway.sql.Expressions.callString;
 import static dev.spillway.sql.Expressions.createBigint;
 import static dev.spillway.sql.Expressions.createString;
 
-import com.google.re2j.Pattern;
-import dev.spillway.engine.expression.RegexFunctions;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Expression.Call;
 import dev.spillway.engine.plan.ScalarFunction;
-import dev.spillway.engine.vector.DataException;
+import dev.spillway.engine.regex.ParsedRegex;
+import dev.spillway.engine.regex.RegexException;
+import dev.spillway.engine.regex.RegexReplacement;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.calcite.sql.fun.SqlTrimFunction;
 
 /** String and regular expression functions. */
@@ -116,24 +117,30 @@ final class StringFunctions {
             callBoolean(
                 ScalarFunction.REGEXP,
                 arguments.getString(0),
-                createString(compile(arguments).pattern())));
+                createString(parsePattern(arguments).getText())));
     functions.add("REGEXP_EXTRACT", 2, 3, StringFunctions::lowerRegexpExtract);
     functions.add("REGEXP_REPLACE", 3, 3, StringFunctions::lowerRegexpReplace);
   }
 
   private static Expression lowerRegexpReplace(Arguments arguments) {
-    String pattern = compile(arguments).pattern();
+    ParsedRegex pattern = parsePattern(arguments);
     Expression replacement = arguments.getString(2);
+    // A computed replacement can name any group.
+    List<Integer> groups = IntStream.rangeClosed(1, pattern.getGroupCount()).boxed().toList();
     if (replacement instanceof Expression.Literal literal
         && literal.value() instanceof String text) {
       try {
-        RegexFunctions.validateReplacement(pattern, text);
-      } catch (DataException e) {
+        groups = new RegexReplacement(text, pattern).getGroups();
+      } catch (RegexException e) {
         throw arguments.createError(2, e.getReason() + "; write \\$ for a dollar sign");
       }
     }
+    groups.forEach(group -> Patterns.checkGroup(arguments, pattern, group));
     return callString(
-        ScalarFunction.REGEXP_REPLACE, arguments.getString(0), createString(pattern), replacement);
+        ScalarFunction.REGEXP_REPLACE,
+        arguments.getString(0),
+        createString(pattern.getText()),
+        replacement);
   }
 
   private static Expression lowerRight(Arguments arguments) {
@@ -152,17 +159,18 @@ final class StringFunctions {
   }
 
   private static Expression lowerRegexpExtract(Arguments arguments) {
-    Pattern pattern = compile(arguments);
+    ParsedRegex pattern = parsePattern(arguments);
     long group =
-        arguments.size() == 2 ? 0 : arguments.getIntegerLiteral(2, 0, pattern.groupCount());
+        arguments.size() == 2 ? 0 : arguments.getIntegerLiteral(2, 0, pattern.getGroupCount());
+    Patterns.checkGroup(arguments, pattern, (int) group);
     return callString(
         ScalarFunction.REGEXP_EXTRACT,
         arguments.getString(0),
-        createString(pattern.pattern()),
+        createString(pattern.getText()),
         createBigint(group));
   }
 
-  private static Pattern compile(Arguments arguments) {
-    return Patterns.compile(arguments, arguments.getStringLiteral(1));
+  private static ParsedRegex parsePattern(Arguments arguments) {
+    return Patterns.parse(arguments, arguments.getStringLiteral(1));
   }
 }

@@ -37,7 +37,9 @@ class RefusalTest {
       ^COUNT(*) > 1 --> an aggregate is allowed only in SELECT and HAVING
       s LIKE ^tag --> must be a string literal
       s LIKE ^'a!' ESCAPE '!' --> the escape character must precede
-      REGEXP(s, ^'(?=a)') --> invalid RE2 regular expression
+      REGEXP(s, ^'(?=a)') --> lookaround is not supported
+      REGEXP_EXTRACT(s, ^'(?:(a)b)*c', 1) = 'a' --> group 1 is captured inside a repeated group
+      REGEXP_REPLACE(s, ^'(?:(a)b)*c', tag) = 'a' --> group 1 is captured inside a repeated group
       REGEXP_EXTRACT(s, '(a)', ^2) = 'a' --> an integer literal from 0 to 1
       ROUND(d, ^i) > 1 --> must be an integer literal
       ^CAST(ts AS INT) > 1 --> cannot cast TIMESTAMP to INT
@@ -52,7 +54,7 @@ class RefusalTest {
       DATE_FORMAT(ts, ^'%Y-%m') = 'a' --> expected a Java pattern
       DATE_FORMAT(ts, ^'yyyy-MM-ddTHH') = 'a' --> Unknown pattern letter: T
       REGEXP_REPLACE(s, 'a', ^'$5') = 'a' --> invalid replacement '$5'
-      REGEXP(s, ^'(((a{100}){100}){100}){100}') --> expression too large
+      REGEXP(s, ^'(((a{100}){100}){100}){100}') --> instructions; the limit is 2500
       REGEXP(s, ^'(a{100}){100}') --> instructions; the limit is 2500
       ts > ^'yesterday' --> is not a timestamp
       i IN (^SELECT 1) --> a subquery is supported only in FROM
@@ -183,7 +185,8 @@ class RefusalTest {
     assertConditionRefusal("UPPER(i" + " + i".repeat(3000) + ").x", "nested");
     assertConditionRefusal("s ILIKE '" + "_a".repeat(5000) + "'", "the limit is 4000");
     assertConditionRefusal(
-        "REGEXP(s, '(?i)[" + "!-\\x{FFEE}".repeat(300) + "]')", "the limit is 2500");
+        "REGEXP(s, '" + "(?:".repeat(200) + "a?" + ")*".repeat(200) + "')", "the limit is 2500");
+    assertConditionRefusal("REGEXP(s, '" + "(".repeat(300) + ")".repeat(300) + "')", "nested");
     assertConditionRefusal(
         "NULLIF(".repeat(10) + "'" + "x".repeat(500_000) + "'" + ", s)".repeat(10) + " = s",
         "expand to more than");

@@ -104,6 +104,12 @@ class ScalarExpressionTest {
       REGEXP_EXTRACT(s, 'l+') --> "ll"
       REGEXP(s, '(?i)^h[\\x{80}-\\x{FFFF}]L') AND s NOT ILIKE U&'\\1C80%' --> true
       REGEXP(s, '(){832}') --> true
+      REGEXP_EXTRACT(U&'a 200\\000A', ' (\\d+)$', 1) --> "200"
+      REGEXP_EXTRACT(U&'a=b\\000D', '=(.+)', 1) --> "b"
+      REGEXP_REPLACE('a b!', '[\\W&&[^ ]]', '') --> "a b"
+      REGEXP_REPLACE('abc', '(?:(a)b)*(c)', '$2') --> "c"
+      U&'ab\\000A' LIKE '_b' --> false
+      s ILIKE 'HÉ%' --> true
       CHAR_LENGTH(REGEXP_REPLACE(LPAD(s, 100000, 'a '), ' +', '')) --> 50003
       ts < '1970-01-01T01:00:00+01:00' --> true
       EXTRACT(EPOCH FROM ts) --> -2
@@ -128,7 +134,7 @@ class ScalarExpressionTest {
       TO_TIMESTAMP_LTZ(-62167219200001, 3) --> null
       TO_TIMESTAMP_LTZ(b, 0) --> null
       DATE_FORMAT(s, 'yyyy') --> null
-      REGEXP_REPLACE(s, '(?P<first>h)(?P<second>x)?', '${second}<${first}>') --> "<h>éllo"
+      REGEXP_REPLACE(s, '(?<first>h)(?<second>x)?', '${second}<${first}>') --> "<h>éllo"
       REGEXP_REPLACE('𠮷田 12', '([^\\p{L}]*)', '$1$1') --> "𠮷田 12 12"
       REGEXP_REPLACE('😀😀', 'x*', '-') --> "-😀-😀-"
       k IN (1, 2) --> null

@@ -15,8 +15,7 @@ public final class WorkerClassPath {
           "dev.spillway.transport.Address",
           "com.github.luben.zstd.Zstd",
           "net.jpountz.lz4.LZ4Factory",
-          "org.xerial.snappy.Snappy",
-          "com.google.re2j.Pattern");
+          "org.xerial.snappy.Snappy");
 
   private WorkerClassPath() {}
 

@@ -229,6 +229,6 @@ public final class FaultyFunctions {
   private static boolean isLikePlainJvm() {
     return FaultyFunctions.class.getResource("/versioned.txt") != null
         && ClassLoader.getSystemResource("versioned.txt") != null
-        && FaultyFunctions.class.getResource("/com/google/re2j/Pattern.class") == null;
+        && FaultyFunctions.class.getResource("/net/jpountz/lz4/LZ4Factory.class") == null;
   }
 }

@@ -1,37 +1,39 @@
 package dev.spillway.engine.expression;
 
-import com.google.re2j.Pattern;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.ScalarFunction;
+import dev.spillway.engine.regex.ParsedRegex;
+import dev.spillway.engine.regex.Regex;
+import dev.spillway.engine.regex.RegexException;
 import dev.spillway.engine.vector.DataException;
 import dev.spillway.engine.vector.ValueVector;
 
 /** The SQL functions on a {@link Regex}. */
-public final class RegexFunctions {
+final class RegexFunctions {
   private RegexFunctions() {}
 
   static RowFunction bind(
       Expression.Call call, ValueVector[] arguments, ValueVector result, PatternMemory memory) {
-    Regex regex = new Regex(arguments[1].getString(0), /* mayBacktrack= */ true);
-    memory.addProgram(regex.estimateBytes());
-    RowFunction function = bindMatcher(call.function(), regex, arguments, result);
+    ParsedRegex parsed = ParsedRegex.parse(arguments[1].getString(0));
+    memory.addProgram(parsed.estimateBytes());
+    RowFunction search = bindMatcher(call.function(), new Regex(parsed), arguments, result);
+    RowFunction function =
+        row -> {
+          try {
+            search.apply(row);
+          } catch (RegexException e) {
+            throw new DataException(e.getReason());
+          }
+        };
     boolean hasOneVariable = call.arguments().getLast() instanceof Expression.Literal;
     return hasOneVariable
         ? MemoizedFunction.wrap(function, arguments[0], result, memory)
         : function;
   }
 
-  /**
-   * Throws {@link DataException} if {@code replacement} names a group that {@code pattern} lacks.
-   */
-  public static void validateReplacement(String pattern, String replacement) {
-    // The added alternative matches the empty input, and has no group.
-    new Regex("|" + pattern, /* mayBacktrack= */ false).replaceAll("", replacement);
-  }
-
   static int countInstructions(Expression.Call call) {
     return call.arguments().get(1) instanceof Expression.Literal(var _, String regex)
-        ? Pattern.compile(regex).programSize()
+        ? ParsedRegex.parse(regex).countInstructions()
         : 0;
   }
 

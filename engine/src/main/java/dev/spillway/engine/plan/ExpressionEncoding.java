@@ -3,7 +3,10 @@ package dev.spillway.engine.plan;
 import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.regex.migration.Re2Patterns;
 import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The binary format of expressions: the type, a tag, then the node's components. */
 final class ExpressionEncoding {
@@ -59,15 +62,44 @@ final class ExpressionEncoding {
       case ELEMENT ->
           new Expression.ElementReference(
               type, reader.readEnum(Expression.ElementReference.Part.values()));
-      case CALL ->
-          new Expression.Call(
-              type,
-              reader.readEnum(ScalarFunction.values()),
-              reader.readList(Expression::readFrom));
+      case CALL -> {
+        Expression.Call call =
+            new Expression.Call(
+                type,
+                reader.readEnum(ScalarFunction.values()),
+                reader.readList(Expression::readFrom));
+        yield reader.getVersion() > 3 ? call : convertRe2Call(call);
+      }
       case UDF_CALL ->
           new Expression.UdfCall(
               type, FunctionDefinition.readFrom(reader), reader.readList(Expression::readFrom));
     };
+  }
+
+  /** Returns {@code call} itself unless it has a pattern. */
+  private static Expression convertRe2Call(Expression.Call call) {
+    String stored = PatternSize.findRegex(call);
+    if (stored == null) {
+      return call;
+    }
+    List<Expression> arguments = new ArrayList<>(call.arguments());
+    String replacement =
+        arguments.size() > 2 && arguments.get(2) instanceof Expression.Literal(var _, String text)
+            ? text
+            : "";
+    Re2Patterns.Conversion conversion = Re2Patterns.tryConvert(stored, replacement);
+    if (conversion == null) {
+      // The catalog must open, so the view gets a cast that fails with the cause for each record.
+      Expression reason =
+          new Expression.Literal(DataType.STRING, "replace the unsupported pattern " + stored);
+      Expression failure = new Expression.Call(DataType.INT, ScalarFunction.CAST, List.of(reason));
+      return new Expression.Call(call.type(), ScalarFunction.CAST, List.of(failure));
+    }
+    arguments.set(1, new Expression.Literal(DataType.STRING, conversion.regex()));
+    if (!replacement.isEmpty()) {
+      arguments.set(2, new Expression.Literal(DataType.STRING, conversion.replacement()));
+    }
+    return new Expression.Call(call.type(), call.function(), arguments);
   }
 
   private static void writeValue(WireWriter writer, Expression.Literal literal) {

@@ -2,6 +2,7 @@ package dev.spillway.engine.plan;
 
 import dev.spillway.engine.plan.Expression.Call;
 import dev.spillway.engine.plan.Expression.Literal;
+import dev.spillway.engine.regex.RegexReplacement;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
@@ -21,7 +22,7 @@ public record LengthBound(
   public static final LengthBound ZERO = forConstant(0);
 
   /** The most that one built-in function may add to a string. */
-  public static final int MAX_GROWTH = 1 << 20;
+  public static final int MAX_GROWTH = RegexReplacement.MAX_GROWTH;
 
   // The limit of a call whose length does not follow from the lengths of its arguments.
   private static final int LIMIT_CONSTANT_BYTES = 1024;

@@ -8,7 +8,7 @@ package dev.spillway.engine.plan;
  * scale. N is BIGINT, DOUBLE or DECIMAL: the planner widens INT. A DECIMAL result is rounded half
  * up to the scale of the call's type. A result outside the range of the call's type, including a
  * DOUBLE that is not finite, is a failure. String positions and lengths count code points, from 1.
- * Regular expressions are RE2 and always non-NULL literals.
+ * Regular expressions have the syntax of {@code java.util.regex}, and are always non-NULL literals.
  */
 public enum ScalarFunction {
   /** (BOOLEAN...): three-valued; evaluated left to right, stopping at the first FALSE. */

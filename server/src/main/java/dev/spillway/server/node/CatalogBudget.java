@@ -52,7 +52,7 @@ record CatalogBudget(long heapBytes) {
     if (byteCount > MAX_TABLE_PATTERN_BYTES && byteCount > PatternSize.estimateBytes(current)) {
       throw new SqlException(
           ("the regular expressions of the views of table %s would need %d MiB, and may use %d MiB;"
-                  + " use fewer Unicode classes and capturing groups, or drop views")
+                  + " use shorter patterns with fewer distinct character classes, or drop views")
               .formatted(
                   table.name(), Math.ceilDiv(byteCount, 1 << 20), MAX_TABLE_PATTERN_BYTES >> 20));
     }

@@ -70,7 +70,7 @@ class UdfLoadingTest {
 
   @Test
   void functionSeesNoLibraryOfTheExecutor() {
-    assertThatThrownBy(() -> loadFunction().loadClass("com.google.re2j.Pattern"))
+    assertThatThrownBy(() -> loadFunction().loadClass("net.jpountz.lz4.LZ4Factory"))
         .isInstanceOf(ClassNotFoundException.class);
   }
 

@@ -18,7 +18,6 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import dev.spillway.engine.aggregate.KeyIndex;
 import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.expression.EvaluationProgress;
-import dev.spillway.engine.expression.RegexFunctions;
 import dev.spillway.engine.vector.DataException;
 import dev.spillway.engine.vector.Decimals;
 import dev.spillway.engine.vector.Timestamps;
@@ -107,7 +106,7 @@ class ArchitectureTest {
   private static final Map<String, List<Class<?>>> SHARED_CLASSES_BY_MODULE =
       Map.of(
           "sql",
-          List.of(DataException.class, Decimals.class, RegexFunctions.class, Timestamps.class),
+          List.of(DataException.class, Decimals.class, Timestamps.class),
           "cli",
           List.of(SqlFile.class),
           "worker",
@@ -117,7 +116,7 @@ class ArchitectureTest {
   @CsvSource({
     "codec,     ''",
     "engine,    codec",
-    "sql,       codec engine.plan engine.stage",
+    "sql,       codec engine.plan engine.regex engine.stage",
     "transport, codec",
     "log,       codec transport engine.batch engine.plan engine.stage",
     "worker,    codec transport.. engine engine.plan",

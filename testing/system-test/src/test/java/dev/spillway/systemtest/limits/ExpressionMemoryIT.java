@@ -108,6 +108,8 @@ class ExpressionMemoryIT {
 
   @Test
   void patternsThatExceedAnExecutorAreRefused() throws IOException {
+    // Each letter that ignores case is a character class.
+    String letters = joinTexts(2400, "", index -> Character.toString(0x4E00 + index));
     IntFunction<String> view =
         id ->
             defineView(
@@ -115,14 +117,12 @@ class ExpressionMemoryIT {
                 defineQuery(
                     "input",
                     "SUM(%s) AS answer"
-                        .formatted(
-                            defineCase(
-                                26, index -> "^" + id + "x" + index + "\\pL\\PL".repeat(600))),
+                        .formatted(defineCase(26, index -> "(?i)^" + id + "x" + index + letters)),
                     ""));
     node.deployScript(view.apply(1));
 
     assertRefusal(node.sendScript(view.apply(2)), 400, "may use 192 MiB");
-    assertThat(readAnswer("v1", "{\"content\":\"1x25" + "a.".repeat(600) + "\"}")).isEqualTo(25);
+    assertThat(readAnswer("v1", "{\"content\":\"1x25" + letters + "\"}")).isEqualTo(25);
   }
 
   /** Returns an expression for the index of the first pattern that matches {@code content}. */

@@ -1,53 +1,46 @@
-package dev.spillway.engine.expression;
+package dev.spillway.engine.regex;
 
-import com.google.re2j.Pattern;
-import dev.spillway.engine.plan.PatternSize;
-import dev.spillway.engine.vector.DataException;
-import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A compiled regular expression. RE2/J defines every result and failure. Not thread-safe. */
-final class Regex {
+/**
+ * A compiled regular expression with the results of {@code java.util.regex}, except that no match
+ * splits a surrogate pair. Not thread-safe.
+ */
+public final class Regex {
   /** A plan can have thousands of patterns, so none keeps a longer text after its search. */
   private static final int MAX_RETAINED_LENGTH = 256;
 
-  private final int groupCount;
-  private final long byteCount;
-  private final Re2Search re2Search;
+  private final ParsedRegex parsed;
   private final @Nullable BacktrackingSearch backtrackingSearch;
-  private final Map<String, Integer> groupByName;
+
+  /** Created at its first use, which most patterns never have. */
+  private @Nullable LinearSearch linearSearch;
+
   private @Nullable RegexReplacement lastReplacement;
 
-  Regex(String regex, boolean mayBacktrack) {
-    Pattern pattern = Pattern.compile(regex);
-    groupCount = pattern.groupCount();
-    byteCount = PatternSize.estimateBytes(pattern);
-    groupByName = pattern.namedGroups();
-    re2Search = new Re2Search(pattern);
-    backtrackingSearch =
-        mayBacktrack
-            ? BacktrackingSearch.tryCreate(regex, re2Search.getMaxUnmeteredLength())
-            : null;
+  public Regex(ParsedRegex parsed) {
+    this(parsed, BacktrackingSearch.tryCreate(parsed));
   }
 
-  long estimateBytes() {
-    return byteCount;
+  Regex(ParsedRegex parsed, @Nullable BacktrackingSearch backtrackingSearch) {
+    this.parsed = parsed;
+    this.backtrackingSearch = backtrackingSearch;
   }
 
-  boolean hasMatch(String input) {
+  public boolean hasMatch(String input) {
     return runSearch(input, RegexSearch::findNext);
   }
 
-  @Nullable String extractGroup(String input, long group) {
-    if (group < 0 || group > groupCount) {
+  public @Nullable String extractGroup(String input, long group) {
+    if (group < 0 || group > parsed.groupCount) {
       return null;
     }
     return this.<@Nullable String>runSearch(
         input, search -> search.findNext() ? search.getGroup((int) group) : null);
   }
 
-  String replaceAll(String input, String replacementText) {
+  public String replaceAll(String input, String replacementText) {
     return runSearch(input, search -> replaceMatches(search, input, replacementText));
   }
 
@@ -56,11 +49,14 @@ final class Regex {
     if (backtrackingSearch != null && backtrackingSearch.supportsInput(input)) {
       try {
         return applySearch(backtrackingSearch, input, operation);
-      } catch (DataException _) {
-        // It exceeded a limit. RE2/J decides whether the row fails.
+      } catch (RegexException _) {
+        // It exceeded a limit. The linear search decides whether the row fails.
       }
     }
-    return applySearch(re2Search, input, operation);
+    if (linearSearch == null) {
+      linearSearch = new LinearSearch(parsed);
+    }
+    return applySearch(linearSearch, input, operation);
   }
 
   private static <T extends @Nullable Object> T applySearch(
@@ -81,7 +77,7 @@ final class Regex {
     }
     RegexReplacement replacement = lastReplacement;
     if (replacement == null || !replacement.hasText(replacementText)) {
-      replacement = new RegexReplacement(replacementText, groupCount, groupByName);
+      replacement = new RegexReplacement(replacementText, parsed);
       lastReplacement = replacementText.length() > MAX_RETAINED_LENGTH ? null : replacement;
     }
     StringBuilder output = new StringBuilder();

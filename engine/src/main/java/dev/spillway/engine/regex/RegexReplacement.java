@@ -1,6 +1,5 @@
-package dev.spillway.engine.expression;
+package dev.spillway.engine.regex;
 
-import dev.spillway.engine.vector.DataException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +9,10 @@ import java.util.Objects;
  * The replacement of REGEXP_REPLACE. {@code $1} and <code>${name}</code> stand for a group, which
  * is empty if it took no part in the match. A backslash escapes only a dollar sign.
  */
-final class RegexReplacement {
+public final class RegexReplacement {
+  /** The most characters that the replacements may add to one input. */
+  public static final int MAX_GROWTH = 1 << 20;
+
   private final String text;
 
   /** The text before each element of {@link #groups}, and after the last. */
@@ -18,8 +20,8 @@ final class RegexReplacement {
 
   private final List<Integer> groups = new ArrayList<>();
 
-  /** Throws {@link DataException} if {@code text} names a group that the pattern lacks. */
-  RegexReplacement(String text, int groupCount, Map<String, Integer> groupByName) {
+  /** Throws {@link RegexException} if {@code text} names a group that the pattern lacks. */
+  public RegexReplacement(String text, ParsedRegex regex) {
     this.text = text;
     StringBuilder literal = new StringBuilder();
     int index = 0;
@@ -28,13 +30,21 @@ final class RegexReplacement {
       if (isNamed || (text.charAt(index) == '$' && getDigit(index + 1) >= 0)) {
         literals.add(literal.toString());
         literal.setLength(0);
-        index = isNamed ? parseName(index + 2, groupByName) : parseNumber(index + 1, groupCount);
+        index =
+            isNamed
+                ? parseName(index + 2, regex.groupByName)
+                : parseNumber(index + 1, regex.groupCount);
       } else {
         index += text.startsWith("\\$", index) ? 1 : 0;
         literal.append(text.charAt(index++));
       }
     }
     literals.add(literal.toString());
+  }
+
+  /** Returns the numbers of the groups that the text names. */
+  public List<Integer> getGroups() {
+    return groups;
   }
 
   boolean hasText(String otherText) {
@@ -50,7 +60,9 @@ final class RegexReplacement {
       if (index < groups.size()) {
         output.append(Objects.requireNonNullElse(search.getGroup(groups.get(index)), ""));
       }
-      StringFunctions.checkResultLength(output.length() - inputLength);
+      if (output.length() - inputLength > MAX_GROWTH) {
+        throw new RegexException("string result is longer than " + MAX_GROWTH);
+      }
     }
   }
 
@@ -87,7 +99,7 @@ final class RegexReplacement {
     return index < text.length() ? "0123456789".indexOf(text.charAt(index)) : -1;
   }
 
-  private DataException createException(String reason) {
-    return new DataException("invalid replacement '" + text + "': " + reason);
+  private RegexException createException(String reason) {
+    return new RegexException("invalid replacement '" + text + "': " + reason);
   }
 }

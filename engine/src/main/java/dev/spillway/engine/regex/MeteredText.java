@@ -1,6 +1,4 @@
-package dev.spillway.engine.expression;
-
-import dev.spillway.engine.vector.DataException;
+package dev.spillway.engine.regex;
 
 /** The input of a regular expression, which fails a search that reads it too often. */
 final class MeteredText implements CharSequence {
@@ -12,11 +10,15 @@ final class MeteredText implements CharSequence {
     remainingReadCount = maxReadCount;
   }
 
+  static RegexException createException(int inputLength) {
+    return new RegexException(
+        "the regular expression is too slow for a string of " + inputLength + " characters");
+  }
+
   @Override
   public char charAt(int index) {
     if (--remainingReadCount < 0) {
-      throw new DataException(
-          "the regular expression is too slow for a string of " + text.length() + " characters");
+      throw createException(text.length());
     }
     return text.charAt(index);
   }

@@ -1,4 +1,4 @@
-package dev.spillway.engine.expression;
+package dev.spillway.engine.regex;
 
 import org.jspecify.annotations.Nullable;
 
