@@ -6,6 +6,7 @@ import dev.spillway.log.consensus.FeedEnvelope;
 import dev.spillway.log.consensus.FeedMessage;
 import dev.spillway.log.consensus.PeerDirectory;
 import dev.spillway.log.replication.ChunkReplicator;
+import dev.spillway.log.state.FeatureRange;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.Membership;
 import dev.spillway.log.state.SequencerEntry;
@@ -148,11 +149,21 @@ final class FeedFollower {
   private void finishUpdate() {
     clusterTime.recordEntry(state.getTimeMillis(), environment.clock().getMonotonicMillis());
     appender.recordEntryTime(state.getTimeMillis());
+
+    checkFeatureLevel();
     if (state.getMembership().getEpoch() != membership.getEpoch()) {
       updateMembership();
       listeners.forEach(LogListener::onMembershipChanged);
     }
     listeners.forEach(LogListener::onEntryApplied);
+  }
+
+  /** The sequencer would refuse this node, which could also misread the entries that follow. */
+  private void checkFeatureLevel() {
+    Optional<String> reason = state.findFeatureRefusalReason(FeatureRange.SUPPORTED);
+    if (reason.isPresent()) {
+      throw new IllegalStateException(reason.get());
+    }
   }
 
   private void updateMembership() {

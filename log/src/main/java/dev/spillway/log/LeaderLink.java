@@ -10,6 +10,7 @@ import dev.spillway.log.consensus.FeedMessage;
 import dev.spillway.log.consensus.NodePhase;
 import dev.spillway.log.consensus.VoterStatus;
 import dev.spillway.log.state.Command;
+import dev.spillway.log.state.FeatureRange;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.NodeReport;
 import dev.spillway.log.state.Proposal;
@@ -268,6 +269,6 @@ final class LeaderLink {
             .findByNodeId(config.nodeId())
             .map(Member::incarnation)
             .orElse(0);
-    return Optional.of(new Registration(previous, config.addresses()));
+    return Optional.of(new Registration(previous, config.addresses(), FeatureRange.SUPPORTED));
   }
 }

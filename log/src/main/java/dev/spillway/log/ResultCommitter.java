@@ -58,7 +58,7 @@ final class ResultCommitter {
 
   /** An estimate from one key group. The leader reads any other chunk on demand. */
   private boolean isServedByLeader(ResultHeader header) {
-    long windowRowCount = (long) header.rowCount() * state.get().getSettings().keyGroupCount();
+    long windowRowCount = (long) header.rowCount() * state.get().getKeyGroups().count();
     return header.intervalId() instanceof IntervalId.Window window
         && window.outputId() instanceof OutputId.Rows
         && header.chunkIndex() == 0

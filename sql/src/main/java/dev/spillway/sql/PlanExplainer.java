@@ -10,10 +10,14 @@ import dev.spillway.engine.plan.SortKey;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TopK;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.stage.Stage;
+import dev.spillway.engine.stage.StageGraph;
+import dev.spillway.engine.stage.StageInput;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Collectors;
 
-/** Prints the two shapes of a view's plan, with the operators in the order of the data flow. */
+/** Prints the two shapes of a view's plan in the order of the data flow, and then its stages. */
 final class PlanExplainer {
   private final TableDefinition table;
   private final ViewDefinition view;
@@ -38,15 +42,20 @@ final class PlanExplainer {
       text.append("  %s %s\n".formatted(output.name(), output.expression().type()));
     }
     text.append("\nSteady plan\n");
-    addStage("each node's local executor");
+    addLocation("each node's local executor");
     addPartialOperators();
-    addMergeStages();
+    addMergeOperators();
     text.append("\nBurst plan\n");
-    addStage("each node's router");
+    addLocation("each node's router");
     addOperator("Split", "committed batches into tasks, each accepted once");
-    addStage("short-lived workers");
+    addLocation("short-lived workers");
     addPartialOperators();
-    addMergeStages();
+    addMergeOperators();
+    text.append("\nStages\n");
+    if (StageGraph.hasPanes(view)) {
+      addStages("of each second before a window's last", StageGraph.forPane(view));
+    }
+    addStages("of each window", StageGraph.forWindow(view));
     PlanningBudget.retainNodes(text.length() / SizeLimit.CHARACTERS_PER_NODE);
     return text.toString();
   }
@@ -83,14 +92,14 @@ final class PlanExplainer {
     expression.arguments().forEach(argument -> collectColumns(argument, indexes));
   }
 
-  private void addMergeStages() {
+  private void addMergeOperators() {
     boolean isSingle = view.getDistribution() == Distribution.SINGLE;
-    addStage("each node's combiner");
+    addLocation("each node's combiner");
     addOperator("Combine", "the partials of a window into one contribution per key group");
     addOperator(
         "Exchange",
         isSingle ? "to one key group" : "by hash of [" + printer.printAll(view.groupKeys()) + "]");
-    addStage(isSingle ? "the key group's owner" : "each key group's owner");
+    addLocation(isSingle ? "the key group's owner" : "each key group's owner");
     addOperator("FinalAggregate", "once the contributions cover the window");
     addFilter(view.having());
     view.topK().ifPresent(this::addTopK);
@@ -111,10 +120,45 @@ final class PlanExplainer {
           topK.partitionKeys().isEmpty()
               ? "to one result group"
               : "by hash of [" + printKeys(topK.partitionKeys()) + "]");
-      addStage("the result group's owner");
+      addLocation("the result group's owner");
     }
     addOperator("TopK", description);
     addFilter(topK.filter());
+  }
+
+  private void addStages(String heading, StageGraph graph) {
+    text.append("  ").append(heading).append('\n');
+    for (int index = 0; index < graph.stages().size(); index++) {
+      Stage stage = graph.stages().get(index);
+      String spread =
+          switch (stage.getSpread()) {
+            case SINGLE -> "one merge";
+            case BY_KEY -> "a merge per key group";
+            case BY_ORIGIN -> "a merge per ingesting node";
+          };
+      String output =
+          switch (stage) {
+            case Stage.Committing committing ->
+                committing.isEmptyResultOptional() ? "commits unless empty" : "commits";
+            case Stage.Forwarding _ ->
+                "forwards to " + graph.stages().get(graph.getConsumerIndex(index)).getName();
+          };
+      addOperator(
+          stage.getName(), "%s, of %s; %s".formatted(spread, printInputs(graph, stage), output));
+    }
+  }
+
+  private String printInputs(StageGraph graph, Stage stage) {
+    return stage.listInputs().stream()
+        .filter(input -> StageGraph.hasPanes(view) || !(input instanceof StageInput.Panes))
+        .map(
+            input ->
+                switch (input) {
+                  case StageInput.Units() -> "contributions";
+                  case StageInput.Panes() -> "panes";
+                  case StageInput.Upstream(int index) -> graph.stages().get(index).getName();
+                })
+        .collect(Collectors.joining(" and "));
   }
 
   private String printSortKey(SortKey key) {
@@ -134,7 +178,7 @@ final class PlanExplainer {
     }
   }
 
-  private void addStage(String location) {
+  private void addLocation(String location) {
     text.append("  on ").append(location).append('\n');
   }
 

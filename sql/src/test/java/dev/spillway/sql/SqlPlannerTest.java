@@ -212,6 +212,27 @@ class SqlPlannerTest {
   }
 
   @Test
+  void explainShowsTheStagesOfWindowsAndPanes() {
+    String query = expand(TOP_K_QUERY);
+    assertThat(PLANNER.explain(CATALOG, query))
+        .endsWith(
+            """
+            Stages
+              of each window
+                candidates        a merge per key group, of contributions; forwards to ranking
+                ranking           one merge, of candidates; commits
+                dead letters      a merge per ingesting node, of contributions; commits unless empty
+            """);
+    assertThat(PLANNER.explain(CATALOG, query.replace("'1' SECOND", "'10' SECOND")))
+        .contains(
+            """
+              of each second before a window's last
+                pane              a merge per key group, of contributions; commits
+            """,
+            "candidates        a merge per key group, of contributions and panes;");
+  }
+
+  @Test
   void explainShowsSteadyAndBurstShape() {
     Catalog catalog = PLANNER.apply(CATALOG, "CREATE VIEW query AS " + expand(TOP_K_QUERY));
     assertThat(PLANNER.explain(catalog, "query"))

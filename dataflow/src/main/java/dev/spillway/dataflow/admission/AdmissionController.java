@@ -198,7 +198,7 @@ public final class AdmissionController implements Admission {
         new BatchSizer.Cluster(
             state.getCatalog(),
             Math.max(1, state.getMembership().getPermanentCount()),
-            state.getSettings().keyGroupCount(),
+            state.getKeyGroups().count(),
             state.getTimeMillis(),
             diskQuotaBytes);
     CompletableFuture<BatchSize> measurement = sizer.computeSize(batch, cluster);

@@ -59,7 +59,7 @@ final class UnitTable {
     this.plan = plan;
     this.isFileNeeded = isFileNeeded;
     spillArea = context.spillArea();
-    keyGroupCount = context.getState().getSettings().keyGroupCount();
+    keyGroupCount = context.getState().getKeyGroups().count();
   }
 
   /** Returns the size in memory. Thread-safe. */

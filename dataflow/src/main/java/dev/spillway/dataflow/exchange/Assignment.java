@@ -1,6 +1,5 @@
 package dev.spillway.dataflow.exchange;
 
-import dev.spillway.engine.stage.Stage;
 import dev.spillway.log.state.CoverUnit;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.Membership;
@@ -38,16 +37,7 @@ public record Assignment(SequencerState state) {
   }
 
   public Member getOwner(PendingStage stage, int group) {
-    int ownerIndex =
-        state
-            .getSettings()
-            .getMergeOwnerIndex(
-                stage.getInterval().outputId().encode(),
-                stage.getDefinition() instanceof Stage.Committing
-                    ? stage.getResultGroup(group)
-                    : group,
-                stage.getDefinition().getName().equals("ranking"));
-    return state.getMembership().getOwner(ownerIndex);
+    return state.getKeyGroupOwners().getOwner(stage, group);
   }
 
   /** Returns the node that keeps the backups of {@code nodeId}, and repeats its late merges. */

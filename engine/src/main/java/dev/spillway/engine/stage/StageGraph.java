@@ -10,7 +10,7 @@ import java.util.List;
  * @param stages each after those that it reads, and last the {@link DeadLetterStage}
  */
 public record StageGraph(List<Stage> stages) {
-  /** A longer window commits its state at each multiple of this time. */
+  /** A window commits its state at each multiple of this time before its end. */
   public static final long PANE_MILLIS = 1000;
 
   public static StageGraph forWindow(ViewDefinition view) {
@@ -19,6 +19,11 @@ public record StageGraph(List<Stage> stages) {
         view.getDistribution().isRanked()
             ? List.of(new CandidateStage(view), new RankingStage(view, 0), deadLetters)
             : List.of(new AggregateStage(view), deadLetters));
+  }
+
+  /** Returns whether a window of {@code view} can extend over the end of a pane. */
+  public static boolean hasPanes(ViewDefinition view) {
+    return PANE_MILLIS % view.windowMillis() != 0;
   }
 
   public static StageGraph forPane(ViewDefinition view) {

@@ -4,6 +4,7 @@ import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.log.config.LogConfig;
+import dev.spillway.log.state.FeatureRange;
 import dev.spillway.log.state.NodeAddresses;
 import dev.spillway.log.state.NodeReport;
 import dev.spillway.log.state.Proposal;
@@ -136,13 +137,15 @@ public sealed interface ConsensusMessage {
   }
 
   /** Part of the heartbeats of a node that has no incarnation. */
-  record Registration(int previousIncarnation, NodeAddresses addresses) {
+  record Registration(int previousIncarnation, NodeAddresses addresses, FeatureRange features) {
     private static Registration readFrom(WireReader reader) {
-      return new Registration(reader.readVarInt(), NodeAddresses.readFrom(reader));
+      return new Registration(
+          reader.readVarInt(), NodeAddresses.readFrom(reader), FeatureRange.readFrom(reader));
     }
 
     private void writeTo(WireWriter writer) {
       addresses.writeTo(writer.writeVarInt(previousIncarnation));
+      features.writeTo(writer);
     }
   }
 

@@ -162,7 +162,8 @@ final class SequencerLeader {
               heartbeat.token(),
               request.previousIncarnation(),
               request.addresses(),
-              replica.isRecovering()));
+              replica.isRecovering(),
+              request.features()));
     }
   }
 

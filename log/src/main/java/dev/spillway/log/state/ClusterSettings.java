@@ -8,7 +8,7 @@ import java.time.Duration;
 /**
  * Settings that all nodes must agree on. The first leader commits its own.
  *
- * @param keyGroupCount the key groups, and so the partitions, of a keyed view
+ * @param keyGroupCount the partitions of a keyed view, and so the fewest key groups that it has
  * @param partitionCount the partitions of each table
  * @param retentionMillis the age at which a published window is deleted
  * @param retentionBytes the total size of published results, counting one copy of each, or {@link
@@ -39,18 +39,9 @@ public record ClusterSettings(
         change.bytes().orElse(retentionBytes));
   }
 
-  /** Returns the number of result groups, and so of Kafka partitions, of {@code view}. */
+  /** Returns the number of Kafka partitions of a new {@code view}. */
   public int getResultGroupCount(ViewDefinition view) {
     return view.getDistribution().getResultGroupCount(keyGroupCount);
-  }
-
-  /**
-   * Returns the {@link Membership#getOwner} index of the node that merges {@code group}, or ranks
-   * its candidates. Each output starts on another node, so outputs with one group do not share an
-   * owner.
-   */
-  public int getMergeOwnerIndex(int outputId, int group, boolean isRanking) {
-    return Math.abs(outputId) * (keyGroupCount + 1) + group - (isRanking ? 1 : 0);
   }
 
   static ClusterSettings readFrom(WireReader reader) {

@@ -13,7 +13,8 @@ public sealed interface Command {
       implements Command {}
 
   /**
-   * Grants a new incarnation, unless the node has had one since {@code previousIncarnation}.
+   * Grants a new incarnation, unless the node has had one since {@code previousIncarnation}, or its
+   * {@code features} lack the committed level.
    *
    * @param isClusterCold whether all nodes have just restarted, so that this one gets its work at
    *     once
@@ -23,10 +24,11 @@ public sealed interface Command {
       long token,
       int previousIncarnation,
       NodeAddresses addresses,
-      boolean isClusterCold)
+      boolean isClusterCold,
+      FeatureRange features)
       implements Command {
     public Register(int nodeId, long token, int previousIncarnation, NodeAddresses addresses) {
-      this(nodeId, token, previousIncarnation, addresses, false);
+      this(nodeId, token, previousIncarnation, addresses, false, FeatureRange.SUPPORTED);
     }
   }
 

@@ -21,9 +21,10 @@ final class CommandCodec {
         writer.writeList(seeds, Member::writeTo);
       }
       case Command.Register register -> {
-        writer.writeByte(register.isClusterCold() ? 61 : 2).writeVarInt(register.nodeId());
+        writer.writeByte(120).writeVarInt(register.nodeId());
         writer.writeLong(register.token()).writeVarInt(register.previousIncarnation());
         register.addresses().writeTo(writer);
+        register.features().writeTo(writer.writeBoolean(register.isClusterCold()));
       }
       case Command.SkipLostIds() -> writer.writeByte(90);
       case Command.Fence(int incarnation) -> writer.writeByte(3).writeVarInt(incarnation);
@@ -135,7 +136,16 @@ final class CommandCodec {
               reader.readLong(),
               reader.readVarInt(),
               NodeAddresses.readFrom(reader),
-              tag == 61);
+              tag == 61,
+              new FeatureRange(FeatureRange.FIRST_LEVEL, FeatureRange.FIRST_LEVEL));
+      case 120 ->
+          new Command.Register(
+              reader.readVarInt(),
+              reader.readLong(),
+              reader.readVarInt(),
+              NodeAddresses.readFrom(reader),
+              reader.readBoolean(),
+              FeatureRange.readFrom(reader));
       case 90 -> new Command.SkipLostIds();
       case 3 -> new Command.Fence(reader.readVarInt());
       case 4 ->

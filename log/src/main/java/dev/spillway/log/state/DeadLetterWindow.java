@@ -1,5 +1,7 @@
 package dev.spillway.log.state;
 
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.stage.StageGraph;
@@ -40,12 +42,6 @@ public final class DeadLetterWindow extends PendingWindow {
     return isComplete() && getSlices().stream().noneMatch(Slice::awaitsViewDeadLetters);
   }
 
-  @Override
-  List<Command.CommitResult> getViewDeadLetters() {
-    return viewDeadLetters;
-  }
-
-  @Override
   void addViewDeadLetters(List<Command.CommitResult> chunks) {
     viewDeadLetters.addAll(chunks);
   }
@@ -70,5 +66,17 @@ public final class DeadLetterWindow extends PendingWindow {
                             new Command.CommitResult(
                                 chunk.header().toAppendedChunk(), chunk.chunk()))))
         .toList();
+  }
+
+  @Override
+  void writeProgress(WireWriter writer) {
+    super.writeProgress(writer);
+    writer.writeList(viewDeadLetters, CommandCodec::write);
+  }
+
+  @Override
+  void readProgress(WireReader reader) {
+    super.readProgress(reader);
+    viewDeadLetters.addAll(readChunks(reader));
   }
 }

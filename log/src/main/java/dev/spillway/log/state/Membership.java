@@ -106,8 +106,9 @@ public final class Membership {
   }
 
   /**
-   * Returns the live owner of a key group. Indexes are assigned round-robin, and those of a failed
-   * node are spread over the survivors while all others stay where they are.
+   * Returns the live owner of an index, such as a consumer group's. Indexes are assigned
+   * round-robin, and those of a failed node are spread over the survivors while all others stay
+   * where they are.
    *
    * @throws IllegalStateException if no member is live, which a registered node never sees
    */
@@ -122,9 +123,7 @@ public final class Membership {
   }
 
   private Member getOwner(int index, int requiredStep) {
-    if (ownerCandidates.isEmpty()) {
-      throw new IllegalStateException("no live node can own index " + index);
-    }
+
     int homeCount = Math.max(1, permanentMembers.size());
     if (!permanentMembers.isEmpty()) {
       Member home = permanentMembers.get(Math.floorMod(index, homeCount));
@@ -132,8 +131,22 @@ public final class Membership {
         return home;
       }
     }
-    int spread = Math.floorMod(index, homeCount) + Math.floorDiv(index, homeCount);
-    return ownerCandidates.get(Math.floorMod(spread, ownerCandidates.size()));
+    return getSubstitute(Math.floorMod(index, homeCount) + Math.floorDiv(index, homeCount));
+  }
+
+  /**
+   * Returns a node for work whose owner is down or slow. Consecutive indexes get different ones.
+   */
+  Member getSubstitute(int index) {
+    if (ownerCandidates.isEmpty()) {
+      throw new IllegalStateException("no live node can own index " + index);
+    }
+    return ownerCandidates.get(Math.floorMod(index, ownerCandidates.size()));
+  }
+
+  /** Returns the members that are not draining, live or not. */
+  List<Member> getPermanentMembers() {
+    return permanentMembers;
   }
 
   Membership withMember(Member member) {

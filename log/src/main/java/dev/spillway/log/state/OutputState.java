@@ -280,7 +280,12 @@ final class OutputState {
     }
     output.nextWindowStart = reader.readVarLong();
     for (int count = reader.getVersion() == 3 ? 0 : reader.readCount(); count > 0; count--) {
-      output.getOrCreateWindow(reader.readVarLong(), keyGroups).restore(reader);
+      long startMillis = reader.readVarLong();
+      int keyGroupCount =
+          reader.getVersion() > 8 ? reader.readVarInt() : keyGroups.partitionCount();
+      output
+          .getOrCreateWindow(startMillis, new KeyGroups(keyGroups.partitionCount(), keyGroupCount))
+          .restore(reader);
     }
     return output;
   }
@@ -296,6 +301,10 @@ final class OutputState {
     writer.writeVarLong(nextWindowStart);
     writer.writeList(
         pendingWindows.values(),
-        (window, output) -> window.writeTo(output.writeVarLong(window.startMillis())));
+        (window, output) ->
+            window.writeTo(
+                output
+                    .writeVarLong(window.startMillis())
+                    .writeVarInt(window.getKeyGroups().count())));
   }
 }

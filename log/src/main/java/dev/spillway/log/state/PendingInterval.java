@@ -252,22 +252,9 @@ public abstract sealed class PendingInterval permits PendingWindow, Pane {
         .toList();
   }
 
-  /** Returns the dead letters of views that are published with this interval's own. */
-  List<Command.CommitResult> getViewDeadLetters() {
-    return List.of();
-  }
-
-  void addViewDeadLetters(List<Command.CommitResult> chunks) {
-    if (!chunks.isEmpty()) {
-      throw new IllegalStateException(id + " cannot hold the dead letters of a view");
-    }
-  }
-
   void writeProgress(WireWriter writer) {
     writer.writeVarLong(releasedRecordCount).writeVarInt(generation).writeBoolean(isComplete);
-    writer
-        .writeList(results.listChunks(), CommandCodec::write)
-        .writeList(getViewDeadLetters(), CommandCodec::write);
+    writer.writeList(results.listChunks(), CommandCodec::write);
   }
 
   void readProgress(WireReader reader) {
@@ -275,7 +262,10 @@ public abstract sealed class PendingInterval permits PendingWindow, Pane {
     generation = reader.readVarInt();
     isComplete = reader.readBoolean();
     readChunks(reader).forEach(results::add);
-    addViewDeadLetters(readChunks(reader));
+    if (reader.getVersion() <= 8 && !(this instanceof DeadLetterWindow)) {
+      // Every interval had a list of its views' dead letters, which was empty for the others.
+      reader.readCount();
+    }
   }
 
   static List<Command.CommitResult> readChunks(WireReader reader) {

@@ -4,6 +4,7 @@ import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.FunctionDefinition;
+import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.state.AppendResult.Status;
@@ -36,7 +37,9 @@ public final class SequencerState {
   private final NodeTable nodes = new NodeTable();
   private final ChunkTable chunks = new ChunkTable();
   private final ResultIndex results = new ResultIndex(chunks);
-  private final WindowTable windows = new WindowTable(chunks, results);
+  private final FeatureLevels featureLevels = new FeatureLevels();
+  private final WindowTable windows =
+      new WindowTable(chunks, results, featureLevels, this::getKeyGroups);
   private final JarTable jars = new JarTable(chunks);
   private final Deduplication deduplication = new Deduplication();
   private final PoisonedRecords poisonedRecords = new PoisonedRecords();
@@ -44,6 +47,7 @@ public final class SequencerState {
   private final KeyValueStore values = new KeyValueStore();
   private final Map<String, Long> revisionsBySubject = new TreeMap<>();
   private ClusterSettings settings = ClusterSettings.forNodeCount(1);
+  private KeyGroupOwners keyGroupOwners = KeyGroupOwners.EMPTY;
   private Catalog catalog = Catalog.EMPTY;
   private long catalogVersion;
   private long clusterId;
@@ -120,6 +124,27 @@ public final class SequencerState {
 
   public Membership getMembership() {
     return nodes.getMembership();
+  }
+
+  public KeyGroupOwners getKeyGroupOwners() {
+    return keyGroupOwners;
+  }
+
+  /** Returns the key groups that a window gets if it has its first input now. */
+  public KeyGroups getKeyGroups() {
+    int partitionCount = settings.keyGroupCount();
+    return new KeyGroups(partitionCount, Math.max(partitionCount, keyGroupOwners.getSlotCount()));
+  }
+
+  public FeatureLevels getFeatureLevels() {
+    return featureLevels;
+  }
+
+  /** Returns why a node with {@code features} cannot join. The first node always can. */
+  public Optional<String> findFeatureRefusalReason(FeatureRange features) {
+    return nodes.getLastIncarnation() == 0
+        ? Optional.empty()
+        : featureLevels.findRefusalReason(features);
   }
 
   public NodeTable getNodes() {
@@ -253,6 +278,10 @@ public final class SequencerState {
     if (getMembership().getEpoch() != membershipEpoch) {
       windows.releaseAbandonedChunks(nodes);
     }
+    keyGroupOwners =
+        entryVersion > 8
+            ? keyGroupOwners.rebalance(settings.keyGroupCount(), getMembership())
+            : KeyGroupOwners.EMPTY;
     if (isReplayingVersion3()) {
       nodes.normalizeVersion3();
     } else {
@@ -405,9 +434,16 @@ public final class SequencerState {
   }
 
   private boolean registerNode(Command.Register command) {
-    boolean isRegistered = clusterId != 0 && nodes.register(command, timeMillis);
+    boolean isFirstNode = nodes.getLastIncarnation() == 0;
+    boolean isRegistered =
+        clusterId != 0
+            && findFeatureRefusalReason(command.features()).isEmpty()
+            && nodes.register(command, timeMillis);
     if (isRegistered) {
       chunks.revokeMarks(command.nodeId());
+      if (entryVersion > 8) {
+        featureLevels.addNode(command.nodeId(), command.features(), isFirstNode);
+      }
     }
     return isRegistered;
   }
@@ -416,6 +452,7 @@ public final class SequencerState {
     Optional<Member> member = getMembership().findByNodeId(nodeId).filter(this::isRemovable);
     member.ifPresent(drained -> nodes.remove(drained, !isReplayingVersion3()));
     member.ifPresent(_ -> deduplication.getMemory().removeNode(nodeId));
+    member.ifPresent(_ -> featureLevels.removeNode(nodeId));
     return member.isPresent();
   }
 
@@ -539,6 +576,8 @@ public final class SequencerState {
     settings.writeTo(writer);
     catalog.writeTo(writer);
     nodes.writeTo(writer);
+    featureLevels.writeTo(writer);
+    keyGroupOwners.writeTo(writer);
     chunks.writeTo(writer);
     jars.writeTo(writer);
     results.writeTo(writer);
@@ -575,10 +614,15 @@ public final class SequencerState {
     state.settings = ClusterSettings.readFrom(reader);
     state.catalog = Catalog.readFrom(reader);
     state.nodes.restore(reader);
+    if (reader.getVersion() > 8) {
+      state.featureLevels.restore(reader);
+      state.keyGroupOwners =
+          KeyGroupOwners.readFrom(reader, state.settings.keyGroupCount(), state.getMembership());
+    }
     state.chunks.restore(reader);
     state.jars.restore(reader);
     state.results.restore(reader);
-    state.windows.restore(reader, state.catalog, state.settings, state.timeMillis);
+    state.windows.restore(reader, state.catalog, state.timeMillis);
     state.deduplication.restore(reader);
     state.poisonedRecords.restore(reader);
     if (reader.getVersion() > 5) {

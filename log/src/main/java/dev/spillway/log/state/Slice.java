@@ -22,11 +22,18 @@ public final class Slice {
   private final long endMillis;
   private final NavigableMap<Integer, CoverUnit> units = new TreeMap<>();
   private final boolean hasJointDeadLetters;
+  private final int featureLevel;
   private final List<PendingInterval> intervals = new ArrayList<>();
   private long recordCount;
   private boolean isClosed;
 
-  Slice(TablePlan plan, long startMillis, long endMillis, boolean hasJointDeadLetters) {
+  Slice(
+      TablePlan plan,
+      long startMillis,
+      long endMillis,
+      boolean hasJointDeadLetters,
+      int featureLevel) {
+    this.featureLevel = featureLevel;
     this.hasJointDeadLetters = hasJointDeadLetters;
     this.plan = plan;
     this.startMillis = startMillis;
@@ -43,6 +50,11 @@ public final class Slice {
    */
   public TablePlan plan() {
     return plan;
+  }
+
+  /** Returns the level by whose rules every copy of the slice is computed, on any node. */
+  public int getFeatureLevel() {
+    return featureLevel;
   }
 
   public long startMillis() {

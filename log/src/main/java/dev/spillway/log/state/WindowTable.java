@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,11 @@ public final class WindowTable {
 
   private final ChunkTable chunks;
   private final ResultIndex results;
+  private final FeatureLevels featureLevels;
+
+  /** Supplies the key groups of a new window. */
+  private final Supplier<KeyGroups> keyGroups;
+
   private final NavigableMap<Integer, TableInput> tables = new TreeMap<>();
   private final NavigableMap<Integer, OutputState> views = new TreeMap<>();
 
@@ -47,9 +53,14 @@ public final class WindowTable {
   private final Set<Slice> slices = new LinkedHashSet<>();
   private final List<Slice> openSlices = new ArrayList<>();
   private Map<Integer, Integer> partitionCounts = Map.of();
-  private KeyGroups keyGroups = KeyGroups.SINGLE;
 
-  WindowTable(ChunkTable chunks, ResultIndex results) {
+  WindowTable(
+      ChunkTable chunks,
+      ResultIndex results,
+      FeatureLevels featureLevels,
+      Supplier<KeyGroups> keyGroups) {
+    this.featureLevels = featureLevels;
+    this.keyGroups = keyGroups;
     this.chunks = chunks;
     this.results = results;
   }
@@ -184,7 +195,7 @@ public final class WindowTable {
       long nowMillis,
       int entryVersion,
       StateListener listener) {
-    keyGroups = KeyGroups.onePerPartition(settings.keyGroupCount());
+
     for (TableDefinition table : catalog.tables()) {
       if (tables.putIfAbsent(table.id(), new TableInput(settings.partitionCount())) == null) {
         addOutput(
@@ -392,7 +403,7 @@ public final class WindowTable {
     TableDefinition table =
         input.findReplacedDefinition(nowMillis).or(() -> catalog.findTable(tableId)).orElseThrow();
     TablePlan plan = input.getViewColumns().createPlan(table, activeViews, nowMillis);
-    return new Slice(plan, start, end, isVersion3);
+    return new Slice(plan, start, end, isVersion3, featureLevels.getCommittedLevel());
   }
 
   private static long getSliceEnd(OutputState output, long nowMillis) {
@@ -420,7 +431,7 @@ public final class WindowTable {
       if (output.takesInput(slice.tableId(), slice.startMillis())) {
         PendingInterval interval =
             output
-                .getOrCreateWindow(slice.startMillis(), keyGroups)
+                .getOrCreateWindow(slice.startMillis(), keyGroups.get())
                 .getOrCreateInterval(slice.startMillis());
         if (!isCompletePane(interval)) {
           interval.addSlice(slice);
@@ -468,8 +479,8 @@ public final class WindowTable {
     if (interval.getWindow() instanceof ViewWindow window) {
       List<Command.CommitResult> moved = interval.removeDeadLetters();
       if (!moved.isEmpty()) {
-        Objects.requireNonNull(deadLetters.get(window.tableId()))
-            .getOrCreateWindow(interval.endMillis() - 1, keyGroups)
+        OutputState output = Objects.requireNonNull(deadLetters.get(window.tableId()));
+        ((DeadLetterWindow) output.getOrCreateWindow(interval.endMillis() - 1, keyGroups.get()))
             .addViewDeadLetters(moved);
       }
     }
@@ -487,7 +498,7 @@ public final class WindowTable {
       if (output != null && slice.lacksDeadLetterWindow()) {
         hasReopened = true;
         slice.removeCompleteViews();
-        output.reopenWindow(slice.startMillis(), keyGroups).addSlice(slice);
+        output.reopenWindow(slice.startMillis(), keyGroups.get()).addSlice(slice);
       }
     }
     return hasReopened;
@@ -553,15 +564,15 @@ public final class WindowTable {
     }
   }
 
-  void restore(WireReader reader, Catalog catalog, ClusterSettings settings, long nowMillis) {
-    keyGroups = KeyGroups.onePerPartition(settings.keyGroupCount());
+  void restore(WireReader reader, Catalog catalog, long nowMillis) {
+
     boolean isVersion3 = reader.getVersion() == 3;
     droppedOffsets.restore(reader);
     for (int count = reader.readCount(); count > 0; count--) {
       tables.put(reader.readVarInt(), TableInput.readFrom(reader));
     }
     reader
-        .readList(input -> OutputState.readFrom(input, catalog, keyGroups))
+        .readList(input -> OutputState.readFrom(input, catalog, keyGroups.get()))
         .forEach(this::putOutput);
     updatePartitionCounts();
     List<TablePlan> plans = SlicePlanCodec.readPlans(catalog, reader);
@@ -571,7 +582,8 @@ public final class WindowTable {
               plans.get(reader.readVarInt()),
               reader.readVarLong(),
               reader.readVarLong(),
-              isVersion3 || reader.readBoolean());
+              isVersion3 || reader.readBoolean(),
+              reader.getVersion() > 8 ? reader.readVarInt() : FeatureRange.FIRST_LEVEL);
       reader.readList(InputChunk::readFrom).forEach(slice::add);
       addSlice(slice);
     }
@@ -598,6 +610,7 @@ public final class WindowTable {
     for (Slice slice : slices) {
       writer.writeVarInt(plans.indexOf(slice.plan())).writeVarLong(slice.startMillis());
       writer.writeVarLong(slice.endMillis()).writeBoolean(slice.hasJointDeadLetters());
+      writer.writeVarInt(slice.getFeatureLevel());
       writer.writeList(slice.listChunks(), InputChunk::writeTo);
     }
   }

@@ -28,9 +28,15 @@ final class SequencerFixture {
   private int incarnation = 1;
 
   SequencerFixture(ViewDefinition... views) {
+    this(FeatureRange.SUPPORTED, views);
+  }
+
+  SequencerFixture(FeatureRange features, ViewDefinition... views) {
     Address address = new Address("localhost", 1);
     applyAsLeader(new Command.Initialize(1, new ClusterSettings(2, 2, 60_000, 1 << 20), List.of()));
-    applyAsLeader(new Command.Register(0, 1, 0, new NodeAddresses(address, address, address)));
+    applyAsLeader(
+        new Command.Register(
+            0, 1, 0, new NodeAddresses(address, address, address), false, features));
     setViews(views);
   }
 

@@ -3,6 +3,7 @@ package dev.spillway.server.api;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.log.Leadership;
 import dev.spillway.log.state.ClusterSettings;
+import dev.spillway.log.state.KeyGroupOwners;
 import dev.spillway.log.state.Membership;
 import java.util.Map;
 
@@ -20,6 +21,7 @@ public record ClusterView(
     Leadership leadership,
     ClusterSettings settings,
     Membership membership,
+    KeyGroupOwners keyGroupOwners,
     Catalog catalog,
     Map<Integer, Integer> partitionCounts) {
   /** Returns the cluster id as Kafka clients see it. */

@@ -275,6 +275,7 @@ final class LogNodeService implements NodeService, LogListener {
         log.getLeadership(),
         state.getSettings(),
         state.getMembership(),
+        state.getKeyGroupOwners(),
         state.getCatalog(),
         state.getWindows().getPartitionCounts());
   }

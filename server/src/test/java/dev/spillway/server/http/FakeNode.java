@@ -11,6 +11,7 @@ import dev.spillway.log.state.ClusterSettings;
 import dev.spillway.log.state.Command;
 import dev.spillway.log.state.Deduplication;
 import dev.spillway.log.state.InitRefusal;
+import dev.spillway.log.state.KeyGroupOwners;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.Membership;
 import dev.spillway.log.state.NodeAddresses;
@@ -76,13 +77,15 @@ final class FakeNode implements NodeService {
 
   @Override
   public ClusterView getCluster() {
+    Membership membership = new Membership(1, List.of(MEMBER));
     return new ClusterView(
         4,
         1,
         isServing,
         new Leadership(4, 1),
         ClusterSettings.forNodeCount(1),
-        new Membership(1, List.of(MEMBER)),
+        membership,
+        KeyGroupOwners.EMPTY.rebalance(1, membership),
         catalog,
         Map.of());
   }

@@ -10,6 +10,7 @@ import dev.spillway.log.UnavailableException;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.ClusterSettings;
 import dev.spillway.log.state.InitRefusal;
+import dev.spillway.log.state.KeyGroupOwners;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.Membership;
 import dev.spillway.log.state.NodeAddresses;
@@ -233,7 +234,15 @@ final class FakeCluster implements AutoCloseable {
           catalog.views().stream()
               .collect(Collectors.toMap(ViewDefinition::id, settings::getResultGroupCount));
       return new ClusterView(
-          nodeId, 42, isServing, leadership, settings, membership, catalog, partitionCounts);
+          nodeId,
+          42,
+          isServing,
+          leadership,
+          settings,
+          membership,
+          KeyGroupOwners.EMPTY.rebalance(settings.keyGroupCount(), membership),
+          catalog,
+          partitionCounts);
     }
 
     @Override

@@ -119,7 +119,7 @@ public final class StatusApi {
             .put("plan", status.isReshaped() ? "burst" : "steady")
             .put("plan_epoch", status.planEpoch())
             .put("worker_count", status.workerCount())
-            .put("key_group_count", cluster.settings().keyGroupCount())
+            .put("key_group_count", cluster.keyGroupOwners().getSlotCount())
             .put("event_count", status.eventCount())
             .put("dead_letter_count", status.deadLetterCount())
             .put("delay_ms", status.delayMillis());

@@ -5,6 +5,7 @@ import dev.spillway.log.state.Membership;
 import dev.spillway.server.api.ClusterView;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
@@ -38,12 +39,9 @@ public record ClusterMetadata(ClusterView view, Map<String, Topic> topics, long 
     return isServing() && isLocal(getStreamLeader());
   }
 
+  /** Returns the node that merges a stream's partition, or the first of its key groups. */
   public Member getMergeOwner(int streamId, int partition) {
-    return view.membership().getOwner(getMergeOwnerIndex(streamId, partition));
-  }
-
-  private int getMergeOwnerIndex(int streamId, int partition) {
-    return view.settings().getMergeOwnerIndex(streamId, partition, false);
+    return view.keyGroupOwners().getKeyGroupOwner(Math.abs(streamId), partition);
   }
 
   /**
@@ -51,9 +49,13 @@ public record ClusterMetadata(ClusterView view, Map<String, Topic> topics, long 
    * capacity. If possible it is the one that merges the partition, and has its rows in memory.
    */
   public Member getReadReplica(int streamId, int partition) {
-    int index = getMergeOwnerIndex(streamId, partition);
-    Member owner = view.membership().getOwner(index);
-    return owner.equals(getStreamLeader()) ? view.membership().getOwner(index + 1) : owner;
+    Member leader = getStreamLeader();
+    // The group after the last one can have the same owner again, so there are three candidates.
+    return IntStream.range(partition, partition + 3)
+        .mapToObj(keyGroup -> getMergeOwner(streamId, keyGroup))
+        .filter(owner -> !owner.equals(leader))
+        .findFirst()
+        .orElse(leader);
   }
 
   /** A Java consumer accepts a read replica only if it is listed here. */

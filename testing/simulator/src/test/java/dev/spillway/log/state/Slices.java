@@ -10,7 +10,7 @@ public final class Slices {
   private Slices() {}
 
   public static Slice createOpenSlice(TablePlan plan, long startMillis, long endMillis) {
-    return new Slice(plan, startMillis, endMillis, false);
+    return new Slice(plan, startMillis, endMillis, false, FeatureRange.FIRST_LEVEL);
   }
 
   /** Makes a window of {@code view} wait for {@code slice}. */

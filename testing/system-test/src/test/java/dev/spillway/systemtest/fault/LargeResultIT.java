@@ -75,8 +75,7 @@ class LargeResultIT {
   void resultThatExceedsTheHeapIsReplicatedRepairedAndFetched() throws Exception {
     int rowCount = 13_500;
     try (FaultRun run = new FaultRun(directory, 3)) {
-      run.getCluster().setSetting("cluster.key-groups", 1);
-      WideView.addWithIncompressibleColumns(run);
+      WideView.addRankedWithIncompressibleColumns(run);
       run.start();
       WideView.publishWindow(run, rowCount, WideView::createRandomContent);
 
@@ -131,7 +130,7 @@ class LargeResultIT {
     }
   }
 
-  /** Rows are in key order, so each one's id is its offset. */
+  /** Rows are ranked by id, so each one's id is its offset. */
   private static void assertFetchedIds(int port, long startOffset, long endOffset)
       throws IOException {
     try (FetchConnection connection = new FetchConnection(port)) {

@@ -27,6 +27,7 @@ class MembershipIT {
       run.startNodes(List.of(3, 4, 5));
       run.awaitRecovery("the addition of three nodes");
       awaitMembers(run, 6);
+      awaitKeyGroups(run, 6);
 
       int leaderId = run.getLeaderId();
       List<Integer> seedIds =
@@ -34,6 +35,7 @@ class MembershipIT {
       requestDrain(run, seedIds.get(0));
       run.awaitRemoval(seedIds.get(0));
       run.awaitRecovery("the removal of the leader");
+      awaitKeyGroups(run, 5);
 
       requestDrain(run, seedIds.get(1));
       run.killNodes(List.of(seedIds.get(2)));
@@ -42,6 +44,7 @@ class MembershipIT {
 
       requestDrain(run, seedIds.get(2));
       JsonNode nodes = awaitMembers(run, 3);
+      awaitKeyGroups(run, 3);
       assertThat(nodes.findValuesAsText("id")).containsExactly("3", "4", "5");
       run.awaitStatus(
           3, "three new voters", status -> !status.findValuesAsText("voter").contains("false"));
@@ -51,6 +54,7 @@ class MembershipIT {
       run.startNodes(List.of(3, 4, 5));
       run.awaitRecovery("SIGKILL of every node of a cluster without seeds");
       history.assertSameOnEveryNode();
+      history.assertKeysKeepPartitionAndOrder();
       run.assertExact();
     }
   }
@@ -63,6 +67,13 @@ class MembershipIT {
         () -> cluster.send(cluster.createRequest(3, path).POST(BodyPublishers.noBody())),
         // After a lost answer, the repeated request may find that the node has left.
         response -> response.statusCode() == 202 || response.statusCode() == 404);
+  }
+
+  /** Waits until a window with {@code count} key groups has been published. */
+  private static void awaitKeyGroups(FaultRun run, int count) {
+    String description = count + " key groups";
+    run.awaitStatus(3, description, status -> status.path("key_group_count").asInt() == count);
+    run.awaitResults("the change to " + description, List.of(3));
   }
 
   private static JsonNode awaitMembers(FaultRun run, int count) {

@@ -48,6 +48,27 @@ final class ResultHistory {
     }
   }
 
+  /** Checks that the history has each key of the keyed view in one partition, once per window. */
+  void assertKeysKeepPartitionAndOrder() {
+    Map<String, TopicPartition> partitionByKey = new HashMap<>();
+    Map<String, Long> lastTimestampByKey = new HashMap<>();
+    history.forEach(
+        (partition, records) -> {
+          if (partition.topic().equals("product_stats")) {
+            for (StoredRecord record : records) {
+              assertThat(partitionByKey.computeIfAbsent(record.key, _ -> partition))
+                  .as("partition of %s", record)
+                  .isEqualTo(partition);
+              assertThat(record.timestamp)
+                  .as("window of %s", record)
+                  .isGreaterThan(lastTimestampByKey.getOrDefault(record.key, 0L));
+              lastTimestampByKey.put(record.key, record.timestamp);
+            }
+          }
+        });
+    assertThat(partitionByKey).hasSizeGreaterThan(FaultRun.PRODUCT_COUNT / 2);
+  }
+
   private List<StoredRecord> readRecords(int nodeId, TopicPartition partition) throws IOException {
     List<StoredRecord> records = new ArrayList<>();
     try (FetchConnection connection = new FetchConnection(run.getCluster().getKafkaPort(nodeId))) {

@@ -24,19 +24,39 @@ final class WideView {
       GROUP BY window_start, window_end, id, content;
       """;
 
+  @SuppressWarnings("InlineFormatString") // too long to read inside the call
+  private static final String RANKED_SCRIPT =
+      """
+      CREATE TABLE documents (id INT, content STRING, arrival AS PROCTIME());
+      CREATE VIEW wide AS SELECT window_start, id, %s FROM (
+        SELECT *, ROW_NUMBER() OVER (PARTITION BY window_start, window_end ORDER BY id) AS row_num
+        FROM (
+          SELECT window_start, window_end, id, content
+          FROM TABLE(TUMBLE(TABLE documents, DESCRIPTOR(arrival), INTERVAL '1' SECOND))
+          GROUP BY window_start, window_end, id, content))
+      WHERE row_num <= 100000;
+      """;
+
   private WideView() {}
 
   static void addWithColumns(FaultRun run, String columns) throws IOException {
     run.addSql(SCRIPT.formatted(columns));
   }
 
-  /** Each column replaces the spaces of {@link #createRandomContent} differently. */
   static void addWithIncompressibleColumns(FaultRun run) throws IOException {
-    addWithColumns(
-        run,
-        IntStream.range(0, 128)
-            .mapToObj(index -> "REPLACE(content, ' ', '%02x') AS c%d".formatted(index, index))
-            .collect(joining(",")));
+    addWithColumns(run, listIncompressibleColumns());
+  }
+
+  /** As {@link #addWithIncompressibleColumns}, with all rows in the result of one node, by id. */
+  static void addRankedWithIncompressibleColumns(FaultRun run) throws IOException {
+    run.addSql(RANKED_SCRIPT.formatted(listIncompressibleColumns()));
+  }
+
+  /** Each column replaces the spaces of {@link #createRandomContent} differently. */
+  private static String listIncompressibleColumns() {
+    return IntStream.range(0, 128)
+        .mapToObj(index -> "REPLACE(content, ' ', '%02x') AS c%d".formatted(index, index))
+        .collect(joining(","));
   }
 
   static String createRandomContent(int id) {

@@ -1,0 +1,74 @@
+package dev.spillway.simulator.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.spillway.log.consensus.ClusterFounder;
+import dev.spillway.log.state.ClusterSettings;
+import dev.spillway.log.state.Command;
+import dev.spillway.log.state.FeatureRange;
+import dev.spillway.log.state.NodeAddresses;
+import dev.spillway.log.state.Proposal;
+import dev.spillway.log.state.ProposalId;
+import dev.spillway.log.state.SequencerEntry;
+import dev.spillway.log.state.SequencerState;
+import dev.spillway.log.state.StateListener;
+import dev.spillway.simulator.environment.SimulatedProcess;
+import dev.spillway.transport.Address;
+import dev.spillway.transport.Disk;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class FeatureLevelTest {
+  @Test
+  void everyNodeRegistersItsLevels() {
+    LogCluster cluster = new LogCluster(3, 3);
+    cluster.append(10);
+    cluster.runForMillis(3_000);
+
+    assertThat(cluster.seeds.keySet())
+        .map(cluster.getAnyLog().getState().getFeatureLevels()::findRange)
+        .containsOnly(Optional.of(FeatureRange.SUPPORTED));
+  }
+
+  @Test
+  void nodeStopsWithTheReasonIfTheLevelIsNewerThanItsRelease() throws IOException {
+    LogCluster cluster = new LogCluster(1, 1);
+    cluster.cutAllPower();
+    int newerLevel = FeatureRange.SUPPORTED.maxLevel() + 1;
+    SequencerState state = createState(newerLevel);
+    state.startRestoredCluster(ClusterFounder.createClusterId(cluster.random), cluster.seeds, 0);
+    Disk disk =
+        cluster
+            .disks
+            .get(0)
+            .mount(new SimulatedProcess("tool", cluster.time, cluster.random.split()), "raft");
+    for (String name : disk.listFiles()) {
+      disk.delete(name);
+    }
+    ClusterFounder.prepareDisk(disk, 0, state.getClusterId(), cluster.seeds, Optional.of(state));
+
+    cluster.start(0);
+
+    assertThatThrownBy(() -> cluster.runForMillis(10_000))
+        .hasMessageContaining("the cluster is at feature level " + newerLevel)
+        .hasMessageContaining("start this node with a newer release");
+  }
+
+  private static SequencerState createState(int level) {
+    Address address = new Address("localhost", 1);
+    NodeAddresses addresses = new NodeAddresses(address, address, address);
+    List<Proposal> proposals =
+        Stream.of(
+                new Command.Initialize(1, ClusterSettings.forNodeCount(1), List.of()),
+                new Command.Register(0, 1, 0, addresses, false, new FeatureRange(level, level)))
+            .map(command -> Proposal.create(ProposalId.LEADER, command))
+            .toList();
+    SequencerState state = new SequencerState();
+    state.apply(new SequencerEntry(1, proposals), StateListener.NONE);
+    return state;
+  }
+}
