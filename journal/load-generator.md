@@ -132,3 +132,18 @@ Four generators of 8 cores sent 12 million events/s to 24 nodes for 15 s at 32 t
 event; the stock producers of the `fraud` run before it took 8.4. 24 million events/s has not been run.
 
 Link and disk faults on one machine were dropped: the kernel at hand has no `netem`, so they could not have been tested.
+
+## Pre-encoded producers and their backlog
+
+Under stalls, pre-encoded producers had an acknowledgement p99 of several seconds, even at normal load, while no window was late. A stock producer that cannot send fills larger batches.
+The pre-encoded one queued batches of a fixed size, 50 per second. When a slow node's producers moved, the other nodes passed their rate of small requests and throttled. The throttle rises
+until the rate falls, which this producer's never did, so it reached 200 ms: five requests per pause, which is half of what the producer needs. Five requests in flight cap it in the same way once acknowledgements take 100 ms.
+
+The fault was the generator's. The writer now asks for a batch only when it can send, and gets the largest that is due, of up to eight linger times.
+8 nodes on one 32-core machine with stalls, `counts` from 80,000 to 1.2 million events/s, 250 producers, in turn. Acknowledgement p99 in ms:
+
+| | Normal load | Burst |
+|---|---|---|
+| Fixed batches | 4,714 / 5,218 / 5,964 | 5,435 / 6,218 / 6,504 |
+| Fixed batches, without the throttle | 108 / 121 / 115 | 102 / 147 / 147 |
+| **Larger batches for a backlog**, with the throttle | 152 / 102 / 134 | 143 / 113 / 121 |

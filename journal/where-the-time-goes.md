@@ -8,3 +8,90 @@ It cannot run that rate, and it has neither their steal time nor their network. 
 1. Which stage and which machine hold the slowest 1% of events, and how much of it is the generator's own lag?
 2. While a window is pending, are the machines computing, sending, writing or waiting?
 3. How long and how frequent are the stalls, so that `benchmarks/run --stalls` can imitate them?
+
+## Method
+
+The reference cluster, taken as it came: 8 nodes of 4 cores, 16 worker hosts, 6 generators and a subscriber of 8 cores, all AMD EPYC virtual machines with a round trip of 2 ms.
+The build is 0.6.0 with the timeline and the new load report (`3ff5226b`, and `05ca9d98` to `ecdd7477`). One run per column, and every row was exact. Times are in ms.
+
+```sh
+benchmarks/multi-machine ... --nodes 8 --worker-hosts 16 --producers 250 --consumers-per-view 4 \
+  --workload fraud --base-rate 200000 --warm-up 15 --lead 15 --hold 60 --tail 8
+benchmarks/usage-report subscriber/run.json */run.usage.json.gz
+```
+
+## The main job: `fraud`, 200,000 to 3 million events/s for 60 s
+
+**p50 127 and p99 269, against limits of 41 and 51.** The first 10 s had a p99 of 314. Node 6 lost 57% of its time to its host, and node 5 lost 7%.
+
+| Phase | Limit | Mean event | Slowest 1% | Nodes done in the median window: half, 90%, last | In the worst window | Why the last was last |
+|---|---|---|---|---|---|---|
+| Generator's lag | 0 | 0 | 0 | | | At most 14, with its machines 42% busy |
+| Send to acknowledgement | 17; 27 for the slowest | 36 | 98 | | | Slower machines: nodes 6 and 5 caused 39% and 20% |
+| Closing entry | 4 | 8 | 25 | 3, 4, 8 | 4, 4, 67 | A slower machine: node 6 was last in half of the windows |
+| Failover | 0 | 8 | 15 | | | Waiting for node 6 before its work was hedged |
+| Last tasks and split | 3 | 20 | 73 | 7, 13, 24 | 85, 150, 208 | Node 6 in 43% of the windows. In the worst one, all nodes waited for workers to start |
+| Exchange | 1 | 5 | 10 | 31, 37, 38 | 215, 226, 226 | Waiting for others: every owner needs the slowest node's contribution |
+| Merge and encoding | 2 | 18 | 17 | 38, 46, 50 | 223, 227, 227 | More work: one thread per owner sorts and encodes its share of 117,000 rows |
+| Result's copies and commit | 4 | 26 | 49 | 60, 67, 73 | 248, 253, 258 | Two syncs in series, and a slower machine: node 5 caused 72% of the slowest 1% |
+| Commit to first row | 2 | 14 | 9 | | | Includes about 4 that belong to the closing entry, see below |
+| First to last row | 8 | 7 | 6 | | | The consumers' decoding |
+| **Sum** | **41; 51** | **134** | **302** | | | |
+
+The long tail from 90% of the nodes to the last is 11 ms at the split, and 6 at the commit. Node times count from the window's end.
+
+| Percent of CPU time | Computing | Kernel and sending | Waiting for disk | Idle | Stolen |
+|---|---|---|---|---|---|
+| Nodes, until 90% have committed (67 ms) | 20 | 30 | 4 | 37 | 9 |
+| Nodes, all the time | 13 | 26 | 3 | 50 | 8 |
+| Worker hosts, in those 67 ms | 26 | 2 | 0 | 71 | 0 |
+| Worker hosts, all the time | 48 | 2 | 0 | 49 | 0 |
+
+A node sends 85 MB/s, and its disk is busy for a quarter of the time. Of its four cores, the network's tunnel takes 0.7, kernel threads 0.2, the main loop 0.25, Kafka requests 0.09 and merging 0.04.
+The idle time is spent waiting for the slowest contribution (7 to 31 ms after the close) and for the result's two syncs (38 to 60 ms).
+
+**The machines mostly wait.** So the next work is coordination, and not CPU per event: steps in series first (merge, commit and delivery are 50 ms above their limit in every window),
+then the slow node, whose share of the work changed again and again, then the onset.
+
+### How the limit is counted
+
+A message takes 1 ms, and a sync 1 ms. Whatever can overlap does.
+
+| Phase | Counted as |
+|---|---|
+| Acknowledgement | The producer's linger of 20 ms, which is 10 for the mean event. Then producer to node, node to replicas and leader, leader to voters, a sync, and the three messages back |
+| Closing entry | Leader to voters, a sync, back, and on to the nodes |
+| Last tasks | A round trip and one batch of 240 events at 17 µs, of which 3 ms overlap the closing entry |
+| Merge | 117,000 rows at 0.5 µs on 32 cores |
+| Result | Owner to leader and replicas, leader to voters, a sync, and back |
+| Delivery | Leader to serving node to subscriber, and 117,000 rows at 0.3 µs on four consumers |
+
+## Pushing it
+
+| Run | p50 | p99 | Worst window | What held the slowest 1% |
+|---|---|---|---|---|
+| A step with no ramp, 30 s | 108 | 493 | 440 | Last tasks, 349: all nodes waited for their first workers, half of them for 285. One window of 30 is 3% of the events |
+| 85 s with the three faults below | 121 | 624 | 590 | Acknowledgements, 333, and last tasks, 324 |
+| The leader stalled for 5 s | | | 453 | Failover. Its producers' acknowledgement p99 was 919 to 1,171 for four seconds: they wait for their request timeout, and seem to return to the stalled node |
+| The leader killed | | | 325 | Last tasks |
+| All workers killed | | | 590 | Last tasks, on every node |
+| `counts`, pre-encoded, 6 million/s, 25 s | 145 | 202 | 152 | Rows, 76, and acknowledgements, 60. Nodes were 42% idle |
+| The same at 10 million/s, 14 s | 2,525 | 6,320 | 1,022 | Acknowledgements, 5,685. Only 7.7 million/s were accepted |
+
+At 10 million/s, three nodes were 80 to 88% busy, while three others were 42 to 63% idle: overloaded nodes count as slow, and their producers overload the rest.
+Only 12 workers started, although the hosts were idle, and nothing was refused: the producers were held by late acknowledgements. So balance, and not capacity, ends the throughput.
+
+## What the stalls look like
+
+Steal time follows the load: node 6 had none for the first 40 s, and 53 to 60% at the peak. It consists of many short stalls of single CPUs.
+In the 60 s of the peak, its four CPUs had 1,747 steps of steal time from 20 ms, 45 from 50 ms and one from 100 ms. A 10 ms timer there fired 0.6 ms late at the median, 19 at the p99 and 97 at most.
+At 17% steal time, the p99 was 4 ms and the maximum 16. `benchmarks/run --stalls` stops whole nodes for a mean of 55 ms at its worst share, so it is harsher than these machines.
+
+## Wrong guesses
+
+- We expected the p99 of 715 to 1,028 that 0.6.0 had shown in earlier runs, and got 269 with a worse node. Those runs had five generators, which lagged by up to 1,092 ms; these had six, without steal time.
+  The generator's own lag was then probably a large part, but this run cannot prove it. The report now separates it.
+- The closing entry first seemed to take 0 ms, even on a stalled node. A node estimated the cluster's time from the latest entry, which hid that entry's delay. It now uses the fastest recent entry.
+  That estimate is still low by the fastest commit, so about 4 ms move from the closing entry to the delivery.
+- The maximum over all nodes is not the critical path: a hedged node finishes late and delays nothing. So each result carries the steps of its last contribution.
+- The kernel had no `netem`. A netfilter queue with a delayed verdict gives a round trip of 2.2 ms (p99 2.4), and carries 590 MB/s on one connection. It also delays a node's resident executor, which separate machines do not.

@@ -48,6 +48,12 @@ class Machine:
         settings += [f"user.load.{kind}={self.derive_secret('client')}" for kind in ("password", "token")]
         self._start_service(arguments, settings)
 
+    def create_cluster(self):
+        """Returns once the seeds have formed a cluster. Call this on one node."""
+        command = [SPILLWAY, "init", "--url", f"http://{self.options.hosts[0]}:{HTTP_PORT}", "--allow-plaintext"]
+        with self.open_log() as log:
+            subprocess.run(command, env=os.environ | {"SPILLWAY_TOKEN": self.derive_secret("client")}, stdout=log, check=True)
+
     def start_launcher(self):
         cache_setting = f"workers.cache-dir={self.options.data_directory}/cache"
         self._start_service(["launcher"], [cache_setting, *START_DELAY_SETTINGS])

@@ -95,6 +95,6 @@ class _ThreadTimes:
             process_name = (process / "comm").read_text().strip()
         for thread in (process / "task").iterdir():
             # Threads of one pool differ only in their numbers.
-            thread_name = re.sub(r"[-#/ ]*\d.*", "", (thread / "comm").read_text().strip())
+            thread_name = re.sub(r"[-#/ ]+\d.*", "", (thread / "comm").read_text().strip())
             running_nanos, runnable_nanos, _ = map(int, (thread / "schedstat").read_text().split())
             self._times_by_thread[thread.name] = (f"{process_name}/{thread_name}", running_nanos, runnable_nanos)
