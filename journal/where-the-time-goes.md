@@ -36,7 +36,7 @@ benchmarks/usage-report subscriber/run.json */run.usage.json.gz
 | Result's copies and commit | 4 | 26 | 49 | 60, 67, 73 | 248, 253, 258 | Two syncs in series, and a slower machine: node 5 caused 72% of the slowest 1% |
 | Commit to first row | 2 | 14 | 9 | | | Includes about 4 that belong to the closing entry, see below |
 | First to last row | 8 | 7 | 6 | | | The consumers' decoding |
-| **Sum** | **41; 51** | **134** | **302** | | | |
+| **Sum** | **41; 51** | **140** | **302** | | | |
 
 The long tail from 90% of the nodes to the last is 11 ms at the split, and 6 at the commit. Node times count from the window's end.
 
