@@ -1,5 +1,7 @@
 # A2: a replaced seed created a second cluster
 
+**Superseded** by [explicit cluster ids](explicit-cluster-ids.md), which removed the rules and tests that this entry names.
+
 **Found by** the independent storage and review testers. A cluster of one seed grew to three nodes, and the seed got an empty disk.
 It created a second cluster and acknowledged events, and the other nodes deleted their Raft logs.
 

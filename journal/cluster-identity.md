@@ -1,5 +1,7 @@
 # Cluster identity
 
+**Superseded** by [explicit cluster ids](explicit-cluster-ids.md), which removed the rules and tests that this entry names.
+
 Messages between nodes carried only node ids, and voter ids, terms and incarnations are counters that every cluster issues alike. The only check of the cluster id ran on
 the feed, after Raft had overwritten or deleted a log. Bugs A2 to A6 share that cause.
 

@@ -200,7 +200,10 @@ final class ApiClient implements AutoCloseable {
     int status = response.statusCode();
     String message = node + " answered with status " + status;
     try (body) {
-      message = JSON.readTree(body).path("message").asText(message);
+      message =
+          response.uri().getPath().endsWith("/readyz")
+              ? new String(body.readAllBytes(), StandardCharsets.UTF_8).strip()
+              : JSON.readTree(body).path("message").asText(message);
     } catch (IOException notJson) {
       message += " and a body that is not a Spillway error";
     }

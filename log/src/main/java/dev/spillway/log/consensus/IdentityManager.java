@@ -237,7 +237,11 @@ final class IdentityManager implements ClusterDiscovery.Participant {
     boolean isCertain = !identity.isNone() && (network.isBound() || !stored.isNone());
     // With an empty disk, such a seed would create a second cluster beside the nodes that it
     // admits.
-    boolean isStandalone = config.isAutoInitEnabled() && config.seeds().size() == 1 && isAlone();
+    boolean isStandalone =
+        config.isAutoInitEnabled()
+            && config.seeds().size() == 1
+            && config.hasFounderId()
+            && isAlone();
     return new Announcement(
         kind,
         identity,
@@ -257,8 +261,9 @@ final class IdentityManager implements ClusterDiscovery.Participant {
     if (!network.isBound() && knowsLaterMembers(contact)) {
       abandonLog(contact + " has joined the cluster since node.data-dir was last used");
     } else if (recovery.isRequested()
-        && contact.hasLeader()
         && isSuccessor(contact)
+        // After a crash in its recovery, the other node may be about to found yet another cluster.
+        && contact.announcement().forcedPosition().isEmpty()
         && network.bindUnlessBound(contact.getIdentity())) {
       abandonLog("this node joins the forced recovery of " + contact);
       peers.admitSender(contact.nodeId(), contact.address());

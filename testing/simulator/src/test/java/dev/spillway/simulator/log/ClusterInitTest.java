@@ -4,6 +4,7 @@ import static dev.spillway.simulator.log.ClusterIdentityTest.assertRefused;
 import static dev.spillway.simulator.log.ClusterIdentityTest.restartAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.log.state.Command;
 import dev.spillway.log.state.InitRefusal;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -79,6 +80,22 @@ class ClusterInitTest {
   void seedsOnLoopbackCreateAClusterThatGrows() {
     cluster.isAutoInitEnabled = true;
     cluster.create(2);
+
+    ClusterIdentityTest.addNodes(cluster, 2);
+
+    cluster.assertNothingLost();
+  }
+
+  @Test
+  void lastNodeThatIsNoSeedAdmitsAnotherOnLoopback() {
+    cluster.create(1);
+    cluster.isAutoInitEnabled = true;
+    cluster.start(1);
+    cluster.waitUntilReady();
+    assertThat(cluster.await(cluster.logs.get(1).submit(new Command.Drain(0)))).isTrue();
+    cluster.await(cluster.logs.get(0).getRemoval());
+    cluster.kill(0);
+    cluster.seeds.put(0, cluster.getAddress(1));
 
     ClusterIdentityTest.addNodes(cluster, 2);
 

@@ -111,6 +111,24 @@ class ForcedRecoveryTest {
   }
 
   @Test
+  void lateSurvivorJoinsARecoveredClusterThatIsWaitingForItsMembers() {
+    cluster.append(10);
+    cluster.runForMillis(2_000);
+    cluster.cutAllPower();
+    cluster.loseDisks(2);
+    cluster.start(0, true);
+    cluster.start(2);
+    cluster.waitUntil(() -> cluster.logs.get(0).getVoterIds().size() == 2);
+    cluster.runForMillis(1_000);
+    cluster.cutAllPower();
+    cluster.runForMillis(1_000);
+
+    IntStream.range(0, 3).forEach(nodeId -> cluster.start(nodeId, nodeId == 1));
+
+    cluster.assertNothingLost();
+  }
+
+  @Test
   void oldMajorityThatHearsTheRecoveredClusterDoesNotResume() {
     cluster.cutAllPower();
     cluster.start(0, true);
