@@ -41,6 +41,7 @@ final class LeaderLink {
 
   private final LogConfig config;
   private final LogEnvironment environment;
+  private final ClockStepFilter wallClock;
   private final ClusterNetwork network;
   private final Supplier<SequencerState> state;
   private final Supplier<VoterStatus> voterStatus;
@@ -72,6 +73,7 @@ final class LeaderLink {
       BooleanSupplier isDiskFull) {
     this.config = config;
     this.environment = environment;
+    wallClock = new ClockStepFilter(environment.clock());
     this.network = network;
     this.state = state;
     this.voterStatus = voterStatus;
@@ -233,7 +235,7 @@ final class LeaderLink {
     ByteBuffer heartbeat =
         new Heartbeat(
                 token,
-                environment.clock().getWallMillis(),
+                wallClock.readWallMillis(),
                 Optional.of(receipt).filter(_ -> hasLeader),
                 state.get().getEntryCount(),
                 needsResend,

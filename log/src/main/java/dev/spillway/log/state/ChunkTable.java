@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -80,13 +81,14 @@ public final class ChunkTable {
   }
 
   /** Returns whether no live node has the chunk, and each replica that is down is being drained. */
-  boolean isLost(long chunkId, Membership membership, long nowMillis) {
+  boolean isLost(long chunkId, Membership membership, LongUnaryOperator computeAge) {
     ChunkDescriptor chunk = find(chunkId).orElseThrow();
     List<Member> replicas = listReplicas(chunk, membership);
     if (replicas.stream().anyMatch(member -> !member.isResponsive() && !member.isDraining())) {
       return false;
     }
-    long ageMillis = nowMillis - unavailableMillisByChunkId.getOrDefault(chunkId, nowMillis);
+    Long markMillis = unavailableMillisByChunkId.get(chunkId);
+    long ageMillis = markMillis == null ? 0 : computeAge.applyAsLong(markMillis);
     return replicas.stream().noneMatch(Member::isLive)
         || (isUnavailable(chunkId)
             && (ageMillis > LOSS_TIMEOUT_MILLIS || replicas.stream().anyMatch(Member::isDraining)));

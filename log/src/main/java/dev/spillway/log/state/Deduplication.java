@@ -67,8 +67,8 @@ public final class Deduplication {
         : table.sequence(batch, incarnation, nextOffset, nowMillis, entryVersion);
   }
 
-  void expire(long nowMillis, IntPredicate isDefinedTable, int entryVersion) {
-    tables.forEach(table -> table.expire(nowMillis, isDefinedTable, entryVersion));
+  void expire(long nowMillis, TimeGaps gaps, IntPredicate isDefinedTable, int entryVersion) {
+    tables.forEach(table -> table.expire(nowMillis, gaps, isDefinedTable, entryVersion));
   }
 
   void restore(WireReader reader) {

@@ -48,17 +48,6 @@ public record LostHistory(List<Interval> intervals, long minOffset) {
   /** Consecutive windows of one length. */
   record WindowRun(long startMillis, long windowCount) {}
 
-  /** Returns the time since {@code sinceMillis} without the intervals, in which nothing ages. */
-  public long computeAgeMillis(long sinceMillis, long nowMillis) {
-    long ageMillis = nowMillis - sinceMillis;
-    for (Interval lost : intervals) {
-      ageMillis -=
-          Math.max(
-              0, Math.min(nowMillis, lost.endMillis) - Math.max(sinceMillis, lost.startMillis));
-    }
-    return ageMillis;
-  }
-
   /** {@code maxEndOffset} is at least the end offset of each partition of a stream or table. */
   LostHistory withInterval(Interval lost, long maxEndOffset) {
     // The second bound is the greater one only if the clocks are wrong.

@@ -146,7 +146,7 @@ final class ProducerTable {
   /**
    * Up to entry version 4, tables past an equal share of one capacity lose their idle histories.
    */
-  void expire(long nowMillis, IntPredicate isDefinedTable, int entryVersion) {
+  void expire(long nowMillis, TimeGaps gaps, IntPredicate isDefinedTable, int entryVersion) {
     int tableCount = historiesByTable.size();
     for (int tableId : historiesByTable.keySet().toArray(Integer[]::new)) {
       boolean isDropped = entryVersion > 3 && !isDefinedTable.test(tableId);
@@ -157,7 +157,10 @@ final class ProducerTable {
                 && historyCount > capacity
                 && getHistoryCount(tableId) > capacity / tableCount;
         long ageMillis = exceedsShare ? MIN_AGE.toMillis() : maxAgeMillis;
-        isRemoved = removeOldest(tableId, isDropped ? Long.MAX_VALUE : nowMillis - ageMillis);
+        isRemoved =
+            removeOldest(
+                tableId,
+                isDropped ? Long.MAX_VALUE : gaps.computeCutoffMillis(ageMillis, nowMillis));
       }
     }
   }

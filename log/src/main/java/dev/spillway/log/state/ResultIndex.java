@@ -30,12 +30,16 @@ public final class ResultIndex {
   /** Subscribers get at least this long to read a window, however large results are. */
   static final long MIN_RETENTION_MILLIS = 30_000;
 
+  private static final long MAX_GAP_MILLIS = 3_600_000;
+  private static final long MAX_GAP_WINDOW_COUNT = 3_600;
+
   private final ChunkTable chunks;
   private final NavigableMap<Integer, ResultStream> streams = new TreeMap<>();
   private final RetentionBudget budget = new RetentionBudget();
   private final Version3Retention version3Retention = new Version3Retention();
   private long deadLetterRecordCount;
   private LostHistory lostHistory = LostHistory.NONE;
+  private TimeGaps timeGaps = TimeGaps.NONE;
 
   ResultIndex(ChunkTable chunks) {
     this.chunks = chunks;
@@ -46,6 +50,14 @@ public final class ResultIndex {
   /** Returns the records that published dead letters stand for. One row can stand for a batch. */
   public long getDeadLetterCount() {
     return deadLetterRecordCount;
+  }
+
+  public TimeGaps getTimeGaps() {
+    return timeGaps;
+  }
+
+  void addTimeGap(long startMillis, long endMillis) {
+    timeGaps = timeGaps.withGap(startMillis, endMillis);
   }
 
   public LostHistory getLostHistory() {
@@ -121,6 +133,18 @@ public final class ResultIndex {
     }
   }
 
+  /**
+   * The empty windows of a long gap are published as one. Otherwise a step of a year would cost
+   * each view, and each of its subscribers, 31 million receipts and events.
+   */
+  private boolean isLongGap(WindowRun run, long windowMillis) {
+    long lengthMillis = run.windowCount() * windowMillis;
+    long gapMillis =
+        lengthMillis
+            - timeGaps.computeAgeMillis(run.startMillis(), run.startMillis() + lengthMillis);
+    return gapMillis > MAX_GAP_MILLIS && run.windowCount() > MAX_GAP_WINDOW_COUNT;
+  }
+
   private void publishRun(
       OutputState output,
       WindowRun run,
@@ -147,17 +171,18 @@ public final class ResultIndex {
               : deadLetterCount + header.deadLetterCount();
     }
 
+    long windowCount = isLongGap(run, output.getWindowMillis()) ? 1 : run.windowCount();
     PublishedWindows entry =
         new PublishedWindows(
             output.getId().encode(),
             output.getName(),
             run.startMillis(),
-            output.getWindowMillis(),
-            run.windowCount(),
+            output.getWindowMillis() * run.windowCount() / windowCount,
+            windowCount,
             acknowledgedCount,
             deadLetterCount,
             parts,
-            getStream(WINDOW_RECEIPTS).assignOffsets(0, isView ? run.windowCount() : 0),
+            getStream(WINDOW_RECEIPTS).assignOffsets(0, isView ? windowCount : 0),
             nowMillis);
     add(entry);
     deadLetterRecordCount += isView ? 0 : deadLetterCount;
@@ -280,10 +305,11 @@ public final class ResultIndex {
           nowMillis,
           history -> {
             long publishedMillis = history.findFirstPublishedMillis().orElseThrow();
-            return lostHistory.computeAgeMillis(publishedMillis, expiryMillis)
+            return timeGaps.computeAgeMillis(publishedMillis, expiryMillis)
                     > settings.retentionMillis()
                 || (history.getByteCount() > maxBytes
-                    && nowMillis - publishedMillis > MIN_RETENTION_MILLIS);
+                    && timeGaps.computeAgeMillis(publishedMillis, nowMillis)
+                        > MIN_RETENTION_MILLIS);
           });
     }
   }
@@ -322,7 +348,10 @@ public final class ResultIndex {
       budget.restore(reader);
       version3Retention.restore(reader);
       deadLetterRecordCount = reader.readVarLong();
-      lostHistory = reader.getVersion() > 8 ? LostHistory.readFrom(reader) : LostHistory.NONE;
+      if (reader.getVersion() > 8) {
+        lostHistory = LostHistory.readFrom(reader);
+        timeGaps = TimeGaps.readFrom(reader);
+      }
       return;
     }
     deadLetterRecordCount = getStream(DEAD_LETTERS).getEndOffset(0);
@@ -338,5 +367,6 @@ public final class ResultIndex {
     budget.writeTo(writer.writeList(streams.values(), ResultStream::writeTo));
     version3Retention.writeTo(writer);
     lostHistory.writeTo(writer.writeVarLong(deadLetterRecordCount));
+    timeGaps.writeTo(writer);
   }
 }

@@ -299,7 +299,8 @@ public final class SequencerState {
       results.expire(
           settings, getMembership(), isRetentionLowered ? timeMillis : expiryMillis, timeMillis);
     }
-    deduplication.expire(expiryMillis, id -> windows.findTable(id) != null, entryVersion);
+    deduplication.expire(
+        expiryMillis, results.getTimeGaps(), id -> windows.findTable(id) != null, entryVersion);
     Iterator<Slice> slices = windows.getSlices().iterator();
     long oldestInputMillis =
         slices.hasNext() ? slices.next().startMillis() - 1_000 : Long.MAX_VALUE;
@@ -409,13 +410,19 @@ public final class SequencerState {
   public boolean isChunkLost(long chunkId) {
     return entryVersion == 4
         ? chunks.mayBeLost(chunkId, getMembership())
-        : chunks.isLost(chunkId, getMembership(), timeMillis);
+        : chunks.isLost(
+            chunkId,
+            getMembership(),
+            sinceMillis -> results.getTimeGaps().computeAgeMillis(sinceMillis, timeMillis));
   }
 
   private void advanceTime(long entryMillis) {
     if (timeMillis != 0 && entryMillis - timeMillis > OUTAGE_MILLIS) {
       expiryResumeMillis = entryMillis + EXPIRY_DELAY_MILLIS;
       isRetentionLowered = false;
+      if (entryVersion > 8) {
+        results.addTimeGap(timeMillis, entryMillis);
+      }
     }
     timeMillis = Math.max(timeMillis, entryMillis);
     if (timeMillis >= expiryResumeMillis) {

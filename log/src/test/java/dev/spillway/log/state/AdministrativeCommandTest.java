@@ -3,6 +3,7 @@ package dev.spillway.log.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.engine.plan.Catalog;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,6 +33,7 @@ class AdministrativeCommandTest {
     sequencer.applyAsLeader(createRetentionChange(50_000));
     sequencer.advanceTo(sequencer.timeMillis + 100_000);
     sequencer.applyAsLeader(createRetentionChange(70_000));
+    sequencer.runFor(Duration.ofSeconds(80));
     assertThat(sequencer.getPublished(VIEW_ID)).contains(oldest);
 
     sequencer.applyAsLeader(createRetentionChange(10_000));

@@ -166,10 +166,7 @@ class DeduplicationTest {
   @Test
   void expiredProducerResumesAtItsOldestBatchButANewOneStartsAtZero() {
     sequencer.append(forKafka(5, 0, 0), 1, 10);
-    sequencer.advanceTo(sequencer.timeMillis + Duration.ofDays(8).toMillis());
-    for (int second = 0; second < 610; second += 5) {
-      sequencer.advanceTo(sequencer.timeMillis + 5_000);
-    }
+    sequencer.runFor(Duration.ofDays(7).plusSeconds(1));
     for (int sequence : List.of(3, 3, 2, 3, 3, 3, 2)) {
       assertThat(getStatus(forKafka(5, 0, sequence), 1)).isEqualTo(Status.SEQUENCE_GAP);
       assertThat(getStatus(forKafka(6, 0, 1), 1)).isEqualTo(Status.SEQUENCE_GAP);

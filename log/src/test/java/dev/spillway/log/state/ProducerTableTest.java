@@ -40,7 +40,7 @@ class ProducerTableTest {
     append(OTHER_TABLE, 100, 0);
     floodTable();
     nowMillis += MIN_AGE_MILLIS + 1;
-    producers.expire(nowMillis, _ -> true, 4);
+    producers.expire(nowMillis, TimeGaps.NONE, _ -> true, 4);
     assertThat(producers.getHistoryCount(FLOODED_TABLE)).isEqualTo(CAPACITY - 1);
     assertThat(append(OTHER_TABLE, 100, 0).status()).isEqualTo(Status.DUPLICATE);
   }
@@ -52,7 +52,7 @@ class ProducerTableTest {
       append(OTHER_TABLE, producerId, 0);
     }
     nowMillis += Duration.ofDays(6).toMillis();
-    producers.expire(nowMillis, _ -> true, SequencerEntry.VERSION);
+    producers.expire(nowMillis, TimeGaps.NONE, _ -> true, SequencerEntry.VERSION);
     assertThat(append(FLOODED_TABLE, 0, 0).status()).isEqualTo(Status.DUPLICATE);
     assertThat(append(OTHER_TABLE, 100, 0).status()).isEqualTo(Status.DUPLICATE);
   }
@@ -67,7 +67,7 @@ class ProducerTableTest {
     assertThat(append(FLOODED_TABLE, 0, 1).status()).isEqualTo(Status.COMMITTED);
     assertThat(append(OTHER_TABLE, 100, 0).status()).isEqualTo(Status.COMMITTED);
     nowMillis += Duration.ofDays(8).toMillis();
-    producers.expire(nowMillis, _ -> true, SequencerEntry.VERSION);
+    producers.expire(nowMillis, TimeGaps.NONE, _ -> true, SequencerEntry.VERSION);
     assertThat(append(FLOODED_TABLE, 200, 0).status()).isEqualTo(Status.COMMITTED);
   }
 
@@ -87,7 +87,8 @@ class ProducerTableTest {
   @Test
   void producerOfADroppedTableResumesInAnother() {
     append(FLOODED_TABLE, 5, 0);
-    producers.expire(nowMillis, tableId -> tableId == OTHER_TABLE, SequencerEntry.VERSION);
+    producers.expire(
+        nowMillis, TimeGaps.NONE, tableId -> tableId == OTHER_TABLE, SequencerEntry.VERSION);
     assertThat(producers.getHistoryCount(FLOODED_TABLE)).isZero();
     assertThat(IntStream.range(0, 3).mapToObj(_ -> append(OTHER_TABLE, 5, 1).status()))
         .containsExactly(Status.SEQUENCE_GAP, Status.SEQUENCE_GAP, Status.COMMITTED);
@@ -97,7 +98,7 @@ class ProducerTableTest {
   void version3SharesTheCapacityAndResumesNoProducer() {
     isVersion3 = true;
     floodTable();
-    producers.expire(nowMillis, _ -> false, 3);
+    producers.expire(nowMillis, TimeGaps.NONE, _ -> false, 3);
     assertThat(append(OTHER_TABLE, 100, 0).isAcknowledged()).isFalse();
     nowMillis += MIN_AGE_MILLIS + 1;
     assertThat(append(OTHER_TABLE, 100, 0).status()).isEqualTo(Status.COMMITTED);

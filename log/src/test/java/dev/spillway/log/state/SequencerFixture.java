@@ -9,6 +9,7 @@ import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.transport.Address;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -74,6 +75,14 @@ final class SequencerFixture {
   void advanceTo(long newTimeMillis) {
     timeMillis = newTimeMillis;
     apply(List.of());
+  }
+
+  /** Advances the time without a gap. */
+  void runFor(Duration duration) {
+    long endMillis = timeMillis + duration.toMillis();
+    while (timeMillis < endMillis) {
+      advanceTo(Math.min(endMillis, timeMillis + 10_000));
+    }
   }
 
   /** Registers another node, which proposes everything from now on. */

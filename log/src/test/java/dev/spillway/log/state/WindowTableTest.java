@@ -16,16 +16,23 @@ class WindowTableTest {
   private final SequencerFixture sequencer = new SequencerFixture(createView(VIEW_ID, 1_000));
 
   @Test
-  void publishesEmptyWindowsWithoutInputAlsoAfterLongOutage() {
+  void publishesEachEmptyWindowOfAnOutageAndOneForALongGap() {
     sequencer.advanceTo(START + 1_000);
+    sequencer.advanceTo(START + 3_600_000);
     sequencer.advanceTo(START + 86_400_000);
+    sequencer.advanceTo(START + 86_401_000);
 
     assertThat(sequencer.getPublished(ResultIndex.WINDOW_RECEIPTS))
         .extracting(
             PublishedWindows::startMillis,
+            PublishedWindows::windowMillis,
             PublishedWindows::windowCount,
             PublishedWindows::receiptOffset)
-        .containsExactly(tuple(START, 1L, 0L), tuple(START + 1_000, 86_399L, 1L));
+        .containsExactly(
+            tuple(START, 1_000L, 1L, 0L),
+            tuple(START + 1_000, 1_000L, 3_599L, 1L),
+            tuple(START + 3_600_000, 82_800_000L, 1L, 3_600L),
+            tuple(START + 86_400_000, 1_000L, 1L, 3_601L));
   }
 
   @Test

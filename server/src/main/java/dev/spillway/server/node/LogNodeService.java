@@ -8,8 +8,8 @@ import dev.spillway.log.UnavailableException;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.Command;
 import dev.spillway.log.state.InitRefusal;
-import dev.spillway.log.state.LostHistory;
 import dev.spillway.log.state.SequencerState;
+import dev.spillway.log.state.TimeGaps;
 import dev.spillway.server.api.BackupService;
 import dev.spillway.server.api.ClusterStatus;
 import dev.spillway.server.api.ClusterView;
@@ -55,7 +55,7 @@ final class LogNodeService implements NodeService, LogListener {
   private volatile boolean isStopping;
   private volatile long clusterTimeMillis;
   private volatile long expiryTimeMillis;
-  private volatile LostHistory lostHistory = LostHistory.NONE;
+  private volatile TimeGaps timeGaps = TimeGaps.NONE;
 
   LogNodeService(
       ReplicatedLog log,
@@ -230,7 +230,7 @@ final class LogNodeService implements NodeService, LogListener {
 
   @Override
   public long computeAgeMillis(long sinceMillis) {
-    return lostHistory.computeAgeMillis(sinceMillis, expiryTimeMillis);
+    return timeGaps.computeAgeMillis(sinceMillis, expiryTimeMillis);
   }
 
   @Override
@@ -256,7 +256,7 @@ final class LogNodeService implements NodeService, LogListener {
   /** Keeps an unchanged view, so that each request can compare it by identity. */
   private void refreshView() {
     clusterTimeMillis = log.getState().getTimeMillis();
-    lostHistory = log.getState().getResults().getLostHistory();
+    timeGaps = log.getState().getResults().getTimeGaps();
     expiryTimeMillis = log.getState().getExpiryMillis();
     ClusterView latest = createView();
     if (!latest.equals(view)) {

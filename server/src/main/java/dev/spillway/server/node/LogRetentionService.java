@@ -100,7 +100,7 @@ final class LogRetentionService implements RetentionService {
         long ageMillis =
             state
                 .getResults()
-                .getLostHistory()
+                .getTimeGaps()
                 .computeAgeMillis(publishedMillis.get(), state.getTimeMillis());
         double ageUse = (double) ageMillis / state.getSettings().retentionMillis();
         double sizeUse = unreadShare * (double) history.getByteCount() / Math.max(1, limitBytes);

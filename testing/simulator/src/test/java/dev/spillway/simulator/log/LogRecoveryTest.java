@@ -6,6 +6,7 @@ import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.state.Command;
 import dev.spillway.simulator.environment.SimulatedDisk;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -153,7 +154,7 @@ class LogRecoveryTest {
     LogCluster cluster = new LogCluster(3, 5);
     int leaderId = cluster.getAnyLog().getLeaderId();
     cluster.clocks.get(leaderId).setSkewMillis(3_600_000);
-    cluster.runForMillis(2_000);
+    cluster.runForMillis(ClusterTimeTest.CONFIRMATION_MILLIS + 2_000);
     long arrivalMillis = cluster.appendNext().arrivalMillis();
     long trueMillis = cluster.clocks.get((leaderId + 1) % 3).getWallMillis();
     assertThat(arrivalMillis).isBetween(trueMillis - 50, trueMillis);
@@ -161,10 +162,7 @@ class LogRecoveryTest {
 
   @Test
   void threeWrongClocksAmongEightDoNotMoveTimeAtALeaderChange() {
-    LogCluster cluster = new LogCluster(8, 5);
-    cluster.clocks.get(1).setSkewMillis(3_600_000);
-    cluster.clocks.get(3).setSkewMillis(45_000);
-    cluster.clocks.get(4).setSkewMillis(45_000);
+    LogCluster cluster = new LogCluster(8, 5, 0, Map.of(1, 3_600_000L, 3, 45_000L, 4, 45_000L));
     for (int round = 0; round < 20; round++) {
       cluster.runForMillis(1_000);
       int leaderId = cluster.getAnyLog().getLeaderId();
