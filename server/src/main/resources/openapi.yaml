@@ -45,7 +45,7 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Acknowledgement"}
         "409":
-          description: This attempt is not stored (content_mismatch, sequence_gap or sequence_too_old).
+          description: This attempt is not stored (content_mismatch, key_expired, sequence_gap or sequence_too_old).
           content: &errorContent
             application/json:
               schema: {$ref: "#/components/schemas/Error"}
@@ -558,6 +558,9 @@ components:
         message: {type: string}
         line: {type: integer, description: "With invalid_sql, from 1."}
         column: {type: integer, description: "With invalid_sql, from 1."}
+        retry_until:
+          $ref: "#/components/schemas/Time"
+          description: With unavailable, the time until which a retry of an Idempotency-Key is certainly recognized.
     Acknowledgement:
       type: object
       required: [event_count, arrival_time, base_offset, duplicate]
@@ -566,6 +569,9 @@ components:
         arrival_time: {$ref: "#/components/schemas/Time"}
         base_offset: {type: integer, format: int64, description: The first event's offset in partition 0.}
         duplicate: {type: boolean, description: Whether an earlier attempt had already committed.}
+        retry_until:
+          $ref: "#/components/schemas/Time"
+          description: With an Idempotency-Key, the time until which a retry is certainly recognized.
     Window:
       type: object
       required: [view, window_start, window_end, acknowledged_count, dead_letter_count, row_count, rows]

@@ -27,6 +27,8 @@ public record AppendResult(
     PAST_SEQUENCE,
     /** Perhaps stored: it equals a stored batch of another epoch, so it may be a retry of that. */
     RENUMBERED,
+    /** Perhaps stored: its idempotency key is unknown, and old enough to have been forgotten. */
+    EXPIRED_KEY,
     /** Some of its source offsets are stored, and others are not. */
     OVERLAP,
     /** Not stored, because capacity is exhausted. Retry later. */

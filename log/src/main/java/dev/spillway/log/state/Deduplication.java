@@ -10,7 +10,8 @@ import java.util.function.IntPredicate;
 
 /** Decides whether a batch is new, for every kind of producer. */
 public final class Deduplication {
-  private static final Duration MAX_AGE = Duration.ofDays(7);
+  /** A retry is always recognized for this long after the previous attempt. */
+  public static final Duration RETRY_PERIOD = Duration.ofMinutes(10);
 
   /**
    * What is remembered for one table.
@@ -26,13 +27,13 @@ public final class Deduplication {
 
   private final ProducerMemory memory = new ProducerMemory();
   private final ProducerTable kafka =
-      new ProducerTable(Kind.KAFKA, "Kafka producer states", 300_000, MAX_AGE, memory);
+      new ProducerTable(Kind.KAFKA, "Kafka producer states", 300_000, memory);
   private final ProducerTable sequenced =
-      new ProducerTable(Kind.SEQUENCED, "HTTP producer states", 50_000, MAX_AGE, memory);
+      new ProducerTable(Kind.SEQUENCED, "HTTP producer states", 50_000, memory);
   private final ProducerTable keyed =
-      new ProducerTable(Kind.KEYED, "idempotency keys", 300_000, ProducerTable.MIN_AGE, memory);
+      new ProducerTable(Kind.KEYED, "idempotency keys", 300_000, memory);
   private final ProducerTable sources =
-      new ProducerTable(Kind.SOURCE, "source partitions", 300_000, MAX_AGE, memory);
+      new ProducerTable(Kind.SOURCE, "source partitions", 300_000, memory);
   private final List<ProducerTable> tables = List.of(kafka, sequenced, keyed, sources);
 
   Deduplication() {}
@@ -71,6 +72,11 @@ public final class Deduplication {
     tables.forEach(table -> table.expire(nowMillis, gaps, isDefinedTable, entryVersion));
   }
 
+  /** Snapshots up to version 9 do not say which keys were forgotten by {@code nowMillis}. */
+  void resetKeyHorizons(long nowMillis) {
+    keyed.getHorizons().resetTo(nowMillis - RETRY_PERIOD.toMillis());
+  }
+
   void restore(WireReader reader) {
     List.of(kafka, sequenced, keyed).forEach(table -> table.restore(reader));
     if (reader.getVersion() > 6) {
@@ -79,10 +85,14 @@ public final class Deduplication {
     if (reader.getVersion() > 4) {
       memory.restore(reader);
     }
+    if (reader.getVersion() > 8) {
+      keyed.getHorizons().restore(reader);
+    }
   }
 
   void writeTo(WireWriter writer) {
     tables.forEach(table -> table.writeTo(writer));
     memory.writeTo(writer);
+    keyed.getHorizons().writeTo(writer);
   }
 }

@@ -10,7 +10,7 @@ import java.util.TreeMap;
 
 /**
  * Bounds the producer state of all tables by the smallest heap among the nodes. State is never
- * forgotten for lack of memory: new producers are refused instead.
+ * forgotten for lack of memory before its promised time: new producers are refused instead.
  */
 final class ProducerMemory {
   /** A voter holds the state three times, and encodes it for snapshots. */
@@ -52,7 +52,7 @@ final class ProducerMemory {
     if (heapBytesByNodeId.isEmpty()) {
       return Optional.empty();
     }
-    long limitBytes = Collections.min(heapBytesByNodeId.values()) / HEAP_DIVISOR;
+    long limitBytes = getLimitBytes();
     long guaranteedBytes = limitBytes / GUARANTEE_DIVISOR / Math.max(1, byteCountByAccount.size());
     if (byteCount < (isNewProducer ? limitBytes : limitBytes + limitBytes / 4)
         || byteCountByAccount.getOrDefault(new Account(kind, tableId), 0L) < guaranteedBytes) {
@@ -62,6 +62,14 @@ final class ProducerMemory {
         "the states of producers and idempotency keys fill their %d MiB, a tenth of the smallest heap; more need larger heaps"
             .formatted(limitBytes >> 20);
     return Optional.of(AppendResult.refuseFor(RETRY_AFTER_MILLIS, cause));
+  }
+
+  boolean isHalfFull() {
+    return !heapBytesByNodeId.isEmpty() && byteCount > getLimitBytes() / 2;
+  }
+
+  private long getLimitBytes() {
+    return Collections.min(heapBytesByNodeId.values()) / HEAP_DIVISOR;
   }
 
   void restore(WireReader reader) {

@@ -4,6 +4,7 @@ import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.log.state.AppendResult.Status;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -18,33 +19,28 @@ import java.util.function.IntPredicate;
  * oldest for a new producer, or refuses that producer if all are younger than {@link #MIN_AGE}.
  */
 final class ProducerTable {
-  static final Duration MIN_AGE = Duration.ofMinutes(10);
+  static final Duration MIN_AGE = Deduplication.RETRY_PERIOD;
+  private static final Duration MAX_PRODUCER_AGE = Duration.ofDays(7);
 
   private record Key(long producerId, int partition) {}
 
   private final ProducerKey.Kind kind;
   private final String description;
   private final int capacity;
-  private final long maxAgeMillis;
   private final ProducerMemory memory;
 
   /** The histories of a table are never empty, and the least recently used is first. */
   private final Map<Integer, SequencedMap<Key, ProducerHistory>> historiesByTable = new TreeMap<>();
 
+  private final KeyHorizons horizons = new KeyHorizons();
   private int historyCount;
   private long highestExpiredId = Long.MIN_VALUE;
 
-  ProducerTable(
-      ProducerKey.Kind kind,
-      String description,
-      int capacity,
-      Duration maxAge,
-      ProducerMemory memory) {
+  ProducerTable(ProducerKey.Kind kind, String description, int capacity, ProducerMemory memory) {
     this.memory = memory;
     this.kind = kind;
     this.description = description;
     this.capacity = capacity;
-    maxAgeMillis = maxAge.toMillis();
   }
 
   /**
@@ -63,7 +59,7 @@ final class ProducerTable {
       Optional<AppendResult> refusal =
           isVersion3
               ? reserveInVersion3(isPossiblyExpired && batch.key().sequence() != 0, nowMillis)
-              : reserve(batch.tableId(), nowMillis);
+              : findKeyExpiry(batch, nowMillis).or(() -> reserve(batch.tableId(), nowMillis));
       if (refusal.isPresent()) {
         return refusal.get();
       }
@@ -91,6 +87,26 @@ final class ProducerTable {
       removeHistory(batch.tableId(), key);
     }
     return result;
+  }
+
+  /** Returns the outcome of an unknown idempotency key, if the table may have forgotten it. */
+  private Optional<AppendResult> findKeyExpiry(BatchDescriptor batch, long nowMillis) {
+    long creationMillis = batch.key().creationMillis();
+    if (creationMillis == ProducerKey.UNKNOWN_TIME) {
+      return Optional.empty();
+    }
+    long horizonMillis = horizons.getHorizonMillis(batch.tableId(), nowMillis);
+    if (creationMillis > horizonMillis) {
+      return Optional.empty();
+    }
+    String cause =
+        "the key is from %s, and the table knows only keys after %s; an earlier attempt may be stored"
+            .formatted(Instant.ofEpochMilli(creationMillis), Instant.ofEpochMilli(horizonMillis));
+    return Optional.of(AppendResult.reject(Status.EXPIRED_KEY, cause));
+  }
+
+  KeyHorizons getHorizons() {
+    return horizons;
   }
 
   /** Returns the outcome of a batch that is not a retry. Its node adds the cause of a refusal. */
@@ -156,13 +172,22 @@ final class ProducerTable {
             entryVersion <= 4
                 && historyCount > capacity
                 && getHistoryCount(tableId) > capacity / tableCount;
-        long ageMillis = exceedsShare ? MIN_AGE.toMillis() : maxAgeMillis;
+        long ageMillis = exceedsShare ? MIN_AGE.toMillis() : getMaxAge(entryVersion).toMillis();
         isRemoved =
             removeOldest(
                 tableId,
                 isDropped ? Long.MAX_VALUE : gaps.computeCutoffMillis(ageMillis, nowMillis));
       }
     }
+    horizons.removeDroppedTables(isDefinedTable);
+  }
+
+  /** Keys stay past their promised time only in memory that no new producer or key needs. */
+  private Duration getMaxAge(int entryVersion) {
+    if (kind != ProducerKey.Kind.KEYED) {
+      return MAX_PRODUCER_AGE;
+    }
+    return entryVersion <= 8 || memory.isHalfFull() ? MIN_AGE : KeyHorizons.MAX_KEY_AGE;
   }
 
   private long getOldestUseMillis(int tableId) {
@@ -175,6 +200,9 @@ final class ProducerTable {
   private boolean removeOldest(int tableId, long usedBeforeMillis) {
     if (getOldestUseMillis(tableId) >= usedBeforeMillis) {
       return false;
+    }
+    if (kind == ProducerKey.Kind.KEYED) {
+      horizons.recordForgottenKey(tableId, getOldestUseMillis(tableId));
     }
     Key key = getOrCreateHistories(tableId).firstEntry().getKey();
     highestExpiredId = Math.max(highestExpiredId, key.producerId());

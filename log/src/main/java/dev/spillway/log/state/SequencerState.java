@@ -253,6 +253,9 @@ public final class SequencerState {
       isImportingDeadLetters = windows.reopenDeadLetters();
     }
     boolean isUpgrade = entryVersion <= 5 && entry.version() > 5;
+    if (entryVersion <= 8 && entry.version() > 8) {
+      deduplication.resetKeyHorizons(timeMillis);
+    }
     entryVersion = entry.version();
     advanceTime(entry.timeMillis());
     if (isUpgrade) {

@@ -15,7 +15,7 @@ class ProducerTableTest {
 
   private final ProducerMemory memory = new ProducerMemory();
   private final ProducerTable producers =
-      new ProducerTable(ProducerKey.Kind.KAFKA, "states", CAPACITY, Duration.ofDays(7), memory);
+      new ProducerTable(ProducerKey.Kind.KAFKA, "states", CAPACITY, memory);
   private long nowMillis = 1_000;
   private boolean isVersion3;
 

@@ -176,7 +176,8 @@ class ClusterApiTest extends EndpointFixture {
             "Window", getJson("/v1/views/sales/windows/latest"),
             "WindowPage", getJson("/v1/views/sales/windows"),
             "Rows", getJson("/v1/receipts"),
-            "Acknowledgement", parseSuccess(sendPost("/v1/tables/logs/events", "{}")),
+            "Acknowledgement",
+                parseSuccess(sendPost("/v1/tables/logs/events", "{}", "Idempotency-Key", "k")),
             "SqlResult", parseSuccess(sendPost("/v1/sql", "DROP TABLE logs")));
     JsonNode schemas = loadOpenApi().at("/components/schemas");
     responses.forEach(

@@ -266,7 +266,7 @@ final class FakeNode implements NodeService {
 
   @Override
   public long getClusterTimeMillis() {
-    throw new UnsupportedOperationException();
+    return 1_893_456_000_000L;
   }
 
   @Override

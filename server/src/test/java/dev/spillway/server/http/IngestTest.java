@@ -40,7 +40,7 @@ class IngestTest extends EndpointFixture {
   void acknowledgesWithCountAndArrivalTime() throws Exception {
     assertThat(sendEvents(LINES).body())
         .isEqualTo(
-            "{\"event_count\":2,\"arrival_time\":\"2030-01-01T00:00:00.250Z\",\"base_offset\":5,\"duplicate\":false}\n");
+            "{\"event_count\":2,\"arrival_time\":\"2030-01-01T00:00:00.250Z\",\"base_offset\":5,\"duplicate\":false,\"retry_until\":\"2030-01-01T00:10:00.250Z\"}\n");
     assertThat(decodeBatch(node.appended.getFirst()))
         .containsExactly("{\"product\":1}", "{\"product\":2}");
     assertThat(node.appended.getFirst().key()).isEqualTo(ProducerKey.forIdempotencyKey("k"));
@@ -136,6 +136,7 @@ class IngestTest extends EndpointFixture {
     "CONFLICT, 409, content_mismatch, false",
     "SEQUENCE_GAP, 409, sequence_gap, false",
     "PAST_SEQUENCE, 409, sequence_too_old, false",
+    "EXPIRED_KEY, 409, key_expired, false",
     "UNKNOWN_TABLE, 404, unknown_table, false"
   })
   void outcomeSelectsTheStatus(
@@ -144,6 +145,13 @@ class IngestTest extends EndpointFixture {
     HttpResponse<String> response = sendEvents(LINES);
     assertError(response, status, code, "the cause");
     assertThat(response.headers().firstValue("Retry-After").isPresent()).isEqualTo(isRetriable);
+  }
+
+  @Test
+  void unknownOutcomeStatesHowLongARetryIsRecognized() throws Exception {
+    node.outcome =
+        CompletableFuture.completedFuture(AppendResult.reject(AppendResult.Status.UNAVAILABLE, ""));
+    assertThat(sendEvents(LINES).body()).contains("\"retry_until\":\"2030-01-01T00:10:00Z\"");
   }
 
   @Test

@@ -1,8 +1,10 @@
 package dev.spillway.server.http.ingest;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.state.AppendResult;
+import dev.spillway.log.state.Deduplication;
 import dev.spillway.log.state.ProducerKey;
 import dev.spillway.server.api.NodeService;
 import dev.spillway.server.api.StallDetector;
@@ -66,9 +68,11 @@ public final class IngestApi {
     int eventCount = events.eventCount();
     ProducerBatch batch =
         new ProducerBatch(table.id(), PARTITION, key, eventCount, events.digest(), events.batch());
+    long startMillis = node.getClusterTimeMillis();
     // The outcome arrives on the main loop, which must not spend time on JSON.
     return node.append(batch)
-        .thenApplyAsync(result -> createResponse(result, eventCount), request.getEventLoop());
+        .thenApplyAsync(
+            result -> createResponse(result, eventCount, key, startMillis), request.getEventLoop());
   }
 
   private static EventBatch encodeEvents(Request request, ContentEncoding encoding) {
@@ -132,17 +136,28 @@ public final class IngestApi {
     return value;
   }
 
-  private static Response createResponse(AppendResult result, int eventCount) {
+  /** Adds the time until which a retry is recognized, if the request commits at {@code millis}. */
+  private static ObjectNode addRetryTime(ObjectNode body, ProducerKey key, long millis) {
+    return key.kind() == ProducerKey.Kind.KEYED
+        ? body.put("retry_until", Json.formatTime(millis + Deduplication.RETRY_PERIOD.toMillis()))
+        : body;
+  }
+
+  private static Response createResponse(
+      AppendResult result, int eventCount, ProducerKey key, long startMillis) {
     String message = result.message();
     return switch (result.status()) {
       case COMMITTED, DUPLICATE ->
           Response.ofJson(
               200,
-              Json.createObject()
-                  .put("event_count", eventCount)
-                  .put("arrival_time", Json.formatTime(result.arrivalMillis()))
-                  .put("base_offset", result.baseOffset())
-                  .put("duplicate", result.status() == AppendResult.Status.DUPLICATE));
+              addRetryTime(
+                  Json.createObject()
+                      .put("event_count", eventCount)
+                      .put("arrival_time", Json.formatTime(result.arrivalMillis()))
+                      .put("base_offset", result.baseOffset())
+                      .put("duplicate", result.status() == AppendResult.Status.DUPLICATE),
+                  key,
+                  result.arrivalMillis()));
       case REFUSED ->
           ApiException.forOverload(message)
               .toResponse()
@@ -150,7 +165,12 @@ public final class IngestApi {
                   HttpHeaderNames.RETRY_AFTER,
                   Long.toString(Math.max(1, Math.ceilDiv(result.retryAfterMillis(), 1000))));
       case TOO_LARGE -> ApiException.forOversizedRequest(message).toResponse();
-      case UNAVAILABLE -> ApiException.forUnavailableNode(message).toResponse();
+      case UNAVAILABLE -> {
+        ApiException error = ApiException.forUnavailableNode(message);
+        addRetryTime(error.getBody(), key, startMillis);
+        yield error.toResponse();
+      }
+      case EXPIRED_KEY -> new ApiException(409, "key_expired", message).toResponse();
       case UNKNOWN_TABLE -> throw new ApiException(404, "unknown_table", message);
       case CONFLICT -> new ApiException(409, "content_mismatch", message).toResponse();
       case SEQUENCE_GAP, OUT_OF_ORDER ->

@@ -141,7 +141,7 @@ final class ProduceOperation {
   private static Errors toError(AppendResult.Status status) {
     return switch (status) {
       case COMMITTED, DUPLICATE -> Errors.NONE;
-      case RENUMBERED -> PERHAPS_STORED;
+      case RENUMBERED, EXPIRED_KEY -> PERHAPS_STORED;
       case REFUSED, SEQUENCE_GAP -> Errors.NOT_ENOUGH_REPLICAS;
       case TOO_LARGE -> Errors.MESSAGE_TOO_LARGE;
       case OUT_OF_ORDER, PAST_SEQUENCE, OVERLAP, CONFLICT -> Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
