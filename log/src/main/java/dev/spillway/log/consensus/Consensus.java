@@ -8,6 +8,9 @@ import dev.spillway.log.consensus.ConsensusMessage.Invitation;
 import dev.spillway.log.consensus.ConsensusMessage.LogQuery;
 import dev.spillway.log.consensus.ConsensusMessage.LogReply;
 import dev.spillway.log.consensus.ConsensusMessage.StepDown;
+import dev.spillway.log.consensus.ReplicaState.Running;
+import dev.spillway.log.consensus.ReplicaState.Stopped;
+import dev.spillway.log.consensus.ReplicaState.Unreadable;
 import dev.spillway.log.state.InitRefusal;
 import dev.spillway.log.state.Membership;
 import dev.spillway.transport.Disk;
@@ -22,13 +25,12 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's part in the Raft group: none, a stored id that must not vote yet, a running replica, or
- * the leader. It runs on the consensus loop, except where a method says otherwise.
+ * Moves a node between the {@link ReplicaState}s, and routes the consensus messages to its replica
+ * and leader. It runs on the consensus loop, except where a method says otherwise.
  */
 public final class Consensus implements PeerListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(Consensus.class);
@@ -46,14 +48,14 @@ public final class Consensus implements PeerListener {
   private final ClusterFile clusterFile;
   private final EarlyHeartbeats earlyHeartbeats;
   private final Map<Integer, Integer> exitedIncarnationByNodeId = new HashMap<>();
-  private Optional<RaftImage> image = Optional.empty();
-  private @Nullable RaftReplica replica;
-  private @Nullable SequencerLeader leader;
+  private ReplicaState state = new Stopped(Optional.empty());
   private ClusterIdentity comparedIdentity = ClusterIdentity.NONE;
-  private boolean isImageIdentified;
-  private boolean isImageUnreadable;
+
+  /** False while the stored log ends before its cluster was created, and could be any cluster's. */
+  private boolean isLogIdentified;
+
+  /** Whether the disk had Raft files at the start, but neither a readable log nor a cluster id. */
   private boolean isDiskDamaged;
-  private long resumedMillis;
 
   private volatile VoterStatus status;
   private volatile long lastTickMillis;
@@ -72,7 +74,7 @@ public final class Consensus implements PeerListener {
     random = new SplittableRandom(environment.random().nextLong());
     clusterFile = new ClusterFile(environment.consensusDisk(), config.seeds());
     identities =
-        new IdentityManager(config, environment, random, network, clusterFile, this::reloadImage);
+        new IdentityManager(config, environment, random, network, clusterFile, this::reloadLog);
     comparison = new LogComparison(config, random, identities::isWholeCluster);
   }
 
@@ -87,8 +89,8 @@ public final class Consensus implements PeerListener {
             && !RaftFileStore.listFiles(disk).isEmpty();
     identities.start(stored);
     comparedIdentity = network.getIdentity();
-    isImageIdentified = !network.getIdentity().isNone();
-    setStored(stored);
+    isLogIdentified = !network.getIdentity().isNone();
+    setStoredLog(stored);
     lastTickMillis = environment.clock().getMonotonicMillis();
     environment.network().listen(PeerChannel.CONSENSUS, environment.consensusLoop(), this);
     environment.consensusLoop().repeat(TICK_MILLIS, this::tick);
@@ -134,8 +136,12 @@ public final class Consensus implements PeerListener {
         .consensusLoop()
         .execute(
             () -> {
-              if (replica != null && replica.getState().getEntryCount() >= minEntryCount) {
-                replica.getStateMachine().encodeState(encoded -> callback.accept(encoded.bytes()));
+              if (state instanceof Running running
+                  && running.replica().getState().getEntryCount() >= minEntryCount) {
+                running
+                    .replica()
+                    .getStateMachine()
+                    .encodeState(encoded -> callback.accept(encoded.bytes()));
               }
             });
   }
@@ -167,8 +173,7 @@ public final class Consensus implements PeerListener {
             () -> {
               try {
                 identities.recordMembership(
-                    membership,
-                    replica != null && image.filter(RaftImage::isSoleVoter).isPresent());
+                    membership, state instanceof Running running && running.log().isSoleVoter());
               } catch (IOException e) {
                 LOGGER.warn("cannot write the cluster file: {}", e.toString());
               }
@@ -177,90 +182,94 @@ public final class Consensus implements PeerListener {
 
   @Override
   public void onMessage(int senderId, ByteBuffer bytes) {
-    switch (ConsensusMessage.decode(bytes)) {
-      case ConsensusMessage.Raft raft -> {
-        if (replica != null && status.isRunningAs(raft.target())) {
+    ConsensusMessage message = ConsensusMessage.decode(bytes);
+    switch (message) {
+      case Invitation invitation -> acceptInvitation(invitation);
+      case Dismissal(VoterId id) -> removeVoter(id);
+      case LogQuery query -> answerQuery(senderId, query);
+      case LogReply reply -> compareLog(senderId, reply);
+      case ConsensusMessage.Raft _,
+          Heartbeat _,
+          StepDown _,
+          ConsensusMessage.Probe _,
+          ConsensusMessage.ProbeReply _ -> {
+        if (state instanceof Running running) {
+          deliverMessage(running, senderId, message);
+        }
+      }
+    }
+  }
+
+  private void deliverMessage(Running running, int senderId, ConsensusMessage message) {
+    RaftReplica replica = running.replica();
+    switch (message) {
+      case ConsensusMessage.Raft raft when status.isRunningAs(raft.target()) ->
           replica.receive(raft.message());
-        }
-      }
       case Heartbeat heartbeat -> {
-        if (replica != null) {
-          earlyHeartbeats.addHeartbeat(replica, senderId, heartbeat);
-        }
-        if (leader != null) {
-          leader.onHeartbeat(senderId, heartbeat);
-        }
+        earlyHeartbeats.addHeartbeat(replica, senderId, heartbeat);
+        running.leader().ifPresent(leader -> leader.onHeartbeat(senderId, heartbeat));
       }
-      case Invitation(VoterId id, long startNanos) -> {
-        // An earlier run may have voted as this id, and the disk may have lost that.
-        if (startNanos == status.startNanos()
-            && id.generation() > getRetiredGeneration()
-            && !status.id().equals(Optional.of(id))) {
-          run(new RaftImage(id), LogPosition.EMPTY);
-        }
-      }
-      case StepDown stepDown -> {
-        if (replica != null && replica.getTerm() == stepDown.term()) {
+      case StepDown(int term) when term == replica.getTerm() ->
           replica.getElections().suspect(senderId, "hears too few voters");
-        }
+      case ConsensusMessage.Probe probe ->
+          sendMessage(senderId, replica.getProbes().createReply(probe));
+      case ConsensusMessage.ProbeReply reply -> replica.getProbes().record(senderId, reply);
+      default -> {
+        // The message is for an earlier id or term of this node.
       }
-      case ConsensusMessage.Probe probe -> {
-        if (replica != null) {
-          environment
-              .network()
-              .send(
-                  senderId, PeerChannel.CONSENSUS, replica.getProbes().createReply(probe).encode());
-        }
-      }
-      case ConsensusMessage.ProbeReply reply -> {
-        if (replica != null) {
-          replica.getProbes().record(senderId, reply);
-        }
-      }
-      case Dismissal(VoterId id) -> dismiss(id);
-      case LogQuery query -> answer(senderId, query);
-      case LogReply reply -> compare(senderId, reply);
+    }
+  }
+
+  private void acceptInvitation(Invitation invitation) {
+    VoterId id = invitation.id();
+    // An earlier run may have voted as this id, and the disk may have lost that.
+    if (invitation.startNanos() == status.startNanos()
+        && id.generation() > getRetiredGeneration()
+        && !status.id().equals(Optional.of(id))) {
+      startReplica(new RaftImage(id), LogPosition.EMPTY);
     }
   }
 
   @Override
   public void onDisconnect(int nodeId) {
-    if (replica != null) {
-      replica.getElections().suspect(nodeId, "has closed its connection");
+    if (state instanceof Running running) {
+      running.replica().getElections().suspect(nodeId, "has closed its connection");
     }
   }
 
   /** The evidence is kept, because this node may become the leader that fences {@code nodeId}. */
   @Override
   public void onExit(int nodeId) {
-    if (replica != null) {
-      replica
+    if (state instanceof Running running) {
+      running
+          .replica()
           .getState()
           .getMembership()
           .findByNodeId(nodeId)
           .ifPresent(member -> exitedIncarnationByNodeId.put(nodeId, member.incarnation()));
-    }
-    if (leader != null) {
-      leader.onExit();
+      running.leader().ifPresent(SequencerLeader::onExit);
     }
   }
 
   private void tick() {
     lastTickMillis = environment.clock().getMonotonicMillis();
-    if (replica != null && (replica.isTerminated() || isWaitingForLostLog(replica))) {
+    if (state instanceof Running running
+        && (running.replica().isTerminated() || isWaitingForLostLog(running))) {
       stopReplica();
-      reloadImage();
-    } else if (isImageUnreadable) {
-      reloadImage();
+      reloadLog();
+    } else if (state instanceof Unreadable) {
+      reloadLog();
     }
-    hasVote = replica != null && replica.listVoters().contains(replica.getId());
+    hasVote =
+        state instanceof Running running
+            && running.replica().listVoters().contains(running.replica().getId());
     if (!status.isDiskWritable()) {
       probeDisk();
     }
     identities.tick(TICK_MILLIS);
     identities.startRecoveryIfDue().ifPresent(this::forceRecovery);
     boolean isReceivingFeed = peers.hasLeader();
-    if (replica != null || isReceivingFeed) {
+    if (state instanceof Running || isReceivingFeed) {
       comparison.reset();
     }
     if (!isReceivingFeed) {
@@ -270,52 +279,57 @@ public final class Consensus implements PeerListener {
     }
   }
 
-  private void forceRecovery(RaftImage forced) {
-    run(forced, LogPosition.EMPTY);
-    if (replica == null) {
+  private void forceRecovery(RaftImage firstLog) {
+    startReplica(firstLog, LogPosition.EMPTY);
+    if (!(state instanceof Running)) {
       throw new IllegalStateException("cannot force recovery: the Raft log cannot be written");
     }
   }
 
   /** The best log of the comparison may have been lost since. Then only a new one can end. */
-  private boolean isWaitingForLostLog(RaftReplica running) {
-    return running.isBelowFloor()
-        && !running.hasLeader()
-        && environment.clock().getMonotonicMillis() - resumedMillis > FLOOR_TIMEOUT_MILLIS;
+  private boolean isWaitingForLostLog(Running running) {
+    return running.replica().isBelowFloor()
+        && !running.replica().hasLeader()
+        && environment.clock().getMonotonicMillis() - running.startMillis() > FLOOR_TIMEOUT_MILLIS;
   }
 
-  private void answer(int senderId, LogQuery query) {
-    if (replica != null && !replica.hasLeader()) {
-      replica.raiseTerm(query.minTerm());
+  private void answerQuery(int senderId, LogQuery query) {
+    if (state instanceof Running running && !running.replica().hasLeader()) {
+      running.replica().raiseTerm(query.minTerm());
     }
-    // Queued behind the change of term.
+    // The reply is queued behind the change of term.
     environment
         .consensusLoop()
         .execute(
             () -> {
-              if (isImageUnreadable) {
-                // A reply without a log would count as that of a lost disk.
-                return;
+              if (!(state instanceof Unreadable)) {
+                sendMessage(senderId, createReply(query));
               }
-              LogReply reply =
-                  new LogReply(
-                      query.nonce(),
-                      replica != null && !replica.isTerminated() && replica.hasLeader(),
-                      clusterFile.hasJoined() || isDiskDamaged,
-                      replica != null,
-                      image.map(LogSummary::of),
-                      image
-                          .filter(_ -> query.copySourceId() == config.nodeId())
-                          .map(RaftImage::encode),
-                      getRetiredGeneration(),
-                      clusterFile.getMemberAddresses(),
-                      peers.getAddresses(),
-                      peers.getRecentSenders());
-              environment.network().send(senderId, PeerChannel.CONSENSUS, reply.encode());
             });
   }
 
-  private void compare(int senderId, LogReply reply) {
+  private LogReply createReply(LogQuery query) {
+    Optional<RaftImage> log = state.findLog();
+    return new LogReply(
+        query.nonce(),
+        state instanceof Running running
+            && !running.replica().isTerminated()
+            && running.replica().hasLeader(),
+        clusterFile.hasJoined() || isDiskDamaged,
+        state instanceof Running,
+        log.map(LogSummary::of),
+        log.filter(_ -> query.copySourceId() == config.nodeId()).map(RaftImage::encode),
+        getRetiredGeneration(),
+        clusterFile.getMemberAddresses(),
+        peers.getAddresses(),
+        peers.getRecentSenders());
+  }
+
+  private void sendMessage(int nodeId, ConsensusMessage message) {
+    environment.network().send(nodeId, PeerChannel.CONSENSUS, message.encode());
+  }
+
+  private void compareLog(int senderId, LogReply reply) {
     reply.peers().forEach(peers::putIfAbsent);
     reply.recentSenders().forEach(peers::putUnlessInContact);
     if (!comparedIdentity.equals(network.getIdentity())) {
@@ -323,14 +337,14 @@ public final class Consensus implements PeerListener {
       comparedIdentity = network.getIdentity();
       comparison.reset();
     }
-    if (replica != null && reply.log().filter(this::hasLaterOwnId).isPresent()) {
+    if (state instanceof Running && reply.log().filter(this::hasLaterOwnId).isPresent()) {
       // An old disk has followed an outdated invitation, and the group may need the later id's
       // vote.
       stopReplica();
-      reloadImage();
+      reloadLog();
     }
-    if (replica == null && identities.mayResume()) {
-      comparison.accept(senderId, reply).ifPresent(this::leaveRecovery);
+    if (!(state instanceof Running) && identities.mayResume()) {
+      comparison.accept(senderId, reply).ifPresent(this::applyOutcome);
     }
   }
 
@@ -340,14 +354,14 @@ public final class Consensus implements PeerListener {
         .anyMatch(id -> id.nodeId() == own.nodeId() && id.generation() > own.generation());
   }
 
-  private void leaveRecovery(LogComparison.Outcome outcome) {
+  private void applyOutcome(LogComparison.Outcome outcome) {
     switch (outcome) {
       case LogComparison.Create() -> {
         LOGGER.info("node {} creates the cluster", config.nodeId());
         identities.createIdentity();
         RaftImage founder = new RaftImage(VoterId.create(config.nodeId(), 0, 0));
         founder.makeSoleVoter(1);
-        run(founder, LogPosition.EMPTY);
+        startReplica(founder, LogPosition.EMPTY);
       }
       case LogComparison.Resume(
               VoterId id,
@@ -355,34 +369,33 @@ public final class Consensus implements PeerListener {
               LogPosition floor,
               Optional<RaftImage> copy) -> {
         LOGGER.info("{} resumes in term {}; the best log ends at {}", id.getId(), term, floor);
-        RaftImage resumed = copy.or(() -> image).orElseThrow();
+        RaftImage resumed = copy.or(state::findLog).orElseThrow();
         resumed.setTerm(term, Optional.of(id));
-        run(resumed, floor);
+        startReplica(resumed, floor);
       }
     }
   }
 
-  private void run(RaftImage newImage, LogPosition floor) {
+  private void startReplica(RaftImage log, LogPosition floor) {
     stopReplica();
     comparison.reset();
     try {
       identities.storeIdentity();
-      replica = new RaftReplica(config, environment, random, newImage, floor, this::lead);
+      RaftReplica replica =
+          new RaftReplica(config, environment, random, log, floor, this::startLeader);
       replica.setOnHandover(earlyHeartbeats::requestHeartbeats);
-      resumedMillis = environment.clock().getMonotonicMillis();
-      image = Optional.of(newImage);
-      isImageIdentified = true;
-      isImageUnreadable = false;
-      status = new VoterStatus(Optional.of(newImage.getId()), true, status.startNanos());
+      state = new Running(replica, log, environment.clock().getMonotonicMillis(), Optional.empty());
+      isLogIdentified = true;
+      status = new VoterStatus(Optional.of(log.getId()), true, status.startNanos());
     } catch (IOException e) {
       LOGGER.warn("cannot start Raft: {}", e.toString());
-      reloadImage();
+      reloadLog();
     }
   }
 
-  private void lead(RaftReplica elected) {
-    if (elected.equals(replica)) {
-      leader =
+  private void startLeader(RaftReplica elected) {
+    if (state instanceof Running running && elected.equals(running.replica())) {
+      SequencerLeader leader =
           new SequencerLeader(
               config,
               environment,
@@ -390,11 +403,12 @@ public final class Consensus implements PeerListener {
               peers,
               elected,
               exitedIncarnationByNodeId::containsValue);
+      state = running.withLeader(leader);
       leader.start(earlyHeartbeats.takeHeartbeats(elected.getTerm()));
     }
   }
 
-  private void dismiss(VoterId id) {
+  private void removeVoter(VoterId id) {
     // A drained node keeps its log, because the disk may be a backup.
     if (hasRegistered && status.id().equals(Optional.of(id))) {
       stopReplica();
@@ -405,7 +419,7 @@ public final class Consensus implements PeerListener {
       } catch (IOException e) {
         LOGGER.warn("cannot delete the Raft log of {}: {}", id.getId(), e.toString());
       }
-      reloadImage();
+      reloadLog();
     }
   }
 
@@ -416,39 +430,41 @@ public final class Consensus implements PeerListener {
     return Math.max(replacedGeneration, clusterFile.getDismissedGeneration());
   }
 
+  /** The caller must then start a replica or reload the log. */
   private void stopReplica() {
-    try {
-      if (replica != null) {
-        replica.stop();
+    if (state instanceof Running running) {
+      try {
+        running.replica().stop();
+      } catch (IOException e) {
+        LOGGER.warn("cannot close the Raft log: {}", e.toString());
       }
-    } catch (IOException e) {
-      LOGGER.warn("cannot close the Raft log: {}", e.toString());
+      state = new Stopped(running.findLog());
     }
-    replica = null;
     hasVote = false;
-    leader = null;
   }
 
-  /** After a failed write the image in memory is ahead of the disk. */
-  private void reloadImage() {
+  /** After a failed write, the log in memory is ahead of the disk. */
+  private void reloadLog() {
     try {
-      setStored(RaftFileStore.load(environment.consensusDisk()));
-      isImageUnreadable = false;
+      setStoredLog(RaftFileStore.load(environment.consensusDisk()));
     } catch (IOException e) {
-      if (!isImageUnreadable) {
+      if (!(state instanceof Unreadable)) {
         LOGGER.warn("cannot read the Raft log, and will retry: {}", e.toString());
       }
-      isImageUnreadable = true;
-      setStored(Optional.empty());
+      enterState(new Unreadable());
     }
   }
 
-  private void setStored(Optional<RaftImage> stored) {
-    // Without an identity, the log ends before the cluster was created, and could be any cluster's.
-    image = stored.filter(_ -> isImageIdentified);
-    // This node's own reply in the current round describes the previous image.
+  private void setStoredLog(Optional<RaftImage> stored) {
+    enterState(new Stopped(stored.filter(_ -> isLogIdentified)));
+  }
+
+  /** Enters a state without a replica. */
+  private void enterState(ReplicaState next) {
+    state = next;
+    // This node's own reply in the current round describes the previous log.
     comparison.reset();
-    status = new VoterStatus(image.map(RaftImage::getId), false, status.startNanos());
+    status = new VoterStatus(next.findLog().map(RaftImage::getId), false, status.startNanos());
     probeDisk();
   }
 
