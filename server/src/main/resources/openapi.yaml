@@ -326,6 +326,32 @@ paths:
             application/json:
               schema: {type: object, properties: {state: {const: creating}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/views/{name}/skip-record:
+    post:
+      operationId: skipRecord
+      summary: Make the record that a view waits for a dead letter
+      description: The record must be listed in waiting_views of /v1/status. Any other gets status 409.
+      x-right: admin
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/ifMatch"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [partition, offset]
+              properties: {partition: {type: integer}, offset: {type: integer, format: int64}}
+      responses:
+        "200":
+          description: The record will appear in dead_letters.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties: {view: {type: string}, partition: {type: integer}, offset: {type: integer, format: int64}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/nodes/{id}/drain:
     post:
       operationId: drainNode
@@ -689,6 +715,18 @@ components:
               refusal_cause: {enum: [delay, backlog, memory, keys, disk, replication, producers, null]}
               refusal_reason: {type: [string, "null"], description: "Of any node, now or in the last 2 s."}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        waiting_views:
+          type: array
+          description: The views whose executors fail, once for each node that reports it.
+          items:
+            type: object
+            required: [view, node, partition, offset, message]
+            properties:
+              view: {type: string}
+              node: {type: integer}
+              partition: {type: [integer, "null"], description: "Of the record at which they fail, once it is known."}
+              offset: {type: [integer, "null"], format: int64}
+              message: {type: string, description: The cause and the remedies.}
         unavailable_data:
           type: [object, "null"]
           description: The stored chunks without a copy on a live node.

@@ -7,6 +7,7 @@ import dev.spillway.cli.client.ExplainCommand;
 import dev.spillway.cli.client.HttpLoadCommand;
 import dev.spillway.cli.client.InitCommand;
 import dev.spillway.cli.client.ProduceCommand;
+import dev.spillway.cli.client.SkipCommand;
 import dev.spillway.cli.client.SqlCommand;
 import dev.spillway.cli.client.StatusCommand;
 import dev.spillway.cli.client.TailCommand;
@@ -51,6 +52,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       SqlCommand.class,
       ExplainCommand.class,
       StatusCommand.class,
+      SkipCommand.class,
       ProduceCommand.class,
       TailCommand.class,
       HttpLoadCommand.class,

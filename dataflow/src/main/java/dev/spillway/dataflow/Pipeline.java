@@ -82,7 +82,7 @@ final class Pipeline implements Exchange.Receiver {
     int epoch = context.getMembership().getEpoch();
     boolean isNewMembership = epoch != appliedEpoch;
     appliedEpoch = epoch;
-    combineStage.closeCompleteJobs();
+    combineStage.applyState();
     mergeStage.applyState(isNewMembership);
     if (mergeStage.isOverMemoryLimit()) {
       // A commit frees memory, and the next merge must not wait for the maintenance.

@@ -58,6 +58,9 @@ public final class StatusCommand extends ClientCommand {
         List.of("VIEW", "TABLE", "WINDOW_MS"),
         catalog.path("views"),
         selectFields("name", "table", "window_ms"));
+    for (JsonNode view : status.path("waiting_views")) {
+      getOutput().printf("on node %s: %s%n", view.path("node"), view.path("message").asText());
+    }
     printTable(
         List.of("FUNCTION", "METHOD"), catalog.path("functions"), selectFields("name", "method"));
   }

@@ -17,6 +17,7 @@ import dev.spillway.log.state.PendingInterval;
 import dev.spillway.log.state.Refusal;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.Slice;
+import dev.spillway.log.state.WaitingViews;
 import dev.spillway.transport.Clock;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.ArrayList;
@@ -42,6 +43,7 @@ public final class AdmissionController implements Admission {
   private final AdmissionMetrics metrics;
   private final BatchSizer sizer;
   private final WindowDelays delays;
+  private final WaitingInput waitingInput = new WaitingInput(Runtime.getRuntime().maxMemory());
   private final BacklogEstimate backlog = new BacklogEstimate();
   private final Reservations reservations = new Reservations();
 
@@ -101,9 +103,11 @@ public final class AdmissionController implements Admission {
         oldestEnds, sumLaterInputMillis(oldestEnds), state.getTimeMillis(), log.isServing());
     log.reserveResultBytes(usage.getTotal().getDiskBytes());
     diskQuotaBytes = log.computeDiskQuotaBytes();
+    waitingInput.update(state);
     List<Refusal> refusals = sampleRefusals();
     report =
-        new NodeReport(router.workerCount(), router.isReshaped(), router.backlogMillis(), refusals);
+        new NodeReport(router.workerCount(), router.isReshaped(), router.backlogMillis(), refusals)
+            .withStalls(router.stalls());
     metrics.memoryBytes.set((double) usage.getTotal().memoryBytes());
     metrics.windowDelaySeconds.set(getOldestWindowDelayMillis() / 1e3);
     metrics.refusing.set(refusals.isEmpty() ? 0 : 1);
@@ -127,7 +131,8 @@ public final class AdmissionController implements Admission {
       Optional<Refusal> sampled =
           limits
               .findOverload(load, diskQuotaBytes)
-              .or(() -> limits.findDelayRefusal(load, delays.computeDelayMillis(table.id())));
+              .or(() -> limits.findDelayRefusal(load, delays.computeDelayMillis(table.id())))
+              .or(() -> waitingInput.findRefusal(table, diskQuotaBytes));
       sampled.ifPresent(refusal -> sampledRefusals.put(table.id(), refusal));
       sampled
           .or(() -> findQueueRefusal(load))
@@ -154,11 +159,17 @@ public final class AdmissionController implements Admission {
         .or(() -> limits.findReservationRefusal(load));
   }
 
-  /** Returns, by table id, the end of the oldest window or pane without a result. */
+  /**
+   * Returns, by table id, the end of the oldest window or pane without a result, apart from those
+   * of waiting views.
+   */
   private Map<Integer, Long> findOldestWindowEnds() {
     Map<Integer, Long> endMillisByTableId = new HashMap<>();
-    for (PendingInterval interval : log.getState().getWindows().listIncompleteIntervals()) {
-      endMillisByTableId.merge(interval.getWindow().tableId(), interval.endMillis(), Math::min);
+    WaitingViews waitingViews = log.getState().getWaitingViews();
+    for (PendingInterval interval : waitingViews.listActiveIntervals()) {
+      if (!waitingViews.contains(interval.outputId().encode())) {
+        endMillisByTableId.merge(interval.getWindow().tableId(), interval.endMillis(), Math::min);
+      }
     }
     return endMillisByTableId;
   }

@@ -14,6 +14,7 @@ import dev.spillway.log.state.InputChunk;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.PendingInterval;
 import dev.spillway.log.state.Slice;
+import dev.spillway.log.state.WaitingViews;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -109,8 +110,21 @@ public final class CombineStage {
     }
     if (!hasJob) {
       Source.UnitPart part = Source.UnitPart.forWholeUnit(slice, unit);
-      scans.listScans(slice).forEach(scan -> openJob(slice, unit, part, scan));
+      WaitingViews waitingViews = context.getState().getWaitingViews();
+      for (ScanPlanner.Scan scan : listScans(slice)) {
+        // The input of a waiting view stays on disk until an owner asks for it.
+        if (!scan.outputIds().stream().allMatch(waitingViews::contains)) {
+          openJob(slice, unit, part, scan);
+        }
+      }
     }
+  }
+
+  private List<ScanPlanner.Scan> listScans(Slice slice) {
+    if (context.getState().getWaitingViews().isAnyInPlan(slice)) {
+      scans.separate(slice.tableId());
+    }
+    return scans.listScans(slice);
   }
 
   /** Offers a chunk that has not committed yet to the {@link Speculator}. */
@@ -126,7 +140,11 @@ public final class CombineStage {
     }
   }
 
-  public void closeCompleteJobs() {
+  /** Closes the jobs whose slice has closed, and cancels those whose functions were rebound. */
+  public void applyState() {
+    if (!context.getState().getWaitingViews().isEmpty()) {
+      jobs.stream().filter(UnitJob::isOutdated).toList().forEach(this::cancel);
+    }
     openJobs.forEach(UnitJob::closeIfComplete);
     openJobs.removeIf(UnitJob::isClosed);
   }
@@ -153,7 +171,7 @@ public final class CombineStage {
         : !admitShard(interval, slice, unit, part)) {
       return false;
     }
-    for (ScanPlanner.Scan scan : scans.listScans(slice)) {
+    for (ScanPlanner.Scan scan : listScans(slice)) {
       if (scan.outputIds().contains(outputId)) {
         openJob(slice, unit, part, scan);
       }

@@ -198,6 +198,11 @@ final class UnitJob implements JobListener {
     job.cancel();
   }
 
+  /** Returns whether its slice now has another definition of one of its views. */
+  boolean isOutdated() {
+    return !isFinished && !slice.plan().views().containsAll(scan.plan().views());
+  }
+
   boolean isClosed() {
     return isClosed;
   }

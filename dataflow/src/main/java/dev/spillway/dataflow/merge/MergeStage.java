@@ -129,7 +129,7 @@ public final class MergeStage {
     long timeMillis = context.getState().getTimeMillis();
     Map<PendingInterval, Progress> previous = progressByInterval;
     progressByInterval = new LinkedHashMap<>();
-    for (PendingInterval interval : context.getState().getWindows().listIncompleteIntervals()) {
+    for (PendingInterval interval : context.getState().getWaitingViews().listActiveIntervals()) {
       Progress progress =
           new Progress(
               interval.getStages(),

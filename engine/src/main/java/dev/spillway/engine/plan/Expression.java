@@ -4,6 +4,7 @@ import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,16 @@ public sealed interface Expression {
   /** Returns the operands; empty for a leaf. */
   default List<Expression> arguments() {
     return List.of();
+  }
+
+  /** Returns a copy with {@code mapper} applied to each operand, or a leaf itself. */
+  default Expression mapArguments(UnaryOperator<Expression> mapper) {
+    List<Expression> mapped = arguments().stream().map(mapper).toList();
+    return switch (this) {
+      case Call call -> new Call(call.type(), call.function(), mapped);
+      case UdfCall call -> new UdfCall(call.type(), call.function(), mapped);
+      default -> this;
+    };
   }
 
   /** Returns whether this expression, or one below it, satisfies {@code predicate}. */

@@ -17,7 +17,8 @@ public record NodeReport(
     boolean isReshaped,
     long backlogMillis,
     List<Refusal> refusals,
-    long freeDiskBytes) {
+    long freeDiskBytes,
+    List<Stall> stalls) {
   public static final NodeReport IDLE = new NodeReport(0, false, 0, List.of());
 
   private static final int DISK_STEPS_PER_DOUBLING = 8;
@@ -25,13 +26,23 @@ public record NodeReport(
   /** The dataflow's part, to which the log adds its measurements. */
   public NodeReport(
       int workerCount, boolean isReshaped, long backlogMillis, List<Refusal> refusals) {
-    this(workerCount, isReshaped, backlogMillis, refusals, 0);
+    this(workerCount, isReshaped, backlogMillis, refusals, 0, List.of());
+  }
+
+  public NodeReport withStalls(List<Stall> currentStalls) {
+    return new NodeReport(
+        workerCount, isReshaped, backlogMillis, refusals, freeDiskBytes, currentStalls);
   }
 
   public NodeReport withFreeDiskBytes(long byteCount) {
     long stepBytes = Math.max(1, Long.highestOneBit(byteCount) / DISK_STEPS_PER_DOUBLING);
     return new NodeReport(
-        workerCount, isReshaped, backlogMillis, refusals, byteCount - byteCount % stepBytes);
+        workerCount,
+        isReshaped,
+        backlogMillis,
+        refusals,
+        byteCount - byteCount % stepBytes,
+        stalls);
   }
 
   /** Returns why this node makes all nodes refuse a table. */
@@ -45,7 +56,8 @@ public record NodeReport(
         reader.readBoolean(),
         reader.readVarLong(),
         readRefusals(reader),
-        readFreeDiskBytes(reader));
+        readFreeDiskBytes(reader),
+        reader.getVersion() > 8 ? List.copyOf(reader.readList(Stall::readFrom)) : List.of());
   }
 
   private static long readFreeDiskBytes(WireReader reader) {
@@ -66,5 +78,6 @@ public record NodeReport(
   public void writeTo(WireWriter writer) {
     writer.writeVarInt(workerCount).writeBoolean(isReshaped).writeVarLong(backlogMillis);
     writer.writeList(refusals, Refusal::writeTo).writeVarLong(freeDiskBytes);
+    writer.writeList(stalls, Stall::writeTo);
   }
 }

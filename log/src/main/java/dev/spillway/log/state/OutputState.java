@@ -9,6 +9,7 @@ import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.PlanEncoding;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -107,6 +108,16 @@ final class OutputState {
           types);
     }
 
+    Version withView(ViewDefinition other) {
+      return new Version(
+          tableId,
+          windowMillis,
+          partitionCount,
+          Optional.of(other),
+          partitionKeys,
+          partitionKeyTypes);
+    }
+
     private boolean usesOnlyFirstPartition() {
       return partitionKeys.isEmpty()
           ? partitionCount == 1
@@ -199,6 +210,33 @@ final class OutputState {
   void insertVersion(long startMillis, Version version) {
     versions.putIfAbsent(startMillis + version.windowMillis, getVersion(startMillis));
     versions.put(startMillis, version);
+  }
+
+  /** Applies {@code rebinder} to each version of a view, and returns whether one has changed. */
+  boolean rebindVersions(FunctionRebinder rebinder) {
+    List<Version> previous = List.copyOf(versions.values());
+    versions.replaceAll(
+        (_, version) -> version.withView(rebinder.rebindView(version.view.orElseThrow())));
+    return !previous.equals(List.copyOf(versions.values()));
+  }
+
+  /** Returns the incomplete intervals that end within {@code spanMillis} of the oldest one. */
+  List<PendingInterval> listIncompleteIntervals(long spanMillis) {
+    List<PendingInterval> intervals = new ArrayList<>();
+    for (PendingWindow window : pendingWindows.values()) {
+      List<Pane> panes = window.getPanes();
+      for (int index = 0; index <= panes.size(); index++) {
+        PendingInterval interval = index < panes.size() ? panes.get(index) : window;
+        if (!intervals.isEmpty()
+            && interval.endMillis() - intervals.getFirst().endMillis() > spanMillis) {
+          return intervals;
+        }
+        if (!interval.isComplete()) {
+          intervals.add(interval);
+        }
+      }
+    }
+    return intervals;
   }
 
   /** Returns the length of the first window that is not published. */

@@ -119,7 +119,10 @@ public abstract sealed class PendingInterval permits PendingWindow, Pane {
     return getRowGroupCount() + getDeadLetterStage().getGroupCount();
   }
 
-  /** Returns how often its results were discarded, because they disagreed on the dead letters. */
+  /**
+   * Returns how often its results were discarded, because they disagreed on the dead letters or a
+   * function was rebound.
+   */
   public int getGeneration() {
     return generation;
   }
@@ -190,6 +193,12 @@ public abstract sealed class PendingInterval permits PendingWindow, Pane {
         .toList();
   }
 
+  /** Makes all results and contributions so far invalid, and returns the chunks of the former. */
+  List<Command.CommitResult> startGeneration() {
+    generation++;
+    return removeResults();
+  }
+
   void replaceStages(StageGraph graph) {
     stages = PendingStage.createAll(this, graph);
   }
@@ -230,9 +239,7 @@ public abstract sealed class PendingInterval permits PendingWindow, Pane {
     } else if (rowDigests.length == 1 && rowDigests[0] == deadLetterDigest) {
       isComplete = true;
     } else if (rowDigests.length > 1 || hasAllGroups) {
-      generation++;
-      unneeded.addAll(results.removeCommitted(0));
-      unneeded.addAll(results.removeStaged(_ -> false));
+      unneeded.addAll(startGeneration());
     }
     if (isComplete) {
       unneeded.addAll(results.removeStaged(_ -> false));

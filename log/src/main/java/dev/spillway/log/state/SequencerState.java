@@ -43,6 +43,7 @@ public final class SequencerState {
   private final JarTable jars = new JarTable(chunks);
   private final Deduplication deduplication = new Deduplication();
   private final PoisonedRecords poisonedRecords = new PoisonedRecords();
+  private final WaitingViews waitingViews = new WaitingViews(windows);
   private final ImportedDeadLetters importedDeadLetters = new ImportedDeadLetters();
   private final KeyValueStore values = new KeyValueStore();
   private final Map<String, Long> revisionsBySubject = new TreeMap<>();
@@ -171,6 +172,10 @@ public final class SequencerState {
     return deduplication;
   }
 
+  public WaitingViews getWaitingViews() {
+    return waitingViews;
+  }
+
   public PoisonedRecords getPoisonedRecords() {
     return poisonedRecords;
   }
@@ -295,6 +300,7 @@ public final class SequencerState {
       results.updateBudget(settings, getMembership(), entryVersion);
     }
     chunks.expireHolds(timeMillis);
+    waitingViews.update(nodes, timeMillis);
     jars.deleteUnused(timeMillis, this::listUsedFunctions);
     if (isReplayingVersion3()) {
       results.expireAsVersion3(settings, expiryMillis, timeMillis);
@@ -594,6 +600,7 @@ public final class SequencerState {
     windows.writeTo(writer, catalog);
     deduplication.writeTo(writer);
     poisonedRecords.writeTo(writer);
+    waitingViews.writeTo(writer);
     importedDeadLetters.writeTo(writer);
     values.writeTo(writer);
     writer.writeBoolean(isImportingDeadLetters);
@@ -635,6 +642,9 @@ public final class SequencerState {
     state.windows.restore(reader, state.catalog, state.timeMillis);
     state.deduplication.restore(reader);
     state.poisonedRecords.restore(reader);
+    if (reader.getVersion() > 8) {
+      state.waitingViews.restore(reader);
+    }
     if (reader.getVersion() > 5) {
       state.importedDeadLetters.restore(reader);
     }

@@ -120,6 +120,10 @@ public final class Slice {
             plan.views().stream().filter(view -> pendingIds.contains(view.id())).toList());
   }
 
+  void setPlan(TablePlan rebound) {
+    plan = rebound;
+  }
+
   CoverUnit add(InputChunk chunk) {
     CoverUnit unit =
         units.computeIfAbsent(ProposalId.getIncarnation(chunk.chunkId()), CoverUnit::new);

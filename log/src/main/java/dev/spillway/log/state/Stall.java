@@ -2,7 +2,9 @@ package dev.spillway.log.state;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.plan.ViewDefinition;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -13,6 +15,28 @@ import java.util.Optional;
  *     record is known, and if the executors cannot even load the views
  */
 public record Stall(List<Integer> viewIds, String reason, Optional<Command.Condemn> poisonMark) {
+  /**
+   * Returns the command that skips a record, if a node reports that {@code view} waits for it. For
+   * a record that is marked already, it is one without an effect.
+   */
+  public static Optional<Command> findSkipCommand(
+      SequencerState state, ViewDefinition view, int partition, long offset) {
+    boolean isMarked =
+        state
+            .getPoisonedRecords()
+            .getReasons(view.tableId(), partition)
+            .getOrDefault(offset, Map.of())
+            .containsKey(view.id());
+    return state.getNodes().getReports().stream()
+        .flatMap(report -> report.stalls().stream())
+        .filter(stall -> stall.viewIds.contains(view.id()))
+        .flatMap(stall -> stall.poisonMark.stream())
+        .filter(mark -> mark.partition() == partition && mark.offset() == offset)
+        .map(Command.class::cast)
+        .findFirst()
+        .or(() -> isMarked ? Optional.of(new Command.Barrier()) : Optional.empty());
+  }
+
   static Stall readFrom(WireReader reader) {
     return new Stall(
         List.copyOf(reader.readList(WireReader::readVarInt)),

@@ -122,16 +122,9 @@ final class ViewColumns {
   }
 
   private static Expression rebindColumns(Expression root, Map<Integer, Integer> indexes) {
-    List<Expression> arguments =
-        root.arguments().stream().map(argument -> rebindColumns(argument, indexes)).toList();
-    return switch (root) {
-      case Expression.ColumnReference(var type, int index) ->
-          new Expression.ColumnReference(type, Objects.requireNonNull(indexes.get(index)));
-      case Expression.Call call -> new Expression.Call(call.type(), call.function(), arguments);
-      case Expression.UdfCall call ->
-          new Expression.UdfCall(call.type(), call.function(), arguments);
-      default -> root;
-    };
+    return root instanceof Expression.ColumnReference(var type, int index)
+        ? new Expression.ColumnReference(type, Objects.requireNonNull(indexes.get(index)))
+        : root.mapArguments(argument -> rebindColumns(argument, indexes));
   }
 
   void restore(WireReader reader) {

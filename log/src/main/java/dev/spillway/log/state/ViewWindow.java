@@ -79,7 +79,11 @@ public final class ViewWindow extends PendingWindow {
   /** See {@link Command.RestoreWindowVersion}. */
   void restoreVersion(OutputState.Version restored, long inputEndMillis) {
     panes.removeIf(pane -> pane.startMillis() >= inputEndMillis);
-    version = restored;
+    setVersion(restored);
+  }
+
+  void setVersion(OutputState.Version next) {
+    version = next;
     replaceStages(StageGraph.forWindow(view()));
     panes.forEach(pane -> pane.replaceStages(StageGraph.forPane(view())));
   }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -80,11 +81,8 @@ public final class WindowTable {
   /** Returns the windows and panes that lack results, those of each output by their end. */
   public List<PendingInterval> listIncompleteIntervals() {
     List<PendingInterval> intervals = new ArrayList<>();
-    for (PendingWindow window : getPendingWindows()) {
-      intervals.addAll(window.getPanes());
-      intervals.add(window);
-    }
-    intervals.removeIf(PendingInterval::isComplete);
+    listOutputs()
+        .forEach(output -> intervals.addAll(output.listIncompleteIntervals(Long.MAX_VALUE)));
     return intervals;
   }
 
@@ -158,7 +156,7 @@ public final class WindowTable {
     return boundary;
   }
 
-  private Optional<OutputState> findOutput(OutputId outputId) {
+  Optional<OutputState> findOutput(OutputId outputId) {
     return Optional.ofNullable(getOutputsLike(outputId).get(outputId.definitionId()));
   }
 
@@ -173,7 +171,7 @@ public final class WindowTable {
     getOutputsLike(output.getId()).put(output.getId().definitionId(), output);
   }
 
-  private List<OutputState> listOutputs() {
+  List<OutputState> listOutputs() {
     List<OutputState> outputs = new ArrayList<>(deadLetters.values());
     outputs.addAll(views.values());
     return outputs;
@@ -303,6 +301,37 @@ public final class WindowTable {
     }
     window.restoreVersion(version, command.inputEndMillis());
     return true;
+  }
+
+  /**
+   * Gives a view's unpublished windows the functions of its latest version. Each incomplete
+   * interval that this changes starts a new generation, so that no result mixes two versions.
+   */
+  void rebindFunctions(int viewId) {
+    OutputState output = Objects.requireNonNull(views.get(viewId));
+    if (output.getVersions().size() == 1) {
+      return;
+    }
+    var rebinder = new FunctionRebinder(output.getLatestVersion().getValue().view().orElseThrow());
+    if (!output.rebindVersions(rebinder)) {
+      return;
+    }
+    for (PendingWindow window : output.getPendingWindows().values()) {
+      OutputState.Version version = output.getVersion(window.startMillis());
+      if (window instanceof ViewWindow viewWindow
+          && !version.view().orElseThrow().equals(viewWindow.view())) {
+        window
+            .streamIntervals()
+            .filter(interval -> !interval.isComplete())
+            .forEach(interval -> releaseChunks(interval.startGeneration()));
+        viewWindow.setVersion(version);
+      }
+    }
+    Map<TablePlan, TablePlan> reboundPlans = new HashMap<>();
+    for (Slice slice : slices) {
+      slice.setPlan(
+          reboundPlans.computeIfAbsent(slice.plan(), plan -> rebinder.rebindPlan(plan, viewId)));
+    }
   }
 
   private void updatePartitionCounts() {

@@ -4,6 +4,7 @@ import dev.spillway.log.state.Deduplication;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.NodeReport;
 import dev.spillway.log.state.Refusal;
+import dev.spillway.log.state.Stall;
 import dev.spillway.log.state.UnavailableData;
 import java.util.List;
 import java.util.Optional;
@@ -30,6 +31,7 @@ public record ClusterStatus(
     long deadLetterCount,
     long delayMillis,
     List<TableStatus> tables,
+    List<WaitingView> waitingViews,
     List<TableProducers> producers,
     List<NodeStatus> nodes,
     long replicatedUntilMillis,
@@ -42,6 +44,9 @@ public record ClusterStatus(
    * @param refusals of all nodes, present or within the last seconds
    */
   public record TableStatus(String name, long delayMillis, List<Refusal> refusals) {}
+
+  /** A view whose executors fail on the node {@code nodeId}. */
+  public record WaitingView(String name, int nodeId, Stall stall) {}
 
   /** The producers of one table. */
   public record TableProducers(

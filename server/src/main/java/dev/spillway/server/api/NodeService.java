@@ -1,6 +1,7 @@
 package dev.spillway.server.api;
 
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.DiscardedWindows;
@@ -97,6 +98,14 @@ public interface NodeService {
 
   /** Has the seeds create a cluster, and completes with the reason if they do not. */
   CompletableFuture<Optional<InitRefusal>> requestInit();
+
+
+  /**
+   * Makes a record a dead letter of {@code view}. Completes with false unless the view waits for
+   * that record, or has just skipped it.
+   */
+  CompletableFuture<Boolean> skipRecord(
+      ViewDefinition view, int partition, long offset, Precondition precondition);
 
   /** Starts the removal of a node. Completes with false if it is unknown or the last one. */
   CompletableFuture<Boolean> drainNode(int nodeId, Precondition precondition);

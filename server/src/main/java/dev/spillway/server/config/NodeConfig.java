@@ -25,11 +25,13 @@ public record NodeConfig(
     ListenerConfig listeners,
     ClientSecurity security,
     double smallRequestsPerSecond,
+    long maxUdfPoolCount,
     LogConfig log,
     RouterConfig router,
     DataflowConfig dataflow,
     Set<String> explicitKeys) {
   private static final int DEFAULT_SMALL_REQUESTS_PER_CORE = 2000;
+  private static final long DEFAULT_MAX_UDF_POOLS = 16;
 
   /** Throws {@link ConfigurationException} with every problem of {@code configuration}. */
   public static NodeConfig read(Configuration configuration, boolean isRecoveryForced) {
@@ -61,6 +63,7 @@ public record NodeConfig(
         security,
         readCoreCount(configuration)
             * configuration.get(Settings.SMALL_REQUESTS_PER_CORE, DEFAULT_SMALL_REQUESTS_PER_CORE),
+        configuration.get(Settings.MAX_UDF_POOLS, DEFAULT_MAX_UDF_POOLS),
         new LogConfig(
             nodeId,
             listeners.advertised(),

@@ -80,6 +80,8 @@ public final class Settings {
   public static final Setting<Long> MAX_MEMORY_BYTES = defineSize("limits.max-memory-bytes");
   public static final Setting<Long> MAX_KEYS_PER_WINDOW =
       define("limits.max-keys-per-window", createLongParser(1, 1_000_000_000));
+  public static final Setting<Long> MAX_UDF_POOLS =
+      define("limits.max-udf-pools", createLongParser(1, 1_000));
 
   public static final Setting<Integer> ROUTER_MAX_WORKERS = defineWorkerCount("router.max-workers");
   public static final Setting<Integer> ROUTER_FORCED_WORKERS =

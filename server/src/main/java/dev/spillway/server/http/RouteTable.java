@@ -16,6 +16,7 @@ import dev.spillway.server.http.cluster.ConsumerGroupApi;
 import dev.spillway.server.http.cluster.MetricsApi;
 import dev.spillway.server.http.cluster.RetentionApi;
 import dev.spillway.server.http.cluster.RevisionApi;
+import dev.spillway.server.http.cluster.SkipApi;
 import dev.spillway.server.http.cluster.StatusApi;
 import dev.spillway.server.http.cluster.TimelineApi;
 import dev.spillway.server.http.ingest.IngestApi;
@@ -156,6 +157,11 @@ final class RouteTable {
         forGet(
             "/v1/revision", ADMIN, CatalogLookup.withLatestCatalog(node, revisions::getRevision)),
         forGet("/v1/status", READ, revisions.addTag(status::getStatus)),
+        forPost(
+            "/v1/views/{name}/skip-record",
+            ADMIN,
+            SkipApi.MAX_BODY_BYTES,
+            CatalogLookup.retryIfNotFound(node, revisions.guard(new SkipApi(node)::skipRecord))),
         forGet("/v1/timeline", READ, runSerially(new TimelineApi(node)::getTimeline), "limit"),
         forPost("/v1/init", ADMIN, MAX_IGNORED_BODY_BYTES, status::initializeCluster),
         forGet("/v1/activity", READ, runSerially(_ -> activity.getActivity())),

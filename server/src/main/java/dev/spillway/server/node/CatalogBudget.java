@@ -1,5 +1,6 @@
 package dev.spillway.server.node;
 
+import dev.spillway.dataflow.routing.UdfPool;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.PatternSize;
 import dev.spillway.engine.plan.PlanSize;
@@ -9,10 +10,10 @@ import dev.spillway.sql.SqlException;
 import java.util.List;
 
 /**
- * Refuses a catalog whose copies would take more than a third of a heap of {@code heapBytes}, or
- * whose patterns would not fit an executor.
+ * Refuses a catalog whose copies would take more than a third of a heap of {@code heapBytes}, whose
+ * patterns would not fit an executor, or that needs more than {@code maxUdfPoolCount} pools.
  */
-record CatalogBudget(long heapBytes) {
+record CatalogBudget(long heapBytes, long maxUdfPoolCount) {
   /** The node's state, its Raft replica's, and the snapshot encoder's. */
   private static final int STATE_COPY_COUNT = 3;
 
@@ -39,6 +40,14 @@ record CatalogBudget(long heapBytes) {
     }
     for (TableDefinition table : next.tables()) {
       checkPatterns(table, listViews(current, table), listViews(next, table));
+    }
+    int poolCount = UdfPool.groupViews(next.views()).size();
+    if (poolCount > maxUdfPoolCount && poolCount > UdfPool.groupViews(current.views()).size()) {
+      throw new SqlException(
+          ("the views would need %d executor pools on each node, one for each table and set of UDF"
+                  + " jars, and limits.max-udf-pools is %d; replace a table's functions together,"
+                  + " drop views, or raise that limit")
+              .formatted(poolCount, maxUdfPoolCount));
     }
   }
 

@@ -69,7 +69,7 @@ final class CatalogService implements LogListener {
 
   private final LogAccess log;
   private final JarStore jars;
-  private final CatalogBudget budget = new CatalogBudget(Runtime.getRuntime().maxMemory());
+  private final CatalogBudget budget;
   private final List<Path> udfJars;
   private final Predicate<SequencerState> isCreationPending;
 
@@ -92,10 +92,12 @@ final class CatalogService implements LogListener {
       LogAccess log,
       JarCache jarCache,
       List<Path> udfJars,
+      CatalogBudget budget,
       Predicate<SequencerState> isCreationPending) {
     this.isCreationPending = isCreationPending;
     this.log = log;
     this.udfJars = udfJars;
+    this.budget = budget;
     jars = new JarStore(log, jarCache);
   }
 

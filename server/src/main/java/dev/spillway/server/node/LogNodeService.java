@@ -1,6 +1,7 @@
 package dev.spillway.server.node;
 
 import dev.spillway.dataflow.runtime.WindowTimeline;
+import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.LogListener;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.ReplicatedLog;
@@ -10,6 +11,7 @@ import dev.spillway.log.state.Command;
 import dev.spillway.log.state.InitRefusal;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.TimeGaps;
+import dev.spillway.log.state.Stall;
 import dev.spillway.server.api.BackupService;
 import dev.spillway.server.api.ClusterStatus;
 import dev.spillway.server.api.ClusterView;
@@ -211,6 +213,18 @@ final class LogNodeService implements NodeService, LogListener {
   @Override
   public CompletableFuture<Optional<InitRefusal>> requestInit() {
     return log.requestInit();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> skipRecord(
+      ViewDefinition waitingView, int partition, long offset, Precondition precondition) {
+    return access
+        .readLatest(state -> Stall.findSkipCommand(state, waitingView, partition, offset))
+        .thenCompose(
+            found ->
+                found
+                    .map(command -> access.submitConditionally(precondition, _ -> command))
+                    .orElse(CompletableFuture.completedFuture(false)));
   }
 
   @Override

@@ -96,7 +96,11 @@ public final class Node implements AutoCloseable {
     LogAccess access = new LogAccess(log, mainLoop);
     CatalogService catalogs =
         new CatalogService(
-            access, config.process().getJarCache(), config.process().udfJars(), scripts::isPending);
+            access,
+            config.process().getJarCache(),
+            config.process().udfJars(),
+            new CatalogBudget(Runtime.getRuntime().maxMemory(), config.maxUdfPoolCount()),
+            scripts::isPending);
     log.addListener(catalogs);
     Router router = new Router(config.router(), log, Clock.SYSTEM, mainLoop, registry, residents);
     Dataflow dataflow =

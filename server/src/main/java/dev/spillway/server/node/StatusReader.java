@@ -11,11 +11,14 @@ import dev.spillway.log.state.PublishedWindows;
 import dev.spillway.log.state.Refusal;
 import dev.spillway.log.state.ResultStream;
 import dev.spillway.log.state.SequencerState;
+import dev.spillway.log.state.Stall;
 import dev.spillway.server.api.ClusterStatus;
 import dev.spillway.server.api.ClusterStatus.NodeStatus;
 import dev.spillway.server.api.ClusterStatus.RejectedProducer;
 import dev.spillway.server.api.ClusterStatus.TableProducers;
 import dev.spillway.server.api.ClusterStatus.TableStatus;
+import dev.spillway.server.api.ClusterStatus.WaitingView;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -31,6 +34,8 @@ final class StatusReader {
         state.getCatalog().tables().stream()
             .map(table -> readTable(state, table, nowMillis))
             .toList();
+    List<NodeStatus> nodes =
+        state.getMembership().getMembers().stream().map(member -> readNode(log, member)).toList();
     return new ClusterStatus(
         log.getNodeId(),
         log.getLeaderId(),
@@ -42,8 +47,9 @@ final class StatusReader {
         state.getResults().getDeadLetterCount(),
         tables.stream().mapToLong(TableStatus::delayMillis).max().orElse(0),
         tables,
+        readWaitingViews(state, nodes),
         readProducers(state, nowMillis),
-        state.getMembership().getMembers().stream().map(member -> readNode(log, member)).toList(),
+        nodes,
         log.getReplicatedUntilMillis(),
         log.findUnavailableData());
   }
@@ -72,6 +78,21 @@ final class StatusReader {
         state.getDeduplication().getUsage(table.id(), nowMillis).refusalReason().stream()
             .map(reason -> new Refusal(table.id(), Refusal.Cause.PRODUCERS, reason, true));
     return new TableStatus(table.name(), delayMillis, Stream.concat(reported, producers).toList());
+  }
+
+  private static List<WaitingView> readWaitingViews(SequencerState state, List<NodeStatus> nodes) {
+    List<WaitingView> waitingViews = new ArrayList<>();
+    for (NodeStatus node : nodes) {
+      for (Stall stall : node.report().stalls()) {
+        stall.viewIds().stream()
+            .filter(state.getWaitingViews()::contains)
+            .flatMap(viewId -> state.getCatalog().findView(viewId).stream())
+            .forEach(
+                view ->
+                    waitingViews.add(new WaitingView(view.name(), node.member().nodeId(), stall)));
+      }
+    }
+    return waitingViews;
   }
 
   private static List<TableProducers> readProducers(SequencerState state, long nowMillis) {

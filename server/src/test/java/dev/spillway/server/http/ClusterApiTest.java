@@ -125,6 +125,18 @@ class ClusterApiTest extends EndpointFixture {
   }
 
   @Test
+  void skipAcceptsOnlyTheRecordThatAViewWaitsFor() throws Exception {
+    String path = "/v1/views/sales/skip-record";
+
+    assertThat(getJson("/v1/status").at("/waiting_views/0/offset").asInt()).isEqualTo(17);
+    parseSuccess(sendPost(path, "{\"partition\":3,\"offset\":17}"));
+    assertError(sendPost(path, "{\"partition\":3,\"offset\":18}"), 409, "not_waiting", "18");
+    for (String body : List.of("{}", "[3,17]", "{\"partition\":3,\"offset\":17.5}")) {
+      assertError(sendPost(path, body), 400, "invalid_request", "partition and offset");
+    }
+  }
+
+  @Test
   void drainRejectsAnUnknownOrLastNode() throws Exception {
     assertError(sendPost("/v1/nodes/5/drain", ""), 404, "unknown_node", "5");
     assertError(sendPost("/v1/nodes/4/drain", ""), 409, "last_node", "4");

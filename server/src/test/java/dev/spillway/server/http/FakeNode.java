@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.Leadership;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.state.AppendResult;
@@ -17,6 +18,7 @@ import dev.spillway.log.state.Membership;
 import dev.spillway.log.state.NodeAddresses;
 import dev.spillway.log.state.NodeReport;
 import dev.spillway.log.state.Refusal;
+import dev.spillway.log.state.Stall;
 import dev.spillway.server.api.BackupService;
 import dev.spillway.server.api.ClusterStatus;
 import dev.spillway.server.api.ClusterView;
@@ -143,6 +145,14 @@ final class FakeNode implements NodeService {
                     List.of(
                         Refusal.forOneNode(1, Refusal.Cause.BACKLOG, "table events: a backlog")))),
             List.of(
+                new ClusterStatus.WaitingView(
+                    "totals",
+                    4,
+                    new Stall(
+                        List.of(2),
+                        "a model is missing",
+                        Optional.of(new Command.Condemn(1, 3, 17, "skipped", List.of(2)))))),
+            List.of(
                 new ClusterStatus.TableProducers(
                     "events",
                     new Deduplication.Usage(1, 2, 3, Optional.empty()),
@@ -244,6 +254,12 @@ final class FakeNode implements NodeService {
   public CompletableFuture<Optional<InitRefusal>> requestInit() {
     return CompletableFuture.completedFuture(
         Optional.of(new InitRefusal("the cluster exists", false)));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> skipRecord(
+      ViewDefinition view, int partition, long offset, Precondition precondition) {
+    return completedFuture(partition == 3 && offset == 17);
   }
 
   @Override

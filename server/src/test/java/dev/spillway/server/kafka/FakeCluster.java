@@ -371,6 +371,12 @@ final class FakeCluster implements AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Boolean> skipRecord(
+        ViewDefinition view, int partition, long offset, Precondition precondition) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public CompletableFuture<Boolean> drainNode(int drainedNodeId, Precondition precondition) {
       throw new UnsupportedOperationException();
     }

@@ -12,7 +12,15 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CatalogBudgetTest {
-  private final CatalogBudget budget = new CatalogBudget(768L << 20);
+  private final CatalogBudget budget = new CatalogBudget(768L << 20, 2);
+
+  public static final class Functions {
+    private Functions() {}
+
+    public static boolean parseFlag(String flag) {
+      return Boolean.parseBoolean(flag);
+    }
+  }
 
   @Test
   void refusesOnlyGrowthPastAThirdOfTheHeap() {
@@ -22,6 +30,33 @@ class CatalogBudgetTest {
     assertThatThrownBy(() -> budget.checkChange(Catalog.EMPTY, createCatalog(200, 4_096)))
         .isInstanceOf(SqlException.class)
         .hasMessageContaining("may use 256 MiB");
+  }
+
+  @Test
+  void refusesOnlyGrowthPastTheLimitOfUdfPools() {
+    budget.checkChange(Catalog.EMPTY, createUdfCatalog(2));
+    budget.checkChange(createUdfCatalog(4), createUdfCatalog(3));
+
+    assertThatThrownBy(() -> budget.checkChange(createUdfCatalog(2), createUdfCatalog(3)))
+        .isInstanceOf(SqlException.class)
+        .hasMessageContainingAll("3 executor pools", "limits.max-udf-pools is 2");
+  }
+
+  private Catalog createUdfCatalog(int tableCount) {
+    String tableSql =
+        """
+        CREATE TABLE t%1$d (flag STRING, arrival AS PROCTIME());
+        CREATE VIEW v%1$d AS SELECT COUNT(*) AS event_count
+        FROM TABLE(TUMBLE(TABLE t%1$d, DESCRIPTOR(arrival), INTERVAL '1' SECOND))
+        WHERE parse_flag(flag) GROUP BY window_start, window_end;
+        """;
+    return new SqlPlanner(getClass().getClassLoader())
+        .apply(
+            Catalog.EMPTY,
+            "CREATE FUNCTION parse_flag AS 'dev.spillway.server.node.CatalogBudgetTest$Functions.parseFlag';"
+                + IntStream.range(0, tableCount)
+                    .mapToObj(tableSql::formatted)
+                    .collect(Collectors.joining()));
   }
 
   private Catalog createCatalog(int tableCount, int columnCount) {

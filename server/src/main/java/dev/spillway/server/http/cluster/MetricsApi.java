@@ -70,6 +70,15 @@ public final class MetricsApi {
         "unavailable_chunks",
         "Stored chunks without a copy on a live node.",
         status -> status.unavailableData().map(UnavailableData::chunkCount).orElse(0));
+    addGauge(
+        "waiting_views",
+        "Views that wait because their executors fail.",
+        status ->
+            (double)
+                status.waitingViews().stream()
+                    .map(ClusterStatus.WaitingView::name)
+                    .distinct()
+                    .count());
     addNodeGauge("full_disks", "Nodes whose disk takes no more input.", NodeStatus::isDiskFull);
     addNodeGauge(
         "overloaded_nodes",

@@ -2,6 +2,7 @@ package dev.spillway.server.http.cluster;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.spillway.log.state.Command;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.NodeReport;
 import dev.spillway.log.state.Refusal;
@@ -11,6 +12,7 @@ import dev.spillway.server.api.ClusterStatus.NodeStatus;
 import dev.spillway.server.api.ClusterStatus.RejectedProducer;
 import dev.spillway.server.api.ClusterStatus.TableProducers;
 import dev.spillway.server.api.ClusterStatus.TableStatus;
+import dev.spillway.server.api.ClusterStatus.WaitingView;
 import dev.spillway.server.api.ClusterView;
 import dev.spillway.server.api.NodeService;
 import dev.spillway.server.api.Precondition;
@@ -124,6 +126,8 @@ public final class StatusApi {
             .put("dead_letter_count", status.deadLetterCount())
             .put("delay_ms", status.delayMillis());
     json.putArray("tables").addAll(status.tables().stream().map(StatusApi::describeTable).toList());
+    json.putArray("waiting_views")
+        .addAll(status.waitingViews().stream().map(StatusApi::describeWaitingView).toList());
     json.putArray("producers")
         .addAll(status.producers().stream().map(StatusApi::describeProducers).toList());
     json.putArray("nodes").addAll(status.nodes().stream().map(StatusApi::describeNode).toList());
@@ -148,6 +152,16 @@ public final class StatusApi {
         .put("delay_ms", table.delayMillis())
         .put("refusal_cause", refusal.map(StatusApi::getCauseName).orElse(null))
         .put("refusal_reason", refusal.map(Refusal::reason).orElse(null));
+  }
+
+  private static ObjectNode describeWaitingView(WaitingView view) {
+    Optional<Command.Condemn> mark = view.stall().poisonMark();
+    return Json.createObject()
+        .put("view", view.name())
+        .put("node", view.nodeId())
+        .put("partition", mark.map(Command.Condemn::partition).orElse(null))
+        .put("offset", mark.map(Command.Condemn::offset).orElse(null))
+        .put("message", view.stall().formatMessage(view.name()));
   }
 
   static String getCauseName(Refusal refusal) {

@@ -7,6 +7,7 @@ import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.state.Slice;
 import dev.spillway.log.state.Slices;
+import dev.spillway.simulator.cluster.UnreliableFunction;
 import dev.spillway.sql.SqlPlanner;
 import dev.spillway.transport.Clock;
 import java.util.List;
@@ -84,9 +85,10 @@ class ScanPlannerTest {
     for (String jar : List.of("a", "b")) {
       String script =
           (jar.equals("a") ? table + VIEW.formatted("cheap", "TRUE") : "")
-              + "CREATE FUNCTION parse_%s AS 'java.lang.Boolean.parseBoolean';".formatted(jar)
-              + VIEW.formatted("true_" + jar, "parse_%s(name)".formatted(jar))
-              + VIEW.formatted("upper_" + jar, "parse_%s(UPPER(name))".formatted(jar));
+              + "CREATE FUNCTION check_%s AS '%s.check';"
+                  .formatted(jar, UnreliableFunction.class.getName())
+              + VIEW.formatted("one_" + jar, "check_%s(CHAR_LENGTH(name))".formatted(jar))
+              + VIEW.formatted("two_" + jar, "check_%s(CHAR_LENGTH(name) + 1)".formatted(jar));
       catalog =
           new SqlPlanner(_ -> getClass().getClassLoader(), () -> List.of(jar.repeat(64)))
               .apply(catalog, script);
@@ -97,7 +99,6 @@ class ScanPlannerTest {
 
     assertThat(new ScanPlanner(Clock.SYSTEM).listScans(slice))
         .map(scan -> scan.plan().views().stream().map(ViewDefinition::name).toList())
-        .containsExactly(
-            List.of("true_a", "upper_a"), List.of("true_b", "upper_b"), List.of("cheap"));
+        .containsExactly(List.of("one_a", "two_a"), List.of("one_b", "two_b"), List.of("cheap"));
   }
 }

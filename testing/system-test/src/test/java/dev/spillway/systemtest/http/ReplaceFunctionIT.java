@@ -7,13 +7,13 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.spillway.systemtest.ClusterProcess;
 import dev.spillway.systemtest.LocalCluster;
+import dev.spillway.systemtest.UdfJar;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Random;
-import java.util.spi.ToolProvider;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -115,10 +115,8 @@ class ReplaceFunctionIT {
   /** Overwrites the jar. The function finds its build number as a library finds its resources. */
   private Path buildJar(int build) throws IOException {
     Path classes = Files.createDirectories(directory.resolve("classes"));
-    Path source =
-        Files.writeString(
-            directory.resolve("Functions.java"),
-            """
+    String source =
+        """
             package shop;
             public class Functions {
               private static final int BUILD =
@@ -128,19 +126,11 @@ class ReplaceFunctionIT {
                 return BUILD;
               }
             }"""
-                .formatted(build, build));
+            .formatted(build, build);
     byte[] model = new byte[MODEL_BYTES];
     new Random(build).nextBytes(model);
     Files.write(classes.resolve("model"), model);
     Files.write(classes.resolve("build-" + build), new byte[0]);
-    Path jar = directory.resolve("shop.jar");
-    runTool("javac", "-d", classes.toString(), source.toString());
-    runTool("jar", "cf0", jar.toString(), "-C", classes.toString(), ".");
-    return jar;
-  }
-
-  private static void runTool(String name, String... arguments) {
-    assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, arguments))
-        .isZero();
+    return UdfJar.compile(directory, source);
   }
 }
