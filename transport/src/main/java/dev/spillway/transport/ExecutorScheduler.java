@@ -14,6 +14,8 @@ import java.util.function.Consumer;
  * that are submitted after the executor has shut down are dropped.
  */
 public final class ExecutorScheduler implements Scheduler {
+  private static final long IDLE_TIMEOUT_MINUTES = 10;
+
   private final ScheduledExecutorService executor;
   private final Consumer<Throwable> errorHandler;
 
@@ -23,10 +25,15 @@ public final class ExecutorScheduler implements Scheduler {
     this.errorHandler = errorHandler;
   }
 
-  /** Returns a scheduler on a new daemon thread, for work that blocks or takes long. */
+  /**
+   * Returns a scheduler on a new daemon thread, for work that blocks or takes long. The thread ends
+   * while it has no task, so an unused scheduler needs no shutdown.
+   */
   public static ExecutorScheduler startThread(String name, Consumer<Throwable> errorHandler) {
     ScheduledThreadPoolExecutor executor =
         new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().name(name).daemon().factory());
+    executor.setKeepAliveTime(IDLE_TIMEOUT_MINUTES, TimeUnit.MINUTES);
+    executor.allowCoreThreadTimeOut(true);
     executor.setRemoveOnCancelPolicy(true);
     executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     return new ExecutorScheduler(executor, errorHandler);

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** Runs a {@link GroupMerge} for each target that this node owns, or repeats for a late owner. */
 public final class MergeStage {
@@ -153,7 +154,10 @@ public final class MergeStage {
    * can own far more key groups than its input was admitted for.
    */
   public void limitMemory(long maxBytes) {
-    history.removeOutputs(id -> context.getState().getWindows().findNextWindowStart(id).isEmpty());
+    Predicate<OutputId> isDropped =
+        id -> context.getState().getWindows().findNextWindowStart(id).isEmpty();
+    history.removeOutputs(isDropped);
+    context.threads().expensive().removeThreads(isDropped);
     merges.values().forEach(GroupMerge::retrySpill);
     MemoryUsage usage = new MemoryUsage();
     addMemoryUsage(usage);
@@ -229,15 +233,20 @@ public final class MergeStage {
 
   private GroupMerge openMerge(MergeTarget target, PendingStage stage, boolean isHedge) {
     GroupMerge merge =
-        new GroupMerge(dependencies, target, stage, selectThread(stage.getDefinition()), isHedge);
+        new GroupMerge(
+            dependencies,
+            target,
+            stage,
+            selectThread(target.outputId(), stage.getDefinition()),
+            isHedge);
     merges.put(target, merge);
     return merge;
   }
 
-  private Scheduler selectThread(Stage stage) {
+  private Scheduler selectThread(OutputId outputId, Stage stage) {
     ComputeThreads threads = context.threads();
     if (MergeTable.isExpensive(stage)) {
-      return threads.expensive();
+      return threads.expensive().getThread(outputId);
     }
     return stage.getCost() == Stage.Cost.FEW_GROUPS
         ? threads.rank()

@@ -41,7 +41,7 @@ final class MergeTable {
   private final Stage definition;
   private final PendingInterval interval;
 
-  /** The rows that wait for the thread of the expensive views. They count as this table's state. */
+  /** The rows that wait for the thread of an expensive view. They count as this table's state. */
   private final AtomicLong isolatedRowBytes = new AtomicLong();
 
   private final ComputeQueue.Sequence work;

@@ -9,10 +9,12 @@ import dev.spillway.engine.plan.OutputId;
 import dev.spillway.log.state.PendingStage;
 import dev.spillway.log.state.ResultHeader;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +48,7 @@ final class ResultSender {
   /**
    * A result whose merge is complete.
    *
-   * @param isExpensive whether it is encoded on the thread of the expensive views
+   * @param isExpensive whether it is encoded on its view's own thread, which can take long
    * @param encoder returns the next chunk for a size in bytes. It runs in {@code tableWork}
    * @param onEncoded runs on the main loop before the last chunk is replicated
    */
@@ -67,8 +69,11 @@ final class ResultSender {
   private final SequencedMap<OutputId, PriorityQueue<Transfer>> queuesByOutputId =
       new LinkedHashMap<>();
 
-  /** Expensive results reserve one chunk at a time, so that they cannot hold the whole limit. */
-  private boolean hasExpensiveReservation;
+  /**
+   * The outputs that are encoding a chunk of an expensive result. They reserve nothing, or a few
+   * slow ones would hold the whole limit. Instead each encodes one chunk at a time.
+   */
+  private final Set<OutputId> busyExpensiveIds = new HashSet<>();
 
   ResultSender(NodeContext context, int chunkBytes) {
     this.context = context;
@@ -164,13 +169,18 @@ final class ResultSender {
       Transfer transfer = next;
       Result result = transfer.result;
       if (new Assignment(context.getState()).isPending(result.target)) {
-        pendingBytes.addAndGet(chunkBytes);
-        hasExpensiveReservation |= result.isExpensive;
+        int reservedBytes = result.isExpensive ? 0 : chunkBytes;
+        pendingBytes.addAndGet(reservedBytes);
+        if (result.isExpensive) {
+          busyExpensiveIds.add(result.target.outputId());
+        }
         result.tableWork.submit(
             result.maxInlineBytes,
-            () -> encodeChunk(result, chunkBytes),
+            () -> encodeChunk(result, reservedBytes),
             chunk -> {
-              hasExpensiveReservation &= !result.isExpensive;
+              if (result.isExpensive) {
+                busyExpensiveIds.remove(result.target.outputId());
+              }
               commitChunk(transfer, chunk);
               sendQueuedChunks();
             });
@@ -181,7 +191,7 @@ final class ResultSender {
   private @Nullable Transfer pollTransfer() {
     PriorityQueue<Transfer> queue =
         queuesByOutputId.values().stream()
-            .filter(other -> !hasExpensiveReservation || !other.element().result.isExpensive)
+            .filter(other -> !busyExpensiveIds.contains(other.element().result.target.outputId()))
             .findFirst()
             .orElse(null);
     if (queue == null) {

@@ -1,8 +1,12 @@
 package dev.spillway.dataflow.runtime;
 
+import dev.spillway.engine.plan.OutputId;
 import dev.spillway.transport.Scheduler;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -12,23 +16,42 @@ import java.util.stream.IntStream;
  *
  * @param combine folds partials and splits them into contributions
  * @param rank merges the overall top-k views, in both stages
- * @param expensive merges the views with expensive calls after the aggregate
+ * @param expensive merge the views with expensive calls after the aggregate
  * @param merge merge and encode all other outputs
  */
 public record ComputeThreads(
-    Scheduler combine, Scheduler rank, Scheduler expensive, List<Scheduler> merge) {
+    Scheduler combine, Scheduler rank, ViewThreads expensive, List<Scheduler> merge) {
   private static final int MIN_MERGE_THREAD_COUNT = 2;
   private static final int MAX_MERGE_THREAD_COUNT = 8;
 
-  /** {@code threadFactory} starts a thread with a given name. */
+  /** {@code threadFactory} starts a thread with a given name, which should end while it is idle. */
   public static ComputeThreads start(int coreCount, Function<String, Scheduler> threadFactory) {
     int mergeCount = Math.clamp(coreCount, MIN_MERGE_THREAD_COUNT, MAX_MERGE_THREAD_COUNT);
     return new ComputeThreads(
         threadFactory.apply("combine"),
         threadFactory.apply("rank"),
-        threadFactory.apply("expensive-merge"),
+        new ViewThreads(threadFactory),
         IntStream.range(0, mergeCount)
             .mapToObj(index -> threadFactory.apply("merge-" + index))
             .toList());
+  }
+
+  /** One thread for each view, so that a slow one delays no other. Main loop only. */
+  public static final class ViewThreads {
+    private final Function<String, Scheduler> threadFactory;
+    private final Map<OutputId, Scheduler> threadsByOutputId = new HashMap<>();
+
+    private ViewThreads(Function<String, Scheduler> threadFactory) {
+      this.threadFactory = threadFactory;
+    }
+
+    public Scheduler getThread(OutputId outputId) {
+      return threadsByOutputId.computeIfAbsent(
+          outputId, _ -> threadFactory.apply("expensive-merge-" + outputId.definitionId()));
+    }
+
+    public void removeThreads(Predicate<OutputId> isDropped) {
+      threadsByOutputId.keySet().removeIf(isDropped);
+    }
   }
 }

@@ -99,7 +99,6 @@ public interface NodeService {
   /** Has the seeds create a cluster, and completes with the reason if they do not. */
   CompletableFuture<Optional<InitRefusal>> requestInit();
 
-
   /**
    * Makes a record a dead letter of {@code view}. Completes with false unless the view waits for
    * that record, or has just skipped it.

@@ -34,27 +34,6 @@ class WaitingViewIT {
           + VIEW.formatted("other_udf", "get_sign(quantity)", 1)
           + VIEW.formatted("plain", "SIGN(quantity)", 1);
 
-  /** Formatted with the build number and the model's path. A quantity of 9 kills the process. */
-  private static final String SOURCE =
-      """
-      package shop;
-      public class Functions {
-        public static int getSign(int quantity) { return Integer.signum(quantity); }
-        public static int getBuild(int quantity) throws Exception {
-          if (quantity == 9) {
-            new ProcessBuilder("sh", "-c", "kill -9 $PPID").start().waitFor();
-          }
-          return Model.BUILD;
-        }
-        static class Model {
-          static final int BUILD = loadModel();
-          static int loadModel() {
-            if (!new java.io.File("%2$s").exists()) throw new IllegalStateException("no model");
-            return %1$d;
-          }
-        }
-      }""";
-
   @TempDir Path directory;
 
   @Test
@@ -129,8 +108,29 @@ class WaitingViewIT {
         .start();
   }
 
+  /** A quantity of 9 kills the process. */
   private Path buildJar(int build, Path model) throws IOException {
-    return UdfJar.compile(directory, SOURCE.formatted(build, model));
+    return UdfJar.compile(
+        directory,
+        """
+      package shop;
+      public class Functions {
+        public static int getSign(int quantity) { return Integer.signum(quantity); }
+        public static int getBuild(int quantity) throws Exception {
+          if (quantity == 9) {
+            new ProcessBuilder("sh", "-c", "kill -9 $PPID").start().waitFor();
+          }
+          return Model.BUILD;
+        }
+        static class Model {
+          static final int BUILD = loadModel();
+          static int loadModel() {
+            if (!new java.io.File("%2$s").exists()) throw new IllegalStateException("no model");
+            return %1$d;
+          }
+        }
+      }"""
+            .formatted(build, model));
   }
 
   private static void awaitWaitingRecord(LocalCluster cluster) {

@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExpensiveViewIT {
   private static final String PAGES =
@@ -72,9 +71,6 @@ class ExpensiveViewIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "N263: views with an expensive call after the aggregate share one thread",
-      withExceptions = AssertionError.class)
   void slowPatternDoesNotDelayAnotherViewWithAPattern() throws Exception {
     try (MinimumHeapNode node = new MinimumHeapNode(directory)) {
       node.deployScript(
