@@ -646,13 +646,14 @@ components:
         columns: {$ref: "#/components/schemas/Columns"}
     View:
       type: object
-      required: [id, name, table, window_ms, sql, rank_column, key_columns, columns]
+      required: [id, name, table, window_ms, sql, effective_time, rank_column, key_columns, columns]
       properties:
         id: {type: integer, description: Kept by a replacement and never reused after a drop.}
         name: {type: string}
         table: {type: string}
         window_ms: {$ref: "#/components/schemas/Count"}
         sql: {type: string}
+        effective_time: {type: string, format: date-time, description: The start of the first window that has this definition.}
         rank_column: {type: [string, "null"]}
         key_columns: {type: array, items: {type: string}}
         columns: {$ref: "#/components/schemas/Columns"}

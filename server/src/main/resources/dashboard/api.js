@@ -11,7 +11,7 @@
  * @typedef {{time: string, input_rate: number, delay_ms: number | null, worker_count: number}} Sample
  * @typedef {{name: string, type: string}} Column
  * @typedef {{id: number, name: string, table: string, sql: string, window_ms: number, columns: Column[],
- *   key_columns: string[], rank_column: string | null}} View
+ *   key_columns: string[], rank_column: string | null, effective_time: string}} View
  * @typedef {{tables: {name: string}[], views: View[]}} Catalog
  * @typedef {Record<string, unknown>} Row
  * @typedef {{window_start: string, window_end: string, row_count: string, rows: Row[]}} ResultWindow

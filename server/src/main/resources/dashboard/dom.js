@@ -1,5 +1,7 @@
 // All page content is built here from text nodes, so event text is never parsed as markup.
 
+const TABLE_LAYOUTS = ["wide", "wrapped"];
+
 /**
  * @template {keyof HTMLElementTagNameMap} Tag
  * @param {Tag} tag
@@ -54,12 +56,33 @@ export function updateText(parent, text) {
 
 /** @param {HTMLElement[]} headerCells @param {HTMLElement[][]} rows */
 export function createTable(headerCells, rows) {
+  for (const cells of rows.filter(({ length }) => length === headerCells.length)) {
+    cells.forEach((cell, index) => (cell.dataset.label = headerCells[index].textContent ?? ""));
+  }
   return createElement(
     "table",
     "",
     createElement("thead", "", createElement("tr", "", ...headerCells)),
     createElement("tbody", "", ...rows.map((cells) => createElement("tr", "", ...cells))),
   );
+}
+
+/**
+ * Shows every column of the container's table, since a number that is cut at an edge reads as another one.
+ * A table that overflows gets the layout "wide", in which a view's card takes a whole row, and then "wrapped".
+ * It keeps that until the page's width changes, so that cards do not move with each window.
+ * @param {HTMLElement} container
+ */
+export function fitTable(container) {
+  if (container.dataset.pageWidth !== String(innerWidth)) {
+    container.dataset.pageWidth = String(innerWidth);
+    container.classList.remove(...TABLE_LAYOUTS);
+  }
+  for (const layout of TABLE_LAYOUTS) {
+    if (container.scrollWidth > container.clientWidth) {
+      container.classList.add(layout);
+    }
+  }
 }
 
 /** @param {string} text */

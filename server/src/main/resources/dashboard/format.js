@@ -48,6 +48,27 @@ export function formatDuration(millis) {
   return millis < 1000 ? `${millis} ms` : `${formatDecimal(Math.round(millis / 100) / 10)} s`;
 }
 
+/**
+ * As formatValue, but quotes a string that would look like NULL, like a quoted string, or like one without its spaces.
+ * @param {unknown} value
+ */
+export function formatCell(value) {
+  return typeof value === "string" && /^(null)?$|^["\s]|\s$/i.test(value) ? JSON.stringify(value) : formatValue(value);
+}
+
+/** Returns the value that formatCell shows as this text. NULL may have any letter case. @param {string} text */
+export function parseCell(text) {
+  if (/^null$/i.test(text)) {
+    return null;
+  }
+  try {
+    return text.startsWith('"') ? String(JSON.parse(text)) : text;
+  } catch {
+    // The quote is part of the text, or its closing one is not typed yet.
+    return text;
+  }
+}
+
 /** @param {unknown} value */
 export function formatValue(value) {
   if (value === null || value === undefined) {

@@ -1,8 +1,8 @@
 import { describeError, fetchExactJson } from "./api.js";
 import { Chart } from "./charts.js";
-import { createElement, createTable, updateChildren, updateText } from "./dom.js";
-import { compareNumbers, formatCount, formatDuration, formatTime, formatValue, formatWindowEnd } from "./format.js";
-import { createKeyFilter, createRowCells, hasEarlierColumns, isMeasure, listColumns } from "./rows.js";
+import { createElement, createTable, fitTable, updateChildren, updateText } from "./dom.js";
+import { compareNumbers, formatCell, formatCount, formatDuration, formatTime, formatWindowEnd } from "./format.js";
+import { createKeyFilter, createRowCells, isMeasure, listColumns } from "./rows.js";
 
 /** @import { ResultWindow, View } from "./api.js" */
 /** @import { Key } from "./rows.js" */
@@ -14,7 +14,7 @@ const MIN_PAGE_MILLIS = 1000;
 const MAX_PAGE_LOAD_MILLIS = 1000;
 const MAX_OVERDUE_MILLIS = 4000;
 
-/** The last five minutes of one key in one view: a chart for each aggregate, and the rows. */
+/** The last five minutes of one key in a view's present definition: a chart for each aggregate, and the rows. */
 export class KeyHistory {
   #columns;
   #charts;
@@ -36,7 +36,7 @@ export class KeyHistory {
     this.key = key;
     this.#columns =
       [{ name: "window_end", type: "STRING" }, ...listColumns(view).filter(({ name }) => !Object.hasOwn(key, name))];
-    const title = Object.entries(key).map(([name, text]) => `${name} ${formatValue(text)}`).join(", ");
+    const title = Object.entries(key).map(([name, text]) => `${name} ${formatCell(text)}`).join(", ");
     const heading = createElement("h2", "", title, createElement("span", "muted", ` last five minutes in ${view.name}`));
     const closeButton = createElement("button", "link", "Close");
     closeButton.addEventListener("click", onClose);
@@ -130,7 +130,7 @@ export class KeyHistory {
     const fromMillis = this.#nowMillis - HISTORY_MILLIS;
     const loaded = [...this.#windows].filter(([millis]) => millis > fromMillis).sort(([first], [second]) => first - second);
     this.#windows = new Map(loaded);
-    const entries = loaded.filter(([, result]) => !result.rows.some((row) => hasEarlierColumns(this.view, row)));
+    const entries = loaded.filter(([millis]) => millis > Date.parse(this.view.effective_time));
     this.#charts.forEach((chart, name) => {
       const points = entries.map(([millis, result]) => {
         const text = findMaximum(result.rows.map((row) => row[name]));
@@ -144,11 +144,13 @@ export class KeyHistory {
       this.#columns.map((column) => createElement("th", isMeasure(this.view, column) ? "numeric" : "", column.name)),
       rows.flatMap((row) => createRowCells(this.view, this.#columns, row)),
     ));
+    fitTable(this.#body);
     const isOutdated = this.#nowMillis - this.#endMillis > this.view.window_ms + MAX_OVERDUE_MILLIS;
     this.#caption.classList.toggle("error", isOutdated);
     updateText(this.#caption, `${isOutdated ? "Not current: " : ""}${formatCount(rows.length, "row")}`
       + ` from ${formatTime(entries[0]?.[1].window_start ?? fromMillis)} to ${formatTime(this.#endMillis)}`
-      + (entries.length < loaded.length ? " · rows with the view's previous columns are left out" : "")
+      + (entries.length < loaded.length
+        ? ` · without the windows before ${formatTime(this.view.effective_time)}, which have an earlier definition` : "")
       + (this.#startMillis > fromMillis ? " · loading older windows…" : ""));
   }
 }

@@ -1,4 +1,4 @@
-import { createElement, createTable, updateChildren } from "./dom.js";
+import { createElement, createTable, fitTable, updateChildren } from "./dom.js";
 import { formatDecimal } from "./format.js";
 
 /** @import { NodeStatus, Status } from "./api.js" */
@@ -10,6 +10,7 @@ export function renderNodes(container, status) {
     ...["Workers", "Backlog"].map((title) => createElement("th", "numeric", title)),
   ];
   updateChildren(container, createTable(headerCells, status.nodes.map((node) => createCells(node, status))));
+  fitTable(container);
 }
 
 /** @param {NodeStatus} node @param {Status} status */

@@ -1,5 +1,5 @@
 import { createElement } from "./dom.js";
-import { formatCount, formatDecimal, formatValue } from "./format.js";
+import { formatCell, formatCount, formatDecimal, formatValue } from "./format.js";
 
 /** @import { Column, Row, View } from "./api.js" */
 /** @typedef {Record<string, string | null>} Key the text of each key column, or null for NULL */
@@ -54,7 +54,8 @@ export function createRowCells(view, columns, row, decorateCell) {
     const value = row[column.name];
     const cell = isMeasure(view, column)
       ? createElement("td", "numeric", formatDecimal(formatValue(value)))
-      : createElement("td", "", formatValue(value));
+      : createElement("td", "", formatCell(value));
+    cell.classList.toggle("null", value === null);
     cell.classList.toggle("muted", value === null || column.name === view.rank_column);
     cell.classList.toggle("error", row._error !== undefined);
     decorateCell?.(cell, column);

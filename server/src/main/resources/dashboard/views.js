@@ -1,9 +1,9 @@
 import { describeError, fetchExactJson } from "./api.js";
-import { createElement, createPlaceholder, createTable, updateChildren, updateText } from "./dom.js";
-import { formatCount, formatDuration, formatWindowEnd } from "./format.js";
-import { createRowCells, getKey, hasEarlierColumns, isMeasure, isStringColumn, listColumns } from "./rows.js";
+import { createElement, createPlaceholder, createTable, fitTable, updateChildren, updateText } from "./dom.js";
+import { formatCount, formatDuration, formatWindowEnd, parseCell } from "./format.js";
+import { createKeyFilter, createRowCells, getKey, hasEarlierColumns, isMeasure, isStringColumn, listColumns } from "./rows.js";
 
-/** @import { KeyListener } from "./rows.js" */
+/** @import { Key, KeyListener } from "./rows.js" */
 /** @import { Column, ResultWindow, Row, View } from "./api.js" */
 
 const ROW_LIMIT = 10;
@@ -62,10 +62,12 @@ class ViewCard {
     heading.title = view.sql;
     this.#keyInput.hidden = view.key_columns.length === 0;
     this.#keyInput.placeholder = this.#keyInput.ariaLabel = `Find ${view.key_columns[0]}`;
+    this.#keyInput.title = 'Type a key as the table shows it: NULL is the missing value, and "NULL" the string';
     this.#keyInput.addEventListener("input", () => void this.#refresh());
     this.#keyInput.addEventListener("keydown", (event) => {
-      if (event.key === "Enter" && view.key_columns.length === 1 && this.#getSearchText() !== "") {
-        onSelectKey(view, { [view.key_columns[0]]: this.#getSearchText() });
+      const key = this.#getSearchKey();
+      if (event.key === "Enter" && view.key_columns.length === 1 && key !== undefined) {
+        onSelectKey(view, key);
       }
     });
     this.#addClickListener(onSelectKey);
@@ -80,14 +82,17 @@ class ViewCard {
     this.#body.classList.toggle("stale", isOutdated);
     const label = isOutdated ? "not current" : "";
     updateText(this.#badge, this.#hasSelection() ? "paused" : label);
+    fitTable(this.#body);
     if (!this.#isLoading) {
       void this.#refresh();
     }
   }
 
-  /** Spaces are part of a string key. */
-  #getSearchText() {
-    return isStringColumn(this.#view, this.#view.key_columns[0]) ? this.#keyInput.value : this.#keyInput.value.trim();
+  /** Spaces are part of a string key. @returns {Key | undefined} the first key column, unless the box is empty */
+  #getSearchKey() {
+    const [name] = this.#view.key_columns;
+    const text = isStringColumn(this.#view, name) ? this.#keyInput.value : this.#keyInput.value.trim();
+    return text === "" ? undefined : { [name]: parseCell(text) };
   }
 
   #hasSelection() {
@@ -132,6 +137,7 @@ class ViewCard {
       const length = formatDuration(this.#windowEndMillis - Date.parse(result.window_start));
       updateText(this.#caption, `${length} window ending ${formatWindowEnd(result)} · ${formatCount(result.row_count, "row")}`);
       this.#renderRows(result.rows);
+      fitTable(this.#body);
     }
   }
 
@@ -152,13 +158,10 @@ class ViewCard {
   }
 
   #buildPath() {
-    const query = new URLSearchParams({ limit: String(ROW_LIMIT) });
+    const query = createKeyFilter(this.#view, this.#getSearchKey() ?? {});
+    query.set("limit", String(ROW_LIMIT));
     if (this.#orderColumn !== undefined) {
       query.set("order_by", this.#isAscending() ? this.#orderColumn : `-${this.#orderColumn}`);
-    }
-    const key = this.#getSearchText();
-    if (key !== "") {
-      query.set(`key.${this.#view.key_columns[0]}`, key);
     }
     return `v1/views/${encodeURIComponent(this.#view.name)}/windows/latest?${query}`;
   }

@@ -117,6 +117,14 @@ public final class WindowTable {
     return findOutput(new OutputId.Rows(viewId)).map(output -> output.getLatestVersion().getKey());
   }
 
+  /** Returns {@link #findDefinitionStart} of each view, by id. */
+  public Map<Integer, Long> getDefinitionStarts() {
+    return views.entrySet().stream()
+        .collect(
+            Collectors.toUnmodifiableMap(
+                Map.Entry::getKey, entry -> entry.getValue().getLatestVersion().getKey()));
+  }
+
   /** Returns the time until which a table's input is read by replaced columns, or 0. */
   public long getColumnSwitchMillis(int tableId) {
     TableInput table = tables.get(tableId);

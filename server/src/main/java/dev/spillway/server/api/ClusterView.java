@@ -13,6 +13,8 @@ import java.util.Map;
  * @param isServing whether this node is registered and in contact with the sequencer. When false,
  *     the other members may be stale, or empty before the first contact
  * @param partitionCounts the partition count of each view, by id
+ * @param definitionStarts by id, the start of the first window that has a view's definition in
+ *     {@code catalog}
  */
 public record ClusterView(
     int nodeId,
@@ -23,7 +25,8 @@ public record ClusterView(
     Membership membership,
     KeyGroupOwners keyGroupOwners,
     Catalog catalog,
-    Map<Integer, Integer> partitionCounts) {
+    Map<Integer, Integer> partitionCounts,
+    Map<Integer, Long> definitionStarts) {
   /** Returns the cluster id as Kafka clients see it. */
   public String formatClusterId() {
     return "spillway-" + Long.toHexString(clusterId);

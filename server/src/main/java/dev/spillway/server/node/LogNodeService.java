@@ -291,6 +291,7 @@ final class LogNodeService implements NodeService, LogListener {
         state.getMembership(),
         state.getKeyGroupOwners(),
         state.getCatalog(),
-        state.getWindows().getPartitionCounts());
+        state.getWindows().getPartitionCounts(),
+        state.getWindows().getDefinitionStarts());
   }
 }

@@ -89,6 +89,7 @@ final class FakeNode implements NodeService {
         membership,
         KeyGroupOwners.EMPTY.rebalance(1, membership),
         catalog,
+        Map.of(),
         Map.of());
   }
 

@@ -242,7 +242,8 @@ final class FakeCluster implements AutoCloseable {
           membership,
           KeyGroupOwners.EMPTY.rebalance(settings.keyGroupCount(), membership),
           catalog,
-          partitionCounts);
+          partitionCounts,
+          Map.of());
     }
 
     @Override

@@ -3,7 +3,6 @@ package dev.spillway.server.http.cluster;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.server.api.ClusterView;
 import dev.spillway.server.api.NodeService;
@@ -29,8 +28,9 @@ public final class CatalogApi {
   }
 
   public Response getCatalog(Request request) {
-    return Response.ofJson(
-        200, CatalogJson.describeCatalog(getCurrentCatalog(), request.getUser()));
+    ClusterView cluster = node.getCluster();
+    CatalogLookup.checkServing(cluster);
+    return Response.ofJson(200, CatalogJson.describeCatalog(cluster, request.getUser()));
   }
 
   public Response getTable(Request request) {
@@ -72,12 +72,6 @@ public final class CatalogApi {
     return node.explain(readSql(request))
         .thenApply(plan -> Response.ofJson(200, Json.createObject().put("plan", plan)))
         .exceptionally(CatalogApi::throwApiException);
-  }
-
-  private Catalog getCurrentCatalog() {
-    ClusterView cluster = node.getCluster();
-    CatalogLookup.checkServing(cluster);
-    return cluster.catalog();
   }
 
   /** SQL never starts with a brace, so such a body is the JSON form, whatever its content type. */

@@ -12,6 +12,7 @@ import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.state.DiscardedWindows;
 import dev.spillway.server.api.ClientSecurity.Right;
 import dev.spillway.server.api.ClientSecurity.User;
+import dev.spillway.server.api.ClusterView;
 import dev.spillway.server.api.NodeService.SqlResult;
 import dev.spillway.server.http.protocol.Json;
 import java.util.List;
@@ -22,7 +23,8 @@ import java.util.function.Function;
 final class CatalogJson {
   private CatalogJson() {}
 
-  static ObjectNode describeCatalog(Catalog catalog, User user) {
+  static ObjectNode describeCatalog(ClusterView cluster, User user) {
+    Catalog catalog = cluster.catalog();
     ObjectNode json = Json.createObject();
     json.putArray("tables")
         .addAll(
@@ -34,7 +36,7 @@ final class CatalogJson {
         .addAll(
             catalog.views().stream()
                 .filter(view -> user.canDescribe(view.name()))
-                .map(view -> describeView(catalog, view))
+                .map(view -> describeView(cluster, view))
                 .toList());
     ArrayNode functions = json.putArray("functions");
     for (FunctionDefinition function :
@@ -63,14 +65,17 @@ final class CatalogJson {
     return json;
   }
 
-  private static ObjectNode describeView(Catalog catalog, ViewDefinition view) {
+  private static ObjectNode describeView(ClusterView cluster, ViewDefinition view) {
     ObjectNode json =
         Json.createObject()
             .put("id", view.id())
             .put("name", view.name())
-            .put("table", catalog.findTable(view.tableId()).orElseThrow().name())
+            .put("table", cluster.catalog().findTable(view.tableId()).orElseThrow().name())
             .put("window_ms", view.windowMillis())
             .put("sql", view.sql())
+            .put(
+                "effective_time",
+                Json.formatTime(cluster.definitionStarts().getOrDefault(view.id(), 0L)))
             .putNull("rank_column");
     ArrayNode keyColumns = json.putArray("key_columns");
     ArrayNode columns = json.putArray("columns");

@@ -10,15 +10,21 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Dimension;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebDriverException;
+import org.openqa.selenium.WebElement;
 import org.openqa.selenium.interactions.Actions;
 
 /** Keys and their history on the dashboard, in Chromium. Each test has a table and a view. */
@@ -44,7 +50,8 @@ class DashboardHistoryIT {
 
   @BeforeEach
   void openDashboard() throws Exception {
-    cluster.executeSql(0, "DROP VIEW IF EXISTS v; DROP TABLE IF EXISTS t");
+    cluster.executeSql(
+        0, "DROP VIEW IF EXISTS v; DROP VIEW IF EXISTS other; DROP TABLE IF EXISTS t");
     cluster.executeSql(0, "CREATE TABLE t (k STRING, x DECIMAL(38, 18), arrival AS PROCTIME())");
     browser.get(cluster.getHttpUri(0).toString());
   }
@@ -67,6 +74,111 @@ class DashboardHistoryIT {
   }
 
   @Test
+  void findBoxOpensTheKeyThatTheTableShowsAsItsText() throws Exception {
+    createView("CAST(MAX(x) AS INT) AS n", "");
+    String events = "{'x':4}{'k':'null','x':3}{'k':'NULL','x':2}{'k':'\\'NULL\\'','x':1}";
+    List<String> keyTexts = List.of("NULL", "\"null\"", "\"NULL\"", "\"\\\"NULL\\\"\"");
+    awaitValues(events, "[data-key]", keyTexts.toArray(String[]::new));
+
+    for (int index = 0; index < keyTexts.size(); index++) {
+      findKey(keyTexts.get(index));
+      awaitValues(events, HISTORY_VALUES, String.valueOf(4 - index));
+      awaitValues(events, "[data-key]", keyTexts.get(index));
+    }
+    findKey("null");
+    awaitValues(events, HISTORY_VALUES, "4");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"INT, 7", "DATE, 2027-03-01"})
+  void findBoxOpensNullAndAValueOfAnotherType(String type, String value) throws Exception {
+    cluster.executeSql(
+        0, "CREATE OR REPLACE TABLE t (k %s, x INT, arrival AS PROCTIME())".formatted(type));
+    createView("MAX(x) AS n", "");
+    String events = "{'x':1}{'k':'%s','x':2}".formatted(value);
+    awaitValues(events, "[data-key]", "NULL", value);
+
+    findKey("null");
+    awaitValues(events, HISTORY_VALUES, "1");
+    findKey(value);
+    awaitValues(events, HISTORY_VALUES, "2");
+  }
+
+  @Test
+  void historyHasOnlyTheWindowsOfThePresentDefinition() throws Exception {
+    createView("MAX(500) AS n", "");
+    String events = "{'k':'a'}";
+    clickKey(events, "\"a\"");
+    awaitValues(events, HISTORY_VALUES, "500");
+    createView("MAX(5) AS n", "");
+    awaitValues(events, "[data-view=v] td.numeric", "5");
+
+    browser.navigate().refresh();
+    clickKey(events, "\"a\"");
+    browser.awaitTexts(
+        "#history > .caption", texts -> texts.getFirst().endsWith("earlier definition"));
+    awaitValues(events, HISTORY_VALUES, "5");
+    assertThat(browser.readTexts("#history output")).containsExactly("5");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1500, 4", "1500, 20", "420, 4"})
+  void noFigureIsCutAtTheEdgeOfItsCard(int windowWidth, int columnCount) throws Exception {
+    browser.manage().window().setSize(new Dimension(windowWidth, 1100));
+    createView(
+        IntStream.range(0, columnCount)
+            .mapToObj("MAX(x) AS amount_%d"::formatted)
+            .collect(Collectors.joining(", ")),
+        "");
+    // The second card takes half of the row.
+    cluster.executeSql(
+        0,
+        """
+        CREATE VIEW other AS SELECT COUNT(*) AS n
+        FROM TABLE(TUMBLE(TABLE t, DESCRIPTOR(arrival), INTERVAL '1' SECOND))
+        GROUP BY window_start, window_end
+        """);
+    browser.awaitElement("[data-view=other]");
+    String events = "{'k':'a','x':586.05}";
+    clickKey(events, "\"a\"");
+    awaitValues(events, HISTORY_VALUES, "586.050000000000000000");
+
+    await()
+        .atMost(LocalCluster.TIMEOUT)
+        .untilAsserted(
+            () -> {
+              sendEvents(events);
+              assertThat(listFigureVisibilities("[data-view=v]")).containsOnly(true);
+              assertThat(listFigureVisibilities("#history")).containsOnly(true);
+            });
+  }
+
+  /** Returns, for each number of a card's table, whether its whole width is visible. */
+  private List<Boolean> listFigureVisibilities(String cardSelector) {
+    Object visibilities =
+        browser.executeScript(
+            """
+            const container = document.querySelector(`${arguments[0]} > .scrollable`);
+            const {left} = container.getBoundingClientRect();
+            return [...container.querySelectorAll('td.numeric')].map((cell) => {
+              const range = document.createRange();
+              range.selectNodeContents(cell);
+              const bounds = range.getBoundingClientRect();
+              return bounds.left >= left && bounds.right <= left + container.clientWidth
+                && cell.scrollWidth <= cell.clientWidth;
+            });
+            """,
+            cardSelector);
+    return ((List<?>) visibilities).stream().map(Boolean.class::cast).toList();
+  }
+
+  private void findKey(String text) {
+    WebElement input = browser.awaitElement("[data-view=v] input");
+    input.clear();
+    input.sendKeys(text, Keys.ENTER);
+  }
+
+  @Test
   void historyFollowsAReplacementAndEndsAtADrop() throws Exception {
     createView("MAX(1) AS c", "");
     String events = "{'k':'a'}";
@@ -74,7 +186,7 @@ class DashboardHistoryIT {
     awaitValues(events, HISTORY_VALUES, "1");
     createView("MAX(2) AS total", "");
     awaitValues(events, HISTORY_VALUES, "2");
-    browser.awaitText("#history > .caption", "previous columns");
+    browser.awaitText("#history > .caption", "earlier definition");
 
     cluster.executeSql(0, "DROP VIEW v");
     createView("MAX(2) AS total", "");
@@ -178,7 +290,7 @@ class DashboardHistoryIT {
             () -> {
               sendEvents(events);
               browser.findElement(By.cssSelector("[data-key='{\"k\":" + keyJson + "}']")).click();
-              String title = keyJson.equals("null") ? "NULL" : keyJson.replace("\"", "");
+              String title = keyJson.equals("null") ? "NULL" : keyJson.replace("\"a\"", "a");
               assertThat(browser.readTexts("#history .view-header h2"))
                   .containsExactly("k " + title + " last five minutes in v");
             });
