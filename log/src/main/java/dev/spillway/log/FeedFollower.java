@@ -2,9 +2,9 @@ package dev.spillway.log;
 
 import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.consensus.Consensus;
-import dev.spillway.log.consensus.FeedEnvelope;
-import dev.spillway.log.consensus.FeedMessage;
-import dev.spillway.log.consensus.PeerDirectory;
+import dev.spillway.log.consensus.identity.PeerDirectory;
+import dev.spillway.log.consensus.message.FeedEnvelope;
+import dev.spillway.log.consensus.message.FeedMessage;
 import dev.spillway.log.replication.ChunkReplicator;
 import dev.spillway.log.state.FeatureRange;
 import dev.spillway.log.state.Member;

@@ -2,15 +2,31 @@ package dev.spillway.log.consensus;
 
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
-import dev.spillway.log.consensus.ConsensusMessage.Dismissal;
-import dev.spillway.log.consensus.ConsensusMessage.Heartbeat;
-import dev.spillway.log.consensus.ConsensusMessage.Invitation;
-import dev.spillway.log.consensus.ConsensusMessage.LogQuery;
-import dev.spillway.log.consensus.ConsensusMessage.LogReply;
-import dev.spillway.log.consensus.ConsensusMessage.StepDown;
 import dev.spillway.log.consensus.ReplicaState.Running;
 import dev.spillway.log.consensus.ReplicaState.Stopped;
 import dev.spillway.log.consensus.ReplicaState.Unreadable;
+import dev.spillway.log.consensus.identity.ClusterFile;
+import dev.spillway.log.consensus.identity.ClusterIdentity;
+import dev.spillway.log.consensus.identity.ClusterNetwork;
+import dev.spillway.log.consensus.identity.IdentityManager;
+import dev.spillway.log.consensus.identity.PeerDirectory;
+import dev.spillway.log.consensus.leader.EarlyHeartbeats;
+import dev.spillway.log.consensus.leader.SequencerLeader;
+import dev.spillway.log.consensus.message.ConsensusMessage;
+import dev.spillway.log.consensus.message.ConsensusMessage.Heartbeat;
+import dev.spillway.log.consensus.message.ConsensusMessage.Invitation;
+import dev.spillway.log.consensus.message.ConsensusMessage.LogQuery;
+import dev.spillway.log.consensus.message.ConsensusMessage.LogReply;
+import dev.spillway.log.consensus.message.ConsensusMessage.RemoveVoterRequest;
+import dev.spillway.log.consensus.message.ConsensusMessage.StepDown;
+import dev.spillway.log.consensus.message.LogSummary;
+import dev.spillway.log.consensus.message.VoterStatus;
+import dev.spillway.log.consensus.raft.RaftReplica;
+import dev.spillway.log.consensus.store.DiskProbe;
+import dev.spillway.log.consensus.store.LogPosition;
+import dev.spillway.log.consensus.store.RaftFileStore;
+import dev.spillway.log.consensus.store.RaftImage;
+import dev.spillway.log.consensus.store.VoterId;
 import dev.spillway.log.state.InitRefusal;
 import dev.spillway.log.state.Membership;
 import dev.spillway.transport.Disk;
@@ -185,7 +201,7 @@ public final class Consensus implements PeerListener {
     ConsensusMessage message = ConsensusMessage.decode(bytes);
     switch (message) {
       case Invitation invitation -> acceptInvitation(invitation);
-      case Dismissal(VoterId id) -> removeVoter(id);
+      case RemoveVoterRequest(VoterId id) -> removeVoter(id);
       case LogQuery query -> answerQuery(senderId, query);
       case LogReply reply -> compareLog(senderId, reply);
       case ConsensusMessage.Raft _,
@@ -414,7 +430,7 @@ public final class Consensus implements PeerListener {
       stopReplica();
       try {
         identities.storeIdentity();
-        clusterFile.recordDismissal(id);
+        clusterFile.recordRemoval(id);
         RaftFileStore.deleteAll(environment.consensusDisk());
       } catch (IOException e) {
         LOGGER.warn("cannot delete the Raft log of {}: {}", id.getId(), e.toString());
@@ -427,7 +443,7 @@ public final class Consensus implements PeerListener {
   private long getRetiredGeneration() {
     // A node is invited only while none of its ids is a member.
     long replacedGeneration = status.id().map(id -> id.generation() - 1).orElse(-1L);
-    return Math.max(replacedGeneration, clusterFile.getDismissedGeneration());
+    return Math.max(replacedGeneration, clusterFile.getRemovedGeneration());
   }
 
   /** The caller must then start a replica or reload the log. */

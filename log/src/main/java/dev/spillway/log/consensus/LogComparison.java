@@ -2,8 +2,13 @@ package dev.spillway.log.consensus;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.log.config.LogConfig;
-import dev.spillway.log.consensus.ConsensusMessage.LogQuery;
-import dev.spillway.log.consensus.ConsensusMessage.LogReply;
+import dev.spillway.log.consensus.message.ConsensusMessage.LogQuery;
+import dev.spillway.log.consensus.message.ConsensusMessage.LogReply;
+import dev.spillway.log.consensus.message.LogSummary;
+import dev.spillway.log.consensus.message.MemberAddresses;
+import dev.spillway.log.consensus.store.LogPosition;
+import dev.spillway.log.consensus.store.RaftImage;
+import dev.spillway.log.consensus.store.VoterId;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;

@@ -1,5 +1,8 @@
 package dev.spillway.log.consensus;
 
+import dev.spillway.log.consensus.leader.SequencerLeader;
+import dev.spillway.log.consensus.raft.RaftReplica;
+import dev.spillway.log.consensus.store.RaftImage;
 import java.util.Optional;
 
 /**

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The fields that follow the dismissed generation in versions 1 to 3 of the cluster file.
+ * The fields that follow the removed generation in versions 1 to 3 of the cluster file.
  *
  * <p>Versions 2 and 3 identify a cluster by a branch. A new branch started when a cluster grew from
  * one node, when a recovery was forced, and when a copy started on new addresses. Only the last two

@@ -3,8 +3,12 @@ package dev.spillway.log.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.log.config.LogConfig;
-import dev.spillway.log.consensus.ConsensusMessage.LogQuery;
-import dev.spillway.log.consensus.ConsensusMessage.LogReply;
+import dev.spillway.log.consensus.message.ConsensusMessage.LogQuery;
+import dev.spillway.log.consensus.message.ConsensusMessage.LogReply;
+import dev.spillway.log.consensus.message.LogSummary;
+import dev.spillway.log.consensus.message.MemberAddresses;
+import dev.spillway.log.consensus.store.LogPosition;
+import dev.spillway.log.consensus.store.VoterId;
 import dev.spillway.log.state.NodeAddresses;
 import dev.spillway.transport.Address;
 import java.util.List;
@@ -37,7 +41,7 @@ class LogComparisonTest {
   }
 
   @Test
-  void waitsWhenAVoterOfTheBestLogHasBeenDismissed() {
+  void waitsWhenAVoterOfTheBestLogHasBeenRemoved() {
     assertThat(compareTwice(Optional.empty(), VOTERS.get(3).generation())).isEmpty();
   }
 

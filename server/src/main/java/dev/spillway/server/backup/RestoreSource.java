@@ -3,7 +3,7 @@ package dev.spillway.server.backup;
 import dev.spillway.codec.FormatException;
 import dev.spillway.log.backup.ChunkFileIndex;
 import dev.spillway.log.backup.ChunkFileIndex.ChunkFile;
-import dev.spillway.log.consensus.StoredLog;
+import dev.spillway.log.consensus.store.StoredLog;
 import dev.spillway.log.state.ProposalId;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.server.node.Node;

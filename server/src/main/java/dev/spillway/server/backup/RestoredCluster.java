@@ -2,7 +2,7 @@ package dev.spillway.server.backup;
 
 import dev.spillway.codec.WireWriter;
 import dev.spillway.log.backup.ChunkFileWriter;
-import dev.spillway.log.consensus.ClusterFounder;
+import dev.spillway.log.consensus.identity.ClusterFounder;
 import dev.spillway.log.state.ChunkDescriptor;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.server.config.ConfigurationException;

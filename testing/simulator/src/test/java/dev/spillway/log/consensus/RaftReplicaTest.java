@@ -4,6 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
+import dev.spillway.log.consensus.identity.ClusterFile;
+import dev.spillway.log.consensus.identity.ClusterIdentity;
+import dev.spillway.log.consensus.identity.ClusterNetwork;
+import dev.spillway.log.consensus.identity.PeerDirectory;
+import dev.spillway.log.consensus.message.ConsensusMessage;
+import dev.spillway.log.consensus.message.LogSummary;
+import dev.spillway.log.consensus.message.MemberAddresses;
+import dev.spillway.log.consensus.message.RaftMessageCodec;
+import dev.spillway.log.consensus.message.VoterStatus;
+import dev.spillway.log.consensus.raft.RaftReplica;
+import dev.spillway.log.consensus.store.LogPosition;
+import dev.spillway.log.consensus.store.RaftFileStore;
+import dev.spillway.log.consensus.store.RaftImage;
+import dev.spillway.log.consensus.store.RaftLogCodec;
+import dev.spillway.log.consensus.store.Snapshot;
+import dev.spillway.log.consensus.store.SnapshotFiles;
+import dev.spillway.log.consensus.store.VoterId;
 import dev.spillway.log.state.NodeAddresses;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.simulator.environment.DelayDistribution;
@@ -164,7 +181,7 @@ class RaftReplicaTest {
   }
 
   @Test
-  void voterThatIsDismissedDuringTheComparisonDoesNotResume() throws IOException {
+  void voterThatIsRemovedDuringTheComparisonDoesNotResume() throws IOException {
     LogEnvironment environment = createEnvironment(BEHIND.nodeId());
     new RaftFileStore(
             environment.consensusDisk(),
@@ -172,7 +189,7 @@ class RaftReplicaTest {
             createImage(BEHIND, 1))
         .close();
     Consensus consensus = startConsensus(environment);
-    answerQueries(query -> query.minTerm() > 0, new ConsensusMessage.Dismissal(BEHIND));
+    answerQueries(query -> query.minTerm() > 0, new ConsensusMessage.RemoveVoterRequest(BEHIND));
 
     time.runFor(TimeUnit.SECONDS.toNanos(1));
 

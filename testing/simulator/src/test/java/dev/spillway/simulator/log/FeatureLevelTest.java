@@ -3,7 +3,7 @@ package dev.spillway.simulator.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.spillway.log.consensus.ClusterFounder;
+import dev.spillway.log.consensus.identity.ClusterFounder;
 import dev.spillway.log.state.ClusterSettings;
 import dev.spillway.log.state.Command;
 import dev.spillway.log.state.FeatureRange;

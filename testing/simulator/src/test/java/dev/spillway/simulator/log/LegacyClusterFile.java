@@ -32,7 +32,7 @@ final class LegacyClusterFile {
     }
   }
 
-  /** Keeps the membership epoch, the member addresses and the dismissed generation. */
+  /** Keeps the membership epoch, the member addresses and the removed generation. */
   private static DiskRecord downgradeRecord(DiskRecord record) {
     WireReader reader = new WireReader(record.getContent());
     WireWriter writer = new WireWriter().writeVarInt(reader.readVarInt());

@@ -1,8 +1,0 @@
-package dev.spillway.log.consensus;
-
-/** The stage of a node's process. It decides whether the node should be given work. */
-public enum NodePhase {
-  WARMING_UP,
-  READY,
-  TERMINATING
-}

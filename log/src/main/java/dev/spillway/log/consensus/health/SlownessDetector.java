@@ -1,0 +1,43 @@
+package dev.spillway.log.consensus.health;
+
+import java.util.stream.LongStream;
+
+/**
+ * Decides whether one node is slow, from the time for which its delay is an outlier among its
+ * peers'. That time accumulates in a leaky bucket, so repeated short stalls count like one long
+ * one, and a cause that delays all nodes makes none of them slow.
+ */
+public final class SlownessDetector {
+  /** An outlier exceeds twice the median by this many milliseconds or percentage points. */
+  private static final long MARGIN = 30;
+
+  /** The bucket drains this many times more slowly than it fills. */
+  private static final int DRAIN_DIVISOR = 4;
+
+  private final long thresholdMillis;
+  private double levelMillis;
+  private boolean isSlow;
+
+  /** The node is slow from a level of {@code thresholdMillis} until the bucket is empty again. */
+  public SlownessDetector(long thresholdMillis, boolean isSlow) {
+    this.thresholdMillis = thresholdMillis;
+    this.isSlow = isSlow;
+    levelMillis = isSlow ? thresholdMillis : 0;
+  }
+
+  /** Returns the highest value that is no outlier among {@code values}. */
+  public static long computeLimit(LongStream values) {
+    long[] sorted = values.sorted().toArray();
+    return sorted.length == 0 ? Long.MAX_VALUE : 2 * sorted[sorted.length / 2] + MARGIN;
+  }
+
+  public void record(boolean isOutlier, long elapsedMillis) {
+    double changeMillis = isOutlier ? elapsedMillis : -(double) elapsedMillis / DRAIN_DIVISOR;
+    levelMillis = Math.clamp(levelMillis + changeMillis, 0, 2.0 * thresholdMillis);
+    isSlow = levelMillis >= thresholdMillis || (isSlow && levelMillis > 0);
+  }
+
+  public boolean isSlow() {
+    return isSlow;
+  }
+}

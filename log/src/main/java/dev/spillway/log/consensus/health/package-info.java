@@ -1,0 +1,2 @@
+/** Measurements of the silence and slowness of other nodes. */
+package dev.spillway.log.consensus.health;

@@ -1,0 +1,139 @@
+package dev.spillway.log.consensus.raft;
+
+import dev.spillway.log.config.LogEnvironment;
+import dev.spillway.log.consensus.raft.StateEncoder.EncodedState;
+import dev.spillway.log.consensus.store.RaftLogCodec;
+import dev.spillway.log.consensus.store.Snapshot;
+import dev.spillway.log.consensus.store.SnapshotFiles;
+import dev.spillway.log.state.SequencerState;
+import io.microraft.statemachine.StateMachine;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Applies committed entries to a replica's copy of the state, and supplies its snapshots. */
+public final class RaftStateMachine implements StateMachine {
+  private final LogEnvironment environment;
+  private final RaftReplica replica;
+  private final SnapshotSchedule snapshotSchedule;
+  private final SnapshotFiles snapshotFiles;
+  private final StateEncoder encoder;
+  private final EntryHistory history = new EntryHistory();
+  private SequencerState state = new SequencerState();
+  private OptionalLong clockOffsetMillis = OptionalLong.empty();
+  private Optional<EncodedState> preparedState = Optional.empty();
+  private Runnable onApplied = () -> {};
+
+  RaftStateMachine(
+      LogEnvironment environment,
+      RaftReplica replica,
+      SnapshotSchedule snapshotSchedule,
+      SnapshotFiles snapshotFiles) {
+    this.environment = environment;
+    this.replica = replica;
+    this.snapshotSchedule = snapshotSchedule;
+    this.snapshotFiles = snapshotFiles;
+    encoder = new StateEncoder(environment);
+  }
+
+  SequencerState getState() {
+    return state;
+  }
+
+  public EntryHistory getHistory() {
+    return history;
+  }
+
+  /** Returns the latest entry's time less the monotonic time at which it was applied. */
+  public OptionalLong getClockOffsetMillis() {
+    return clockOffsetMillis;
+  }
+
+  public void setOnApplied(Runnable onApplied) {
+    this.onApplied = onApplied;
+  }
+
+  /** Gives {@code callback} the present state later, unless the replica has stopped by then. */
+  public void encodeState(Consumer<EncodedState> callback) {
+    encoder.encode(
+        encoded -> {
+          if (!replica.isTerminated()) {
+            callback.accept(encoded);
+          }
+        });
+  }
+
+  /** Encodes and writes the base of the next snapshot on the snapshot thread. */
+  void prepareSnapshot(Runnable onPrepared) {
+    encodeState(
+        encoded ->
+            snapshotFiles.prepare(
+                encoded.bytes(),
+                () -> {
+                  preparedState = Optional.of(encoded);
+                  onPrepared.run();
+                }));
+  }
+
+  @Override
+  public @Nullable Object runOperation(long commitIndex, Object operation) {
+    try {
+      replica.recordCommit();
+      if (operation instanceof ByteBuffer entry) {
+        applyEntry(commitIndex, entry);
+      } else if (operation instanceof RaftLogCodec.NewTerm(int term)) {
+        replica.onTermCommitted(term);
+      }
+    } catch (RuntimeException | AssertionError e) {
+      // MicroRaft would log the failure and continue on a state that has diverged.
+      environment
+          .consensusLoop()
+          .execute(
+              () -> {
+                throw new IllegalStateException("failed to apply Raft entry " + commitIndex, e);
+              });
+    }
+    return null;
+  }
+
+  private void applyEntry(long commitIndex, ByteBuffer entry) {
+    state.applyEncoded(entry);
+    history.add(state.getEntryCount(), entry);
+    encoder.apply(entry);
+    if (snapshotSchedule.startPreparation(commitIndex)) {
+      prepareSnapshot(() -> {});
+    }
+    clockOffsetMillis =
+        OptionalLong.of(state.getTimeMillis() - environment.clock().getMonotonicMillis());
+    onApplied.run();
+  }
+
+  @Override
+  public void takeSnapshot(long commitIndex, Consumer<Object> chunkConsumer) {
+    chunkConsumer.accept(
+        preparedState
+            .flatMap(
+                base ->
+                    history
+                        .findAfter(base.entryCount())
+                        .map(entries -> new Snapshot(base.bytes(), entries)))
+            .orElseGet(() -> new Snapshot(state.encodeSnapshot(), List.of())));
+    preparedState = Optional.empty();
+  }
+
+  @Override
+  public void installSnapshot(long commitIndex, List<Object> chunks) {
+    Snapshot snapshot = (Snapshot) chunks.getFirst();
+    state = snapshot.decode();
+    encoder.install(snapshot);
+    history.clear();
+  }
+
+  @Override
+  public Object getNewTermOperation() {
+    return new RaftLogCodec.NewTerm(replica.getTerm());
+  }
+}
