@@ -2,12 +2,12 @@ package dev.spillway.cli.cluster;
 
 import dev.spillway.cli.installation.Installation;
 import dev.spillway.cli.node.ConfigurationOptions;
+import dev.spillway.server.catalog.StartupScripts;
 import dev.spillway.server.config.Configuration;
 import dev.spillway.server.config.NodeConfig;
 import dev.spillway.server.config.Settings;
 import dev.spillway.server.config.WorkerHostConfig;
 import dev.spillway.server.node.DataDirectory;
-import dev.spillway.server.node.StartupScripts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,13 +1,14 @@
 package dev.spillway.cli.node;
 
+import dev.spillway.server.catalog.StartupScripts;
 import dev.spillway.server.config.Configuration;
 import dev.spillway.server.config.NodeConfig;
 import dev.spillway.server.config.Settings;
 import dev.spillway.server.node.ClassArchive;
 import dev.spillway.server.node.Node;
-import dev.spillway.server.node.StartupScripts;
 import dev.spillway.transport.FatalErrors;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -96,7 +97,9 @@ public final class NodeCommand implements Callable<Integer> {
             .load();
     NodeConfig config = NodeConfig.read(configuration, isRecoveryForced);
     if (isCheckOnly) {
-      new StartupScripts(config).checkFiles().ifPresent(System.out::println);
+      new StartupScripts(config)
+          .checkFiles(!Files.exists(config.dataDirectory().resolve(Node.RAFT_DIRECTORY)))
+          .ifPresent(System.out::println);
       System.out.println("the configuration is valid");
       return ExitCode.OK;
     }

@@ -6,6 +6,7 @@ import dev.spillway.log.state.BackupHolds;
 import dev.spillway.log.state.Command;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.server.api.BackupService;
+import dev.spillway.server.log.LogAccess;
 import dev.spillway.server.streams.ChunkSource;
 import dev.spillway.transport.Scheduler;
 import java.nio.ByteBuffer;

@@ -7,6 +7,7 @@ import dev.spillway.log.state.ResultStream;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.server.api.Precondition;
 import dev.spillway.server.api.RetentionService;
+import dev.spillway.server.log.LogAccess;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;

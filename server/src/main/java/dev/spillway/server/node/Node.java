@@ -5,6 +5,10 @@ import dev.spillway.dataflow.routing.Router;
 import dev.spillway.dataflow.runtime.ComputeThreads;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.config.LogEnvironment;
+import dev.spillway.server.catalog.CatalogBudget;
+import dev.spillway.server.catalog.CatalogService;
+import dev.spillway.server.catalog.JarServer;
+import dev.spillway.server.catalog.StartupScripts;
 import dev.spillway.server.config.ListenerConfig;
 import dev.spillway.server.config.NodeConfig;
 import dev.spillway.server.http.HttpEndpoint;
@@ -12,6 +16,8 @@ import dev.spillway.server.http.HttpSettings;
 import dev.spillway.server.kafka.KafkaServer;
 import dev.spillway.server.kafka.produce.ProducerThrottle;
 import dev.spillway.server.kafka.wire.ConnectionLimits;
+import dev.spillway.server.log.LogAccess;
+import dev.spillway.server.migration.Migration;
 import dev.spillway.server.streams.ResultArchiver;
 import dev.spillway.transport.Address;
 import dev.spillway.transport.Clock;
@@ -155,15 +161,14 @@ public final class Node implements AutoCloseable {
     if (log.getRemoval().isDone()) {
       return;
     }
-    new DeadLetterImport(access, service.getResults()).importDeadLetters();
+    new Migration(access, catalogs, service.getResults(), config.dataDirectory()).run();
     // Earlier, all clients would reconnect in a loop. See journal/restart-time.md.
     kafka.startListening();
     StartupSettings settings = new StartupSettings(config, access);
     settings.reportCapacity();
     settings.logDifferences();
-    StoredPlans.upgradePlans(access, catalogs);
     scripts.createCatalog(access, catalogs);
-    catalogs.pinFunctions();
+    catalogs.logOutdatedFunctions();
     scripts.logDifferences(access, catalogs);
     service.setUnreadyReason(Optional.of("the resident executor is starting"));
     waitUntil(

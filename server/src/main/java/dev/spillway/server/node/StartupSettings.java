@@ -6,6 +6,7 @@ import dev.spillway.log.state.SequencerState;
 import dev.spillway.server.config.NodeConfig;
 import dev.spillway.server.config.Setting;
 import dev.spillway.server.config.Settings;
+import dev.spillway.server.log.LogAccess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.function.ToLongFunction;

@@ -151,7 +151,9 @@ class ArchitectureTest {
         .resideInAnyPackage(expandPackages("server.kafka.. server.http.."))
         .should()
         .dependOnClassesThat()
-        .resideInAnyPackage(expandPackages("server.node server.streams server.config dataflow.."))
+        .resideInAnyPackage(
+            expandPackages(
+                "server.node server.log server.catalog server.migration server.streams server.config dataflow.."))
         .check(CLASSES);
   }
 

@@ -1,15 +1,15 @@
-package dev.spillway.server.node;
+package dev.spillway.server.catalog;
 
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.server.config.ConfigurationException;
 import dev.spillway.server.config.NodeConfig;
 import dev.spillway.server.config.TextFiles;
+import dev.spillway.server.log.LogAccess;
 import dev.spillway.sql.SqlException;
 import dev.spillway.sql.SqlFile;
 import dev.spillway.sql.SqlFiles;
 import dev.spillway.worker.jar.JarCache;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -49,7 +49,7 @@ public final class StartupScripts {
    * Plans the files for a new cluster. If they are invalid, it returns a warning for a node that
    * has run before, and throws {@link ConfigurationException} for a new one.
    */
-  public Optional<String> checkFiles() {
+  public Optional<String> checkFiles(boolean isNodeNew) {
     JarCache.Source noCluster =
         request -> {
           throw new ConfigurationException("cannot read the UDF jar " + request.hash());
@@ -59,7 +59,7 @@ public final class StartupScripts {
       new SqlFiles(jars.createPlanner(), files).applyTo(Catalog.EMPTY, _ -> true);
       return Optional.empty();
     } catch (SqlException e) {
-      if (!Files.exists(config.dataDirectory().resolve(Node.RAFT_DIRECTORY))) {
+      if (isNodeNew) {
         throw createFailure(e);
       }
       return Optional.of("sql.files could not create a new cluster: " + e.getReason());
@@ -67,7 +67,7 @@ public final class StartupScripts {
   }
 
   /** Returns whether the cluster has yet to apply the files. */
-  boolean isPending(SequencerState state) {
+  public boolean isPending(SequencerState state) {
     return !files.isEmpty() && state.getCatalogVersion() == 0;
   }
 
@@ -76,7 +76,7 @@ public final class StartupScripts {
    *
    * @throws ConfigurationException if the cluster is new and a file is invalid
    */
-  void createCatalog(LogAccess log, CatalogService catalogs) throws InterruptedException {
+  public void createCatalog(LogAccess log, CatalogService catalogs) throws InterruptedException {
     long takeoverNanos = System.nanoTime() + TAKEOVER_DELAY.toNanos();
     while (!log.isRemoved() && log.read(this::isPending).join()) {
       if (System.nanoTime() - takeoverNanos > 0 || log.read(this::isFirstMember).join()) {
@@ -91,7 +91,7 @@ public final class StartupScripts {
   }
 
   /** Blocks until the files are compared with the catalog. */
-  void logDifferences(LogAccess log, CatalogService catalogs) throws InterruptedException {
+  public void logDifferences(LogAccess log, CatalogService catalogs) throws InterruptedException {
     if (files.isEmpty()) {
       return;
     }

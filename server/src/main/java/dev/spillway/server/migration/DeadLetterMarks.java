@@ -1,4 +1,4 @@
-package dev.spillway.server.node;
+package dev.spillway.server.migration;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -8,7 +8,7 @@ import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.state.Command;
 import dev.spillway.log.state.Command.OffsetRun;
-import dev.spillway.server.node.DeadLetterImport.Input;
+import dev.spillway.server.migration.DeadLetterImport.Input;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Instant;

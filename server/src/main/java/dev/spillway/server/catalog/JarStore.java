@@ -1,8 +1,9 @@
-package dev.spillway.server.node;
+package dev.spillway.server.catalog;
 
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.log.state.ChunkDescriptor;
 import dev.spillway.log.state.Command;
+import dev.spillway.server.log.LogAccess;
 import dev.spillway.worker.jar.JarCache;
 import dev.spillway.worker.protocol.JarRequest;
 import java.io.IOException;

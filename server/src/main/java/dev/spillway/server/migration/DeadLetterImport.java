@@ -1,4 +1,4 @@
-package dev.spillway.server.node;
+package dev.spillway.server.migration;
 
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.log.UnavailableException;
@@ -8,6 +8,7 @@ import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.Slice;
 import dev.spillway.server.api.ChunkUnavailableException;
 import dev.spillway.server.api.ResultStreams;
+import dev.spillway.server.log.LogAccess;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

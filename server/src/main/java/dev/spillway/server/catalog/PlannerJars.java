@@ -1,4 +1,4 @@
-package dev.spillway.server.node;
+package dev.spillway.server.catalog;
 
 import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.sql.SqlException;

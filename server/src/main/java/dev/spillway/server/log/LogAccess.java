@@ -1,4 +1,4 @@
-package dev.spillway.server.node;
+package dev.spillway.server.log;
 
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.UnavailableException;
@@ -18,7 +18,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Uses the log, which belongs to the main loop, from any thread. */
-final class LogAccess {
+public final class LogAccess {
   private static final long TIMEOUT_SECONDS = 8;
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
@@ -29,18 +29,18 @@ final class LogAccess {
   private CompletableFuture<?> sentBarrier = CompletableFuture.completedFuture(null);
   private @Nullable CompletableFuture<Boolean> nextBarrier;
 
-  LogAccess(ReplicatedLog log, Scheduler mainLoop) {
+  public LogAccess(ReplicatedLog log, Scheduler mainLoop) {
     this.log = log;
     this.mainLoop = mainLoop;
   }
 
   /** Returns whether this node has been drained, after which no command can commit. */
-  boolean isRemoved() {
+  public boolean isRemoved() {
     return log.getRemoval().isDone();
   }
 
   /** Blocks until {@code operation} succeeds, or returns nothing once this node is drained. */
-  <T> Optional<T> retryWhileUnavailable(Supplier<CompletableFuture<T>> operation)
+  public <T> Optional<T> retryWhileUnavailable(Supplier<CompletableFuture<T>> operation)
       throws InterruptedException {
     while (!isRemoved()) {
       try {
@@ -59,7 +59,7 @@ final class LogAccess {
    * As {@link #submit}, for an administrative change that {@code planner} derives from the latest
    * state. If another change commits first, it starts again with {@code precondition}.
    */
-  CompletableFuture<Boolean> submitConditionally(
+  public CompletableFuture<Boolean> submitConditionally(
       Precondition precondition, Function<SequencerState, Command> planner) {
     record Attempt(Revision revision, Command change) {}
     return readLatest(
@@ -79,12 +79,12 @@ final class LogAccess {
   }
 
   /** Evaluates {@code query} on this node's state, which may lag behind the cluster's. */
-  <T> CompletableFuture<T> read(Function<SequencerState, T> query) {
+  public <T> CompletableFuture<T> read(Function<SequencerState, T> query) {
     return CompletableFuture.supplyAsync(() -> query.apply(log.getState()), mainLoop);
   }
 
   /** Evaluates {@code query} on a state that includes everything committed before this call. */
-  <T> CompletableFuture<T> readLatest(Function<SequencerState, T> query) {
+  public <T> CompletableFuture<T> readLatest(Function<SequencerState, T> query) {
     return call(_ -> requestBarrier()).thenCompose(_ -> read(query));
   }
 
@@ -104,12 +104,12 @@ final class LogAccess {
   }
 
   /** Completes with whether the command was accepted, or with {@link UnavailableException}. */
-  CompletableFuture<Boolean> submit(Command command) {
+  public CompletableFuture<Boolean> submit(Command command) {
     return call(current -> current.submit(command));
   }
 
   /** Starts {@code operation}, and fails with {@link UnavailableException} after a timeout. */
-  <T> CompletableFuture<T> call(Function<ReplicatedLog, CompletableFuture<T>> operation) {
+  public <T> CompletableFuture<T> call(Function<ReplicatedLog, CompletableFuture<T>> operation) {
     CompletableFuture<T> outcome = new CompletableFuture<>();
     mainLoop.execute(
         () -> {

@@ -1,4 +1,4 @@
-package dev.spillway.server.node;
+package dev.spillway.server.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -16,12 +16,12 @@ import java.util.stream.Collectors;
  * What the replicated key-value store records about SQL files. The entries commit together with the
  * catalog.
  */
-record AppliedFiles(Map<String, String> entries) {
+public record AppliedFiles(Map<String, String> entries) {
   /** Followed by a digest, it marks a content that has been applied under any name. */
-  private static final String PREFIX = "startup-sql/";
+  public static final String PREFIX = "startup-sql/";
 
   /** Followed by a file name, it holds the digest of the content that was applied last. */
-  private static final String LAST_PREFIX = PREFIX + "last/";
+  public static final String LAST_PREFIX = PREFIX + "last/";
 
   /**
    * Holds the digests of a list of files while the catalog has all their definitions. That spares a

@@ -1,4 +1,4 @@
-package dev.spillway.server.node;
+package dev.spillway.server.catalog;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

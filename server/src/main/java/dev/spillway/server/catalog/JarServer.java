@@ -1,4 +1,4 @@
-package dev.spillway.server.node;
+package dev.spillway.server.catalog;
 
 import dev.spillway.codec.FormatException;
 import dev.spillway.log.ReplicatedLog;
@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * Serves a connection of an executor or a launcher if its first message is a {@link JarRequest},
  * and otherwise passes it to the router. Main loop only.
  */
-final class JarServer implements ConnectionListener {
+public final class JarServer implements ConnectionListener {
   private static final Logger LOG = LoggerFactory.getLogger(JarServer.class);
 
   private final ReplicatedLog log;
@@ -26,7 +26,8 @@ final class JarServer implements ConnectionListener {
   private final Supplier<ConnectionListener> routerAcceptor;
   private @Nullable ConnectionListener router;
 
-  JarServer(ReplicatedLog log, Connection connection, Supplier<ConnectionListener> routerAcceptor) {
+  public JarServer(
+      ReplicatedLog log, Connection connection, Supplier<ConnectionListener> routerAcceptor) {
     this.log = log;
     this.connection = connection;
     this.routerAcceptor = routerAcceptor;

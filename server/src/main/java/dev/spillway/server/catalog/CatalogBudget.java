@@ -1,4 +1,4 @@
-package dev.spillway.server.node;
+package dev.spillway.server.catalog;
 
 import dev.spillway.dataflow.routing.UdfPool;
 import dev.spillway.engine.plan.Catalog;
@@ -13,7 +13,7 @@ import java.util.List;
  * Refuses a catalog whose copies would take more than a third of a heap of {@code heapBytes}, whose
  * patterns would not fit an executor, or that needs more than {@code maxUdfPoolCount} pools.
  */
-record CatalogBudget(long heapBytes, long maxUdfPoolCount) {
+public record CatalogBudget(long heapBytes, long maxUdfPoolCount) {
   /** The node's state, its Raft replica's, and the snapshot encoder's. */
   private static final int STATE_COPY_COUNT = 3;
 

@@ -1,4 +1,4 @@
-package dev.spillway.server.node;
+package dev.spillway.server.catalog;
 
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.FunctionDefinition;
@@ -14,6 +14,7 @@ import dev.spillway.server.api.NodeService;
 import dev.spillway.server.api.NodeService.SqlResult;
 import dev.spillway.server.api.Precondition;
 import dev.spillway.server.api.Revision;
+import dev.spillway.server.log.LogAccess;
 import dev.spillway.sql.PlannedScript;
 import dev.spillway.sql.SqlException;
 import dev.spillway.sql.SqlFile;
@@ -29,7 +30,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -45,7 +45,7 @@ import org.slf4j.LoggerFactory;
  * Changes the catalog by compare-and-set: it plans against one version, and plans again if another
  * node commits first. Planning has its own thread, because loading the planner takes seconds.
  */
-final class CatalogService implements LogListener {
+public final class CatalogService implements LogListener {
   private static final Logger LOG = LoggerFactory.getLogger(CatalogService.class);
   private static final int MAX_QUEUED_REQUESTS = 64;
   private static final int MAX_ATTEMPTS = 32;
@@ -55,13 +55,13 @@ final class CatalogService implements LogListener {
    *
    * @param differences see {@link SqlResult#differences}
    */
-  record Edit(PlannedScript script, Map<String, String> values, List<String> differences) {
-    Edit(PlannedScript script, Map<String, String> values) {
+  public record Edit(PlannedScript script, Map<String, String> values, List<String> differences) {
+    public Edit(PlannedScript script, Map<String, String> values) {
       this(script, values, List.of());
     }
   }
 
-  interface Editor {
+  public interface Editor {
     Edit planEdit(SqlPlanner planner, Catalog catalog);
   }
 
@@ -88,7 +88,7 @@ final class CatalogService implements LogListener {
   private volatile boolean isEditing;
 
   /** Clients' scripts are refused while {@code isCreationPending}, so that the files come first. */
-  CatalogService(
+  public CatalogService(
       LogAccess log,
       JarCache jarCache,
       List<Path> udfJars,
@@ -112,7 +112,7 @@ final class CatalogService implements LogListener {
    * {@code editors} runs on the main loop, with the state whose catalog its result then edits. Both
    * may run more than once.
    */
-  CompletableFuture<SqlResult> update(
+  public CompletableFuture<SqlResult> update(
       Function<SequencerState, Editor> editors, Precondition precondition) {
     return runPlanner(
         planner -> {
@@ -127,14 +127,14 @@ final class CatalogService implements LogListener {
   }
 
   /** See {@link NodeService#executeSql}. */
-  CompletableFuture<SqlResult> executeScript(String script, Precondition precondition) {
+  public CompletableFuture<SqlResult> executeScript(String script, Precondition precondition) {
     return updateForClient(
         _ -> (planner, catalog) -> new Edit(planner.planScript(catalog, script), Map.of()),
         precondition);
   }
 
   /** See {@link NodeService#executeFiles}. */
-  CompletableFuture<SqlResult> executeFiles(
+  public CompletableFuture<SqlResult> executeFiles(
       List<SqlFile> files, boolean isChangedOnly, Precondition precondition) {
     return updateForClient(
         state -> new FileEditor(files, isChangedOnly, AppliedFiles.of(state)), precondition);
@@ -175,49 +175,23 @@ final class CatalogService implements LogListener {
                             new SqlFiles(planner, files).listDifferences(latest.getValue())));
   }
 
-  CompletableFuture<String> explain(String viewNameOrSql) {
+  public CompletableFuture<String> explain(String viewNameOrSql) {
     return runPlanner(
         planner ->
             planner.explain(log.readLatest(SequencerState::getCatalog).join(), viewNameOrSql));
   }
 
-  /**
-   * Pins the functions that plan version 1 defined to this node's jars, and warns of functions that
-   * are pinned to other jars than this node's.
-   */
-  void pinFunctions() throws IOException, InterruptedException {
+  /** Warns of functions that are pinned to other jars than this node's. */
+  public void logOutdatedFunctions() throws IOException {
     List<String> hashes = jars.cache().importJars(udfJars);
     for (FunctionDefinition function : log.read(SequencerState::getCatalog).join().functions()) {
-      if (function.jarHashes().isEmpty()) {
-        pinFunction(function);
-      } else if (!hashes.isEmpty() && !function.jarHashes().equals(hashes)) {
+      if (!hashes.isEmpty() && !function.jarHashes().equals(hashes)) {
         LOG.warn(
             "Function {} keeps the jars {}. CREATE OR REPLACE FUNCTION switches it to this node's, {}",
             function.name(),
             function.jarHashes(),
             hashes);
       }
-    }
-  }
-
-  private void pinFunction(FunctionDefinition function) throws InterruptedException {
-    Editor editor =
-        (planner, catalog) ->
-            new Edit(
-                new PlannedScript(
-                    catalog.functions().contains(function)
-                        ? planner.pinFunction(catalog, function)
-                        : catalog,
-                    Set.of()),
-                Map.of());
-    try {
-      var _ = log.retryWhileUnavailable(() -> update(_ -> editor, Precondition.NONE));
-    } catch (CompletionException e) {
-      if (!(e.getCause() instanceof SqlException invalid)) {
-        throw e;
-      }
-      LOG.warn(
-          "Cannot pin function {} to this node's jars: {}", function.name(), invalid.getReason());
     }
   }
 

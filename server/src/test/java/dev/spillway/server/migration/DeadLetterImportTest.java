@@ -1,4 +1,4 @@
-package dev.spillway.server.node;
+package dev.spillway.server.migration;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
