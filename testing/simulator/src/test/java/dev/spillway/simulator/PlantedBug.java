@@ -5,6 +5,7 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
 import java.util.function.Consumer;
 
@@ -45,6 +46,12 @@ enum PlantedBug {
       prependToCall("getWindowStart", code -> code.loadConstant(50L).ladd()),
       "ExactResults|OrderedWindows"),
 
+  /** Virtual groups are dealt to the key groups in turn, whatever their partitions. */
+  KEY_CHANGES_PARTITION(
+      "engine.plan.KeyGroups",
+      "getKeyGroup",
+      prepend(PlantedBug::returnModulusOfCount),
+      "OrderedWindows: the key of"),
   /** Every decided chunk is garbage, whether or not a window still needs it. */
   INPUT_DELETED_EARLY(
       "log.state.SequencerState",
@@ -143,6 +150,11 @@ enum PlantedBug {
         code.with(element);
       }
     };
+  }
+
+  private static void returnModulusOfCount(CodeBuilder code) {
+    ClassDesc keyGroups = ClassDesc.of("dev.spillway.engine.plan.KeyGroups");
+    code.iload(1).aload(0).getfield(keyGroups, "count", ConstantDescs.CD_int).irem().ireturn();
   }
 
   private static void replaceIntervalByWindow(CodeBuilder code) {

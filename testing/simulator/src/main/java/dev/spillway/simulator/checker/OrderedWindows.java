@@ -8,12 +8,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Checks that a view's windows are published once, in order, with none skipped and with contiguous
- * offsets. A window is the same on every node, and so are its rows at every read.
+ * offsets. A window is the same on every node, and so are its rows at every read. A key stays in
+ * one partition.
  */
 final class OrderedWindows implements Checker {
+  private static final Pattern KEY = Pattern.compile("\"product\":\\d+");
+
+  private final Map<Map.Entry<Integer, String>, Integer> partitionByKey = new HashMap<>();
   private final Map<Integer, TreeMap<Long, PublishedWindows>> windowsByOutput = new TreeMap<>();
   private final Map<PublishedWindows.Part, List<String>> rowsByPart = new HashMap<>();
   private final Map<Integer, Long> firstArrivalByTable = new HashMap<>();
@@ -53,6 +59,20 @@ final class OrderedWindows implements Checker {
     if (rows.size() != part.getRowCount() || !rows.equals(firstRows)) {
       throw new InvariantViolation(
           OrderedWindows.class, "%s read as %s and as %s", part, firstRows, rows);
+    }
+    for (String row : rows) {
+      Matcher key = KEY.matcher(row);
+      if (key.find()
+          && partitionByKey.computeIfAbsent(
+                  Map.entry(window.outputId(), key.group()), _ -> partition)
+              != partition) {
+        throw new InvariantViolation(
+            OrderedWindows.class,
+            "the key of %s has moved to partition %d of %s",
+            row,
+            partition,
+            window.outputName());
+      }
     }
   }
 
