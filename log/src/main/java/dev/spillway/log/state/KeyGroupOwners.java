@@ -2,7 +2,6 @@ package dev.spillway.log.state;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
-import dev.spillway.engine.stage.Stage;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -59,10 +58,13 @@ public final class KeyGroupOwners {
    * @throws IllegalStateException if no member is live, which a registered node never sees
    */
   public Member getOwner(PendingStage stage, int group) {
-    int rotation = stage.getInterval().outputId().definitionId() - stage.getIndex();
-    return stage.getDefinition().getSpread() == Stage.Spread.BY_KEY
-        ? getKeyGroupOwner(rotation, group)
-        : getSlotOwner(rotation + group, rotation);
+    int definitionId = stage.getInterval().outputId().definitionId();
+    int rotation = definitionId - stage.getIndex();
+    return switch (stage.getDefinition().getSpread()) {
+      case BY_KEY -> getKeyGroupOwner(rotation, group);
+      case SINGLE -> getSlotOwner(rotation, rotation);
+      case BY_ORIGIN -> getSlotOwner(definitionId + stage.getResultGroup(group), definitionId);
+    };
   }
 
   /**
