@@ -1,5 +1,7 @@
 # N363: two versions of a large model stalled their views and made dead letters
 
+What this entry leaves open was ended by [static pools and waiting views](udf-isolation.md), which also replace its probes, separations and limits.
+
 **Found.** By the independent core tester. A UDF with a model of 600 MB was replaced while a window of 30 s was open. Its views were 171 s late, and a valid record became a dead letter.
 
 **Cause.** A table has one reserved executor, which loaded both versions. Its `OutOfMemoryError` counted against the current record. Twins: the models of two views, and of two tables on an executor that neither has reserved.

@@ -17,6 +17,7 @@ import dev.spillway.log.state.PendingInterval;
 import dev.spillway.log.state.Refusal;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.Slice;
+import dev.spillway.log.state.WaitingInput;
 import dev.spillway.log.state.WaitingViews;
 import dev.spillway.transport.Clock;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;

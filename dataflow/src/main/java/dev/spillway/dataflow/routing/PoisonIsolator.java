@@ -83,7 +83,7 @@ final class PoisonIsolator {
   }
 
   /**
-   * Returns the timeout of one UDF call. It doubles with each failure of a record, so that a slow
+   * Returns the timeout of one UDF call. It doubles with each failure of a suspect, so that a slow
    * UDF gets measured, and then follows the measurement.
    */
   static int getHangTimeoutMillis(Task task) {
@@ -129,7 +129,7 @@ final class PoisonIsolator {
       return;
     }
     task.failureCount++;
-    task.reportedFailureCount += report == null || isStateFailure ? 0 : 1;
+    task.reportedFailureCount += attempt.isSuspect && report != null && !isStateFailure ? 1 : 0;
     if (report == null && !attempt.isStarted && task.failureCount < 2) {
       taskQueue.accept(task);
       return;

@@ -25,7 +25,7 @@ final class Task {
   /** Attempts that ended with their executor. */
   int failureCount;
 
-  /** Those of them whose executor reported a hang, an exit or a crash. */
+  /** Those of them whose fresh executor reported a hang, an exit or a crash. */
   int reportedFailureCount;
 
   /** By view id, the fresh executors that this task's only record is known to have ended. */

@@ -1,18 +1,12 @@
-package dev.spillway.dataflow.admission;
+package dev.spillway.log.state;
 
 import dev.spillway.engine.plan.TableDefinition;
-import dev.spillway.log.state.CoverUnit;
-import dev.spillway.log.state.InputChunk;
-import dev.spillway.log.state.Refusal;
-import dev.spillway.log.state.SequencerState;
-import dev.spillway.log.state.Slice;
-import dev.spillway.log.state.WaitingViews;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 
-/** Bounds the stored input of the tables that have {@link WaitingViews}. */
-final class WaitingInput {
+/** Bounds the stored input of the tables that have {@link WaitingViews}, as one node sees it. */
+public final class WaitingInput {
   private static final long UPDATE_INTERVAL_MILLIS = 1_000;
 
   /** The index of all waiting input may take the heap divided by this. */
@@ -35,11 +29,12 @@ final class WaitingInput {
   private long updateMillis;
   private int nodeCount = 1;
 
-  WaitingInput(long heapBytes) {
+  public WaitingInput(long heapBytes) {
     maxIndexBytes = heapBytes / HEAP_DIVISOR;
   }
 
-  void update(SequencerState state) {
+  /** Measures the input again, at most once a second. */
+  public void update(SequencerState state) {
     WaitingViews waitingViews = state.getWaitingViews();
     if (state.getTimeMillis() - updateMillis < UPDATE_INTERVAL_MILLIS) {
       return;
@@ -67,7 +62,7 @@ final class WaitingInput {
    *
    * @param diskQuotaBytes what each node can still add to the disks
    */
-  Optional<Refusal> findRefusal(TableDefinition table, long diskQuotaBytes) {
+  public Optional<Refusal> findRefusal(TableDefinition table, long diskQuotaBytes) {
     Size size = sizesByTableId.get(table.id());
     if (size == null) {
       return Optional.empty();
