@@ -22,6 +22,7 @@ The JDK still searches first, with 32 reads per character, now for any text with
 - Java ends a repetition after an empty iteration, even below its minimum. So a state counts the enclosing iterations that are empty so far. Refusing such patterns would have refused the common `([/\w.-]*)*`.
 - The JDK does not restore captures inside a repeated group of a fixed length. Reading such a group is refused. Refusing every capture inside a repetition would have refused `(?:([^,]*),){3}`, the usual way to take a field.
 - We assumed that a literal means the same alone and in a sequence. `RegexTest` found that `(?iu)ßß` matches a capital ß, and `(?iu)ß` does not.
+- A first version refused `(?P<name>...)`, as Java does. That broke working scripts for no gain, since it cannot mean anything else.
 - The JDK can match the empty string inside a surrogate pair. We keep skipping that position, because half a pair is no valid string.
 
 One run of 2,000,000 random patterns with 12 texts each then found no difference, with and without the JDK's first attempt.

@@ -134,7 +134,7 @@ class ScalarExpressionTest {
       TO_TIMESTAMP_LTZ(-62167219200001, 3) --> null
       TO_TIMESTAMP_LTZ(b, 0) --> null
       DATE_FORMAT(s, 'yyyy') --> null
-      REGEXP_REPLACE(s, '(?<first>h)(?<second>x)?', '${second}<${first}>') --> "<h>éllo"
+      REGEXP_REPLACE(s, '(?P<first>h)(?<second>x)?', '${second}<${first}>') --> "<h>éllo"
       REGEXP_REPLACE('𠮷田 12', '([^\\p{L}]*)', '$1$1') --> "𠮷田 12 12"
       REGEXP_REPLACE('😀😀', 'x*', '-') --> "-😀-😀-"
       k IN (1, 2) --> null

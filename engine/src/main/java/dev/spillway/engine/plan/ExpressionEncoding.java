@@ -82,23 +82,16 @@ final class ExpressionEncoding {
     if (stored == null) {
       return call;
     }
-    List<Expression> arguments = new ArrayList<>(call.arguments());
-    String replacement =
-        arguments.size() > 2 && arguments.get(2) instanceof Expression.Literal(var _, String text)
-            ? text
-            : "";
-    Re2Patterns.Conversion conversion = Re2Patterns.tryConvert(stored, replacement);
-    if (conversion == null) {
+    String regex = Re2Patterns.tryConvert(stored);
+    if (regex == null) {
       // The catalog must open, so the view gets a cast that fails with the cause for each record.
       Expression reason =
           new Expression.Literal(DataType.STRING, "replace the unsupported pattern " + stored);
       Expression failure = new Expression.Call(DataType.INT, ScalarFunction.CAST, List.of(reason));
       return new Expression.Call(call.type(), ScalarFunction.CAST, List.of(failure));
     }
-    arguments.set(1, new Expression.Literal(DataType.STRING, conversion.regex()));
-    if (!replacement.isEmpty()) {
-      arguments.set(2, new Expression.Literal(DataType.STRING, conversion.replacement()));
-    }
+    List<Expression> arguments = new ArrayList<>(call.arguments());
+    arguments.set(1, new Expression.Literal(DataType.STRING, regex));
     return new Expression.Call(call.type(), call.function(), arguments);
   }
 

@@ -32,7 +32,7 @@ final class BacktrackingSearch implements RegexSearch {
 
   private BacktrackingSearch(ParsedRegex regex) {
     matcher =
-        Pattern.compile(regex.text)
+        Pattern.compile(regex.jdkText)
             .matcher("")
             .useTransparentBounds(true)
             .useAnchoringBounds(false);

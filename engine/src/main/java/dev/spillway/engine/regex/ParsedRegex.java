@@ -7,7 +7,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.PatternSyntaxException;
 
-/** A pattern in the syntax of {@code java.util.regex} that can be searched in linear time. */
+/**
+ * A pattern in the syntax of {@code java.util.regex} that can be searched in linear time. A named
+ * group may also be written as in Python, {@code (?P<user_id>...)}.
+ */
 public final class ParsedRegex {
   private static final int PATTERN_BYTES = 2_500;
   private static final int BYTES_PER_PATTERN_CHARACTER = 100;
@@ -22,6 +25,10 @@ public final class ParsedRegex {
   // RegexParser sets these fields.
   final String text;
   RegexNode root = new RegexNode.Assertion("", false);
+
+  /** The same pattern with no group names. */
+  String jdkText = "";
+
   int groupCount;
   final Map<String, Integer> groupByName = new HashMap<>();
   final BitSet unreliableGroups = new BitSet();

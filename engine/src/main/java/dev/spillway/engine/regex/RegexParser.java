@@ -32,7 +32,7 @@ final class RegexParser {
           """,
           Pattern.COMMENTS | Pattern.DOTALL);
   private static final Pattern QUANTIFIER = Pattern.compile("[*+?]|\\{(\\d+)(,(\\d+)?)?}");
-  private static final Pattern GROUP_NAME = Pattern.compile("\\?<(\\w+)>");
+  private static final Pattern GROUP_NAME = Pattern.compile("\\?P?<(\\w+)>");
   private static final Pattern FLAGS = Pattern.compile("\\?([-a-zA-Z]*)([:)])");
   private static final Pattern POSIX_CLASS = Pattern.compile("\\[:\\^?[a-z]+:]");
 
@@ -40,6 +40,9 @@ final class RegexParser {
   private final String text;
   private final Matcher token;
   private int position;
+
+  /** The text without the group names before the position, since the JDK accepts fewer names. */
+  private final StringBuilder jdkText;
 
   /** The active ones of the {@link #FLAG_LETTERS}, in that order. */
   private String flags = "";
@@ -50,16 +53,20 @@ final class RegexParser {
   private RegexParser(String regex) {
     result = new ParsedRegex(regex);
     text = expandQuotations(regex);
+    jdkText = new StringBuilder(text);
     token = ESCAPE.matcher(text);
   }
 
   static ParsedRegex parse(String regex) {
     RegexParser parser = new RegexParser(regex);
-    parser.checkWithJdk(regex);
-    if (!parser.text.equals(regex)) {
-      parser.checkWithJdk(parser.text);
-    }
+    // The parser needs valid text. Only it can tell a group name from the same text in a class.
+    String textWithoutNames = GROUP_NAME.matcher(parser.text).replaceAll("?:");
+    parser.checkWithJdk(textWithoutNames);
     parser.result.root = parser.parseAlternatives(0);
+    parser.result.jdkText = parser.result.groupByName.isEmpty() ? regex : parser.jdkText.toString();
+    if (!parser.result.jdkText.equals(textWithoutNames)) {
+      parser.checkWithJdk(parser.result.jdkText);
+    }
     return parser.result;
   }
 
@@ -89,8 +96,7 @@ final class RegexParser {
     try {
       var _ = Pattern.compile(regex);
     } catch (PatternSyntaxException e) {
-      String remedy = regex.contains("(?P<") ? "; write a named group as (?<name>...)" : "";
-      throw new PatternSyntaxException(e.getDescription() + remedy, result.text, e.getIndex());
+      throw createException(e.getDescription());
     }
   }
 
@@ -242,7 +248,11 @@ final class RegexParser {
       }
     } else if (trySkip(GROUP_NAME)) {
       number = ++result.groupCount;
-      result.groupByName.put(token.group(1), number);
+      if (result.groupByName.put(token.group(1), number) != null) {
+        throw createException("two groups have the name " + token.group(1));
+      }
+      int removedLength = text.length() - jdkText.length();
+      jdkText.delete(token.start() - removedLength, token.end() - removedLength);
     } else if (trySkip("?")) {
       throw createException(
           trySkip(">") ? "an atomic group is not supported" : "lookaround is not supported");

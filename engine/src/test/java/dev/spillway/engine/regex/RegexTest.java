@@ -97,7 +97,7 @@ class RegexTest {
           a{2}{3} --> nothing to repeat
           [[:alpha:]] --> \\p{Alpha}
           [a&&] --> intersection
-          (?P<n>a) --> (?<name>...)
+          (?P<n>a)(?<n>b) --> two groups have the name n
           a{ --> Illegal repetition
           """)
   void unsupportedPatternIsRefusedWithItsCause(String pattern, String expectedCause) {
@@ -118,6 +118,14 @@ class RegexTest {
       })
   void ordinaryPatternsAreSearchedByTheJdk(String pattern) {
     assertThat(BacktrackingSearch.tryCreate(ParsedRegex.parse(pattern))).isNotNull();
+  }
+
+  @Test
+  void groupMayBeNamedAsInPython() {
+    Regex regex = compile("(?P<user_id>\\d+)[(?P<a>]\\(?P<b>(?<n>x)");
+
+    assertThat(regex.replaceAll("12<P<b>x", "${n}${user_id}")).isEqualTo("x12");
+    assertThat(regex.replaceAll("😀12<P<b>x", "${n}${user_id}")).isEqualTo("😀x12");
   }
 
   @Test

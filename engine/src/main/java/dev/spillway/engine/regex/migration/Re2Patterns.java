@@ -3,8 +3,6 @@ package dev.spillway.engine.regex.migration;
 import dev.spillway.engine.regex.ParsedRegex;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -25,7 +23,7 @@ public final class Re2Patterns {
       Pattern.compile(
           """
           \\\\Q .*? (?: \\\\E | \\z ) | %1$s | (?<class> \\[ \\^? ]? (?: %1$s | %2$s | [^]] )*+ ] )
-            | \\( (?: \\?P?< (?<name> \\w+ ) > | \\? (?<flags> [-imsU]* ) [:)] )?
+            | \\( (?: \\?P?< \\w+ > | \\? (?<flags> [-imsU]* ) [:)] )?
             | (?<quantifier> [*+?] | \\{ (?: 0 | [1-9]\\d* ) (?: , (?: 0 | [1-9]\\d* )? )? } ) \\??
             | [){$]
           """
@@ -35,7 +33,6 @@ public final class Re2Patterns {
   private final String stored;
   private final boolean escapesBrackets;
   private final boolean isLike;
-  private final Map<String, String> javaNameByGroupName = new HashMap<>();
 
   /**
    * RE2's flag U swaps greedy and lazy quantifiers. The deque has its value outside each open
@@ -51,27 +48,18 @@ public final class Re2Patterns {
     isLike = (stored.startsWith("(?s)^") || stored.startsWith("(?is)^")) && stored.endsWith("$");
   }
 
-  /** A pattern in Java's syntax, and a replacement that has the names of its groups. */
-  public record Conversion(String regex, String replacement) {}
-
   /** Returns null if {@link ParsedRegex} accepts no reading of {@code stored}. */
-  public static @Nullable Conversion tryConvert(String stored, String replacement) {
+  public static @Nullable String tryConvert(String stored) {
     // A bracket in a class starts a nested class if Java can read it so, and is a member otherwise.
-    Conversion conversion = new Re2Patterns(stored, false).tryConvertTokens(replacement);
-    return conversion != null
-        ? conversion
-        : new Re2Patterns(stored, true).tryConvertTokens(replacement);
+    String regex = new Re2Patterns(stored, false).tryConvertTokens();
+    return regex != null ? regex : new Re2Patterns(stored, true).tryConvertTokens();
   }
 
-  private @Nullable Conversion tryConvertTokens(String storedReplacement) {
+  private @Nullable String tryConvertTokens() {
     String regex =
         TOKEN.matcher(stored).replaceAll(token -> Matcher.quoteReplacement(convertToken(token)));
-    String replacement = storedReplacement;
-    for (Map.Entry<String, String> names : javaNameByGroupName.entrySet()) {
-      replacement = replacement.replace("${" + names.getKey() + "}", "${" + names.getValue() + "}");
-    }
     try {
-      return new Conversion(ParsedRegex.parse(regex).getText(), replacement);
+      return ParsedRegex.parse(regex).getText();
     } catch (PatternSyntaxException _) {
       return null;
     }
@@ -105,15 +93,9 @@ public final class Re2Patterns {
     if (!token.group().endsWith(")")) {
       outerUngreedyFlags.push(isUngreedy);
     }
-    String name = token.group("name");
-    if (name != null) {
-      String javaName = name.matches("\\p{Alpha}\\p{Alnum}*") ? name : "renamed" + token.start();
-      javaNameByGroupName.put(name, javaName);
-      return "(?<" + javaName + ">";
-    }
     String flags = token.group("flags");
     if (flags == null) {
-      return "(";
+      return token.group();
     }
     if (flags.contains("U")) {
       isUngreedy = !flags.matches(".*-.*U.*");
