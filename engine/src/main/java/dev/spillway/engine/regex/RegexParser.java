@@ -33,6 +33,8 @@ final class RegexParser {
           Pattern.COMMENTS | Pattern.DOTALL);
   private static final Pattern QUANTIFIER = Pattern.compile("[*+?]|\\{(\\d+)(,(\\d+)?)?}");
   private static final Pattern GROUP_NAME = Pattern.compile("\\?P?<(\\w+)>");
+  private static final Pattern NAME_OUTSIDE_JAVA =
+      Pattern.compile("\\?(?:P<|<(?!\\p{Alpha}\\p{Alnum}*>))\\w+>");
   private static final Pattern FLAGS = Pattern.compile("\\?([-a-zA-Z]*)([:)])");
   private static final Pattern POSIX_CLASS = Pattern.compile("\\[:\\^?[a-z]+:]");
 
@@ -60,11 +62,11 @@ final class RegexParser {
   static ParsedRegex parse(String regex) {
     RegexParser parser = new RegexParser(regex);
     // The parser needs valid text. Only it can tell a group name from the same text in a class.
-    String textWithoutNames = GROUP_NAME.matcher(parser.text).replaceAll("?:");
-    parser.checkWithJdk(textWithoutNames);
+    String javaText = NAME_OUTSIDE_JAVA.matcher(parser.text).replaceAll("?:");
+    parser.checkWithJdk(javaText);
     parser.result.root = parser.parseAlternatives(0);
     parser.result.jdkText = parser.result.groupByName.isEmpty() ? regex : parser.jdkText.toString();
-    if (!parser.result.jdkText.equals(textWithoutNames)) {
+    if (!parser.result.jdkText.equals(javaText)) {
       parser.checkWithJdk(parser.result.jdkText);
     }
     return parser.result;
