@@ -107,7 +107,13 @@ public final class RestoreSource {
     if (logs.isEmpty()) {
       throw new IOException("there is no intact Raft log in " + directories);
     }
-    return new RestoreSource(Collections.max(logs).getState(), chunks);
+    StoredLog latest = Collections.max(logs);
+    if (2 * logs.size() < latest.getVoterCount()) {
+      throw new IOException(
+          "%s have the intact logs of %d of %d voters, and may lack commits; name the directories of all nodes, or force a recovery"
+              .formatted(directories, logs.size(), latest.getVoterCount()));
+    }
+    return new RestoreSource(latest.getState(), chunks);
   }
 
   private static Optional<StoredLog> readLog(Path directory) throws IOException {

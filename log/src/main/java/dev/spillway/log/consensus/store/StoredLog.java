@@ -6,15 +6,17 @@ import java.io.IOException;
 import java.util.Optional;
 
 /**
- * The Raft log on the disk of a stopped node. Of the logs of a majority of the voters, the greatest
- * has every committed entry.
+ * The Raft log on the disk of a stopped node. Of the logs of at least half of the voters, the
+ * greatest has every committed entry.
  */
 public final class StoredLog implements Comparable<StoredLog> {
   private final LogPosition lastPosition;
   private final SequencerState state;
+  private final int voterCount;
 
   private StoredLog(RaftImage image) {
     lastPosition = image.getLastPosition();
+    voterCount = image.getVoters().size();
     state = image.replayEntries();
   }
 
@@ -26,6 +28,10 @@ public final class StoredLog implements Comparable<StoredLog> {
   /** Returns the state after all entries, committed or not. */
   public SequencerState getState() {
     return state;
+  }
+
+  public int getVoterCount() {
+    return voterCount;
   }
 
   @Override

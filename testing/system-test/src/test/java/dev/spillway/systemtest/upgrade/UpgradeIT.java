@@ -80,6 +80,8 @@ class UpgradeIT {
         OrderClient.JSON.readValue(
             directory.resolve(OrderClient.RECORDING_FILE).toFile(), Recording.class);
 
+    assertThat(CommandProcess.run(directory, "restore", "--check", copy + "/node-0").output())
+        .contains("logs of 1 of 3 voters");
     CommandProcess.Result result =
         CommandProcess.run(
             directory,
