@@ -43,3 +43,6 @@ So node 0 draws the id, and the operator passes it on. Its low 20 bits check the
 
 Three nodes, the fraud workload at 20,000 events/s, one machine shared with other work. The windows of the three seconds around a first backup took 36, 24 and 23 ms, as the others did (21 to 55 ms).
 The second backup copied 2.0 of its 3.3 MB, and continued on another node when its own was killed. Restored on four nodes, all 166,000 kept rows were equal to the original's, at the same offsets.
+
+Four nodes, 20,000 events/s, a backup of 613 MB through a node that was no voter: 14 s at the default rate. The first window of that time took 137 ms, while the command's JVM started on the same cores, and the others 20 to 64 ms.
+The 24 windows before it took 32 to 114 ms. The next backup copied 4.5 MB in 2 s, and the restore of one node took 2.8 s. A backup that was paused for over 60 s failed, and the cluster released its chunks.

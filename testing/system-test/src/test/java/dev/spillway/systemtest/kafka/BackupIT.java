@@ -18,6 +18,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -124,7 +125,10 @@ class BackupIT {
           .map(row -> row.offset > MIN_RESTORED_OFFSET)
           .containsExactly(false, true);
       assertThat(restored.getJson(0, "/v1/dead-letters").path("rows")).hasSize(2);
-      assertThat(restored.getAllWindows(0, VIEW).path("lost_history")).hasSize(1);
+      JsonNode lostHistory = restored.getAllWindows(0, VIEW).path("lost_history");
+      assertThat(lostHistory).hasSize(1);
+      assertThat(findOffset(restored, RECEIPTS, Instant.parse(lostHistory.at("/0/from").asText())))
+          .isGreaterThan(MIN_RESTORED_OFFSET);
       assertThat(resumeStream(restored, VIEW, keptEventId))
           .anyMatch(line -> line.contains("\"run\":\"http\",\"id\":1,"));
       assertThat(resumeStream(restored, VIEW, lostEventId))
@@ -237,6 +241,16 @@ class BackupIT {
       consumer.seek(partition, lostRow.offset + 1);
       assertThatThrownBy(() -> EventTable.pollRows(consumer, rows -> !rows.isEmpty()))
           .isInstanceOf(OffsetOutOfRangeException.class);
+    }
+  }
+
+  private static long findOffset(LocalCluster cluster, String stream, Instant time) {
+    try (var consumer = createStrictConsumer(cluster)) {
+      TopicPartition partition = new TopicPartition(stream, 0);
+      return consumer
+          .offsetsForTimes(Map.of(partition, time.toEpochMilli()))
+          .get(partition)
+          .offset();
     }
   }
 
