@@ -1,5 +1,7 @@
 # N220: Kafka Connect skipped new records at the offsets of lost ones
 
+The open case below was closed when [the table got the position](connect-position.md).
+
 **Found by** a developer's review of the fix of [W14](w14-connect-crash.md), which caused it. After a source partition had lost its last 1,000 records, 500 of 1,500 new ones with older timestamps were counted.
 
 **Cause.** The table knew a record by its offset, and noticed a reused one only by a later timestamp. Kafka's task also resumed at its saved offset, past the point where the log had diverged.

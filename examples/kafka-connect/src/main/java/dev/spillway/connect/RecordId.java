@@ -5,68 +5,45 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.common.Uuid;
 
 /**
- * Identifies a record of a source partition. Connect saves it as the record's source offset.
+ * Identifies a record of a source partition, by which a task notices that its offset was reused.
  *
- * @param topicId differs after the topic was created again
- * @param leaderEpoch differs after the partition was truncated, or is {@link #UNKNOWN}
- * @param checksum covers the timestamp and the value, or is {@link #UNKNOWN}. It differs after the
- *     source cluster was rolled back, which reuses leader epochs
+ * @param leaderEpoch or {@link #UNKNOWN}
+ * @param checksum covers the timestamp and the value, or is {@link #UNKNOWN}
  */
-record RecordId(Uuid topicId, int leaderEpoch, long offset, long checksum) {
+record RecordId(long offset, int leaderEpoch, long checksum) {
   static final int UNKNOWN = -1;
 
-  private static final String TOPIC_ID = "topic_id";
-  private static final String LEADER_EPOCH = "leader_epoch";
-  private static final String OFFSET = "offset";
-  private static final String CHECKSUM = "checksum";
+  /** Precedes every record. */
+  static final RecordId NONE = createBefore(0);
 
-  static RecordId forRecord(Uuid topicId, ConsumerRecord<byte[], byte[]> record) {
+  static RecordId forRecord(ConsumerRecord<byte[], byte[]> record) {
     var checksum = new CRC32C();
     checksum.update(ByteBuffer.allocate(Long.BYTES).putLong(record.timestamp()).array());
     if (record.value() != null) {
       checksum.update(record.value());
     }
-    return new RecordId(
-        topicId, record.leaderEpoch().orElse(UNKNOWN), record.offset(), checksum.getValue());
+    return new RecordId(record.offset(), record.leaderEpoch().orElse(UNKNOWN), checksum.getValue());
   }
 
-  boolean hasTopicId() {
-    return !topicId.equals(Uuid.ZERO_UUID);
-  }
-
-  RecordId withTopicId(Uuid id) {
-    return new RecordId(id, leaderEpoch, offset, checksum);
+  static RecordId createBefore(long nextOffset) {
+    return new RecordId(nextOffset - 1, UNKNOWN, UNKNOWN);
   }
 
   /** An offset that MirrorSourceConnector or an operator has saved has only {@code offset}. */
-  static Optional<RecordId> parseSourceOffset(Map<String, ?> sourceOffset) {
-    if (sourceOffset == null || getNumber(sourceOffset, OFFSET) < 0) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        new RecordId(
-            sourceOffset.get(TOPIC_ID) instanceof String id ? Uuid.fromString(id) : Uuid.ZERO_UUID,
-            (int) getNumber(sourceOffset, LEADER_EPOCH),
-            getNumber(sourceOffset, OFFSET),
-            getNumber(sourceOffset, CHECKSUM)));
+  static RecordId parseSourceOffset(Map<String, ?> sourceOffset) {
+    return new RecordId(
+        getNumber(sourceOffset, "offset"),
+        (int) getNumber(sourceOffset, "leader_epoch"),
+        getNumber(sourceOffset, "checksum"));
   }
 
-  Map<String, Object> toSourceOffset() {
-    return Map.of(
-        TOPIC_ID,
-        topicId.toString(),
-        LEADER_EPOCH,
-        leaderEpoch,
-        OFFSET,
-        offset,
-        CHECKSUM,
-        checksum);
-  }
-
-  private static long getNumber(Map<String, ?> sourceOffset, String name) {
+  static long getNumber(Map<String, ?> sourceOffset, String name) {
     return sourceOffset.get(name) instanceof Number number ? number.longValue() : UNKNOWN;
+  }
+
+  Optional<Integer> findLeaderEpoch() {
+    return leaderEpoch < 0 ? Optional.empty() : Optional.of(leaderEpoch);
   }
 }

@@ -9,13 +9,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.connect.errors.ConnectException;
@@ -38,43 +36,46 @@ final class SourceReader implements AutoCloseable {
 
   private static final int RECORD_OVERHEAD_BYTES = 500;
 
-  interface TopicIdReader {
+  /** What the reader needs from the source cluster and from the table. */
+  interface Clusters {
+    /** Creates a consumer of the source with {@code auto.offset.reset=earliest}. */
+    Consumer<byte[], byte[]> createConsumer();
+
     /** Returns the ids of those {@code topics} that exist. */
-    Map<String, Uuid> readTopicIds(Set<String> topics) throws InterruptedException;
+    Map<String, Uuid> readTopicIds(Set<String> topics);
+
+    /** Returns where to start each of the {@code partitions} of one topic. */
+    Map<TopicPartition, Start> readStarts(
+        String topic, Uuid topicId, List<TopicPartition> partitions);
+
+    /** Returns whether retention or compaction can have removed the record at {@code offset}. */
+    boolean mayHaveExpired(TopicPartition partition, long offset);
   }
 
-  record IdentifiedRecord(RecordId id, ConsumerRecord<byte[], byte[]> record) {}
+  record IdentifiedRecord(Start start, RecordId id, ConsumerRecord<byte[], byte[]> record) {}
 
-  private final Set<TopicPartition> partitions;
+  private final Map<String, List<TopicPartition>> partitionsByTopic;
   private final Set<String> topics;
-  private boolean startsAtEnd;
-  private final Supplier<Consumer<byte[], byte[]>> consumerFactory;
-  private final TopicIdReader topicIdReader;
-  private final Function<TopicPartition, Optional<RecordId>> savedIdReader;
-  private final Map<TopicPartition, RecordId> lastIds = new HashMap<>();
+  private final Clusters clusters;
+  private final LongSupplier nanoClock;
+  private final Map<TopicPartition, PartitionCursor> cursors = new HashMap<>();
   private Optional<Consumer<byte[], byte[]>> openConsumer = Optional.empty();
+
   private Map<String, Uuid> topicIds = Map.of();
-  private final List<ConsumerRecord<byte[], byte[]>> uncheckedRecords = new ArrayList<>();
+
+  /** The topics of the {@link #cursors}. One stays while a restarting source does not list it. */
+  private final Map<String, Uuid> cursorTopicIds = new HashMap<>();
+
+  private final Map<TopicPartition, List<ConsumerRecord<byte[], byte[]>>> uncheckedRecords =
+      new HashMap<>();
   private long lookupNanos = System.nanoTime();
   private long fullLookupNanos = lookupNanos;
 
-  /**
-   * @param startsAtEnd whether a partition without a saved offset starts at its end
-   * @param consumerFactory creates consumers with {@code auto.offset.reset=earliest}
-   * @param savedIdReader returns the saved offset of a partition
-   */
-  SourceReader(
-      Set<TopicPartition> partitions,
-      boolean startsAtEnd,
-      Supplier<Consumer<byte[], byte[]>> consumerFactory,
-      TopicIdReader topicIdReader,
-      Function<TopicPartition, Optional<RecordId>> savedIdReader) {
-    this.partitions = partitions;
-    this.startsAtEnd = startsAtEnd;
-    this.consumerFactory = consumerFactory;
-    this.topicIdReader = topicIdReader;
-    this.savedIdReader = savedIdReader;
-    topics = partitions.stream().map(TopicPartition::topic).collect(Collectors.toSet());
+  SourceReader(Set<TopicPartition> partitions, Clusters clusters, LongSupplier nanoClock) {
+    this.clusters = clusters;
+    this.nanoClock = nanoClock;
+    partitionsByTopic = partitions.stream().collect(Collectors.groupingBy(TopicPartition::topic));
+    topics = partitionsByTopic.keySet();
   }
 
   /** A call that fails in the consumer or in a lookup can be repeated, and loses no record. */
@@ -93,26 +94,43 @@ final class SourceReader implements AutoCloseable {
       pollRecords(openConsumer.orElseThrow(), timeout);
     }
     Set<String> polledTopics =
-        uncheckedRecords.stream().map(ConsumerRecord::topic).collect(Collectors.toSet());
+        uncheckedRecords.keySet().stream().map(TopicPartition::topic).collect(Collectors.toSet());
     if (!hasSameIds(isFullLookupDue ? topics : polledTopics)) {
       close();
       return List.of();
     }
-    List<IdentifiedRecord> records = new ArrayList<>(uncheckedRecords.size());
-    for (ConsumerRecord<byte[], byte[]> record : uncheckedRecords) {
-      var partition = new TopicPartition(record.topic(), record.partition());
-      var id = RecordId.forRecord(Objects.requireNonNull(topicIds.get(record.topic())), record);
-      RecordId lastId = lastIds.get(partition);
-      if (!id.equals(lastId)) {
-        if (lastId != null) {
-          checkSuccessor(partition, lastId, id);
-        }
-        lastIds.put(partition, id);
-        records.add(new IdentifiedRecord(id, record));
-      }
-    }
+    return takeNewRecords();
+  }
+
+  private List<IdentifiedRecord> takeNewRecords() {
+    uncheckedRecords.forEach(
+        (partition, polled) ->
+            getCursor(partition)
+                .checkRecord(
+                    RecordId.forRecord(polled.get(0)),
+                    offset -> clusters.mayHaveExpired(partition, offset)));
+    long nowNanos = nanoClock.getAsLong();
+    List<IdentifiedRecord> records = new ArrayList<>();
+    uncheckedRecords.forEach(
+        (partition, polled) -> {
+          PartitionCursor cursor = getCursor(partition);
+          if (cursor.needsCheck(nowNanos)) {
+            cursor.seekConsumer(openConsumer.orElseThrow());
+            return;
+          }
+          for (ConsumerRecord<byte[], byte[]> record : polled) {
+            RecordId id = RecordId.forRecord(record);
+            if (cursor.advanceTo(id, nowNanos)) {
+              records.add(new IdentifiedRecord(cursor.getStart(), id, record));
+            }
+          }
+        });
     uncheckedRecords.clear();
     return records;
+  }
+
+  private PartitionCursor getCursor(TopicPartition partition) {
+    return Objects.requireNonNull(cursors.get(partition));
   }
 
   private void pollRecords(Consumer<byte[], byte[]> consumer, Duration timeout) {
@@ -121,7 +139,11 @@ final class SourceReader implements AutoCloseable {
     do {
       records = consumer.poll(uncheckedRecords.isEmpty() ? timeout : Duration.ZERO);
       for (ConsumerRecord<byte[], byte[]> record : records) {
-        uncheckedRecords.add(record);
+        uncheckedRecords
+            .computeIfAbsent(
+                new TopicPartition(record.topic(), record.partition()),
+                partition -> new ArrayList<>())
+            .add(record);
         byteCount +=
             (long) RECORD_OVERHEAD_BYTES
                 + record.serializedKeySize()
@@ -130,19 +152,7 @@ final class SourceReader implements AutoCloseable {
     } while (!records.isEmpty() && byteCount < MAX_READ_BYTES);
   }
 
-  private static void checkSuccessor(TopicPartition partition, RecordId lastId, RecordId id) {
-    if (lastId.topicId().equals(id.topicId())
-        && id.offset() <= lastId.offset()
-        && id.leaderEpoch() <= lastId.leaderEpoch()) {
-      throw new ConnectException(
-          ("the source partition %s was rolled back: offset %d of leader epoch %d follows another"
-                  + " record at offset %d of epoch %d; stop the connector and reset its offsets")
-              .formatted(
-                  partition, id.offset(), id.leaderEpoch(), lastId.offset(), lastId.leaderEpoch()));
-    }
-  }
-
-  private boolean hasSameIds(Set<String> checkedTopics) throws InterruptedException {
+  private boolean hasSameIds(Set<String> checkedTopics) {
     if (checkedTopics.isEmpty()) {
       return true;
     }
@@ -151,9 +161,9 @@ final class SourceReader implements AutoCloseable {
         .allMatch(topic -> Objects.equals(currentIds.get(topic), topicIds.get(topic)));
   }
 
-  private Map<String, Uuid> readTopicIds(Set<String> checkedTopics) throws InterruptedException {
+  private Map<String, Uuid> readTopicIds(Set<String> checkedTopics) {
     lookupNanos = System.nanoTime();
-    Map<String, Uuid> ids = topicIdReader.readTopicIds(checkedTopics);
+    Map<String, Uuid> ids = clusters.readTopicIds(checkedTopics);
     ids.forEach(
         (topic, id) -> {
           if (id.equals(Uuid.ZERO_UUID)) {
@@ -168,75 +178,29 @@ final class SourceReader implements AutoCloseable {
     return ids;
   }
 
-  private void openConsumer() {
-    List<TopicPartition> existingPartitions =
-        partitions.stream().filter(partition -> topicIds.containsKey(partition.topic())).toList();
-    loadSavedIds(existingPartitions);
-    if (startsAtEnd) {
-      loadEndOffsets(existingPartitions);
-      startsAtEnd = false;
-    }
-    Consumer<byte[], byte[]> consumer = consumerFactory.get();
-    openConsumer = Optional.of(consumer);
-    consumer.assign(existingPartitions);
-    existingPartitions.forEach(partition -> seekPartition(consumer, partition));
+  private void startTopic(String topic, Uuid id) {
+    clusters
+        .readStarts(topic, id, Objects.requireNonNull(partitionsByTopic.get(topic)))
+        .forEach(
+            (partition, start) -> cursors.put(partition, new PartitionCursor(partition, start)));
+    cursorTopicIds.put(topic, id);
   }
 
-  /** An offset without a topic id belongs to a former topic if another offset of its topic does. */
-  private void loadSavedIds(List<TopicPartition> existingPartitions) {
-    Map<TopicPartition, RecordId> savedIds = new HashMap<>();
-    Map<String, Uuid> assumedTopicIds = new HashMap<>(topicIds);
-    for (TopicPartition partition : existingPartitions) {
-      if (!lastIds.containsKey(partition)) {
-        savedIdReader.apply(partition).ifPresent(id -> savedIds.put(partition, id));
-      }
-    }
-    savedIds.forEach(
-        (partition, id) -> {
-          if (id.hasTopicId() && !id.topicId().equals(topicIds.get(partition.topic()))) {
-            assumedTopicIds.put(partition.topic(), id.topicId());
+  private void openConsumer() {
+    topicIds.forEach(
+        (topic, id) -> {
+          if (!id.equals(cursorTopicIds.get(topic))) {
+            startTopic(topic, id);
           }
         });
-    savedIds.forEach(
-        (partition, id) ->
-            lastIds.put(
-                partition,
-                id.hasTopicId()
-                    ? id
-                    : id.withTopicId(
-                        Objects.requireNonNull(assumedTopicIds.get(partition.topic())))));
-  }
-
-  /** Fixes where the partitions without a saved offset start, also for a later consumer. */
-  private void loadEndOffsets(List<TopicPartition> existingPartitions) {
-    try (Consumer<byte[], byte[]> consumer = consumerFactory.get()) {
-      consumer
-          .endOffsets(
-              existingPartitions.stream()
-                  .filter(partition -> !lastIds.containsKey(partition))
-                  .toList())
-          .forEach(
-              (partition, endOffset) -> {
-                Uuid topicId = Objects.requireNonNull(topicIds.get(partition.topic()));
-                lastIds.put(
-                    partition,
-                    new RecordId(topicId, RecordId.UNKNOWN, endOffset - 1, RecordId.UNKNOWN));
-              });
-    }
-  }
-
-  private void seekPartition(Consumer<byte[], byte[]> consumer, TopicPartition partition) {
-    RecordId lastId = lastIds.get(partition);
-    if (lastId == null || !lastId.topicId().equals(topicIds.get(partition.topic()))) {
-      consumer.seekToBeginning(List.of(partition));
-    } else if (lastId.checksum() == RecordId.UNKNOWN) {
-      consumer.seek(partition, lastId.offset() + 1);
-    } else {
-      // The last record is read again for comparison. With its epoch, the consumer asks the leader
-      // whether the log has diverged before it, and then continues at that offset.
-      Optional<Integer> epoch = Optional.of(lastId.leaderEpoch()).filter(value -> value >= 0);
-      consumer.seek(partition, new OffsetAndMetadata(lastId.offset(), epoch, ""));
-    }
+    List<TopicPartition> partitions =
+        cursors.keySet().stream()
+            .filter(partition -> topicIds.containsKey(partition.topic()))
+            .toList();
+    Consumer<byte[], byte[]> consumer = clusters.createConsumer();
+    openConsumer = Optional.of(consumer);
+    consumer.assign(partitions);
+    partitions.forEach(partition -> getCursor(partition).seekConsumer(consumer));
   }
 
   /** A later read continues after the last returned records, with a new consumer. */

@@ -5,20 +5,14 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.RetriableException;
@@ -29,8 +23,8 @@ import org.apache.kafka.connect.source.SourceRecord;
 import org.apache.kafka.connect.source.SourceTask;
 
 /**
- * Copies partitions as Kafka's MirrorSourceTask does, with its settings and its saved offsets, but
- * gives each record a {@link RecordId} as its source offset.
+ * Copies partitions as Kafka's MirrorSourceTask does, with its settings, but starts at the
+ * positions that the table has committed.
  */
 @SuppressWarnings("NullAway.Init") // Connect calls start() first
 public final class TopicSourceTask extends SourceTask {
@@ -39,7 +33,8 @@ public final class TopicSourceTask extends SourceTask {
 
   private String clusterAlias;
   private ReplicationPolicy replicationPolicy;
-  private Admin admin;
+  private StartResolver resolver;
+  private KafkaClusters clusters;
   private SourceReader reader;
 
   @Override
@@ -53,7 +48,9 @@ public final class TopicSourceTask extends SourceTask {
     clusterAlias = config.getString("source.cluster.alias");
     replicationPolicy =
         config.getConfiguredInstance("replication.policy.class", ReplicationPolicy.class);
-    Map<String, Object> consumerSettings = getClientSettings(config, "consumer.");
+    Map<String, Object> consumerSettings = getClientSettings(config, "source.", "consumer.");
+    // A check of the last record waits for the pending fetch.
+    consumerSettings.putIfAbsent(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 100);
     consumerSettings.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
     consumerSettings.putIfAbsent(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
     Object resetPolicy = consumerSettings.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
@@ -61,27 +58,43 @@ public final class TopicSourceTask extends SourceTask {
       throw new ConnectException(
           "source.consumer.auto.offset.reset must be earliest or latest, not " + resetPolicy);
     }
-    var deserializer = new ByteArrayDeserializer();
-    admin = Admin.create(getClientSettings(config, "admin."));
+    resolver =
+        new StartResolver(
+            clusterAlias, "latest".equals(resetPolicy), settings, context.offsetStorageReader());
+    clusters =
+        new KafkaClusters(
+            consumerSettings,
+            createAdmin(config, "source."),
+            createAdmin(config, "target."),
+            resolver,
+            this::getTableName);
     reader =
         new SourceReader(
             config.getList("task.assigned.partitions").stream()
                 .map(TopicSourceTask::parsePartition)
                 .collect(Collectors.toSet()),
-            "latest".equals(resetPolicy),
-            () -> new KafkaConsumer<>(consumerSettings, deserializer, deserializer),
-            this::readTopicIds,
-            partition ->
-                RecordId.parseSourceOffset(
-                    context
-                        .offsetStorageReader()
-                        .offset(createSourcePartition(partition.topic(), partition.partition()))));
+            clusters,
+            System::nanoTime);
+  }
+
+  private String getTableName(String topic) {
+    return replicationPolicy.formatRemoteTopic(clusterAlias, topic);
+  }
+
+  private static Admin createAdmin(MirrorSourceTaskConfig config, String clusterPrefix) {
+    Map<String, Object> settings = getClientSettings(config, clusterPrefix, "admin.");
+    settings.putIfAbsent(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG, LOOKUP_TIMEOUT_MILLIS);
+    settings.putIfAbsent(
+        AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG,
+        settings.get(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG));
+    return Admin.create(settings);
   }
 
   private static Map<String, Object> getClientSettings(
-      MirrorSourceTaskConfig config, String clientPrefix) {
+      MirrorSourceTaskConfig config, String clusterPrefix, String clientPrefix) {
     Map<String, Object> settings = new HashMap<>();
-    for (String prefix : List.of("source.cluster.", clientPrefix, "source." + clientPrefix)) {
+    for (String prefix :
+        List.of(clusterPrefix + "cluster.", clientPrefix, clusterPrefix + clientPrefix)) {
       settings.putAll(config.originalsWithPrefix(prefix));
     }
     return settings;
@@ -97,6 +110,10 @@ public final class TopicSourceTask extends SourceTask {
   public synchronized List<SourceRecord> poll() throws InterruptedException {
     try {
       return reader.readRecords(POLL_TIMEOUT).stream().map(this::convertRecord).toList();
+    } catch (RetriableException e) {
+      // Connect polls again at once.
+      Thread.sleep(POLL_TIMEOUT.toMillis());
+      throw e;
     } catch (ConnectException e) {
       throw e;
     } catch (KafkaException e) {
@@ -108,10 +125,12 @@ public final class TopicSourceTask extends SourceTask {
     ConsumerRecord<byte[], byte[]> record = identified.record();
     var headers = new ConnectHeaders();
     record.headers().forEach(header -> headers.addBytes(header.key(), header.value()));
+    String table = getTableName(record.topic());
     return new SourceRecord(
-        createSourcePartition(record.topic(), record.partition()),
-        identified.id().toSourceOffset(),
-        replicationPolicy.formatRemoteTopic(clusterAlias, record.topic()),
+        resolver.createSourcePartition(
+            new TopicPartition(record.topic(), record.partition()), table),
+        identified.start().createSourceOffset(identified.id()),
+        table,
         record.partition(),
         Schema.OPTIONAL_BYTES_SCHEMA,
         record.key(),
@@ -121,40 +140,11 @@ public final class TopicSourceTask extends SourceTask {
         headers);
   }
 
-  /** Connect finds an offset by the serialized map, so this has MirrorSourceTask's order. */
-  private Map<String, Object> createSourcePartition(String topic, int partition) {
-    Map<String, Object> sourcePartition = new HashMap<>();
-    sourcePartition.put("topic", topic);
-    sourcePartition.put("partition", partition);
-    sourcePartition.put("cluster", clusterAlias);
-    return sourcePartition;
-  }
-
-  private Map<String, Uuid> readTopicIds(Set<String> topics) throws InterruptedException {
-    var options = new DescribeTopicsOptions().timeoutMs(LOOKUP_TIMEOUT_MILLIS);
-    Map<String, Uuid> ids = new HashMap<>();
-    for (var entry : admin.describeTopics(topics, options).topicNameValues().entrySet()) {
-      String topic = entry.getKey();
-      try {
-        ids.put(
-            topic, Objects.requireNonNullElse(entry.getValue().get().topicId(), Uuid.ZERO_UUID));
-      } catch (ExecutionException e) {
-        if (!(e.getCause() instanceof UnknownTopicOrPartitionException)) {
-          String message = "cannot read the id of the source topic " + topic;
-          throw e.getCause() instanceof org.apache.kafka.common.errors.RetriableException
-              ? new RetriableException(message, e)
-              : new ConnectException(message, e);
-        }
-      }
-    }
-    return ids;
-  }
-
   /** Connect also calls this after a failure of {@link #start}. */
   @Override
   public synchronized void stop() {
-    if (admin != null) {
-      admin.close(Duration.ZERO);
+    if (clusters != null) {
+      clusters.close();
     }
     if (reader != null) {
       reader.close();

@@ -5,69 +5,48 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
 import java.util.Map;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.junit.jupiter.api.Test;
 
 class AddSourceOffsetTest {
-  private Uuid topicId = Uuid.randomUuid();
-  private int leaderEpoch = 3;
   private final AddSourceOffset transformation = new AddSourceOffset();
+  private Start start = new Start(1, 2, 4, RecordId.createBefore(4));
+  private Map<String, ?> sourcePartition = Map.of("table", "events");
 
   @Test
   void recordNamesItsPredecessorAlsoWhenItIsTransformedAgain() {
-    transformation.apply(createRecord(5, 200));
-    SourceRecord second = createRecord(8, 100);
-
-    assertThat(readPosition(transformation.apply(second))).containsExactly(6, 8, 200, 200, 3);
-    assertThat(readPosition(transformation.apply(second))).containsExactly(6, 8, 200, 200, 3);
+    assertThat(labelRecord(5)).containsExactly(4, 5, 2, 3, -7);
+    assertThat(labelRecord(8)).containsExactly(6, 8, 2, 3, -7);
+    assertThat(labelRecord(8)).containsExactly(6, 8, 2, 3, -7);
   }
 
   @Test
-  void recreatedTopicIsANewSourceAlsoAtAnEqualOffset() {
-    Object oldKey = transformation.apply(createRecord(0, 100)).key();
-    topicId = Uuid.randomUuid();
+  void recreatedTopicHasNoPredecessor() {
+    labelRecord(5);
+    start = new Start(9, 0, 0, RecordId.NONE);
 
-    assertThat(transformation.apply(createRecord(0, 100)).key()).isNotEqualTo(oldKey);
+    assertThat(labelRecord(5)).startsWith(0, 5, 0);
   }
 
   @Test
-  void reusedOffsetHasItsOwnEpochAndNoPredecessor() {
-    Object key = transformation.apply(createRecord(5, 100)).key();
-    leaderEpoch++;
-    SourceRecord replacing = transformation.apply(createRecord(5, 90));
-
-    assertThat(replacing.key()).isEqualTo(key);
-    assertThat(readPosition(replacing)).containsExactly(0, 5, 0, 90, 4);
-  }
-
-  @Test
-  void refusesARecordOfMirrorSourceConnector() {
-    assertThatThrownBy(() -> transformation.apply(createRecord(Map.of("offset", 0L), 100)))
+  void refusesARecordOfMirrorSourceConnectorOrForAnotherTable() {
+    sourcePartition = Map.of("topic", "events");
+    assertThatThrownBy(() -> labelRecord(0))
         .hasMessageContaining(TopicSourceConnector.class.getName());
+    sourcePartition = Map.of("table", "orders");
+    assertThatThrownBy(() -> labelRecord(0)).hasMessageContaining("change a record's topic");
   }
 
-  private static long[] readPosition(SourceRecord record) {
+  private long[] labelRecord(long offset) {
+    var id = new RecordId(offset, 3, Integer.toUnsignedLong(-7));
+    SourceRecord record =
+        transformation.apply(
+            new SourceRecord(
+                sourcePartition, start.createSourceOffset(id), "events", null, new byte[0]));
+    assertThat(ByteBuffer.wrap((byte[]) record.key()).getLong()).isEqualTo(start.sourceId());
     var header = ByteBuffer.wrap((byte[]) record.headers().lastWithName("offsets").value());
     return new long[] {
-      header.getLong(), header.getLong(), header.getLong(), header.getLong(), header.getInt()
+      header.getLong(), header.getLong(), header.getInt(), header.getInt(), header.getInt()
     };
-  }
-
-  private SourceRecord createRecord(long offset, long timestamp) {
-    return createRecord(new RecordId(topicId, leaderEpoch, offset, 0).toSourceOffset(), timestamp);
-  }
-
-  private static SourceRecord createRecord(Map<String, ?> sourceOffset, long timestamp) {
-    return new SourceRecord(
-        Map.of("cluster", "kafka", "topic", "events", "partition", 0),
-        sourceOffset,
-        "events",
-        0,
-        null,
-        null,
-        null,
-        new byte[0],
-        timestamp);
   }
 }

@@ -6,8 +6,7 @@ package dev.spillway.log.state;
  * @param baseOffset the offset of the first commit, or -1
  * @param arrivalMillis the time of the first commit, or -1
  * @param message the cause, unless the batch is acknowledged
- * @param storedRecordCount for {@link Status#OVERLAP}, after how many source offsets the batch must
- *     be split
+ * @param storedEndOffset for {@link Status#OVERLAP}, the source offset below which all is stored
  * @param retryAfterMillis for {@link Status#REFUSED}, how long the cause lasts, or 0 if unknown
  */
 public record AppendResult(
@@ -15,7 +14,7 @@ public record AppendResult(
     long baseOffset,
     long arrivalMillis,
     String message,
-    int storedRecordCount,
+    long storedEndOffset,
     long retryAfterMillis) {
   /** What happened to the attempt, and what the producer should do. */
   public enum Status {
@@ -29,7 +28,7 @@ public record AppendResult(
     RENUMBERED,
     /** Perhaps stored: its idempotency key is unknown, and old enough to have been forgotten. */
     EXPIRED_KEY,
-    /** Some of its source offsets are stored, and others are not. */
+    /** Its first source offsets are stored, and the others are not. */
     OVERLAP,
     /** Not stored, because capacity is exhausted. Retry later. */
     REFUSED,
@@ -44,7 +43,10 @@ public record AppendResult(
     OUT_OF_ORDER,
     /** Not stored: the producer has since used a higher epoch. */
     STALE_EPOCH,
-    /** Not stored: the sequence or idempotency key was committed with other content. */
+    /**
+     * Not stored: the sequence or idempotency key was committed with other content, or the batch
+     * does not continue the position of its source.
+     */
     CONFLICT,
     /** Not stored: the table or partition does not exist. */
     UNKNOWN_TABLE,
@@ -60,9 +62,9 @@ public record AppendResult(
     return new AppendResult(Status.REFUSED, -1, -1, message, 0, retryAfterMillis);
   }
 
-  static AppendResult forOverlap(int storedRecordCount) {
-    String message = "only the first " + storedRecordCount + " records of the batch are stored";
-    return new AppendResult(Status.OVERLAP, -1, -1, message, storedRecordCount, 0);
+  public static AppendResult forOverlap(long storedEndOffset) {
+    String message = "only the source offsets below " + storedEndOffset + " are stored";
+    return new AppendResult(Status.OVERLAP, -1, -1, message, storedEndOffset, 0);
   }
 
   public static AppendResult reject(Status status, String message) {

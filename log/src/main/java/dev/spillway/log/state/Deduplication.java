@@ -33,7 +33,7 @@ public final class Deduplication {
   private final ProducerTable keyed =
       new ProducerTable(Kind.KEYED, "idempotency keys", 300_000, memory);
   private final ProducerTable sources =
-      new ProducerTable(Kind.SOURCE, "source partitions", 300_000, memory);
+      new ProducerTable(Kind.SOURCE, "source partitions", Integer.MAX_VALUE, memory);
   private final List<ProducerTable> tables = List.of(kafka, sequenced, keyed, sources);
 
   Deduplication() {}
@@ -51,6 +51,10 @@ public final class Deduplication {
             .flatMap(table -> table.findRefusal(tableId, nowMillis).stream())
             .map(AppendResult::message)
             .findFirst());
+  }
+
+  public Optional<SourcePosition> findSourcePosition(int tableId, long sourceId) {
+    return sources.findHistory(tableId, sourceId).flatMap(ProducerHistory::findSourcePosition);
   }
 
   AppendResult sequence(

@@ -4,7 +4,7 @@ import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.log.state.AppendResult.Status;
 import java.util.Arrays;
-import java.util.OptionalLong;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +50,7 @@ final class ProducerHistory {
   private static final int VERSION_3_FIELD_COUNT = 4;
 
   private final int maxRingLength;
-  private final @Nullable SourceOffsets sourceOffsets;
+  private final @Nullable SourceState source;
 
   /** It grows on demand, because a short-lived producer sends one batch. */
   private long[] ring = NO_BATCHES;
@@ -86,24 +86,28 @@ final class ProducerHistory {
           case KEYED, SOURCE, ANONYMOUS -> 1;
         };
     maxRingLength = capacity * FIELD_COUNT;
-    sourceOffsets = kind == ProducerKey.Kind.SOURCE ? new SourceOffsets() : null;
+    source = kind == ProducerKey.Kind.SOURCE ? new SourceState() : null;
   }
 
   /** Estimates the heap that this history and its map entry take. */
   long getByteCount() {
     return OBJECT_BYTES
-        + (sourceOffsets == null ? 0 : sourceOffsets.getByteCount())
+        + (source == null ? 0 : source.getByteCount())
         + ((long) rememberedCount * FIELD_COUNT + earlierBatches.length) * Long.BYTES;
   }
 
   /** Returns whether recording {@code key} may enlarge this history. */
   boolean mayGrow(ProducerKey key) {
     return rememberedCount * FIELD_COUNT < maxRingLength
-        || (sourceOffsets != null && sourceOffsets.mayGrow(key.getSourceRange()));
+        || (source != null && source.mayGrow(key.getSourceRange()));
   }
 
   long getLastUsedMillis() {
     return lastUsedMillis;
+  }
+
+  Optional<SourcePosition> findSourcePosition() {
+    return source == null ? Optional.empty() : source.findPosition();
   }
 
   boolean isUnused() {
@@ -119,8 +123,8 @@ final class ProducerHistory {
       BatchDescriptor batch, long nowMillis, boolean isPossiblyExpired, int entryVersion) {
     lastUsedMillis = nowMillis;
     ProducerKey key = batch.key();
-    if (sourceOffsets != null) {
-      return judgeSourceRange(sourceOffsets, key, nowMillis);
+    if (source != null) {
+      return judgeSourceRange(source, key, nowMillis);
     }
     long[] batches = ring;
     int slot = findSlot(KEY, pack(key));
@@ -148,23 +152,29 @@ final class ProducerHistory {
   }
 
   private @Nullable AppendResult judgeSourceRange(
-      SourceOffsets offsets, ProducerKey key, long nowMillis) {
+      SourceState state, ProducerKey key, long nowMillis) {
     SourceRange range = key.getSourceRange();
-    if (!offsets.hasPredecessor(range)) {
+    if (state.hasPredecessor(range)) {
+      gapCount = 0;
+      return state.judgeRange(range);
+    }
+    String cause = "source offset " + (range.requiredOffset() - 1) + " is not stored";
+    if (range.version8Range() != null) {
       return isUnused() && judgeGap(key, 0, nowMillis, true) == null
           ? null
-          : AppendResult.reject(
-              Status.SEQUENCE_GAP,
-              "source offset %d is not stored; if this persists, stop the connector and reset its offsets"
-                  .formatted(range.requiredOffset() - 1));
+          : AppendResult.reject(Status.SEQUENCE_GAP, cause);
     }
-    gapCount = 0;
-    OptionalLong splitOffset = offsets.findSplitOffset(range);
-    if (splitOffset.isPresent()) {
-      return AppendResult.forOverlap(
-          Math.clamp(splitOffset.getAsLong() - range.firstOffset(), 1, Integer.MAX_VALUE));
+    // A producer repeats only its oldest batch, so nothing precedes one that keeps returning.
+    if (pack(key) != gapKey) {
+      gapCount = 0;
     }
-    return offsets.isStored(range) ? acknowledge(ring, 0) : null;
+    AppendResult gap = judgeGap(key, 0, nowMillis, false);
+    return gap != null && gap.status() == Status.OUT_OF_ORDER
+        ? AppendResult.reject(
+            Status.CONFLICT,
+            cause
+                + ", as after a restore; restart the task, which continues at the table's position")
+        : AppendResult.reject(Status.SEQUENCE_GAP, cause);
   }
 
   /** Judges a batch that starts at the same sequence as the remembered one in {@code slot}. */
@@ -254,8 +264,8 @@ final class ProducerHistory {
     if (batch.key().kind() == ProducerKey.Kind.KAFKA) {
       updateEarlierBatches(incarnation, arrivalMillis);
     }
-    if (sourceOffsets != null) {
-      sourceOffsets.addRange(batch.key().getSourceRange());
+    if (source != null) {
+      source.recordRange(batch.key().getSourceRange());
     }
     if (nextSlot == ring.length) {
       ring = Arrays.copyOf(ring, Math.clamp(2L * ring.length, FIELD_COUNT, maxRingLength));
@@ -313,7 +323,7 @@ final class ProducerHistory {
 
   private static long pack(ProducerKey key) {
     return key.kind() == ProducerKey.Kind.SOURCE
-        ? key.getSourceRange().endOffset()
+        ? key.getSourceRange().end().endOffset()
         : (long) key.epoch() << 32 | Integer.toUnsignedLong(key.sequence());
   }
 
@@ -346,8 +356,8 @@ final class ProducerHistory {
     lastIncarnation = reader.readVarInt();
     nodeChangeMillis = reader.readVarLong();
     earlierBatches = readBatches(reader, reader.readCount() / fieldCount);
-    if (sourceOffsets != null) {
-      sourceOffsets.restore(reader);
+    if (source != null) {
+      source.restore(reader);
     }
   }
 
@@ -370,8 +380,8 @@ final class ProducerHistory {
     writeBatches(writer, ring, rememberedCount * FIELD_COUNT);
     writer.writeVarInt(lastIncarnation).writeVarLong(nodeChangeMillis);
     writeBatches(writer.writeVarInt(earlierBatches.length), earlierBatches, earlierBatches.length);
-    if (sourceOffsets != null) {
-      sourceOffsets.writeTo(writer);
+    if (source != null) {
+      source.writeTo(writer);
     }
   }
 

@@ -5,6 +5,7 @@ import dev.spillway.codec.WireWriter;
 import dev.spillway.log.state.AppendResult.Status;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -21,6 +22,11 @@ import java.util.function.IntPredicate;
 final class ProducerTable {
   static final Duration MIN_AGE = Deduplication.RETRY_PERIOD;
   private static final Duration MAX_PRODUCER_AGE = Duration.ofDays(7);
+
+  /**
+   * A task without its position would copy the source again, so that lasts as long as its table.
+   */
+  private static final Duration MAX_SOURCE_AGE = ChronoUnit.MILLENNIA.getDuration();
 
   private record Key(long producerId, int partition) {}
 
@@ -116,6 +122,11 @@ final class ProducerTable {
         : new AppendResult(Status.COMMITTED, nextOffset, nowMillis, "");
   }
 
+  Optional<ProducerHistory> findHistory(int tableId, long producerId) {
+    return Optional.ofNullable(historiesByTable.get(tableId))
+        .map(histories -> histories.get(new Key(producerId, 0)));
+  }
+
   int getHistoryCount(int tableId) {
     var histories = historiesByTable.get(tableId);
     return histories == null ? 0 : histories.size();
@@ -184,6 +195,9 @@ final class ProducerTable {
 
   /** Keys stay past their promised time only in memory that no new producer or key needs. */
   private Duration getMaxAge(int entryVersion) {
+    if (kind == ProducerKey.Kind.SOURCE && entryVersion > 8) {
+      return MAX_SOURCE_AGE;
+    }
     if (kind != ProducerKey.Kind.KEYED) {
       return MAX_PRODUCER_AGE;
     }

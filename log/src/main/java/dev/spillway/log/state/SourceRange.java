@@ -2,51 +2,39 @@ package dev.spillway.log.state;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.log.migration.Version8SourceOffsets.Range;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The offsets that the records of a batch have in the Kafka partition from which they are copied.
  *
- * @param requiredOffset the end offset of the sender's previous batch, or 0 for its first
+ * @param requiredOffset the end offset that the table must have reached in this generation, or 0
  * @param firstOffset that of the first record. Offsets may have gaps, as after compaction
- * @param endOffset that of the last record, plus 1
- * @param requiredTimestamp the {@code maxTimestamp} of the sender's previous batch, or 0
- * @param maxTimestamp the highest source timestamp of this batch and the sender's previous ones
- * @param leaderEpoch that of all records, or {@link #UNKNOWN_EPOCH}
+ * @param end the position after the last record
+ * @param version8Range present in sequencer entries up to version 8
  */
 public record SourceRange(
-    long requiredOffset,
-    long firstOffset,
-    long endOffset,
-    long requiredTimestamp,
-    long maxTimestamp,
-    int leaderEpoch) {
-  public static final int UNKNOWN_EPOCH = -1;
+    long requiredOffset, long firstOffset, SourcePosition end, @Nullable Range version8Range) {
+  public SourceRange(long requiredOffset, long firstOffset, SourcePosition end) {
+    this(requiredOffset, firstOffset, end, null);
+  }
 
-  public SourceRange(
-      long requiredOffset,
-      long firstOffset,
-      long endOffset,
-      long requiredTimestamp,
-      long maxTimestamp) {
-    this(requiredOffset, firstOffset, endOffset, requiredTimestamp, maxTimestamp, UNKNOWN_EPOCH);
+  SourceRange(Range old) {
+    this(
+        old.requiredOffset(),
+        old.firstOffset(),
+        new SourcePosition(0, old.endOffset(), old.leaderEpoch(), SourcePosition.UNKNOWN_CHECKSUM),
+        old);
   }
 
   static SourceRange readFrom(WireReader reader) {
-    return new SourceRange(
-        reader.readVarLong(),
-        reader.readVarLong(),
-        reader.readVarLong(),
-        reader.readVarLong(),
-        reader.readVarLong(),
-        readEpoch(reader));
-  }
-
-  static int readEpoch(WireReader reader) {
-    return reader.getVersion() > 7 ? reader.readInt() : UNKNOWN_EPOCH;
+    return reader.getVersion() <= 8
+        ? new SourceRange(Range.readFrom(reader))
+        : new SourceRange(
+            reader.readVarLong(), reader.readVarLong(), SourcePosition.readFrom(reader));
   }
 
   void writeTo(WireWriter writer) {
-    writer.writeVarLong(requiredOffset).writeVarLong(firstOffset).writeVarLong(endOffset);
-    writer.writeVarLong(requiredTimestamp).writeVarLong(maxTimestamp).writeInt(leaderEpoch);
+    end.writeTo(writer.writeVarLong(requiredOffset).writeVarLong(firstOffset));
   }
 }

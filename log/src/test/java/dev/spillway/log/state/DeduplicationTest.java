@@ -10,7 +10,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DeduplicationTest {
   private final SequencerFixture sequencer = new SequencerFixture();
@@ -191,131 +190,6 @@ class DeduplicationTest {
     assertThat(appendValues(forKafka(1, 0, 0), 11, 7)).isEqualTo(Status.DUPLICATE);
     assertThat(appendValues(forKafka(1, 0, 0), 12, 9)).isEqualTo(Status.PAST_SEQUENCE);
     assertThat(appendValues(forKafka(1, 1, 0), 13, 7)).isEqualTo(Status.COMMITTED);
-  }
-
-  @Test
-  void storesEachSourceOffsetOnceAndInOrder() {
-    assertThat(appendRange(10, 10, 20).status()).isEqualTo(Status.SEQUENCE_GAP);
-    assertThat(appendRange(0, 5, 10).status()).isEqualTo(Status.COMMITTED);
-    for (int attempt = 0; attempt < 10; attempt++) {
-      sequencer.timeMillis += 6_000;
-      assertThat(appendRange(20, 20, 30).status()).isEqualTo(Status.SEQUENCE_GAP);
-    }
-    assertThat(appendRange(10, 12, 20).status()).isEqualTo(Status.COMMITTED);
-
-    assertThat(appendRange(0, 5, 7).status()).isEqualTo(Status.DUPLICATE);
-    assertThat(appendRange(7, 7, 20).status()).isEqualTo(Status.DUPLICATE);
-    assertThat(appendRange(7, 7, 21)).isEqualTo(AppendResult.forOverlap(13));
-    assertThat(appendRange(20, 20, 1L << 40).status()).isEqualTo(Status.COMMITTED);
-    assertThat(appendRange(0, 5, 1L << 41)).isEqualTo(AppendResult.forOverlap(Integer.MAX_VALUE));
-    assertThat(sequencer.state.getEventCount()).isEqualTo(6);
-  }
-
-  @Test
-  void sourceWithoutStateResumesAtTheBatchThatIsRetried() {
-    for (long offset : List.of(20L, 10L, 30L, 10L)) {
-      assertThat(appendRange(offset, offset, offset + 10).status()).isEqualTo(Status.SEQUENCE_GAP);
-    }
-    assertThat(appendRange(10, 10, 20).status()).isEqualTo(Status.COMMITTED);
-    assertThat(appendRange(20, 20, 30).status()).isEqualTo(Status.COMMITTED);
-  }
-
-  /** As after a restore or a recreated table, and then a reset of the connector's offsets. */
-  @Test
-  void storesSourceOffsetsThatAnEarlierTaskHasSkipped() {
-    assertThat(appendRange(0, 10, 20).status()).isEqualTo(Status.COMMITTED);
-    assertThat(appendRange(0, 40, 50).status()).isEqualTo(Status.COMMITTED);
-
-    assertThat(appendRange(0, 0, 50)).isEqualTo(AppendResult.forOverlap(10));
-    assertThat(appendRange(0, 0, 10).status()).isEqualTo(Status.COMMITTED);
-    assertThat(appendRange(10, 10, 50)).isEqualTo(AppendResult.forOverlap(10));
-    assertThat(appendRange(10, 10, 20).status()).isEqualTo(Status.DUPLICATE);
-    assertThat(appendRange(20, 20, 40).status()).isEqualTo(Status.COMMITTED);
-    assertThat(appendRange(0, 0, 50).status()).isEqualTo(Status.DUPLICATE);
-  }
-
-  /** Each task starts behind a transaction marker. */
-  @Test
-  void remembersTheSourceOffsetsOfManyTasks() {
-    for (Status expected : List.of(Status.COMMITTED, Status.DUPLICATE)) {
-      for (long offset = 0; offset < 3_000; offset += 10) {
-        assertThat(appendRange(0, offset, offset + 9).status()).isEqualTo(expected);
-      }
-    }
-  }
-
-  /** The source has lost the offsets from 6 on, and has new records with timestamp 200 there. */
-  @Test
-  void storesNewerRecordsAtTheOffsetsOfATruncatedSource() {
-    assertThat(appendRange(new SourceRange(0, 0, 10, 0, 100)).status()).isEqualTo(Status.COMMITTED);
-
-    assertThat(appendRange(new SourceRange(0, 4, 8, 0, 200))).isEqualTo(AppendResult.forOverlap(2));
-    assertThat(appendRange(new SourceRange(10, 10, 12, 200, 200)).status())
-        .isEqualTo(Status.SEQUENCE_GAP);
-    assertThat(appendRange(new SourceRange(0, 4, 6, 0, 100)).status()).isEqualTo(Status.DUPLICATE);
-    assertThat(appendRange(new SourceRange(6, 6, 8, 100, 200)))
-        .isEqualTo(AppendResult.forOverlap(1));
-    assertThat(appendRange(new SourceRange(6, 6, 7, 100, 200)).status())
-        .isEqualTo(Status.COMMITTED);
-    assertThat(appendRange(new SourceRange(7, 7, 10, 200, 200)).status())
-        .isEqualTo(Status.COMMITTED);
-    assertThat(appendRange(new SourceRange(0, 0, 10, 0, 200)).status()).isEqualTo(Status.DUPLICATE);
-  }
-
-  /** Leader epoch 2 has replaced the offsets from 6 on, with older timestamps. */
-  @Test
-  void storesTheRecordsOfAnotherLeaderEpochAtStoredOffsets() {
-    List<SourceRange> ranges =
-        List.of(
-            new SourceRange(0, 0, 10, 0, 100, 1),
-            // This batch overtakes its predecessor.
-            new SourceRange(8, 8, 12, 90, 90, 2),
-            new SourceRange(6, 6, 8, 90, 90, 2),
-            // Another election returns to the first replica.
-            new SourceRange(0, 10, 11, 0, 80, 1));
-    for (Status expected : List.of(Status.COMMITTED, Status.DUPLICATE)) {
-      assertThat(ranges).map(range -> appendRange(range).status()).containsOnly(expected);
-    }
-  }
-
-  /** As before and after an upgrade of the plugin. */
-  @Test
-  void unknownLeaderEpochMatchesEveryEpoch() {
-    assertThat(appendRange(new SourceRange(0, 0, 10, 0, 100)).status()).isEqualTo(Status.COMMITTED);
-
-    assertThat(appendRange(new SourceRange(0, 4, 20, 0, 100, 3)))
-        .isEqualTo(AppendResult.forOverlap(6));
-    assertThat(appendRange(new SourceRange(0, 4, 10, 0, 100, 3)).status())
-        .isEqualTo(Status.DUPLICATE);
-    assertThat(appendRange(new SourceRange(10, 10, 20, 100, 100, 3)).status())
-        .isEqualTo(Status.COMMITTED);
-    assertThat(appendRange(new SourceRange(30, 30, 40, 100, 100, 4)).status())
-        .isEqualTo(Status.SEQUENCE_GAP);
-    assertThat(appendRange(new SourceRange(10, 10, 30, 100, 100)))
-        .isEqualTo(AppendResult.forOverlap(10));
-    assertThat(appendRange(new SourceRange(10, 10, 20, 100, 100)).status())
-        .isEqualTo(Status.DUPLICATE);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "N220: a reused source offset and epoch with an older timestamp count as stored",
-      withExceptions = AssertionError.class)
-  void storesOlderRecordsAtTheOffsetsOfATruncatedSource() {
-    ProducerKey lost = ProducerKey.forSource(1, new SourceRange(0, 0, 1, 0, 100));
-    ProducerKey replacing = ProducerKey.forSource(1, new SourceRange(0, 0, 1, 0, 90));
-    sequencer.append(describeBatch(lost, "a"));
-    sequencer.append(describeBatch(replacing, "b"));
-
-    assertThat(sequencer.state.getEventCount()).isEqualTo(2);
-  }
-
-  private AppendResult appendRange(long requiredOffset, long firstOffset, long endOffset) {
-    return appendRange(new SourceRange(requiredOffset, firstOffset, endOffset, 0, 0));
-  }
-
-  private AppendResult appendRange(SourceRange range) {
-    return sequencer.append(ProducerKey.forSource(-1, range), 2, 0);
   }
 
   private Status getStatus(ProducerKey key, int recordCount) {

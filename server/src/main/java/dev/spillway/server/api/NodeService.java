@@ -6,11 +6,13 @@ import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.DiscardedWindows;
 import dev.spillway.log.state.InitRefusal;
+import dev.spillway.log.state.SourcePosition;
 import dev.spillway.sql.SqlFile;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -63,6 +65,9 @@ public interface NodeService {
 
   /** Never fails. Batches that one thread appends are sequenced in that order. */
   CompletableFuture<AppendResult> append(ProducerBatch batch);
+
+  /** Returns the positions that a table has for {@code sourceIds}, after all earlier commits. */
+  CompletableFuture<Map<Long, SourcePosition>> getSourcePositions(int tableId, Set<Long> sourceIds);
 
   /** Records for the status that a batch was rejected because a retry could be counted twice. */
   void countNonIdempotentBatch(int tableId, String clientId);

@@ -17,6 +17,7 @@ import dev.spillway.server.kafka.metadata.OutageHold;
 import dev.spillway.server.kafka.metadata.TopicAdminHandler;
 import dev.spillway.server.kafka.produce.ProduceHandler;
 import dev.spillway.server.kafka.produce.ProducerThrottle;
+import dev.spillway.server.kafka.produce.SourcePositionHandler;
 import dev.spillway.server.kafka.sasl.SaslHandler;
 import dev.spillway.server.kafka.wire.ApiDispatcher;
 import dev.spillway.server.kafka.wire.ConcurrencyLimiter;
@@ -72,7 +73,7 @@ public final class KafkaServer implements AutoCloseable {
     coordinator = new GroupCoordinator(node, cache, eventLoops.next());
     var dispatcher = new ApiDispatcher(node::getCluster, new OutageHold(node, cache)::awaitService);
     addDataRoutes(dispatcher, node, cache, throttle, limits, registry);
-    addGroupRoutes(dispatcher, coordinator, cache);
+    addGroupRoutes(dispatcher, node, coordinator, cache);
     var sasl = new SaslHandler(security, tls != null);
     dispatcher.addImmediateRoute(ApiKeys.SASL_HANDSHAKE, 1, sasl::selectMechanism);
     dispatcher.addImmediateRoute(ApiKeys.SASL_AUTHENTICATE, 2, sasl::authenticate);
@@ -151,7 +152,10 @@ public final class KafkaServer implements AutoCloseable {
 
   /** FindCoordinator and OffsetFetch stop below the versions that batch several groups. */
   private static void addGroupRoutes(
-      ApiDispatcher dispatcher, GroupCoordinator coordinator, MetadataCache cache) {
+      ApiDispatcher dispatcher,
+      NodeService node,
+      GroupCoordinator coordinator,
+      MetadataCache cache) {
     var membership = new MembershipHandler(coordinator, cache);
     var offsets = new OffsetHandler(coordinator, cache);
     var admin = new GroupAdminHandler(coordinator);
@@ -161,7 +165,10 @@ public final class KafkaServer implements AutoCloseable {
     dispatcher.addRoute(ApiKeys.HEARTBEAT, 4, membership::renewSession);
     dispatcher.addRoute(ApiKeys.LEAVE_GROUP, 5, membership::leaveGroup);
     dispatcher.addRoute(ApiKeys.OFFSET_COMMIT, 8, offsets::commitOffsets);
-    dispatcher.addRoute(ApiKeys.OFFSET_FETCH, 7, new ConcurrencyLimiter(offsets::fetchOffsets));
+    dispatcher.addRoute(
+        ApiKeys.OFFSET_FETCH,
+        7,
+        new ConcurrencyLimiter(new SourcePositionHandler(node, offsets::fetchOffsets)));
     dispatcher.addRoute(ApiKeys.LIST_GROUPS, 5, new ConcurrencyLimiter(admin::listGroups));
     dispatcher.addRoute(ApiKeys.DESCRIBE_GROUPS, 5, new ConcurrencyLimiter(admin::describeGroups));
     dispatcher.addRoute(ApiKeys.DELETE_GROUPS, 2, admin::deleteGroups);

@@ -11,6 +11,7 @@ import dev.spillway.log.state.Command;
 import dev.spillway.log.state.InitRefusal;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.Stall;
+import dev.spillway.log.state.SourcePosition;
 import dev.spillway.log.state.TimeGaps;
 import dev.spillway.server.api.BackupService;
 import dev.spillway.server.api.ClusterStatus;
@@ -30,10 +31,12 @@ import dev.spillway.sql.SqlFile;
 import dev.spillway.transport.Scheduler;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
@@ -163,6 +166,22 @@ final class LogNodeService implements NodeService, LogListener {
                 rejections.logProducerLimit(view.catalog(), batch.tableId(), outcome.message());
               }
             });
+  }
+
+  @Override
+  public CompletableFuture<Map<Long, SourcePosition>> getSourcePositions(
+      int tableId, Set<Long> sourceIds) {
+    return access.readLatest(
+        state -> {
+          Map<Long, SourcePosition> positions = new HashMap<>();
+          for (long id : sourceIds) {
+            state
+                .getDeduplication()
+                .findSourcePosition(tableId, id)
+                .ifPresent(position -> positions.put(id, position));
+          }
+          return positions;
+        });
   }
 
   @Override

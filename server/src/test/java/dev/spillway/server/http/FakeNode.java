@@ -19,6 +19,7 @@ import dev.spillway.log.state.NodeAddresses;
 import dev.spillway.log.state.NodeReport;
 import dev.spillway.log.state.Refusal;
 import dev.spillway.log.state.Stall;
+import dev.spillway.log.state.SourcePosition;
 import dev.spillway.server.api.BackupService;
 import dev.spillway.server.api.ClusterStatus;
 import dev.spillway.server.api.ClusterView;
@@ -36,6 +37,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -266,6 +268,12 @@ final class FakeNode implements NodeService {
   @Override
   public CompletableFuture<Boolean> drainNode(int nodeId, Precondition precondition) {
     return completedFuture(false);
+  }
+
+  @Override
+  public CompletableFuture<Map<Long, SourcePosition>> getSourcePositions(
+      int tableId, Set<Long> sourceIds) {
+    throw new UnsupportedOperationException();
   }
 
   @Override

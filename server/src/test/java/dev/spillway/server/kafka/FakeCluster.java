@@ -14,6 +14,7 @@ import dev.spillway.log.state.KeyGroupOwners;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.Membership;
 import dev.spillway.log.state.NodeAddresses;
+import dev.spillway.log.state.SourcePosition;
 import dev.spillway.server.api.BackupService;
 import dev.spillway.server.api.ClientSecurity;
 import dev.spillway.server.api.ClusterStatus;
@@ -97,6 +98,7 @@ final class FakeCluster implements AutoCloseable {
   volatile long pausedNanos;
   volatile Runnable onReadBarrier = () -> {};
   volatile String lastReadPrefix = "";
+  volatile Map<Long, SourcePosition> sourcePositions = Map.of();
   volatile long clusterTimeMillis = ARRIVAL_MILLIS;
   volatile long maxExpiryTimeMillis = Long.MAX_VALUE;
 
@@ -254,6 +256,12 @@ final class FakeCluster implements AutoCloseable {
     @Override
     public void addClusterListener(Runnable listener) {
       clusterListeners.add(listener);
+    }
+
+    @Override
+    public CompletableFuture<Map<Long, SourcePosition>> getSourcePositions(
+        int tableId, Set<Long> sourceIds) {
+      return completedFuture(sourcePositions);
     }
 
     @Override

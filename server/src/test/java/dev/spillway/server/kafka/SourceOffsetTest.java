@@ -2,14 +2,24 @@ package dev.spillway.server.kafka;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.ProducerKey;
+import dev.spillway.log.state.SourcePosition;
 import dev.spillway.log.state.SourceRange;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.GroupIdNotFoundException;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.protocol.Errors;
@@ -32,13 +42,13 @@ class SourceOffsetTest {
   }
 
   @Test
-  void appendsEachSourceAloneAndSplitsAnOverlappingBatch() throws IOException {
-    ProducerKey overlapping = ProducerKey.forSource(1, new SourceRange(0, 10, 21, 0, 21));
+  void appendsEachSourceAloneAndCutsAnOverlappingBatch() throws IOException {
+    ProducerKey overlapping = createKey(1, 0, 10, 20);
     cluster.sequencer =
         batch ->
             completedFuture(
                 batch.key().equals(overlapping)
-                    ? new AppendResult(AppendResult.Status.OVERLAP, -1, -1, "", 5, 0)
+                    ? AppendResult.forOverlap(15)
                     : FakeCluster.commitAt(0));
 
     assertThat(
@@ -51,27 +61,32 @@ class SourceOffsetTest {
         .isEqualTo(Errors.NONE);
     assertThat(cluster.appends)
         .map(append -> append.batch().key())
-        .containsExactly(
-            overlapping,
-            ProducerKey.forSource(2, new SourceRange(7, 7, 8, 7, 8)),
-            ProducerKey.forSource(1, new SourceRange(0, 10, 15, 0, 15)),
-            ProducerKey.forSource(1, new SourceRange(15, 15, 21, 15, 21)));
+        .containsExactly(overlapping, createKey(2, 7, 7, 7), createKey(1, 15, 15, 20));
     assertThat(MemoryRecords.readableRecords(cluster.appends.getLast().batch().batch()).records())
         .map(record -> Utils.utf8(record.value()))
         .containsExactly("d", "e");
   }
 
   @Test
-  void appendsEachLeaderEpochAlone() throws IOException {
-    assertThat(
-            sendRecords(
-                addEpoch(createRecord(1, 0, 5, "a"), 1), addEpoch(createRecord(1, 0, 3, "b"), 2)))
-        .isEqualTo(Errors.NONE);
-    assertThat(cluster.appends)
-        .map(append -> append.batch().key().getSourceRange())
-        .containsExactly(new SourceRange(0, 5, 6, 0, 6, 1), new SourceRange(0, 3, 4, 0, 4, 2));
-    assertThat(sendRecords(addEpoch(createRecord(1, 0, 5, "a"), -2)))
-        .isEqualTo(Errors.INVALID_RECORD);
+  void givesATablesPositionsAsTheOffsetsOfAGroup() throws Exception {
+    cluster.sourcePositions = Map.of(-2L, new SourcePosition(1, 21, 3, 77));
+    var known = new TopicPartition("fffffffffffffffe", 0);
+    var unknown = new TopicPartition("0000000000000005", 0);
+    var request = new ListConsumerGroupOffsetsSpec().topicPartitions(List.of(known, unknown));
+    try (var admin = Admin.create(Map.of("bootstrap.servers", "127.0.0.1:" + cluster.getPort(0)))) {
+      assertThat(
+              admin
+                  .listConsumerGroupOffsets(
+                      Map.of("__spillway_sources:" + FakeCluster.TABLE, request))
+                  .partitionsToOffsetAndMetadata()
+                  .get())
+          .containsEntry(known, new OffsetAndMetadata(21, Optional.of(3), "1,77"))
+          .containsEntry(unknown, null);
+      assertThatThrownBy(
+              admin.listConsumerGroupOffsets(Map.of("__spillway_sources:absent", request)).all()
+                  ::get)
+          .hasCauseInstanceOf(GroupIdNotFoundException.class);
+    }
   }
 
   @Test
@@ -114,24 +129,21 @@ class SourceOffsetTest {
     }
   }
 
-  private static SimpleRecord addEpoch(SimpleRecord record, int leaderEpoch) {
-    byte[] offsets =
-        ByteBuffer.allocate(36).put(record.headers()[0].value()).putInt(leaderEpoch).array();
-    return new SimpleRecord(
-        record.timestamp(),
-        record.key(),
-        record.value(),
-        new Header[] {new RecordHeader("offsets", offsets)});
+  private static ProducerKey createKey(
+      long sourceId, long requiredOffset, long firstOffset, long lastOffset) {
+    var end = new SourcePosition(1, lastOffset + 1, 3, 0xFFFF_FFFFL);
+    return ProducerKey.forSource(sourceId, new SourceRange(requiredOffset, firstOffset, end));
   }
 
   private static SimpleRecord createRecord(
       long sourceId, long requiredOffset, long offset, String value) {
     byte[] offsets =
-        ByteBuffer.allocate(32)
+        ByteBuffer.allocate(28)
             .putLong(requiredOffset)
             .putLong(offset)
-            .putLong(requiredOffset)
-            .putLong(offset + 1)
+            .putInt(1)
+            .putInt(3)
+            .putInt(-1)
             .array();
     return new SimpleRecord(
         ByteBuffer.wrap(Utils.utf8("SPILLWAY")).getLong(),

@@ -141,10 +141,11 @@ final class ProduceOperation {
   private static Errors toError(AppendResult.Status status) {
     return switch (status) {
       case COMMITTED, DUPLICATE -> Errors.NONE;
-      case RENUMBERED, EXPIRED_KEY -> PERHAPS_STORED;
+      case RENUMBERED, EXPIRED_KEY, OVERLAP -> PERHAPS_STORED;
       case REFUSED, SEQUENCE_GAP -> Errors.NOT_ENOUGH_REPLICAS;
       case TOO_LARGE -> Errors.MESSAGE_TOO_LARGE;
-      case OUT_OF_ORDER, PAST_SEQUENCE, OVERLAP, CONFLICT -> Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
+      case OUT_OF_ORDER, PAST_SEQUENCE -> Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
+      case CONFLICT -> Errors.INVALID_RECORD;
       case STALE_EPOCH -> Errors.INVALID_PRODUCER_EPOCH;
       case UNKNOWN_TABLE -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
       case UNAVAILABLE -> Errors.REQUEST_TIMED_OUT;

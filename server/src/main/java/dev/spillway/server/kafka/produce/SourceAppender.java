@@ -41,17 +41,10 @@ final class SourceAppender {
         .thenCompose(
             outcome ->
                 outcome.status() == Status.OVERLAP
-                    ? completedFuture(outcome.storedRecordCount())
-                        .thenComposeAsync(count -> appendParts(batch, count), executor)
+                    ? completedFuture(outcome.storedEndOffset())
+                        .thenComposeAsync(
+                            offset -> appendBatch(SourceBatches.removeRecordsBefore(batch, offset)),
+                            executor)
                     : completedFuture(outcome));
-  }
-
-  private CompletableFuture<AppendResult> appendParts(ProducerBatch batch, int prefixOffsetCount) {
-    long splitOffset = batch.key().getSourceRange().firstOffset() + prefixOffsetCount;
-    List<ProducerBatch> parts = SourceBatches.splitAtOffset(batch, splitOffset);
-    return appendBatch(parts.getFirst())
-        .thenCompose(
-            outcome ->
-                outcome.isAcknowledged() ? appendBatch(parts.getLast()) : completedFuture(outcome));
   }
 }

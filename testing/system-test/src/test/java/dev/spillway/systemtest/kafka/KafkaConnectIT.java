@@ -2,6 +2,7 @@ package dev.spillway.systemtest.kafka;
 
 import static dev.spillway.systemtest.kafka.EventTable.TABLE;
 import static dev.spillway.systemtest.kafka.EventTable.VIEW;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -117,6 +118,43 @@ class KafkaConnectIT {
         awaitRun(cluster, "second");
       }
       EventTable.assertIds(EventTable.readView(cluster), "first", EVENT_COUNT);
+    }
+  }
+
+  @Test
+  void restoredTableGetsExactlyTheRecordsThatItHasLost() throws Exception {
+    try (PortBlock ports = PortBlock.reserve();
+        ClientProcess _ = startBroker(ports.getPort(0), ports.getPort(1))) {
+      String broker = "127.0.0.1:" + ports.getPort(0);
+      String backup = directory.resolve("backup").toString();
+      sendEvents(broker, "kept");
+      try (LocalCluster cluster = EventTable.defineCluster(directory).withNodes(1).start();
+          ClientProcess connect =
+              ClientProcess.start(
+                  directory, configureConnect(broker, cluster, ports.getPort(2)), List.of())) {
+        awaitRun(cluster, "kept");
+        runCommand("backup", backup, "--url=" + cluster.getHttpUri(0));
+        sendEvents(broker, "lost");
+        awaitRun(cluster, "lost");
+        connect.terminate();
+      }
+
+      Path restoredDirectory = Files.createDirectory(directory.resolve("restored"));
+      runCommand(
+          "restore", backup, "--nodes=1", "--data-dir=" + restoredDirectory.resolve("cluster"));
+      sendEvents(broker, "new");
+      try (LocalCluster cluster =
+              LocalCluster.builder(restoredDirectory)
+                  .withNodes(1)
+                  .withOptions("--max-workers", "0")
+                  .start();
+          ClientProcess _ =
+              ClientProcess.start(
+                  directory, configureConnect(broker, cluster, ports.getPort(2)), List.of())) {
+        awaitRun(cluster, "new");
+        List<JsonNode> rows = EventTable.readView(cluster);
+        List.of("kept", "lost", "new").forEach(run -> EventTable.assertIds(rows, run, EVENT_COUNT));
+      }
     }
   }
 
@@ -248,6 +286,11 @@ class KafkaConnectIT {
         "org.apache.kafka.connect.cli.ConnectStandalone",
         writeFile("worker.properties", workerSettings),
         writeFile("mirror.properties", connectorSettings));
+  }
+
+  private void runCommand(String... arguments) throws Exception {
+    CommandProcess.Result result = CommandProcess.run(directory, arguments);
+    assertThat(result.exitCode()).as(result.output()).isZero();
   }
 
   private String writeFile(String name, String content) throws IOException {

@@ -1,23 +1,50 @@
-package dev.spillway.log.state;
-
-import static dev.spillway.log.state.SourceRange.UNKNOWN_EPOCH;
+package dev.spillway.log.migration;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.log.state.SourcePosition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
- * The offsets of one source partition that a table has stored. A truncated partition reuses
- * offsets, so a record counts as stored only if a stored batch of its leader epoch has covered its
- * offset, and if it is not newer than every stored record. A newer one shows that the source was
- * rolled back, and reuses its epochs too. An unknown epoch matches every epoch.
+ * The offsets of one source partition that sequencer entries up to version 8 have stored. A
+ * truncated partition reuses offsets, so a record counts as stored only if a stored batch of its
+ * leader epoch has covered its offset, and if it is not newer than every stored record. A newer one
+ * shows that the source was rolled back, and reuses its epochs too. An unknown epoch matches every
+ * epoch.
  */
-final class SourceOffsets {
+public final class Version8SourceOffsets {
+  private static final int UNKNOWN_EPOCH = -1;
+
+  /**
+   * The source offsets of a batch.
+   *
+   * @param requiredOffset the end offset of the sender's previous batch, or 0 for its first
+   * @param requiredTimestamp the {@code maxTimestamp} of the sender's previous batch, or 0
+   * @param maxTimestamp the highest source timestamp of this batch and the sender's previous ones
+   */
+  public record Range(
+      long requiredOffset,
+      long firstOffset,
+      long endOffset,
+      long requiredTimestamp,
+      long maxTimestamp,
+      int leaderEpoch) {
+    public static Range readFrom(WireReader reader) {
+      return new Range(
+          reader.readVarLong(),
+          reader.readVarLong(),
+          reader.readVarLong(),
+          reader.readVarLong(),
+          reader.readVarLong(),
+          readEpoch(reader));
+    }
+  }
+
   /**
    * A leader epoch adds an interval, as does a task that starts behind a transaction marker. Beyond
    * this count, the lowest is forgotten, which loses no record.
@@ -41,17 +68,17 @@ final class SourceOffsets {
 
   private long maxTimestamp;
 
-  long getByteCount() {
+  public long getByteCount() {
     return OBJECT_BYTES + (long) endOffsetByStart.size() * INTERVAL_BYTES;
   }
 
   /** Returns whether {@code range} may need an interval of its own. */
-  boolean mayGrow(SourceRange range) {
+  public boolean mayGrow(Range range) {
     return range.requiredOffset() == 0 || getIntervalsFrom(range.leaderEpoch(), 0).isEmpty();
   }
 
   /** Returns whether the sender's previous batch, which can have another epoch, is stored. */
-  boolean hasPredecessor(SourceRange range) {
+  public boolean hasPredecessor(Range range) {
     long offset = range.requiredOffset() - 1;
     return range.requiredTimestamp() <= maxTimestamp
         && (offset < 0
@@ -59,32 +86,28 @@ final class SourceOffsets {
             || isCovered(UNKNOWN_EPOCH, offset));
   }
 
-  /** Returns where to split {@code range}, unless its records are all stored or all new. */
-  OptionalLong findSplitOffset(SourceRange range) {
+  /**
+   * Returns whether the batch was stored whole. Any other was acknowledged, or split and resent.
+   */
+  public boolean isNew(Range range) {
     long firstOffset = range.firstOffset();
-    for (int epoch : listMatchingEpochs(range.leaderEpoch())) {
-      long border = findNextBorder(epoch, firstOffset);
-      if (border < range.endOffset()) {
-        return OptionalLong.of(border);
-      }
-    }
-    // Bisection finds the first record that is newer than the stored ones.
-    long halfLength = (range.endOffset() - firstOffset) / 2;
-    return range.maxTimestamp() > maxTimestamp
-            && halfLength > 0
-            && isCovered(range.leaderEpoch(), firstOffset)
-        ? OptionalLong.of(firstOffset + halfLength)
-        : OptionalLong.empty();
+    return listMatchingEpochs(range.leaderEpoch()).stream()
+            .allMatch(epoch -> findNextBorder(epoch, firstOffset) >= range.endOffset())
+        && (!isCovered(range.leaderEpoch(), firstOffset)
+            || (range.maxTimestamp() > maxTimestamp && range.endOffset() - firstOffset < 2));
   }
 
-  /** {@code range} must have no split offset. */
-  boolean isStored(SourceRange range) {
-    return range.maxTimestamp() <= maxTimestamp
-        && isCovered(range.leaderEpoch(), range.firstOffset());
+  /** Returns the end of the last interval of the highest leader epoch. */
+  public Optional<SourcePosition> findPosition() {
+    return Optional.ofNullable(endOffsetByStart.lastEntry())
+        .map(
+            last ->
+                new SourcePosition(
+                    0, last.getValue(), last.getKey().epoch(), SourcePosition.UNKNOWN_CHECKSUM));
   }
 
-  /** {@code range} must have no split offset, and must not be stored. */
-  void addRange(SourceRange range) {
+  /** {@code range} must be new. */
+  public void addRange(Range range) {
     int epoch = range.leaderEpoch();
     if (isCovered(epoch, range.firstOffset())) {
       removeOffsetsFrom(range.firstOffset());
@@ -149,15 +172,19 @@ final class SourceOffsets {
     return interval == null || interval.getKey().epoch() != epoch ? 0 : interval.getValue();
   }
 
-  void restore(WireReader reader) {
+  private static int readEpoch(WireReader reader) {
+    return reader.getVersion() > 7 ? reader.readInt() : UNKNOWN_EPOCH;
+  }
+
+  public void restore(WireReader reader) {
     maxTimestamp = reader.readVarLong();
     for (int count = reader.readCount(); count > 0; count--) {
       endOffsetByStart.put(
-          new Position(SourceRange.readEpoch(reader), reader.readVarLong()), reader.readVarLong());
+          new Position(readEpoch(reader), reader.readVarLong()), reader.readVarLong());
     }
   }
 
-  void writeTo(WireWriter writer) {
+  public void writeTo(WireWriter writer) {
     writer.writeVarLong(maxTimestamp).writeVarInt(endOffsetByStart.size());
     endOffsetByStart.forEach(
         (start, endOffset) ->

@@ -1,0 +1,150 @@
+package dev.spillway.connect;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.GroupIdNotFoundException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.errors.RetriableException;
+
+/** A task's clients of the source cluster and of Spillway. */
+final class KafkaClusters implements SourceReader.Clusters, AutoCloseable {
+  /** Spillway gives a table's positions as the offsets of a group, with a topic per source id. */
+  private static final String GROUP_PREFIX = "__spillway_sources:";
+
+  private final Map<String, Object> consumerSettings;
+  private final Admin source;
+  private final Admin target;
+  private final StartResolver resolver;
+  private final UnaryOperator<String> tableNameResolver;
+
+  KafkaClusters(
+      Map<String, Object> consumerSettings,
+      Admin source,
+      Admin target,
+      StartResolver resolver,
+      UnaryOperator<String> tableNameResolver) {
+    this.consumerSettings = consumerSettings;
+    this.source = source;
+    this.target = target;
+    this.resolver = resolver;
+    this.tableNameResolver = tableNameResolver;
+  }
+
+  @Override
+  public Consumer<byte[], byte[]> createConsumer() {
+    var deserializer = new ByteArrayDeserializer();
+    return new KafkaConsumer<>(consumerSettings, deserializer, deserializer);
+  }
+
+  @Override
+  public Map<String, Uuid> readTopicIds(Set<String> topics) {
+    Map<String, Uuid> ids = new HashMap<>();
+    for (var entry : source.describeTopics(topics).topicNameValues().entrySet()) {
+      try {
+        Uuid id = awaitResult(entry.getValue(), "the id of the topic " + entry.getKey()).topicId();
+        ids.put(entry.getKey(), Objects.requireNonNullElse(id, Uuid.ZERO_UUID));
+      } catch (RetriableException e) {
+        if (!(e.getCause() instanceof UnknownTopicOrPartitionException)) {
+          throw e;
+        }
+      }
+    }
+    return ids;
+  }
+
+  @Override
+  public Map<TopicPartition, Start> readStarts(
+      String topic, Uuid topicId, List<TopicPartition> partitions) {
+    String table = tableNameResolver.apply(topic);
+    Map<TopicPartition, TopicPartition> partitionsByKey =
+        partitions.stream()
+            .collect(
+                Collectors.toMap(
+                    partition ->
+                        new TopicPartition(
+                            HexFormat.of()
+                                .toHexDigits(resolver.computeSourceId(partition, topicId)),
+                            0),
+                    partition -> partition));
+    var request = new ListConsumerGroupOffsetsSpec().topicPartitions(partitionsByKey.keySet());
+    Map<TopicPartition, OffsetAndMetadata> positions =
+        awaitResult(
+            target
+                .listConsumerGroupOffsets(Map.of(GROUP_PREFIX + table, request))
+                .partitionsToOffsetAndMetadata(),
+            "the positions of the table " + table);
+    Map<TopicPartition, Start> starts = new HashMap<>();
+    partitionsByKey.forEach(
+        (key, partition) ->
+            starts.put(
+                partition,
+                resolver.resolveStart(
+                    partition,
+                    topicId,
+                    table,
+                    Optional.ofNullable(positions.get(key)),
+                    () -> readOffset(partition, OffsetSpec.latest()))));
+    return starts;
+  }
+
+  @Override
+  public boolean mayHaveExpired(TopicPartition partition, long offset) {
+    if (offset < readOffset(partition, OffsetSpec.earliest())) {
+      return true;
+    }
+    var topic = new ConfigResource(ConfigResource.Type.TOPIC, partition.topic());
+    var configs =
+        awaitResult(
+            source.describeConfigs(List.of(topic)).all(), "the settings of " + topic.name());
+    return Objects.requireNonNull(configs.get(topic))
+        .get(TopicConfig.CLEANUP_POLICY_CONFIG)
+        .value()
+        .contains(TopicConfig.CLEANUP_POLICY_COMPACT);
+  }
+
+  private long readOffset(TopicPartition partition, OffsetSpec spec) {
+    var result = source.listOffsets(Map.of(partition, spec)).partitionResult(partition);
+    return awaitResult(result, "the offsets of " + partition).offset();
+  }
+
+  /** A table that does not exist yet is an unknown group, and is worth a retry. */
+  private static <T> T awaitResult(KafkaFuture<T> future, String subject) {
+    try {
+      return future.toCompletionStage().toCompletableFuture().join();
+    } catch (CompletionException e) {
+      Throwable cause = e.getCause();
+      throw cause instanceof org.apache.kafka.common.errors.RetriableException
+              || cause instanceof GroupIdNotFoundException
+          ? new RetriableException("cannot read " + subject, cause)
+          : new ConnectException("cannot read " + subject, cause);
+    }
+  }
+
+  @Override
+  public void close() {
+    source.close(Duration.ZERO);
+    target.close(Duration.ZERO);
+  }
+}
