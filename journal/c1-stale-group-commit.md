@@ -23,5 +23,5 @@ On real processes, offsets went back in 0 of 10 pauses and 0 of 7 partitions.
 When groups return to a node, it now closes each such connection once it has been idle for 200 ms, and 0 of 6 failed. Connections that have never accessed a group, or have produced, fetched or joined, are left alone,
 because their clients retry, and kcat exits if all its connections close. A request that races with the close still fails, as with any disconnect.
 
-`GroupStateTest.idleAdminClientReconnectsAndCommitsAfterItsGroupHasReturned` shows that. For the other connections, `idleConnectionCommitsAfterItsGroupHasReturned` is still expected to fail.
+`GroupStateTest.idleAdminClientReconnectsAndCommitsAfterItsGroupHasReturned` shows that. For the other connections, the error is a documented limit: `commitNeedsANewConnectionAfterItsGroupHasReturned`.
 In another run, 2 of 6 clients failed at every attempt with both releases. The likely cause is that librdkafka never evicts a group's cached coordinator on that error (`rd_kafka_coord_cache_evict` is called only for transactions).

@@ -1,6 +1,6 @@
 # W17: a Kafka consumer skips expired rows silently
 
-**Found by** the independent list of promises, as an admitted limit. At the start of a topic it remains open for Kafka: `FetchTest.defaultConsumerLearnsOfDeletedRows` is expected to fail.
+**Found by** the independent list of promises, as an admitted limit. At the start of a topic this is Kafka's own behavior, and a documented limit: `FetchTest.defaultConsumerSkipsDeletedRowsWithoutAnError`.
 For HTTP, gaps in `dead_letters` are now [reported](g4-system-streams-skip-rows.md).
 
 **Fixed inside `dead_letters`.** Each table's dead letters expire separately, and a consumer passed such a gap silently even with `auto.offset.reset=none`. A gap that precedes a deleted row which the user may read

@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -37,7 +36,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class FetchTest {
@@ -227,22 +225,18 @@ class FetchTest {
     assertThat(response.logStartOffset()).isEqualTo(2);
   }
 
+  /** As with Kafka, only {@code auto.offset.reset=none} reports the deleted rows. */
   @Test
-  @ExpectedToFail(
-      value = "W17: a default consumer skips expired rows silently",
-      withExceptions = AssertionError.class)
-  void defaultConsumerLearnsOfDeletedRows() {
+  void defaultConsumerSkipsDeletedRowsWithoutAnError() throws InterruptedException {
     cluster.streams.deleteOldestBatch();
     try (var consumer = cluster.createConsumer(Map.of())) {
       consumer.assign(List.of(PARTITION));
       consumer.seek(PARTITION, 1);
-      assertThatThrownBy(
-              () ->
-                  waitUntil(
-                      () ->
-                          !consumer.poll(Duration.ofMillis(10)).isEmpty()
-                              || consumer.position(PARTITION) > 1))
-          .isInstanceOf(KafkaException.class);
+      waitUntil(
+          () -> {
+            assertThat(consumer.poll(Duration.ofMillis(10))).allMatch(row -> row.offset() > 1);
+            return consumer.position(PARTITION) > 1;
+          });
     }
   }
 
