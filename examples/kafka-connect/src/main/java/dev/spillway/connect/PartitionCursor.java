@@ -57,7 +57,7 @@ final class PartitionCursor {
     if (isChecking
         && id.offset() > lastRecord.offset()
         && !mayHaveExpired.test(lastRecord.offset())) {
-      throw createMismatch(id);
+      throw createMismatch();
     }
   }
 
@@ -65,7 +65,7 @@ final class PartitionCursor {
   boolean advanceTo(RecordId id, long nowNanos) {
     boolean isNew = id.offset() > lastRecord.offset();
     if (!isNew && !id.equals(lastRecord)) {
-      throw createMismatch(id);
+      throw createMismatch();
     }
     lastRecord = id;
     lastReadNanos = nowNanos;
@@ -73,15 +73,14 @@ final class PartitionCursor {
     return isNew;
   }
 
-  private ConnectException createMismatch(RecordId id) {
+  private ConnectException createMismatch() {
     return new ConnectException(
         ("the source partition %s was truncated or rolled back: it no longer has the copied record"
-                + " at offset %d, and the next record read has offset %d. Restart the task. If it"
-                + " fails again, set %s to the offset of the first record that is not yet copied")
+                + " at offset %d. Restart the task. If it fails again, set %s to the offset of the"
+                + " first record that is not yet copied")
             .formatted(
                 partition,
                 lastRecord.offset(),
-                id.offset(),
                 StartResolver.formatResumeSetting(partition, lastRecord)));
   }
 }
