@@ -244,7 +244,7 @@ final class CatalogEditor {
       if (!table.equals(bound)) {
         compiler.checkAddedColumns(view, bound, catalog);
       }
-      if (table.extendsColumnsOf(bound)
+      if (table.keepsMembersOf(bound)
           && table.computedColumns().containsAll(bound.computedColumns())
           && view.listFunctions().allMatch(functions::contains)) {
         return view;

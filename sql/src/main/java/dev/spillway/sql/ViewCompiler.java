@@ -59,27 +59,35 @@ record ViewCompiler(UserFunctions userFunctions) {
   void checkTextMatchesPlan(ViewDefinition view, TableDefinition bound, Catalog catalog) {
     // A text may fail only because a function has changed its types together with the table.
     boolean hasSameFunctions = view.listFunctions().allMatch(catalog.functions()::contains);
-    if (tryCompile(view, bound, catalog)
-        .map(
-            compiled ->
-                !compiled
-                    .streamColumnIndexes()
-                    .toList()
-                    .equals(view.streamColumnIndexes().toList()))
-        .orElse(hasSameFunctions)) {
+    PlanningBudget.checkTime();
+    ViewDefinition compiled;
+    try {
+      compiled = compileAgainst(view, bound, catalog);
+    } catch (SqlException e) {
+      if (hasSameFunctions) {
+        throw new SqlException("its stored text no longer compiles: " + e.getReason());
+      }
+      return;
+    }
+    if (!compiled.streamColumnIndexes().toList().equals(view.streamColumnIndexes().toList())) {
       throw new SqlException("its stored text reads other columns than its running plan");
     }
   }
 
-  /** The result is not retained, so it has a budget of its own. */
   Optional<ViewDefinition> tryCompile(ViewDefinition view, TableDefinition table, Catalog catalog) {
-    Catalog context = new Catalog(catalog.nextId(), List.of(table), List.of(), catalog.functions());
     PlanningBudget.checkTime();
     try {
-      return Optional.of(PlanningBudget.run(() -> recompileView(view, context)));
+      return Optional.of(compileAgainst(view, table, catalog));
     } catch (SqlException e) {
       return Optional.empty();
     }
+  }
+
+  /** The result is not retained, so it has a budget of its own. */
+  private ViewDefinition compileAgainst(
+      ViewDefinition view, TableDefinition table, Catalog catalog) {
+    Catalog context = new Catalog(catalog.nextId(), List.of(table), List.of(), catalog.functions());
+    return PlanningBudget.run(() -> recompileView(view, context));
   }
 
   private static SqlCreateView parseView(ViewDefinition view) {

@@ -188,8 +188,11 @@ public class ReplacementTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"MAX(a)", "MAX(renamed)"})
-  void refusesToRecompileATextThatDiffersFromItsPlan(String output) {
+  @CsvSource({
+    "MAX(a), reads other columns than its running plan",
+    "MAX(renamed), no longer compiles: "
+  })
+  void refusesToRecompileATextThatDiffersFromItsPlan(String output, String expectedCause) {
     ViewDefinition view = catalog.views().getFirst();
     List<ViewDefinition> views =
         List.of(view.withIdentity(view.id(), "CREATE " + VIEW.formatted(output)));
@@ -200,7 +203,10 @@ public class ReplacementTest {
             () ->
                 planner.apply(
                     inconsistent, "CREATE OR REPLACE " + TABLE.formatted("a INT, renamed INT")))
-        .hasMessageContaining("its stored text reads other columns than its running plan");
+        .hasMessageContaining("its stored text " + expectedCause);
+    assertThat(
+            planner.apply(inconsistent, "ALTER TABLE t SET ('timestamp-unit' = 'seconds')").views())
+        .isEqualTo(views);
   }
 
   @Test

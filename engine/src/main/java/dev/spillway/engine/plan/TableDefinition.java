@@ -43,15 +43,18 @@ public record TableDefinition(
     this(id, name, sql, atLeastOnce, EpochUnit.AUTO, columns, computedColumns);
   }
 
+  /** Returns whether this table reads the same values into the columns of {@code earlier}. */
+  public boolean extendsColumnsOf(TableDefinition earlier) {
+    return epochUnit == earlier.epochUnit && keepsMembersOf(earlier);
+  }
+
   /**
    * Returns whether each column of {@code earlier} has the same index here, and reads the same
-   * member in the same way.
+   * member. The plans of its views then stay valid.
    */
-  public boolean extendsColumnsOf(TableDefinition earlier) {
+  public boolean keepsMembersOf(TableDefinition earlier) {
     int columnCount = earlier.columns.size();
-    if (epochUnit != earlier.epochUnit
-        || columns.size() < columnCount
-        || !columns.subList(0, columnCount).equals(earlier.columns)) {
+    if (columns.size() < columnCount || !columns.subList(0, columnCount).equals(earlier.columns)) {
       return false;
     }
     Set<String> conflictingNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
